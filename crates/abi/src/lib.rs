@@ -1,0 +1,1 @@
+//! Kernel layouts and the call table: data only.

@@ -1,0 +1,3 @@
+//! The `roam` binary.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! One node: membership, reservations, and the start of keepers and runners.

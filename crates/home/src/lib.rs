@@ -1,0 +1,1 @@
+//! The keeper, and the deputies that it drives.

@@ -1,0 +1,1 @@
+//! The runner, its sandbox and the file cache.

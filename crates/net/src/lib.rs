@@ -1,0 +1,1 @@
+//! TLS links, gossip and the local sockets between roam's processes.

@@ -1,0 +1,2 @@
+//! Safe wrappers around the kernel's interfaces.
+#![allow(unsafe_code)]

@@ -1,0 +1,7 @@
+//! Messages and decisions. No I/O: time is passed in.
+
+pub mod ids;
+pub mod listing;
+pub mod local;
+
+pub use ids::{Epoch, JobKey, NodeId, Peer, Pid};

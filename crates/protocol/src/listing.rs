@@ -1,0 +1,77 @@
+//! The rows that roam's listings print. Scripts depend on the field names: add to them, never rename them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Pid};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProcessRow {
+    pub pid: Pid,
+    pub job: u64,
+    pub user: String,
+    pub command: String,
+    pub node: NodeId,
+    pub state: ProcessState,
+    pub cpu_seconds: f64,
+    pub memory_bytes: u64,
+    pub moves: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProcessState {
+    Running,
+    Sleeping,
+    Stopped,
+    Held,
+    Moving,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobRow {
+    pub job: u64,
+    pub user: String,
+    pub command: String,
+    /// Every process that the job has had, `finished` and `lost` ones included.
+    pub processes: u64,
+    pub finished: u64,
+    pub lost: u64,
+    pub moves: u64,
+    pub cpu_seconds: f64,
+    pub cpu_seconds_away: f64,
+    /// Calls that a runner answered.
+    pub calls_local: u64,
+    pub calls_forwarded: u64,
+    pub running: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MoveRow {
+    pub pid: Pid,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub total_ms: f64,
+    pub frozen_ms: f64,
+    pub bytes_sent: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    /// Unix seconds.
+    pub time: f64,
+    pub kind: EventKind,
+    pub job: u64,
+    pub pid: Pid,
+    pub from: Option<NodeId>,
+    pub to: Option<NodeId>,
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum EventKind {
+    Moved,
+    Refused,
+    Held,
+    Lost,
+}

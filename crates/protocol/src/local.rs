@@ -1,0 +1,123 @@
+//! What a daemon says to the keepers and runners on its own node, and they to it.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::listing::{Event, JobRow, MoveRow, ProcessRow};
+use crate::{JobKey, NodeId, Peer, Pid};
+
+/// The options of `roam run`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RunOptions {
+    pub on: Option<NodeId>,
+    pub shuffle_ms: Option<u64>,
+}
+
+/// What keepers and runners need to know of their node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSpec {
+    pub node: NodeId,
+    pub daemon_socket: PathBuf,
+    /// The folder with the node's certificate and key.
+    pub identity: PathBuf,
+}
+
+/// All that a keeper starts from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeeperSpec {
+    pub node: NodeSpec,
+    pub key: JobKey,
+    /// The job's number in listings.
+    pub job: u64,
+    /// The `roam run` that waits to be seized.
+    pub root: Pid,
+    pub uid: u32,
+    pub user: String,
+    pub command: String,
+    pub options: RunOptions,
+}
+
+/// All that a runner starts from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunnerSpec {
+    pub node: NodeSpec,
+    pub key: JobKey,
+    pub home: NodeId,
+    /// The folder of mapped files, which all runners of the node share.
+    pub cache: PathBuf,
+    /// A single-threaded process joins the guests' cgroups by writing `0` to each of these files.
+    pub cgroups: Vec<PathBuf>,
+}
+
+/// Where a user wants a process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Destination {
+    Home,
+    Node(NodeId),
+}
+
+/// Room that a host has set aside for one process. It lapses unless a body claims it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub host: Peer,
+    pub reservation: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromKeeper {
+    /// The first process is seized, so `roam run` may exec; or why it is not.
+    Seized(Result<(), String>),
+    /// Asks for room on a node that a user chose, however busy its cores are. When the grant comes, the job has a
+    /// runner there. With no `node`, any other node will do, except `avoid`.
+    Reserve { id: u64, node: Option<NodeId>, avoid: Option<NodeId>, memory_bytes: u64 },
+    Event(Event),
+    Answer { id: u64, answer: Answer },
+    /// The job's last word.
+    Finished(JobRow),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToKeeper {
+    Reserved { id: u64, grant: Result<Grant, String> },
+    Ask { id: u64, question: Question },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    Job,
+    Processes,
+    Why(Pid),
+    Move(Pid, Destination),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Job(JobRow),
+    Processes(Vec<ProcessRow>),
+    Why(String),
+    Moved(Result<MoveRow, String>),
+    /// The process is not in this job.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromRunner {
+    /// A body has taken the room.
+    Claimed { reservation: u64 },
+    /// Every body that the runner has now. Sent when that changes, and on reconnecting.
+    Guests(Vec<Guest>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Guest {
+    pub pid: Pid,
+    /// The body's PID as the host's daemon sees it.
+    pub host_pid: i32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToRunner {
+    /// Comes with the descriptor of a TCP connection that asked for this job and has not begun TLS yet.
+    Connection,
+}
