@@ -1,1 +1,23 @@
-//! TLS links, gossip and the local sockets between roam's processes.
+//! How roam's processes talk: mutual TLS between nodes, sealed datagrams for gossip, and unix sockets on one node.
+
+pub mod frame;
+pub mod identity;
+pub mod link;
+pub mod local;
+pub mod seal;
+
+use rustix::rand::{GetRandomFlags, getrandom};
+
+/// The daemon's port, for TCP and for gossip.
+pub const PORT: u16 = 7626;
+
+/// Bytes from the kernel's random source.
+pub fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    let mut filled = 0;
+    while filled < N {
+        let draw = rustix::io::retry_on_intr(|| getrandom(&mut bytes[filled..], GetRandomFlags::empty()));
+        filled += draw.expect("getrandom works on every kernel that roam supports");
+    }
+    bytes
+}

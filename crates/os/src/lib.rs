@@ -1,2 +1,3 @@
 //! Safe wrappers around the kernel's interfaces.
 #![allow(unsafe_code)]
+pub mod tcp;

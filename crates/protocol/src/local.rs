@@ -50,6 +50,13 @@ pub struct RunnerSpec {
     pub cgroups: Vec<PathBuf>,
 }
 
+/// The first message on a connection to the daemon's socket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Hello {
+    Keeper(KeeperSpec),
+    Runner(RunnerSpec),
+}
+
 /// Where a user wants a process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Destination {
@@ -70,9 +77,17 @@ pub enum FromKeeper {
     Seized(Result<(), String>),
     /// Asks for room on a node that a user chose, however busy its cores are. When the grant comes, the job has a
     /// runner there. With no `node`, any other node will do, except `avoid`.
-    Reserve { id: u64, node: Option<NodeId>, avoid: Option<NodeId>, memory_bytes: u64 },
+    Reserve {
+        id: u64,
+        node: Option<NodeId>,
+        avoid: Option<NodeId>,
+        memory_bytes: u64,
+    },
     Event(Event),
-    Answer { id: u64, answer: Answer },
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
     /// The job's last word.
     Finished(JobRow),
 }
