@@ -1,0 +1,168 @@
+//! A lab that lasts as long as a test.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs, thread};
+
+use tempfile::TempDir;
+
+use crate::{Launch, Node};
+
+/// All that commands inherit, so that tests do not depend on who runs them. Programs in `/home` are found by name.
+const ENVIRONMENT: [(&str, &str); 4] =
+    [("PATH", "/usr/sbin:/usr/bin:/sbin:/bin:/home"), ("HOME", "/home"), ("LANG", "C.UTF-8"), ("RUST_BACKTRACE", "1")];
+const LOG_TAIL_LINES: usize = 40;
+
+/// `$ROAM_BIN`, or what `make build` leaves.
+pub fn roam_binary() -> PathBuf {
+    let built = || Path::new(env!("CARGO_MANIFEST_DIR")).join("../target/release/roam");
+    let path = env::var_os("ROAM_BIN").map_or_else(built, PathBuf::from);
+    path.canonicalize().unwrap_or_else(|error| panic!("{}: {error}; run `make build`", path.display()))
+}
+
+/// The options of `roam lab up`. Moves are manual unless [`LabBuilder::automatic`] is called.
+#[must_use]
+pub struct LabBuilder {
+    nodes: usize,
+    manual: bool,
+    options: Vec<String>,
+}
+
+impl LabBuilder {
+    /// For every node: `2`, or `0.25`.
+    pub fn cpus(self, cpus: impl ToString) -> Self {
+        self.option("--cpus", cpus.to_string())
+    }
+
+    pub fn node_cpus(self, node: usize, cpus: impl ToString) -> Self {
+        self.option("--cpus", format!("n{node}={}", cpus.to_string()))
+    }
+
+    /// For every node: `"512M"`.
+    pub fn memory(self, size: &str) -> Self {
+        self.option("--memory", size.into())
+    }
+
+    pub fn node_memory(self, node: usize, size: &str) -> Self {
+        self.option("--memory", format!("n{node}={size}"))
+    }
+
+    /// For every link, each way: `"1gbit"`.
+    pub fn link(self, rate: &str) -> Self {
+        self.option("--link", rate.into())
+    }
+
+    /// Lets roam move processes by itself.
+    pub fn automatic(mut self) -> Self {
+        self.manual = false;
+        self
+    }
+
+    #[track_caller]
+    pub fn up(self) -> Lab {
+        let lab = Lab::not_up(self.nodes);
+        let count = self.nodes.to_string();
+        let mut words = vec!["up", "--nodes", &count];
+        words.extend(self.manual.then_some("--manual"));
+        words.extend(self.options.iter().map(String::as_str));
+        lab.command(&words).finish().ok();
+        lab
+    }
+
+    fn option(mut self, name: &str, value: String) -> Self {
+        self.options.extend([name.into(), value]);
+        self
+    }
+}
+
+/// Taken down on drop. If the test failed, the ends of the nodes' logs are printed first.
+pub struct Lab {
+    folder: TempDir,
+    nodes: usize,
+}
+
+impl Lab {
+    /// One-core nodes on unshaped links, with manual moves.
+    #[track_caller]
+    pub fn with_nodes(nodes: usize) -> Lab {
+        Lab::builder(nodes).up()
+    }
+
+    pub fn builder(nodes: usize) -> LabBuilder {
+        LabBuilder { nodes, manual: true, options: Vec::new() }
+    }
+
+    /// Only the folder, for tests of `roam lab up` itself.
+    pub fn not_up(nodes: usize) -> Lab {
+        let folder = tempfile::Builder::new().prefix("roam-test-").tempdir_in("/var/tmp").expect("make a lab folder");
+        Lab { folder, nodes }
+    }
+
+    /// `$ROAM_LAB`.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn node(&self, index: usize) -> Node<'_> {
+        assert!(index < self.nodes, "this lab has no n{index}");
+        Node { lab: self, index }
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = Node<'_>> {
+        (0..self.nodes).map(|index| self.node(index))
+    }
+
+    /// `roam lab WORDS...`.
+    pub fn command(&self, words: &[&str]) -> Launch {
+        let mut command = Command::new(roam_binary());
+        command.env_clear().envs(ENVIRONMENT).envs(env::vars_os().filter(|(name, _)| name == "ROAM_LOG"));
+        command.env("ROAM_LAB", self.folder()).arg("lab").args(words);
+        Launch::new(command)
+    }
+
+    #[track_caller]
+    pub fn partition(&self, one: &[usize], other: &[usize]) {
+        self.command(&["partition", &group(one), &group(other)]).finish().ok();
+    }
+
+    /// Drops what `from` sends to `to`, and nothing else.
+    #[track_caller]
+    pub fn partition_one_way(&self, from: &[usize], to: &[usize]) {
+        self.command(&["partition", &group(from), &group(to), "--one-way"]).finish().ok();
+    }
+
+    #[track_caller]
+    pub fn heal(&self) {
+        self.command(&["heal"]).finish().ok();
+    }
+
+    fn print_logs(&self) {
+        for node in self.nodes() {
+            let log = node.log();
+            let lines: Vec<&str> = log.lines().collect();
+            if !lines.is_empty() {
+                let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINES)..];
+                eprintln!("--- the end of {}'s log ---\n{}", node.name(), tail.join("\n"));
+            }
+        }
+    }
+
+    pub(crate) fn read(&self, path: &str) -> String {
+        String::from_utf8_lossy(&fs::read(self.folder().join(path)).unwrap_or_default()).into_owned()
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.print_logs();
+        }
+        let down = self.command(&["down"]).into_command().output().expect("start `roam lab down`");
+        eprint!("{}", String::from_utf8_lossy(&down.stderr));
+        assert!(down.status.success() || thread::panicking(), "`roam lab down` failed");
+    }
+}
+
+fn group(nodes: &[usize]) -> String {
+    nodes.iter().map(|index| format!("n{index}")).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,22 @@
+//! The harness of the integration tests. It drives the real `roam` binary and links none of its code.
+//!
+//! ```text
+//! let lab = Lab::with_nodes(2);
+//! let job = lab.node(0).run_on(1, "spin");
+//! lab.node(1).crash();
+//! assert_eq!(job.wait_at_most(seconds(10)).signal(), Some(SIGPWR));
+//! ```
+//!
+//! Whatever goes wrong is a panic that says what was awaited and shows the output so far.
+
+mod job;
+mod lab;
+mod node;
+mod wait;
+
+pub use job::{Job, Launch, Outcome};
+pub use lab::{Lab, LabBuilder, roam_binary};
+pub use libc::{SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGPWR, SIGSTOP, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2};
+pub use node::{Node, Process};
+pub use serde_json::Value;
+pub use wait::{PATIENCE, millis, seconds, wait_for, wait_until};
