@@ -1,3 +1,4 @@
 //! Safe wrappers around the kernel's interfaces.
 #![allow(unsafe_code)]
+pub mod cgroup;
 pub mod tcp;
