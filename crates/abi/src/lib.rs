@@ -1,1 +1,10 @@
 //! Kernel layouts and the call table: data only.
+
+#[macro_use]
+mod rule;
+
+pub mod errno;
+pub mod filter;
+pub mod shape;
+pub mod table;
+pub mod waits;

@@ -3,5 +3,6 @@
 pub mod ids;
 pub mod listing;
 pub mod local;
+pub mod marshal;
 
 pub use ids::{Epoch, JobKey, NodeId, Peer, Pid};

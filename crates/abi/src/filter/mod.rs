@@ -1,0 +1,96 @@
+//! The two seccomp programs, derived from the call table: the one that confines a body, and the one that shows the
+//! keeper those few calls of a process at home that it must know of.
+
+mod compile;
+
+use std::ops::Range;
+
+use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_TRACE, SECCOMP_RET_USER_NOTIF};
+use linux_raw_sys::general::*;
+use linux_raw_sys::prctl::{PR_GET_TID_ADDRESS, PR_SET_MM, PR_SET_NAME, PR_SET_THP_DISABLE, PR_SET_TSC};
+
+pub use self::compile::Instruction;
+use self::compile::{Decision, compile};
+use crate::rule::null;
+use crate::table::{self, Duty, Route};
+use crate::waits::{self, Form, Timeout};
+
+/// The call by which the stub stops for its tracer. It has no effect, should it ever be carried out.
+pub const HALT_CALL: u64 = __NR_getppid as u64;
+
+/// Where the stub's calls come from, as seccomp reports it: the address just after the `syscall` instruction.
+#[derive(Clone, Debug)]
+pub struct Sites {
+    /// The stub's own calls.
+    pub gate: Range<u64>,
+    /// Its [`HALT_CALL`].
+    pub halt: u64,
+}
+
+const ALLOW: Decision = Decision::Verdict(SECCOMP_RET_ALLOW);
+const TRACE: Decision = Decision::Verdict(SECCOMP_RET_TRACE);
+const NOTIFY: Decision = Decision::Verdict(SECCOMP_RET_USER_NOTIF);
+
+/// What the stub may call besides. A hostile guest can jump to the gate, so each of these must be harmless in a sandbox
+/// with an empty root, in which only read-only cached files are open.
+const GATE_CALLS: [u32; 12] = [
+    __NR_clock_gettime,
+    __NR_mmap,
+    __NR_munmap,
+    __NR_mremap,
+    __NR_msync,
+    __NR_futex,
+    __NR_close,
+    __NR_recvmsg,
+    __NR_rt_sigaction,
+    __NR_rt_sigprocmask,
+    __NR_rt_sigreturn,
+    __NR_exit,
+];
+
+/// The program of a body: what the table lets it do natively is allowed, and all else goes to the runner.
+pub fn body(sites: Sites) -> Vec<Instruction> {
+    compile(NOTIFY, |nr| {
+        let caught = if nr == __NR_rt_sigreturn { TRACE } else { NOTIFY };
+        let guest = Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
+            Route::Body => ALLOW,
+            _ => caught.clone(),
+        });
+        let stub = match nr {
+            _ if GATE_CALLS.contains(&nr) => ALLOW,
+            _ if nr == __NR_clone3 => TRACE,
+            _ if nr == __NR_prctl => Decision::when(
+                is!(0: PR_SET_MM, PR_GET_TID_ADDRESS, PR_SET_NAME, PR_SET_TSC, PR_SET_THP_DISABLE),
+                ALLOW,
+                guest.clone(),
+            ),
+            _ => guest.clone(),
+        };
+        halting(nr, sites.halt, Decision::called_from(sites.gate.clone(), stub, guest))
+    })
+}
+
+/// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
+/// that pin, those that report CPU time, and those whose timeout the kernel does not count down in the caller's memory.
+pub fn home(halt: u64) -> Vec<Instruction> {
+    compile(TRACE, |nr| {
+        let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
+            Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => TRACE,
+            _ => ALLOW,
+        });
+        let decision = match nr {
+            _ if nr == __NR_getrusage => TRACE,
+            _ if nr == __NR_wait4 => Decision::when(null(3, "no usage"), ALLOW, TRACE),
+            _ if nr == __NR_waitid => Decision::when(null(4, "no usage"), ALLOW, TRACE),
+            _ => Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
+                Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,
+                _ => waiting.clone(),
+            }),
+        };
+        halting(nr, halt, decision)
+    })
+}
+
+fn halting(nr: u32, halt: u64, otherwise: Decision) -> Decision {
+    if u64::from(nr) == HALT_CALL { Decision::called_from(halt..halt + 1, TRACE, otherwise) } else { otherwise }
+}

@@ -1,0 +1,276 @@
+//! Follows a call's shape through the caller's memory, and gives each buffer a place in scratch memory.
+
+use roam_abi::shape::{Arg, Filled, Len, PATH_MAX, Record, Source, Width};
+
+use super::packet::Watch;
+use super::pieces::Span;
+use super::receipt::Target;
+use super::strings::Window;
+use super::{MAX_SIZE, Memory, PAGE, Packet, Receipt};
+
+/// Why a call must be made at home. It completes "it called NAME, which".
+pub(super) type Reason = &'static str;
+
+pub(super) const PARTLY_BAD: Reason = "was given a buffer of which it can use only a part";
+pub(super) const TOO_LARGE: Reason = "was given more than 255 MiB at once";
+const OVERLAPPING: Reason = "was given outputs that overlap";
+
+/// From here on the kernel refuses a pointer without trying it, which can give another result than a fault does.
+const END_OF_USER_SPACE: u64 = (1 << 47) - PAGE;
+/// A page that no deputy has.
+const UNMAPPED_PAGE: u64 = PAGE;
+/// The kernel's limit on one argument or environment variable.
+const MAX_ARG_STRLEN: u32 = 32 * PAGE as u32;
+/// Direct I/O works in blocks of this size at least, and minds where they lie.
+const BLOCK: u64 = 512;
+const WORD: u64 = 8;
+
+/// Packs a call. The error is a reason to make it at home instead, and completes "it called NAME, which".
+pub fn pack(nr: u64, args: &[u64; 6], shape: &[Arg], memory: &impl Memory) -> Result<(Packet, Receipt), &'static str> {
+    let packet = Packet::plain(nr, *args);
+    let mut packer = Packer { memory, args, packet, receipt: Receipt::default(), window: Window::default() };
+    // Pure outputs go last, so that the inputs are one piece.
+    for outputs in [false, true] {
+        for (i, arg) in shape.iter().enumerate().filter(|(_, arg)| matches!(arg, Arg::Out(..)) == outputs) {
+            match packer.follow(arg, args[i], &[])? {
+                Pointer::Absolute(value) => packer.packet.args[i] = value,
+                Pointer::Scratch(offset) => {
+                    packer.packet.args[i] = offset.into();
+                    packer.packet.relative_args |= 1 << i;
+                }
+            }
+        }
+    }
+    if packer.receipt.is_ambiguous() { Err(OVERLAPPING) } else { Ok((packer.packet, packer.receipt)) }
+}
+
+/// What the home kernel gets in place of a pointer.
+enum Pointer {
+    Absolute(u64),
+    Scratch(u32),
+}
+
+impl Pointer {
+    /// Stands for memory that the kernel cannot use, or has no reason to.
+    fn bad(address: u64) -> Pointer {
+        Pointer::Absolute(UNMAPPED_PAGE + address % PAGE)
+    }
+}
+
+/// An input that has been copied: its place in scratch memory, and its index in the packet's bytes.
+#[derive(Clone, Copy)]
+struct Input {
+    span: Span,
+    at: usize,
+}
+
+struct Packer<'a, M> {
+    memory: &'a M,
+    args: &'a [u64; 6],
+    packet: Packet,
+    receipt: Receipt,
+    window: Window,
+}
+
+impl<M: Memory> Packer<'_, M> {
+    /// `record` is the structure in which the pointer was found, if it is not an argument.
+    fn follow(&mut self, arg: &Arg, address: u64, record: &[u8]) -> Result<Pointer, Reason> {
+        if address == 0 || address >= END_OF_USER_SPACE {
+            return Ok(Pointer::Absolute(address));
+        }
+        let span = match *arg {
+            Arg::Int | Arg::Fd => return Ok(Pointer::Absolute(address)),
+            Arg::Path => self.string(address, PATH_MAX)?,
+            Arg::Text(limit) => self.string(address, limit)?,
+            Arg::Strings => self.strings(address)?,
+            Arg::In(len) => self.input(address, self.measure(len, record))?.map(|input| input.span),
+            Arg::Out(len, filled) => self.output(address, self.measure(len, record), filled)?,
+            Arg::Update(len) => self.update(address, self.measure(len, record))?,
+            Arg::Records(count, layout) => self.records(address, self.measure(count, record), layout)?,
+        };
+        Ok(span.map_or(Pointer::bad(address), |span| Pointer::Scratch(span.offset)))
+    }
+
+    fn measure(&self, len: Len, record: &[u8]) -> u64 {
+        len.given(match len.source {
+            Source::Constant(number) => number.into(),
+            Source::Arg(index, width) => width.narrow(self.args[index]),
+            Source::Field(offset, width) => width.narrow(word(record, offset)),
+            Source::Pointee(index) => {
+                let mut int = [0; 4];
+                let readable = self.args[index] != 0 && self.memory.read(self.args[index], &mut int) == int.len();
+                if readable { Width::Int.narrow(word(&int, 0)) } else { 0 }
+            }
+        })
+    }
+
+    // Each of the following gives `None` for a buffer that is empty or wholly bad.
+
+    fn input(&mut self, address: u64, len: u64) -> Result<Option<Input>, Reason> {
+        if len == 0 {
+            return Ok(None);
+        }
+        let offset = self.place(address, len)?;
+        self.append(offset, |packer| {
+            let bytes = &mut packer.packet.inputs.bytes;
+            let at = bytes.len();
+            bytes.resize(at + len as usize, 0);
+            if !usable(packer.memory.read(address, &mut bytes[at..]) as u64, len)? {
+                bytes.truncate(at);
+            }
+            Ok(())
+        })
+    }
+
+    fn output(&mut self, address: u64, len: u64, filled: Filled) -> Result<Option<Span>, Reason> {
+        if len == 0 {
+            return Ok(None);
+        }
+        let span = Span { offset: self.place(address, len)?, len: len as u32 };
+        if !usable(self.memory.writable(address, len), len)? {
+            // How much of the result a bad buffer would have taken does not matter: the kernel stops there.
+            return Ok(None);
+        }
+        self.packet.size = span.end() as u32;
+        self.packet.watches.push(Watch::Filled(span, filled));
+        self.receipt.targets.push(Target { span, address, compared: false });
+        Ok(Some(span))
+    }
+
+    fn update(&mut self, address: u64, len: u64) -> Result<Option<Span>, Reason> {
+        let Some(input) = self.input(address, len)? else { return Ok(None) };
+        self.require_writable(address, len)?;
+        self.watch_changes(input, address);
+        Ok(Some(input.span))
+    }
+
+    fn records(&mut self, address: u64, count: u64, layout: &Record) -> Result<Option<Span>, Reason> {
+        let len = count.saturating_mul(layout.size as u64);
+        let Some(array) = self.input(address, len)? else { return Ok(None) };
+        if !layout.updated.is_empty() {
+            self.require_writable(address, len)?;
+        }
+        let starts = (0..len as usize).step_by(layout.size);
+        for start in starts.clone() {
+            for &(offset, size) in layout.updated {
+                let at = start + offset;
+                let field = Input { span: array.span.part(at..at + size), at: array.at + at };
+                self.watch_changes(field, address + at as u64);
+            }
+        }
+        let originals = self.packet.inputs.bytes[array.at..].to_vec();
+        for (index, start) in starts.enumerate() {
+            let record = &originals[start..start + layout.size];
+            if let Some(offset) = layout.result_at {
+                let offset = array.span.offset + (start + offset) as u32;
+                self.packet.watches.push(Watch::Message { index: index as u32, offset });
+            }
+            for (offset, arg) in layout.pointers {
+                let pointer = self.follow(arg, word(record, *offset), record)?;
+                self.set_pointer(array.at + start + offset, pointer);
+            }
+        }
+        Ok(Some(array.span))
+    }
+
+    fn string(&mut self, address: u64, limit: u32) -> Result<Option<Span>, Reason> {
+        let input = self.append(self.next_word(), |packer| {
+            packer.window.string(packer.memory, address, limit, &mut packer.packet.inputs.bytes)
+        })?;
+        Ok(input.map(|input| input.span))
+    }
+
+    fn strings(&mut self, address: u64) -> Result<Option<Span>, Reason> {
+        let pointers = self.window.pointers(self.memory, address)?;
+        let list = self.append(self.next_word(), |packer| {
+            packer.packet.inputs.bytes.extend(pointers.iter().flat_map(|pointer| pointer.to_le_bytes()));
+            Ok(())
+        })?;
+        let Some(list) = list else { return Ok(None) };
+        for (index, &string) in pointers.iter().enumerate() {
+            let pointer = self.follow(&Arg::Text(MAX_ARG_STRLEN), string, &[])?;
+            self.set_pointer(list.at + index * WORD as usize, pointer);
+        }
+        Ok(Some(list.span))
+    }
+
+    /// Makes an input at `offset` of whatever `fill` adds to the packet's bytes.
+    fn append(
+        &mut self,
+        offset: u32,
+        fill: impl FnOnce(&mut Self) -> Result<(), Reason>,
+    ) -> Result<Option<Input>, Reason> {
+        let inputs = &mut self.packet.inputs;
+        let before = inputs.bytes.len();
+        // A few bytes of padding are cheaper than another piece.
+        let gap = inputs.spans.last().map(|last| u64::from(offset) - last.end()).filter(|&gap| gap < WORD);
+        let at = before + gap.unwrap_or(0) as usize;
+        inputs.bytes.resize(at, 0);
+        fill(self)?;
+
+        let inputs = &mut self.packet.inputs;
+        let span = Span { offset, len: (inputs.bytes.len() - at) as u32 };
+        if span.len == 0 {
+            inputs.bytes.truncate(before);
+            return Ok(None);
+        }
+        if span.end() > MAX_SIZE {
+            return Err(TOO_LARGE);
+        }
+        match inputs.spans.last_mut() {
+            Some(last) if gap.is_some() => last.len = span.end() as u32 - last.offset,
+            _ => inputs.spans.push(span),
+        }
+        self.packet.size = span.end() as u32;
+        Ok(Some(Input { span, at }))
+    }
+
+    /// The offset for the next buffer. One that might be used for direct I/O keeps its place within a page.
+    fn place(&self, address: u64, len: u64) -> Result<u32, Reason> {
+        let free = u64::from(self.packet.size);
+        let offset =
+            if len.is_multiple_of(BLOCK) { free + address.wrapping_sub(free) % PAGE } else { self.next_word().into() };
+        if offset.saturating_add(len) > MAX_SIZE {
+            Err(TOO_LARGE)
+        } else if address + len > END_OF_USER_SPACE {
+            Err(PARTLY_BAD)
+        } else {
+            Ok(offset as u32)
+        }
+    }
+
+    fn next_word(&self) -> u32 {
+        self.packet.size.next_multiple_of(WORD as u32)
+    }
+
+    /// Memory that can be read but not written has no stand-in at home.
+    fn require_writable(&self, address: u64, len: u64) -> Result<(), Reason> {
+        if self.memory.writable(address, len) == len { Ok(()) } else { Err(PARTLY_BAD) }
+    }
+
+    fn watch_changes(&mut self, input: Input, address: u64) {
+        self.packet.watches.push(Watch::Changed(input.span, input.at as u32));
+        self.receipt.targets.push(Target { span: input.span, address, compared: true });
+    }
+
+    fn set_pointer(&mut self, at: usize, pointer: Pointer) {
+        let value = match pointer {
+            Pointer::Absolute(value) => value,
+            Pointer::Scratch(offset) => {
+                self.packet.relative_words.push(at as u32);
+                offset.into()
+            }
+        };
+        self.packet.inputs.bytes[at..at + WORD as usize].copy_from_slice(&value.to_le_bytes());
+    }
+}
+
+/// Whether a buffer of `len` bytes, of which the first `good` can be used, is wholly good or wholly bad.
+fn usable(good: u64, len: u64) -> Result<bool, Reason> {
+    if good == 0 || good == len { Ok(good == len) } else { Err(PARTLY_BAD) }
+}
+
+/// The little-endian number at `offset`, of eight bytes or as many as there are.
+fn word(bytes: &[u8], offset: usize) -> u64 {
+    bytes[offset..].iter().take(8).rfold(0, |number, &byte| number << 8 | u64::from(byte))
+}

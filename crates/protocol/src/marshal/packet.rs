@@ -1,0 +1,201 @@
+//! A call on its way to home, and what home does with it.
+//!
+//! A packet comes from a host that is not trusted. Whatever it holds, nothing here panics, touches memory outside the
+//! packet's own stretch of scratch, or allocates more than a small multiple of that.
+
+use std::borrow::Cow;
+
+use roam_abi::shape::Filled;
+use serde::{Deserialize, Serialize};
+
+use super::pieces::{Pieces, Span, split};
+use super::{MAX_SIZE, Memory, Outputs};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packet {
+    pub(super) nr: u64,
+    pub(super) args: [u64; 6],
+    /// A bit for each argument that is an offset into scratch memory.
+    pub(super) relative_args: u8,
+    pub(super) size: u32,
+    pub(super) inputs: Pieces,
+    /// Where in `inputs.bytes` there are more such offsets.
+    pub(super) relative_words: Vec<u32>,
+    pub(super) watches: Vec<Watch>,
+}
+
+/// Scratch memory that the kernel may write, and how to tell afterwards what it wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Watch {
+    Filled(Span, Filled),
+    /// Whatever differs from the input that starts at this index of `inputs.bytes`.
+    Changed(Span, u32),
+    /// The buffers that follow belong to the message with this index. If the result counts it, its length is at `offset`.
+    Message {
+        index: u32,
+        offset: u32,
+    },
+}
+
+impl Packet {
+    /// A call without buffers.
+    pub fn plain(nr: u64, args: [u64; 6]) -> Packet {
+        let inputs = Pieces::default();
+        Packet { nr, args, relative_args: 0, size: 0, inputs, relative_words: Vec::new(), watches: Vec::new() }
+    }
+
+    /// A call in which `args[arg]` points at these bytes.
+    pub fn with_input(nr: u64, mut args: [u64; 6], arg: usize, bytes: &[u8]) -> Packet {
+        args[arg] = 0;
+        let size = u32::try_from(bytes.len()).unwrap_or(u32::MAX);
+        let mut packet = Packet { relative_args: 1 << arg, size, ..Packet::plain(nr, args) };
+        packet.inputs.push(Span { offset: 0, len: size }, bytes);
+        packet
+    }
+
+    pub fn nr(&self) -> u64 {
+        self.nr
+    }
+
+    /// The arguments, of which only those that are not pointers mean anything before [`Packet::lay_out`].
+    pub fn args(&self) -> &[u64; 6] {
+        &self.args
+    }
+
+    /// The bytes of scratch memory that the call needs: [`MAX_SIZE`] at most.
+    pub fn size(&self) -> u64 {
+        u64::from(self.size).min(MAX_SIZE)
+    }
+
+    /// Writes the inputs to scratch memory at `base`, which is the start of a page, and gives the call's arguments.
+    /// Fails if the packet is malformed or the memory is not there.
+    pub fn lay_out(&self, base: u64, scratch: &impl Memory) -> Option<[u64; 6]> {
+        if !self.fits_at(base) {
+            return None;
+        }
+        let mut bytes = Cow::from(&self.inputs.bytes);
+        for &at in &self.relative_words {
+            let word = bytes.to_mut().get_mut(at as usize..)?.first_chunk_mut()?;
+            *word = u64::from_le_bytes(*word).wrapping_add(base).to_le_bytes();
+        }
+        let written = match self.inputs.spans[..] {
+            [] => true,
+            [span] => scratch.write(base + u64::from(span.offset), &bytes) == bytes.len(),
+            _ => {
+                let place = |(span, bytes): (Span, _)| (base + u64::from(span.offset), bytes);
+                scratch.write_all(&split(&self.inputs.spans, &bytes).map(place).collect::<Vec<_>>())
+            }
+        };
+        let relocate = |i: usize| self.args[i].wrapping_add(if self.relative_args & (1 << i) == 0 { 0 } else { base });
+        written.then(|| std::array::from_fn(relocate))
+    }
+
+    /// Collects what the kernel wrote in a call that was laid out at `base` and returned `result`.
+    pub fn gather(&self, base: u64, result: i64, scratch: &impl Memory) -> Outputs {
+        let mut reader = Reader { base, scratch, pieces: Pieces::default() };
+        if !self.fits_at(base) {
+            return Outputs::default();
+        }
+        let succeeded = !(-4095..0).contains(&result);
+        let count = result.max(0) as u64;
+        let mut bytes_left = count;
+        for watch in &self.watches {
+            match *watch {
+                Watch::Changed(span, at) => reader.changes(span, &self.inputs.bytes[at as usize..]),
+                Watch::Message { index, offset } => {
+                    bytes_left = if u64::from(index) < count { reader.word(offset).into() } else { 0 };
+                }
+                Watch::Filled(..) if !succeeded => {}
+                Watch::Filled(span, Filled::All) => reader.start(span, u64::MAX),
+                Watch::Filled(span, Filled::Items(size)) => reader.start(span, count.saturating_mul(size.into())),
+                Watch::Filled(span, Filled::After(header)) => reader.start(span, count + u64::from(header)),
+                Watch::Filled(span, Filled::Entries) => reader.entries(span, count),
+                Watch::Filled(span, Filled::Bytes) => {
+                    reader.start(span, bytes_left);
+                    bytes_left = bytes_left.saturating_sub(span.len.into());
+                }
+            }
+        }
+        Outputs(reader.pieces)
+    }
+
+    fn fits_at(&self, base: u64) -> bool {
+        let size = u64::from(self.size);
+        let mut watched = 0;
+        let mut watch_fits = |watch: &Watch| match *watch {
+            Watch::Filled(span, _) => {
+                watched += u64::from(span.len);
+                span.end() <= size
+            }
+            Watch::Changed(span, at) => {
+                watched += u64::from(span.len);
+                span.end() <= size && Span { offset: at, ..span }.end() <= self.inputs.bytes.len() as u64
+            }
+            Watch::Message { offset, .. } => Span { offset, len: 4 }.end() <= size,
+        };
+        size <= MAX_SIZE
+            && base.checked_add(size).is_some()
+            && self.inputs.is_whole()
+            && self.inputs.spans.iter().all(|span| span.end() <= size)
+            && self.watches.iter().all(&mut watch_fits)
+            && watched <= size
+    }
+}
+
+/// Copies parts of scratch memory into `pieces`.
+struct Reader<'a, M> {
+    base: u64,
+    scratch: &'a M,
+    pieces: Pieces,
+}
+
+impl<M: Memory> Reader<'_, M> {
+    /// Takes the first `len` bytes of the span, or all if it has fewer.
+    fn start(&mut self, span: Span, len: u64) {
+        let (at, len) = (self.pieces.bytes.len(), len.min(span.len.into()) as usize);
+        if len > 0 {
+            self.pieces.bytes.resize(at + len, 0);
+            let len = self.scratch.read(self.base + u64::from(span.offset), &mut self.pieces.bytes[at..]);
+            self.pieces.bytes.truncate(at + len);
+            self.pieces.spans.push(span.part(0..len));
+        }
+    }
+
+    fn changes(&mut self, span: Span, before: &[u8]) {
+        let after = self.copy(span, u64::MAX);
+        let mut from = 0;
+        while let Some(start) = (from..after.len()).find(|&i| after[i] != before[i]) {
+            from = (start..after.len()).find(|&i| after[i] == before[i]).unwrap_or(after.len());
+            self.pieces.push(span.part(start..from), &after[start..from]);
+        }
+    }
+
+    /// Takes each `linux_dirent64` up to the end of its name.
+    fn entries(&mut self, span: Span, len: u64) {
+        const RECORD_LEN: usize = 16;
+        const NAME: usize = 19;
+        let bytes = self.copy(span, len);
+        let mut start = 0;
+        while let Some(header) = bytes.get(start..start + NAME) {
+            let record_len = usize::from(u16::from_le_bytes([header[RECORD_LEN], header[RECORD_LEN + 1]]));
+            let name = bytes.get(start + NAME..start + record_len);
+            let Some(name_len) = name.and_then(|name| name.iter().position(|&byte| byte == 0)) else { break };
+            let written = start..start + NAME + name_len + 1;
+            self.pieces.push(span.part(written.clone()), &bytes[written]);
+            start += record_len;
+        }
+    }
+
+    fn word(&self, offset: u32) -> u32 {
+        let mut word = [0; 4];
+        self.scratch.read(self.base + u64::from(offset), &mut word);
+        u32::from_le_bytes(word)
+    }
+
+    fn copy(&self, span: Span, len: u64) -> Vec<u8> {
+        let mut bytes = vec![0; len.min(span.len.into()) as usize];
+        let len = self.scratch.read(self.base + u64::from(span.offset), &mut bytes);
+        bytes.truncate(len);
+        bytes
+    }
+}
