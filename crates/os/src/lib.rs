@@ -1,4 +1,6 @@
 //! Safe wrappers around the kernel's interfaces.
 #![allow(unsafe_code)]
 pub mod cgroup;
+pub mod inherit;
+pub mod namespaces;
 pub mod tcp;

@@ -1,0 +1,149 @@
+//! What one process inherits from another: forking, and keeping or shedding signal state and descriptors.
+
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::ptr;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::process::Pid;
+
+/// Rust's runtime ignores SIGPIPE before `main`, and `Command` then resets it, so the caller's choice is noted first.
+static CALLER_IGNORED_SIGPIPE: AtomicBool = AtomicBool::new(false);
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = note_sigpipe;
+
+extern "C" fn note_sigpipe() {
+    CALLER_IGNORED_SIGPIPE.store(set_ignored(libc::SIGPIPE, true), Ordering::Relaxed);
+}
+
+/// Has a signal ignored or left to its default, and tells whether it was ignored before.
+fn set_ignored(signal: i32, ignored: bool) -> bool {
+    // SAFETY: neither disposition runs any code of ours.
+    unsafe { libc::signal(signal, if ignored { libc::SIG_IGN } else { libc::SIG_DFL }) == libc::SIG_IGN }
+}
+
+/// Becomes `command`, which gets SIGPIPE as this process got it. Returns only on failure.
+pub fn exec(command: &mut Command) -> io::Error {
+    let restore = || {
+        set_ignored(libc::SIGPIPE, CALLER_IGNORED_SIGPIPE.load(Ordering::Relaxed));
+        Ok(())
+    };
+    // SAFETY: the closure makes one async-signal-safe call.
+    unsafe { command.pre_exec(restore) }.exec()
+}
+
+/// Proof that the process had one thread, as it must to [`fork`](OneThread::fork). Do not start one while holding it.
+pub struct OneThread(());
+
+impl OneThread {
+    /// Needs a `/proc` that shows the caller.
+    pub fn check() -> io::Result<OneThread> {
+        match std::fs::read_dir("/proc/self/task")?.count() {
+            1 => Ok(OneThread(())),
+            _ => Err(io::Error::other("cannot fork a process that has threads")),
+        }
+    }
+
+    /// The child's PID, or `None` in the child.
+    pub fn fork(self) -> io::Result<Option<Pid>> {
+        // SAFETY: there is no other thread, so no lock is held that the child would find taken for ever.
+        match unsafe { libc::fork() } {
+            -1 => Err(io::Error::last_os_error()),
+            pid => Ok(Pid::from_raw(pid)),
+        }
+    }
+}
+
+/// Starts afresh, as a service does: no signal ignored or blocked, and no inherited descriptor but the standard three.
+pub fn shed_inheritance() -> io::Result<()> {
+    for signal in (1..=libc::SIGRTMAX()).filter(|&signal| signal != libc::SIGPIPE) {
+        set_ignored(signal, false);
+    }
+    set_mask(&signal_set(libc::sigemptyset));
+    let entries = std::fs::read_dir("/proc/self/fd")?.flatten();
+    for descriptor in entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok()).filter(|&fd| fd > 2) {
+        // SAFETY: whatever this program opens is close-on-exec, so a descriptor that is not has no owner in it.
+        unsafe {
+            if libc::fcntl(descriptor, libc::F_GETFD) == 0 {
+                libc::close(descriptor);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// While this is held no signal is delivered; each is fetched with [`HeldSignals::next`].
+pub struct HeldSignals {
+    mask: libc::sigset_t,
+    ignored_sigchld: bool,
+}
+
+pub struct Arrival {
+    pub signal: i32,
+    /// Sent by the kernel, as a terminal's signals are, and not by a process.
+    pub from_kernel: bool,
+}
+
+impl HeldSignals {
+    pub fn hold() -> HeldSignals {
+        // With SIGCHLD ignored, children could not be waited for.
+        HeldSignals {
+            mask: set_mask(&signal_set(libc::sigfillset)),
+            ignored_sigchld: set_ignored(libc::SIGCHLD, false),
+        }
+    }
+
+    /// Puts everything back as it was.
+    pub fn release(self) {
+        set_ignored(libc::SIGCHLD, self.ignored_sigchld);
+        set_mask(&self.mask);
+    }
+
+    pub fn next(&self) -> Arrival {
+        let all = signal_set(libc::sigfillset);
+        loop {
+            let mut info = MaybeUninit::<libc::siginfo_t>::zeroed();
+            // SAFETY: both pointers are to live values of the right types, and a zeroed siginfo_t is a valid one.
+            let (signal, info) = unsafe { (libc::sigwaitinfo(&all, info.as_mut_ptr()), info.assume_init()) };
+            if signal > 0 {
+                return Arrival { signal, from_kernel: info.si_code == libc::SI_KERNEL };
+            }
+        }
+    }
+
+    /// Lets one signal have its usual effect on this process. For a stop, it returns when the process is continued.
+    pub fn suffer(&self, signal: i32) {
+        send_signal(std::process::id() as i32, signal);
+        let mut others = signal_set(libc::sigfillset);
+        // SAFETY: `others` is an initialised set.
+        unsafe { libc::sigdelset(&mut others, signal) };
+        set_mask(&set_mask(&others));
+    }
+}
+
+/// `kill(2)`, for any signal, real-time ones included. That the target is gone is no error.
+pub fn send_signal(target: i32, signal: i32) {
+    // SAFETY: the call takes no pointers.
+    unsafe { libc::kill(target, signal) };
+}
+
+fn signal_set(fill: unsafe extern "C" fn(*mut libc::sigset_t) -> i32) -> libc::sigset_t {
+    let mut set = MaybeUninit::zeroed();
+    // SAFETY: a zeroed set is valid, and `fill` is sigfillset or sigemptyset, which write only to it.
+    unsafe {
+        fill(set.as_mut_ptr());
+        set.assume_init()
+    }
+}
+
+/// Returns the mask that was in force.
+fn set_mask(mask: &libc::sigset_t) -> libc::sigset_t {
+    let mut old = signal_set(libc::sigemptyset);
+    // SAFETY: both pointers are to initialised sets.
+    unsafe { libc::sigprocmask(libc::SIG_SETMASK, mask, ptr::from_mut(&mut old)) };
+    old
+}
