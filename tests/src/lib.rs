@@ -12,11 +12,15 @@
 mod job;
 mod lab;
 mod node;
+mod programs;
+mod travel;
 mod wait;
 
 pub use job::{Job, Launch, Outcome};
 pub use lab::{Lab, LabBuilder, roam_binary};
 pub use libc::{SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGPWR, SIGSTOP, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2};
 pub use node::{Node, Process};
+pub use programs::program;
 pub use serde_json::Value;
+pub use travel::Travel;
 pub use wait::{PATIENCE, millis, seconds, wait_for, wait_until};

@@ -1,1 +1,12 @@
 //! The tests that drive the `roam` binary in a lab: one program, so that it is linked once, and a module per topic.
+
+mod bad_input;
+mod blocking_calls;
+mod clocks;
+mod host_loss;
+mod moves;
+mod real_programs;
+mod sandbox;
+mod small_programs;
+mod split;
+mod terminal;

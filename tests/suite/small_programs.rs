@@ -1,0 +1,58 @@
+//! Each program of `tests/programs` passes natively, away, moved at every call and moved by the clock, with the same
+//! output every time.
+
+use roam_tests::{Lab, program};
+
+fn passes_everywhere(name: &str, reasons_for_home: &[&str]) {
+    let lab = Lab::with_nodes(3);
+    let home = lab.node(0);
+    home.install(&program(name));
+    let path = format!("/home/{name}");
+    let native = home.exec(&[&path]).ok();
+    assert!(native.ends_with("passed"), "{native}");
+
+    // The shortest program makes some ten calls that only home can answer while it loads.
+    for (options, least_moves) in [("--on n1", 1), ("--shuffle 0", 4), ("--shuffle 20", 1)] {
+        assert_eq!(home.run(options, &path).wait().ok(), native, "under {options}");
+        let travel = home.last_travel();
+        travel.assert_was_away(reasons_for_home);
+        assert!(travel.moves >= least_moves, "under {options}: {travel:?}");
+    }
+}
+
+/// A module for each folder and a test for each program. Brackets hold the reasons for which it may go home.
+macro_rules! programs {
+    ($($folder:ident: $($name:ident $([$($reason:literal),+])?),+;)+) => {
+        $(mod $folder {
+            $(#[test]
+            fn $name() {
+                super::passes_everywhere(stringify!($name), &[$($($reason),+)?]);
+            })+
+        })+
+
+        #[test]
+        fn every_program_has_a_test() {
+            let folders = [$((stringify!($folder), [$(stringify!($name)),+].len())),+];
+            for (folder, tests) in folders {
+                let sources = std::fs::read_dir(format!("{}/programs/{folder}", env!("CARGO_MANIFEST_DIR")));
+                assert_eq!(sources.expect("list a folder").count(), tests, "in {folder}");
+            }
+        }
+    };
+}
+
+programs! {
+    cpu: floating_point, general_registers, restartable_sequences, segment_bases, vector_registers;
+    memory: bad_pointers, libraries, memory_advice, private_file_mappings, program_break, protections, remapping,
+        sparse_memory, stack_growth;
+    files: appends, descriptors, directories, file_io, file_locks, large_transfers, pipes, readiness, terminal;
+    signals: alternate_stack, fatal_signals, handled_faults, handler_flags, handlers, ignored_signals,
+        pending_signals, restarts, signal_stream, signals_from_writes, stop_and_continue, waiting_for_signals;
+    time: causal_time, clocks, cpu_limit, cpu_timers, cpu_usage, sleeps, time_stamp_counter, vsyscall, wall_timers;
+    processes: executing, forking, identity, orphans, proc_self, rare_calls ["1000", "mlock", "munlock", "io_"],
+        resource_limits, small_state, spawning, static_binary, vforking, waiting;
+    threads: blocked_threads, condition_variables, mutexes, robust_and_inheriting_locks, thread_churn, thread_fates,
+        thread_signals, thread_state;
+    ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings ["shared"],
+        shared_memory ["shared", "shm"], unix_sockets;
+}

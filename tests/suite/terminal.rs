@@ -1,0 +1,93 @@
+//! Job control and reading in an interactive bash on a pty, with the foreground job away.
+
+use roam_tests::{Job, Lab, PATIENCE, program, wait_until};
+
+const PROMPT: &str = "bash> ";
+
+/// `script` makes the pty, and passes on to it every byte that it is sent.
+struct Terminal {
+    job: Job,
+    seen: usize,
+}
+
+impl Terminal {
+    fn open(lab: &Lab, launcher: &str) -> Terminal {
+        let bash = format!("PS1='{PROMPT}' exec {launcher} bash --norc --noprofile -i");
+        let job = lab.node(0).command(&["script", "-qec", &bash, "/dev/null"]).env("TERM", "dumb").spawn();
+        let mut terminal = Terminal { job, seen: 0 };
+        terminal.expect(PROMPT);
+        terminal
+    }
+
+    /// Waits for `text` after all that was expected before, and returns what came in between.
+    #[track_caller]
+    fn expect(&mut self, text: &str) -> String {
+        let start = std::time::Instant::now();
+        let rest = || self.job.stdout().split_off(self.seen);
+        wait_until(text, PATIENCE * 2, || rest().contains(text) || start.elapsed() > PATIENCE);
+        let rest = rest();
+        let (before, _) = rest.split_once(text).unwrap_or_else(|| panic!("no {text:?} in:\n{}", self.job.stdout()));
+        self.seen += before.len() + text.len();
+        before.to_owned()
+    }
+
+    #[track_caller]
+    fn press(&mut self, keys: &str, answer: &str) {
+        self.job.send(keys);
+        self.expect(answer);
+    }
+
+    #[track_caller]
+    fn start(&mut self, command: &str) -> i32 {
+        self.press(&format!("{command}\n"), "ready ");
+        self.expect("\r\n").parse().expect("a PID")
+    }
+}
+
+/// `outer` starts the shell and `inner` its commands: one of them is roam.
+fn job_control_works(outer: &str, inner: &str) {
+    let lab = Lab::with_nodes(2);
+    let (home, host) = (lab.node(0), lab.node(1));
+    home.install(&program("spin"));
+    home.install(&program("hold_memory"));
+    let mut terminal = Terminal::open(&lab, outer);
+    let listed_as = |pid: i32, state: &str| {
+        let listed = || home.ps().iter().any(|row| row["pid"] == pid && row["node"] == "n1" && row["state"] == state);
+        wait_until(&format!("{pid} to be {state} on n1"), PATIENCE, listed);
+    };
+
+    let pid = terminal.start(&format!("{inner} spin"));
+    listed_as(pid, "running");
+    terminal.press("\x1a", "Stopped");
+    terminal.expect(PROMPT);
+    listed_as(pid, "stopped");
+    let before = host.cpu_seconds();
+    terminal.press("fg\n", "spin");
+    wait_until("the job to go on", PATIENCE, || host.cpu_seconds() > before + 0.5);
+    terminal.press("\x03", PROMPT);
+    terminal.press("echo status $?\n", "status 130");
+
+    let pid = terminal.start(&format!("{inner} hold_memory 1"));
+    terminal.press("a line\n", "intact");
+    listed_as(pid, "sleeping");
+    terminal.press("\x1a", "Stopped");
+    terminal.expect(PROMPT);
+    // In the background its read stops it again.
+    terminal.press("bg; wait %1; echo status $?\n", "status 149");
+    terminal.press("fg\n", "hold_memory 1");
+    terminal.press("another\n", "intact");
+    assert_eq!(home.place_of(pid).as_deref(), Some("n1"));
+    terminal.press("\x04", PROMPT);
+    terminal.job.send("exit\n");
+    terminal.job.wait().ok();
+}
+
+#[test]
+fn ctrl_c_ctrl_z_fg_and_reading_work_for_a_job_that_is_away() {
+    job_control_works("", "roam run --on n1");
+}
+
+#[test]
+fn ctrl_c_ctrl_z_fg_and_reading_work_when_the_shell_itself_is_away() {
+    job_control_works("roam run --on n1", "");
+}
