@@ -1,0 +1,78 @@
+//! What the split itself costs: in speed, for each forwarded call, and for each move.
+
+use anyhow::Result;
+use roam_tests::{Lab, Outcome};
+
+use crate::timed::seconds_for;
+use crate::workload::{Plan, Workload};
+use crate::{machine, median};
+
+const REPEATS: usize = 5;
+const SPEED_SECONDS: f64 = 5.0;
+
+/// Each run under roam follows a native run on the node that does the computing. Starting and leaving are counted.
+pub fn speed() -> Result<()> {
+    println!("speed: one CPU-bound process of {SPEED_SECONDS} s and 1 MB; lab; median of {REPEATS} pairs of runs");
+    let lab = Lab::with_nodes(2);
+    lab.nodes().for_each(machine::install_workloads);
+    let steps = Plan::calibrate(lab.node(0), Workload::Sweep, 1, SPEED_SECONDS)?.steps;
+    let command = format!("./sweep_point 1 0 {steps} 1 >>results");
+
+    for (place, node, launcher) in [("at home", 0, "roam run"), ("away", 1, "roam run --on n1")] {
+        let mut ratios = Vec::new();
+        for _ in 0..REPEATS {
+            let native = seconds_for(lab.node(node), &command)?;
+            ratios.push(native / seconds_for(lab.node(0), &format!("{launcher} {command}"))?);
+        }
+        println!("  {place:8} {:.3} of native speed", median(ratios));
+    }
+    let results = lab.node(0).read("results");
+    let last = results.lines().rev().take(3 * REPEATS).collect::<Vec<_>>();
+    anyhow::ensure!(last.iter().all(|line| *line == last[0]), "the results differ: {last:?}");
+    Ok(())
+}
+
+pub fn call() {
+    println!("call: median round trip from n1 to n0; lab, unshaped links");
+    let lab = Lab::with_nodes(2);
+    lab.nodes().for_each(machine::install_workloads);
+    let (home, host) = (lab.node(0), lab.node(1));
+    let microseconds = |outcome: Outcome| outcome.ok().parse::<f64>().expect("microseconds");
+
+    let echo = home.spawn("exec round_trip echo");
+    echo.next_line();
+    let tcp = microseconds(host.exec(&["round_trip", &home.address()]));
+    println!("  bare TCP, 64 bytes  {tcp:6.1} us");
+    for call in ["write", "fcntl"] {
+        let native = microseconds(home.exec(&["round_trip", call]));
+        let away = microseconds(home.run_on(1, &format!("round_trip {call}")).wait());
+        home.last_travel().assert_was_away(&[]);
+        println!("  forwarded {call}     {away:6.1} us, {:.1} times bare TCP; natively {native:.1} us", away / tcp);
+    }
+}
+
+pub fn moves(link: &str) {
+    const ROUTE: [(&str, &str); 3] = [("home to host", "n1"), ("host to host", "n2"), ("host to home", "n0")];
+    let mut links = vec!["unshaped", link];
+    links.dedup();
+    for link in links {
+        println!("move: a process with incompressible memory; lab, {link} links, cold caches; median of 3");
+        for megabytes in [1, 800] {
+            let trips: Vec<_> = (0..3)
+                .map(|_| {
+                    let lab = machine::with_link(Lab::builder(3), link).up();
+                    let (job, pid) = lab.node(0).start_program("", &format!("hold_memory {megabytes}"));
+                    let moves = ROUTE.map(|(_, to)| lab.node(0).move_to(pid, to));
+                    job.assert_intact();
+                    moves
+                })
+                .collect();
+            for (leg, (name, _)) in ROUTE.iter().enumerate() {
+                let of =
+                    |field| median(trips.iter().map(|trip| trip[leg][field].as_f64().expect("a number")).collect());
+                let (total, frozen, sent) = (of("total_ms"), of("frozen_ms"), of("bytes_sent") / 1048576.0);
+                println!("  {megabytes:3} MB, {name} {total:8.1} ms, frozen {frozen:8.1} ms, {sent:6.1} MB sent");
+            }
+        }
+    }
+}

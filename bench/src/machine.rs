@@ -1,0 +1,32 @@
+//! What this machine has to offer, and the programs built on it for a lab to run.
+
+use std::path::Path;
+use std::process::Command;
+use std::{fs, thread};
+
+use roam_tests::{LabBuilder, Launch, Node};
+
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub fn free_megabytes() -> usize {
+    let report = fs::read_to_string("/proc/meminfo").expect("read /proc/meminfo");
+    let field = report.lines().find_map(|line| line.strip_prefix("MemAvailable:")).expect("MemAvailable");
+    field.trim_end_matches("kB").trim().parse::<usize>().expect("kilobytes") / 1024
+}
+
+pub fn with_link(lab: LabBuilder, rate: &str) -> LabBuilder {
+    if rate == "unshaped" { lab } else { lab.link(rate) }
+}
+
+/// Builds the workloads, and puts them on this node alone.
+pub fn install_workloads(node: Node) {
+    let bench = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut make = Command::new("make");
+    make.current_dir(bench.join("workloads")).arg("--silent").env_remove("MAKEFLAGS");
+    Launch::new(make).finish().ok();
+    for file in fs::read_dir(bench.join("../target/workloads")).expect("list the workloads") {
+        node.install(&file.expect("list the workloads").path());
+    }
+}

@@ -1,0 +1,102 @@
+//! `make bench` and `make demo`. Both drive the real binary in a lab, through the tests' harness.
+//!
+//! Build it without `--release`: a panic must unwind to take the lab down, and nothing here is timed.
+
+mod costs;
+mod demo;
+mod efficiency;
+mod machine;
+mod timed;
+mod workload;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Parser, ValueEnum};
+
+use crate::workload::Workload;
+
+/// Measures roam in a lab on this machine, and prints the headline figure last. Needs root.
+#[derive(Parser)]
+struct Options {
+    /// What to measure. The default is everything but the demo
+    parts: Vec<Part>,
+    #[command(flatten)]
+    size: Size,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Part {
+    /// CPU-bound code, at home and away, against its native speed
+    Speed,
+    /// A forwarded call beside a bare TCP round trip
+    Call,
+    /// Moves of 1 MB and 800 MB
+    Move,
+    /// Children forked from one large table
+    Farm,
+    /// Python's multiprocessing.Pool with numpy
+    Pool,
+    /// 5,000 mixed calls a CPU second
+    Chatty,
+    /// 5,000 appends to one log a CPU second
+    ChattyAppends,
+    /// Independent programs started by a shell loop
+    Sweep,
+    /// A Monte Carlo job on one node alone, and then under roam
+    Demo,
+}
+
+#[derive(Args)]
+struct Size {
+    /// Nodes in the cluster [default: three quarters of the machine's cores, from 2 to 24]
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// Cores of each node
+    #[arg(long, default_value_t = 1)]
+    cpus: usize,
+    /// The rate of each node's link, or "unshaped"
+    #[arg(long, default_value = "1gbit")]
+    link: String,
+    /// Processes in the job [default: by workload, in proportion to the cluster's cores]
+    #[arg(long)]
+    processes: Option<usize>,
+    /// The mean CPU time of a process
+    #[arg(long, default_value_t = 2.0)]
+    seconds: f64,
+    /// The memory of a process
+    #[arg(long, default_value_t = 50)]
+    megabytes: usize,
+    /// Runs of each workload, each with a new seed, a new lab and its own native run
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    runs: u32,
+}
+
+fn main() -> Result<()> {
+    let Options { mut parts, size } = Options::parse();
+    if parts.is_empty() {
+        parts.extend(Part::value_variants().iter().filter(|part| **part != Part::Demo));
+    }
+    timed::end_on_interrupt()?;
+
+    let mut scores = Vec::new();
+    for part in parts {
+        match part {
+            Part::Speed => costs::speed()?,
+            Part::Call => costs::call(),
+            Part::Move => costs::moves(&size.link),
+            Part::Farm => scores.push(efficiency::measure(Workload::Farm, &size)?),
+            Part::Pool => scores.push(efficiency::measure(Workload::Pool, &size)?),
+            Part::Chatty => scores.push(efficiency::measure(Workload::Chatty, &size)?),
+            Part::ChattyAppends => scores.push(efficiency::measure(Workload::ChattyAppends, &size)?),
+            Part::Sweep => scores.push(efficiency::measure(Workload::Sweep, &size)?),
+            Part::Demo => demo::run()?,
+        }
+    }
+    efficiency::summarise(&scores);
+    ensure!(scores.iter().all(|score| score.worst > 0.0), "a run failed or gave wrong results: see above");
+    Ok(())
+}
+
+fn median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    (values[(values.len() - 1) / 2] + values[values.len() / 2]) / 2.0
+}

@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+"""A multiprocessing.Pool of AT_ONCE workers gets through TASKS numpy tasks: SEED TASKS STEPS MB AT_ONCE."""
+import multiprocessing
+import sys
+import zlib
+
+import numpy
+
+BATCH = 1000
+seed, tasks, steps, megabytes, workers = map(int, sys.argv[1:])
+
+
+def simulate(index):
+    random = numpy.random.default_rng([seed, index])
+    table = random.integers(0, 2**64, size=megabytes << 17, dtype=numpy.uint64)
+    flights = numpy.empty((100, BATCH))
+    total = 0.0
+    for _ in range(steps // BATCH):
+        positions = table[random.integers(0, table.size, size=BATCH)] * 2.0**-64
+        random.standard_exponential(out=flights)
+        flights += positions
+        total += float(numpy.sqrt(flights, out=flights).sum())
+    return f"{index} {total.hex()} {zlib.crc32(table):08x}"
+
+
+with multiprocessing.Pool(workers) as pool, open("results", "a", buffering=1) as results:
+    for line in pool.imap_unordered(simulate, range(tasks)):
+        print(line, file=results)

@@ -1,0 +1,96 @@
+// What the C workloads share: their arguments, a table of random numbers, and a Monte Carlo kernel that samples it.
+//
+// Every workload is started as `NAME SEED PROCESSES STEPS MB AT_ONCE` and appends lines to the file `results`, each
+// beginning with the number of the process that wrote it. A step is a fixed amount of work.
+#pragma once
+
+#include <err.h>
+#include <fcntl.h>
+#include <math.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+typedef struct {
+    uint64_t seed;
+    long processes, steps, megabytes, at_once;
+} Size;
+
+typedef struct {
+    uint64_t *words;
+    size_t count;
+} Table;
+
+static inline Size size_from(int argc, char **argv) {
+    if (argc != 6) errx(2, "expected SEED PROCESSES STEPS MB AT_ONCE");
+    return (Size){atol(argv[1]), atol(argv[2]), atol(argv[3]), atol(argv[4]), atol(argv[5])};
+}
+
+static inline uint64_t next_random(uint64_t *state) {
+    uint64_t z = *state += 0x9e3779b97f4a7c15;
+    z = (z ^ z >> 30) * 0xbf58476d1ce4e5b9;
+    z = (z ^ z >> 27) * 0x94d049bb133111eb;
+    return z ^ z >> 31;
+}
+
+// A stream of random numbers that has nothing in common with that of any other seed or index.
+static inline uint64_t stream(uint64_t seed, long index) {
+    uint64_t mixed = next_random(&seed) + index;
+    return next_random(&mixed);
+}
+
+static inline Table random_table(long megabytes, uint64_t *state) {
+    Table table = {malloc(megabytes << 20), (megabytes << 20) / sizeof(uint64_t)};
+    if (!table.words) err(1, "allocate %ld MB", megabytes);
+    for (size_t i = 0; i < table.count; i++) table.words[i] = next_random(state);
+    return table;
+}
+
+static inline uint64_t checksum(Table table) {
+    uint64_t sum = 0;
+    for (size_t i = 0; i < table.count; i++) sum = sum * 31 + table.words[i];
+    return sum;
+}
+
+// Each step follows one particle from a random entry of the table, and takes about a microsecond.
+static inline double simulate(Table table, long steps, uint64_t *state) {
+    double total = 0;
+    for (long step = 0; step < steps; step++) {
+        double position = table.words[next_random(state) % table.count] * 0x1p-64;
+        for (int flight = 0; flight < 100; flight++)
+            position = sqrt(position - log(((next_random(state) >> 11) + 1) * 0x1p-53));
+        total += position;
+    }
+    return total;
+}
+
+static inline int open_results(void) {
+    int results = open("results", O_WRONLY | O_CREAT | O_APPEND, 0644);
+    if (results < 0) err(1, "open the results");
+    return results;
+}
+
+static inline void report(int results, long index, double total, uint64_t sum) {
+    if (dprintf(results, "%ld %a %016lx\n", index, total, sum) < 0) err(1, "append a result");
+}
+
+static inline void reap(void) {
+    int status;
+    if (wait(&status) < 0) err(1, "wait");
+    if (status != 0) errx(1, "a child ended with wait status %d", status);
+}
+
+// Returns in each child with its index. The parent waits for them all and exits.
+static inline long fork_children(Size size) {
+    long running = 0;
+    for (long index = 0; index < size.processes; index++, running++) {
+        if (running == size.at_once) reap(), running--;
+        pid_t child = fork();
+        if (child < 0) err(1, "fork");
+        if (child == 0) return index;
+    }
+    while (running-- > 0) reap();
+    exit(0);
+}
