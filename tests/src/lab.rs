@@ -1,8 +1,10 @@
 //! A lab that lasts as long as a test.
 
+use std::ffi::OsStr;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::{env, fs, thread};
+use std::process::{Child, Command, Stdio};
+use std::{env, fs, io, thread};
 
 use tempfile::TempDir;
 
@@ -79,6 +81,8 @@ impl LabBuilder {
 pub struct Lab {
     folder: TempDir,
     nodes: usize,
+    /// Takes the lab down when its input ends, which happens even if the test is killed.
+    janitor: Child,
 }
 
 impl Lab {
@@ -95,7 +99,10 @@ impl Lab {
     /// Only the folder, for tests of `roam lab up` itself.
     pub fn not_up(nodes: usize) -> Lab {
         let folder = tempfile::Builder::new().prefix("roam-test-").tempdir_in("/var/tmp").expect("make a lab folder");
-        Lab { folder, nodes }
+        let mut janitor = on_machine(folder.path(), "sh");
+        janitor.args(["-c", r#"read _; "$ROAM_BIN" lab down && rm -rf "$ROAM_LAB""#]).process_group(0);
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        Lab { folder, nodes, janitor: janitor.spawn().expect("start sh") }
     }
 
     /// `$ROAM_LAB`.
@@ -114,9 +121,15 @@ impl Lab {
 
     /// `roam lab WORDS...`.
     pub fn command(&self, words: &[&str]) -> Launch {
-        let mut command = Command::new(roam_binary());
-        command.env_clear().envs(ENVIRONMENT).envs(env::vars_os().filter(|(name, _)| name == "ROAM_LOG"));
-        command.env("ROAM_LAB", self.folder()).arg("lab").args(words);
+        let mut command = on_machine(self.folder(), roam_binary());
+        command.arg("lab").args(words);
+        Launch::new(command)
+    }
+
+    /// A bash script that runs outside the nodes, with `$ROAM_LAB` and `$ROAM_BIN` set.
+    pub fn outside(&self, script: &str) -> Launch {
+        let mut command = on_machine(self.folder(), "bash");
+        command.args(["-c", script]);
         Launch::new(command)
     }
 
@@ -157,10 +170,18 @@ impl Drop for Lab {
         if thread::panicking() {
             self.print_logs();
         }
-        let down = self.command(&["down"]).into_command().output().expect("start `roam lab down`");
-        eprint!("{}", String::from_utf8_lossy(&down.stderr));
-        assert!(down.status.success() || thread::panicking(), "`roam lab down` failed");
+        self.janitor.stdin = None;
+        let complaint = io::read_to_string(self.janitor.stderr.take().expect("a pipe")).unwrap_or_default();
+        let succeeded = self.janitor.wait().is_ok_and(|status| status.success());
+        assert!(succeeded || thread::panicking(), "`roam lab down` failed: {complaint}");
     }
+}
+
+fn on_machine(folder: &Path, program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new(program);
+    command.env_clear().envs(ENVIRONMENT).envs(env::vars_os().filter(|(name, _)| name == "ROAM_LOG"));
+    command.env("ROAM_LAB", folder).env("ROAM_BIN", roam_binary());
+    command
 }
 
 fn group(nodes: &[usize]) -> String {

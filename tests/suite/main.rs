@@ -4,6 +4,7 @@ mod bad_input;
 mod blocking_calls;
 mod clocks;
 mod host_loss;
+mod lab;
 mod moves;
 mod real_programs;
 mod sandbox;

@@ -1,0 +1,29 @@
+# Everything is built in the release profile: the tests drive the binary that users get.
+
+export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:/usr/sbin:/sbin
+
+# A test keeps about two cores busy, and two tests can share the smallest machine.
+TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))
+# Passed to cargo-nextest: `make test ONLY=lab::` runs the tests whose names contain that.
+ONLY ?=
+
+.NOTPARALLEL:
+.PHONY: build test lint packages tools
+
+build:
+	@scripts/install-missing build
+	cargo build --release --locked
+
+test: packages tools lint build
+	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) $(ONLY)
+
+lint: tools
+	cargo fmt --all --check
+	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	cargo deny --locked check licenses bans sources
+
+packages:
+	@scripts/install-missing build lab test
+
+tools:
+	@scripts/install-missing build tools
