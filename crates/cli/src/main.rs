@@ -1,3 +1,122 @@
-//! The `roam` binary.
+//! The `roam` binary: the commands, and which part of roam carries out each.
 
-fn main() {}
+mod client;
+mod listings;
+mod run;
+mod service;
+mod table;
+
+use std::io::{self, ErrorKind};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Parser, Subcommand};
+use roam_protocol::local::{Destination, Request};
+use roam_protocol::{NodeId, Pid};
+
+/// Runs ordinary programs on your own workstation while their processes spread over idle machines.
+#[derive(Parser)]
+#[command(name = "roam", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Become a command whose processes may move to other nodes
+    Run(run::Run),
+    /// List the processes of this home's jobs
+    Ps(Format),
+    /// List this home's running and recent jobs
+    Jobs(Format),
+    /// Move a process now, and wait until it has arrived
+    Move {
+        pid: i32,
+        /// A node's name, or `home`
+        node: String,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Say why a process is where it is
+    Why {
+        pid: i32,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// List what has happened to this home's processes
+    Events {
+        /// Go on with each new event
+        #[arg(long, short)]
+        follow: bool,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// List the cluster as this node sees it
+    Nodes(Format),
+    /// Print how many processes can compute at once, for `make -j$(roam slots)`
+    Slots(Format),
+    /// Take no more guests on this node, and send away those that it has
+    Drain,
+    /// Take guests again
+    Undrain,
+    /// Be a node of the cluster
+    Daemon(Box<roam_daemon::Settings>),
+    #[command(subcommand)]
+    Lab(roam_lab::Command),
+    /// Started by the daemon for each job whose home this is
+    #[command(hide = true)]
+    Keeper,
+    /// Started by the daemon for each job that it hosts
+    #[command(hide = true)]
+    Runner,
+}
+
+#[derive(Args, Clone, Copy)]
+struct Format {
+    /// Print JSON, for programs
+    #[arg(long)]
+    json: bool,
+}
+
+fn main() -> ExitCode {
+    let command = match Cli::try_parse() {
+        Ok(cli) => cli.command,
+        // Any other status of `roam run` could be taken for the command's own.
+        Err(error) if error.use_stderr() && std::env::args_os().nth(1).is_some_and(|word| word == "run") => {
+            let _ = error.print();
+            return ExitCode::from(run::ROAM_FAILED);
+        }
+        Err(error) => error.exit(),
+    };
+    carry_out(command).unwrap_or_else(|error| {
+        // As in `roam ps | head`.
+        if error.downcast_ref().map(io::Error::kind) != Some(ErrorKind::BrokenPipe) {
+            eprintln!("roam: {error:#}");
+        }
+        ExitCode::FAILURE
+    })
+}
+
+fn carry_out(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Run(run) => return Ok(run.become_command()),
+        Command::Ps(format) => listings::print(Request::Processes, format.json)?,
+        Command::Jobs(format) => listings::print(Request::Jobs, format.json)?,
+        Command::Move { pid, node, format } => {
+            let destination = if node == "home" { Destination::Home } else { Destination::Node(NodeId(node)) };
+            listings::print(Request::Move(Pid(pid), destination), format.json)?;
+        }
+        Command::Why { pid, format } => listings::print(Request::Why(Pid(pid)), format.json)?,
+        Command::Events { follow, format } => listings::print(Request::Events { follow }, format.json)?,
+        Command::Nodes(format) => listings::print(Request::Nodes, format.json)?,
+        Command::Slots(_) => listings::print_slots()?,
+        Command::Drain => listings::print(Request::Drain(true), false)?,
+        Command::Undrain => listings::print(Request::Drain(false), false)?,
+        Command::Daemon(settings) => service::daemon(*settings)?,
+        Command::Lab(command) => return roam_lab::run(command),
+        Command::Keeper => roam_home::keeper(service::detach(roam_daemon::KEEPER_NAME)?)?,
+        Command::Runner => roam_host::runner(service::detach(roam_daemon::RUNNER_NAME)?)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

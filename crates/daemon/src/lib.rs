@@ -1,1 +1,109 @@
-//! One node: membership, reservations, and the start of keepers and runners.
+//! One node: its place in the cluster, the room that it grants, and the keepers and runners that it starts.
+//!
+//! The daemon is on no job's data path. Keepers and runners are processes of their own, which outlive it and
+//! introduce themselves to the next one.
+
+mod commands;
+mod gossip;
+mod history;
+mod keepers;
+mod machine;
+mod members;
+mod peers;
+mod placing;
+mod runners;
+mod server;
+mod settings;
+mod spawn;
+mod state;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use roam_net::identity::Identity;
+use roam_protocol::NodeId;
+use roam_protocol::local::NodeSpec;
+pub use settings::{DEFAULT_SOCKET, Settings};
+pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, is_in_job};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::{LocalSet, spawn_local};
+
+/// All of a daemon's state. Its tasks share one thread, and none holds a borrow while it waits.
+struct Daemon {
+    spec: NodeSpec,
+    settings: Settings,
+    identity: Identity,
+    started: Instant,
+    state: state::State,
+    gossip: gossip::Gossip,
+    peers: peers::Peers,
+    placing: placing::Placing,
+    keepers: RefCell<keepers::Keepers>,
+    runners: RefCell<runners::Runners>,
+    history: RefCell<history::History>,
+}
+
+impl Daemon {
+    fn node(&self) -> &NodeId {
+        &self.spec.node
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+}
+
+/// Serves until SIGTERM or SIGINT. `flags` take precedence over the settings file.
+pub fn run(flags: Settings) -> Result<()> {
+    let settings = flags.with_file()?;
+    ensure!(rustix::process::geteuid().is_root(), "the daemon must run as root, to trace every user's jobs");
+    raise_descriptor_limit();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, serve(settings))
+}
+
+async fn serve(settings: Settings) -> Result<()> {
+    let identity = Identity::load(&settings.identity()).context("this node is not a member of a cluster")?;
+    let node = identity.node().clone();
+    if let Some(name) = &settings.name {
+        ensure!(*name == node.0, "this node is set to be called {name}, but its certificate is for {node}");
+    }
+    let state = state::State::open(&settings.state())?;
+    let listeners = server::Listeners::bind(&settings).await?;
+    let generation = state.next_generation()?;
+    let daemon = Rc::new(Daemon {
+        spec: NodeSpec { node: node.clone(), daemon_socket: settings.socket(), identity: settings.identity() },
+        identity,
+        started: Instant::now(),
+        gossip: gossip::Gossip::bind(&settings, &node, generation).await?,
+        peers: peers::Peers::default(),
+        placing: placing::Placing::new(&settings, &node, generation, state.is_draining())?,
+        keepers: RefCell::default(),
+        runners: RefCell::default(),
+        history: RefCell::default(),
+        state,
+        settings,
+    });
+    tracing::info!(%node, address = %daemon.gossip.members.borrow().own().address, "the daemon is up");
+
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    daemon.measure();
+    spawn_local(daemon.clone().watch_load());
+    spawn_local(daemon.clone().gossip());
+    spawn_local(daemon.clone().serve(listeners));
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    daemon.leave_cluster();
+    Ok(())
+}
+
+/// Keepers inherit this, and need descriptors for each of thousands of processes.
+fn raise_descriptor_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

@@ -11,13 +11,19 @@ use rustix::process::Pid;
 
 /// Rust's runtime ignores SIGPIPE before `main`, and `Command` then resets it, so the caller's choice is noted first.
 static CALLER_IGNORED_SIGPIPE: AtomicBool = AtomicBool::new(false);
+/// It also opens /dev/null in place of any standard descriptor that is closed.
+static CALLER_CLOSED: [AtomicBool; 3] = [const { AtomicBool::new(false) }; 3];
 
 #[used]
 #[unsafe(link_section = ".init_array")]
-static BEFORE_MAIN: extern "C" fn() = note_sigpipe;
+static BEFORE_MAIN: extern "C" fn() = note_inheritance;
 
-extern "C" fn note_sigpipe() {
+extern "C" fn note_inheritance() {
     CALLER_IGNORED_SIGPIPE.store(set_ignored(libc::SIGPIPE, true), Ordering::Relaxed);
+    for (descriptor, closed) in (0..).zip(&CALLER_CLOSED) {
+        // SAFETY: the call takes no pointers and changes nothing.
+        closed.store(unsafe { libc::fcntl(descriptor, libc::F_GETFD) } < 0, Ordering::Relaxed);
+    }
 }
 
 /// Has a signal ignored or left to its default, and tells whether it was ignored before.
@@ -26,13 +32,17 @@ fn set_ignored(signal: i32, ignored: bool) -> bool {
     unsafe { libc::signal(signal, if ignored { libc::SIG_IGN } else { libc::SIG_DFL }) == libc::SIG_IGN }
 }
 
-/// Becomes `command`, which gets SIGPIPE as this process got it. Returns only on failure.
+/// Becomes `command`, which gets SIGPIPE and the standard descriptors as this process got them. Returns only on failure.
 pub fn exec(command: &mut Command) -> io::Error {
     let restore = || {
         set_ignored(libc::SIGPIPE, CALLER_IGNORED_SIGPIPE.load(Ordering::Relaxed));
+        for (descriptor, _) in (0..).zip(&CALLER_CLOSED).filter(|(_, closed)| closed.load(Ordering::Relaxed)) {
+            // SAFETY: the call takes no pointers, and the descriptor stays valid for as long as this program runs.
+            unsafe { libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) };
+        }
         Ok(())
     };
-    // SAFETY: the closure makes one async-signal-safe call.
+    // SAFETY: the closure makes only async-signal-safe calls.
     unsafe { command.pre_exec(restore) }.exec()
 }
 

@@ -4,5 +4,6 @@ pub mod ids;
 pub mod listing;
 pub mod local;
 pub mod marshal;
+pub mod placement;
 
 pub use ids::{Epoch, JobKey, NodeId, Peer, Pid};

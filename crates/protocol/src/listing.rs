@@ -1,5 +1,7 @@
 //! The rows that roam's listings print. Scripts depend on the field names: add to them, never rename them.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Pid};
@@ -74,4 +76,29 @@ pub enum EventKind {
     Refused,
     Held,
     Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeRow {
+    pub name: NodeId,
+    pub address: SocketAddr,
+    pub state: NodeState,
+    pub slots: u32,
+    /// In cores: the runnable threads of its owner and its guests, and the room that it has reserved.
+    pub load: f32,
+    pub guests: u32,
+    /// What it would still grant to guests.
+    pub free_memory_bytes: u64,
+    /// Whether it is the node that made the listing.
+    pub this_node: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeState {
+    #[default]
+    Up,
+    Draining,
+    OwnerActive,
+    Down,
 }

@@ -1,10 +1,10 @@
-//! What a daemon says to the keepers and runners on its own node, and they to it.
+//! What a daemon says to the keepers, runners and commands on its own node, and they to it.
 
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use crate::listing::{Event, JobRow, MoveRow, ProcessRow};
+use crate::listing::{Event, JobRow, MoveRow, NodeRow, ProcessRow};
 use crate::{JobKey, NodeId, Peer, Pid};
 
 /// The options of `roam run`.
@@ -55,6 +55,40 @@ pub struct RunnerSpec {
 pub enum Hello {
     Keeper(KeeperSpec),
     Runner(RunnerSpec),
+    /// A `roam` command. It gets a `Result<Reply, String>`, or several if it follows events.
+    Command(Request),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered once the sender has been seized.
+    Run {
+        command: String,
+        options: RunOptions,
+    },
+    Processes,
+    Jobs,
+    Move(Pid, Destination),
+    Why(Pid),
+    Events {
+        follow: bool,
+    },
+    Nodes,
+    Drain(bool),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Seized,
+    /// The sender of `Run` is part of a job already.
+    InJob,
+    Processes(Vec<ProcessRow>),
+    Jobs(Vec<JobRow>),
+    Moved(MoveRow),
+    Why(String),
+    Events(Vec<Event>),
+    Nodes(Vec<NodeRow>),
+    Done,
 }
 
 /// Where a user wants a process.
@@ -90,6 +124,8 @@ pub enum FromKeeper {
     },
     /// The job's last word.
     Finished(JobRow),
+    /// Gives back room that no body will claim.
+    Release(Grant),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,52 @@
+//! Asking this node's daemon. Plain blocking calls, since `roam run` may have no threads and must be quick.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use roam_net::frame;
+use roam_net::local::MESSAGE_LIMIT_BYTES;
+use roam_protocol::local::{Hello, Reply, Request};
+
+/// A socket that nobody listens on was left by a daemon, which may be restarting.
+const RESTART_PATIENCE: Duration = Duration::from_secs(1);
+const HUNG_UP: &str = "the daemon stopped before it had answered; try again when it is back";
+
+pub struct Client(UnixStream);
+
+impl Client {
+    pub fn ask(request: Request) -> Result<Client> {
+        let path = std::env::var_os("ROAM_SOCKET").map_or(roam_daemon::DEFAULT_SOCKET.into(), PathBuf::from);
+        let start = Instant::now();
+        let mut socket = loop {
+            match UnixStream::connect(&path) {
+                Ok(socket) => break socket,
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused && start.elapsed() < RESTART_PATIENCE => {
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                Err(error) => {
+                    let path = path.display();
+                    return Err(anyhow!("no daemon answers at {path} ({error}); start `roam daemon` as root"));
+                }
+            }
+        };
+        socket.write_all(&frame::encode(&Hello::Command(request))?).map_err(|_| anyhow!(HUNG_UP))?;
+        Ok(Client(socket))
+    }
+
+    /// The next reply. The daemon's refusal is an error.
+    pub fn reply(&mut self) -> Result<Reply> {
+        let body = self.read_frame().map_err(|_| anyhow!(HUNG_UP))?;
+        let reply = frame::decode::<Result<Reply, String>>(&body);
+        reply.context("the daemon is of another version; restart it")?.map_err(anyhow::Error::msg)
+    }
+
+    fn read_frame(&mut self) -> io::Result<Vec<u8>> {
+        let mut header = [0; frame::HEADER_BYTES];
+        self.0.read_exact(&mut header)?;
+        let mut body = vec![0; frame::length(header, MESSAGE_LIMIT_BYTES)?];
+        self.0.read_exact(&mut body).map(|()| body)
+    }
+}

@@ -1,0 +1,114 @@
+//! Printing the daemon's replies: tables for people, JSON for programs.
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::{Result, bail};
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use roam_protocol::listing::{Event, JobRow, MoveRow, NodeRow, NodeState, ProcessRow};
+use roam_protocol::local::{Reply, Request};
+use serde::Serialize;
+
+use crate::client::Client;
+use crate::table::{self, bytes, seconds};
+
+pub fn print(request: Request, json: bool) -> Result<()> {
+    let endless = matches!(request, Request::Events { follow: true });
+    let mut client = Client::ask(request)?;
+    let out = &mut BufWriter::new(io::stdout().lock());
+    loop {
+        if json { print_json(out, client.reply()?) } else { print_text(out, client.reply()?) }?;
+        out.flush()?;
+        if !endless {
+            return Ok(());
+        }
+    }
+}
+
+/// The cores of every node that takes guests, and of this one.
+pub fn print_slots() -> Result<()> {
+    let Reply::Nodes(nodes) = Client::ask(Request::Nodes)?.reply()? else { bail!("the daemon answered out of turn") };
+    let usable = nodes.iter().filter(|node| node.state == NodeState::Up || node.this_node);
+    Ok(writeln!(io::stdout(), "{}", usable.map(|node| node.slots).sum::<u32>())?)
+}
+
+fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
+    fn line(out: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+        writeln!(out, "{}", serde_json::to_string(value)?)
+    }
+    match reply {
+        Reply::Processes(rows) => line(out, &rows),
+        Reply::Jobs(rows) => line(out, &rows),
+        Reply::Nodes(rows) => line(out, &rows),
+        Reply::Moved(row) => line(out, &row),
+        Reply::Why(reason) => line(out, &serde_json::json!({ "reason": reason })),
+        Reply::Events(events) => events.iter().try_for_each(|event| line(out, event)),
+        Reply::Seized | Reply::InJob | Reply::Done => Ok(()),
+    }
+}
+
+fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
+    match reply {
+        Reply::Processes(rows) => processes(out, rows),
+        Reply::Jobs(rows) => jobs(out, rows),
+        Reply::Nodes(rows) => nodes(out, rows),
+        Reply::Moved(MoveRow { pid, from, to, total_ms, frozen_ms, bytes_sent }) => {
+            let sent = bytes(bytes_sent);
+            writeln!(
+                out,
+                "moved {pid} from {from} to {to} in {total_ms:.1} ms: frozen for {frozen_ms:.1} ms, {sent} sent"
+            )
+        }
+        Reply::Why(reason) => writeln!(out, "{}", table::printable(&reason)),
+        Reply::Events(events) => {
+            let zone = TimeZone::system();
+            events.iter().try_for_each(|one| event(out, one, &zone))
+        }
+        Reply::Seized | Reply::InJob | Reply::Done => Ok(()),
+    }
+}
+
+fn processes(out: &mut impl Write, rows: Vec<ProcessRow>) -> io::Result<()> {
+    let headings = [">PID", ">JOB", "USER", "NODE", "STATE", ">CPU", ">MEMORY", ">MOVES", "COMMAND"];
+    let cells = |row: ProcessRow| {
+        let [pid, job, moves] = [row.pid.0 as u64, row.job, row.moves].map(|number| number.to_string());
+        let (cpu, memory) = (seconds(row.cpu_seconds), bytes(row.memory_bytes));
+        [pid, job, row.user, row.node.0, word(&row.state), cpu, memory, moves, row.command]
+    };
+    table::print(out, headings, rows.into_iter().map(cells))
+}
+
+fn jobs(out: &mut impl Write, rows: Vec<JobRow>) -> io::Result<()> {
+    let headings = [">JOB", "USER", "STATE", ">PROCESSES", ">FINISHED", ">LOST", ">MOVES", ">CPU", ">AWAY", "COMMAND"];
+    let cells = |row: JobRow| {
+        let counts = [row.job, row.processes, row.finished, row.lost, row.moves];
+        let [job, processes, finished, lost, moves] = counts.map(|count| count.to_string());
+        let state = if row.running { "running" } else { "ended" }.to_owned();
+        let (cpu, away) = (seconds(row.cpu_seconds), seconds(row.cpu_seconds_away));
+        [job, row.user, state, processes, finished, lost, moves, cpu, away, row.command]
+    };
+    table::print(out, headings, rows.into_iter().map(cells))
+}
+
+fn nodes(out: &mut impl Write, rows: Vec<NodeRow>) -> io::Result<()> {
+    let headings = ["NAME", "ADDRESS", "STATE", ">SLOTS", ">LOAD", ">GUESTS", ">FREE MEMORY"];
+    let cells = |row: NodeRow| {
+        let (slots, load, guests) = (row.slots.to_string(), format!("{:.2}", row.load), row.guests.to_string());
+        [row.name.0, row.address.to_string(), word(&row.state), slots, load, guests, bytes(row.free_memory_bytes)]
+    };
+    table::print(out, headings, rows.into_iter().map(cells))
+}
+
+fn event(out: &mut impl Write, event: &Event, zone: &TimeZone) -> io::Result<()> {
+    let time = zone.to_datetime(Timestamp::from_millisecond((event.time * 1000.0) as i64).unwrap_or_default());
+    write!(out, "{}  {:<7} {}", time.strftime("%F %T%.3f"), word(&event.kind), event.pid)?;
+    for (preposition, node) in [("from", &event.from), ("to", &event.to)] {
+        node.iter().try_for_each(|node| write!(out, " {preposition} {node}"))?;
+    }
+    writeln!(out, ": {}", table::printable(&event.reason))
+}
+
+/// A state or kind, spelt as in JSON.
+fn word(value: &impl Serialize) -> String {
+    serde_json::to_string(value).unwrap_or_default().trim_matches('"').to_owned()
+}

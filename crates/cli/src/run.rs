@@ -1,0 +1,58 @@
+//! `roam run`: being seized by a keeper, and then becoming the command with nothing else changed.
+
+use std::ffi::OsString;
+use std::io::ErrorKind;
+use std::process::{Command, ExitCode};
+
+use anyhow::{Context, Result};
+use roam_protocol::NodeId;
+use roam_protocol::local::{Reply, Request, RunOptions};
+
+use crate::client::Client;
+
+/// The statuses of `env` and `nice`.
+pub const ROAM_FAILED: u8 = 125;
+const CANNOT_EXECUTE: u8 = 126;
+const NOT_FOUND: u8 = 127;
+
+/// Listings show this much of a job's command line.
+const COMMAND_LIMIT_CHARS: usize = 1024;
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// Keep the job's processes on this node whenever they can be away
+    #[arg(long, value_name = "NODE")]
+    on: Option<String>,
+    /// Test transparency: move each process every MS milliseconds, or with 0 at every forwarded call
+    #[arg(long, value_name = "MS")]
+    shuffle: Option<u64>,
+    #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
+    command: Vec<OsString>,
+}
+
+impl Run {
+    /// Returns only on failure.
+    pub fn become_command(self) -> ExitCode {
+        if let Err(error) = self.enter_job() {
+            eprintln!("roam run: {error:#}");
+            return ExitCode::from(ROAM_FAILED);
+        }
+        let error = roam_os::inherit::exec(Command::new(&self.command[0]).args(&self.command[1..]));
+        eprintln!("roam run: {}: {error}", self.command[0].display());
+        ExitCode::from(if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_EXECUTE })
+    }
+
+    fn enter_job(&self) -> Result<()> {
+        // The daemon would say the same, but a job must go on while there is none.
+        if roam_daemon::is_in_job(std::process::id() as i32) {
+            return Ok(());
+        }
+        let command = self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
+        let options = RunOptions { on: self.on.clone().map(NodeId), shuffle_ms: self.shuffle };
+        let reply = Client::ask(Request::Run { command, options })?.reply()?;
+        match reply {
+            Reply::InJob => Ok(()),
+            _ => roam_home::enter_job().context("entering the job"),
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Everything that the daemon says over UDP: membership, and the hints that placement lives on.
+
+use std::cell::{Cell, RefCell};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use roam_net::seal::{self, Seal};
+use roam_protocol::listing::{NodeRow, NodeState};
+use roam_protocol::placement::Report;
+use roam_protocol::{NodeId, Peer};
+use serde::{Deserialize, Serialize};
+use tokio::net::UdpSocket;
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+
+use crate::members::{Member, Members};
+use crate::{Daemon, Settings};
+
+/// What fits in a packet of 1,500 bytes after the headers of IPv6 and UDP, and the seal.
+const DATAGRAM_BYTES: usize = 1452 - seal::OVERHEAD_BYTES;
+const SWIM_BYTES: NonZeroUsize = NonZeroUsize::new(DATAGRAM_BYTES - 8).unwrap();
+const ROUND: Duration = Duration::from_millis(500);
+/// Rounds are short at first, so that a node which starts together with its seed joins at once.
+const FIRST_ROUND: Duration = Duration::from_millis(50);
+/// Every so many rounds a node calls on one that it has lost, in case a cut has healed.
+const ROUNDS_PER_CALL: u64 = 3;
+/// A listing asks this many nodes for a fresh report, and waits so long for them.
+const POLL_LIMIT: usize = 128;
+const POLL_TIMEOUT: Duration = Duration::from_millis(200);
+/// A daemon younger than this may not have heard of a node yet.
+const YOUTH: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+enum Datagram {
+    Swim(Vec<u8>),
+    Hints(Hints),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hints {
+    from: Member,
+    /// Where it was sent, from which a node with no peers of its own learns its address.
+    to: SocketAddr,
+    /// How many nodes the sender knows to be up. One who knows of fewer asks for the list.
+    members: u32,
+    answer_wanted: bool,
+    /// The sender's own comes first.
+    reports: Vec<Report>,
+}
+
+pub struct Gossip {
+    pub members: RefCell<Members>,
+    pub random: RefCell<SmallRng>,
+    socket: UdpSocket,
+    seal: Seal,
+    /// When the list of members may be fetched again.
+    next_fetch: Cell<Duration>,
+    /// The nodes that a listing is waiting for.
+    polled: RefCell<Vec<NodeId>>,
+    heard: Notify,
+}
+
+impl Gossip {
+    pub async fn bind(settings: &Settings, node: &NodeId, generation: u64) -> Result<Gossip> {
+        let any = SocketAddr::new(settings.address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), settings.port());
+        let socket = UdpSocket::bind(any).await.with_context(|| format!("listening on UDP {any}"))?;
+        socket.writable().await?;
+        let routed = || settings.peers.iter().filter_map(|seed| resolve(seed)).find_map(source_towards);
+        let ip = settings.address.or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into());
+        let own = Member { node: node.clone(), address: SocketAddr::new(ip, settings.port()), generation };
+        Ok(Gossip {
+            members: RefCell::new(Members::new(own, SWIM_BYTES)),
+            random: RefCell::new(SmallRng::from_seed(roam_net::random_bytes())),
+            socket,
+            seal: Seal::load(&settings.identity())?,
+            next_fetch: Cell::default(),
+            polled: RefCell::default(),
+            heard: Notify::new(),
+        })
+    }
+
+    fn send(&self, to: SocketAddr, datagram: &Datagram) {
+        let plain = postcard::to_stdvec(datagram).expect("a datagram is plain data");
+        // Straight to the kernel: like any other datagram, one that does not fit in the buffer is lost.
+        let _ = rustix::net::sendto(&self.socket, &self.seal.close(&plain), rustix::net::SendFlags::DONTWAIT, &to);
+    }
+}
+
+impl Daemon {
+    pub async fn gossip(self: Rc<Self>) {
+        let mut buffer = vec![0; 2 * DATAGRAM_BYTES];
+        let (mut round, mut next_round) = (0, Duration::ZERO);
+        loop {
+            let due = self.gossip.members.borrow().next_timer().map_or(next_round, |due| due.min(next_round));
+            tokio::select! {
+                Ok(length) = self.gossip.socket.recv(&mut buffer) => self.receive(&buffer[..length]),
+                () = sleep(due.saturating_sub(self.now())) => self.gossip.members.borrow_mut().fire_timers(self.now()),
+            }
+            if self.now() >= next_round {
+                self.gossip_round(round);
+                round += 1;
+                next_round = self.now() + (self.now() / 4).clamp(FIRST_ROUND, ROUND);
+            }
+            self.settle_members();
+        }
+    }
+
+    pub fn leave_cluster(&self) {
+        self.gossip.members.borrow_mut().leave();
+        self.settle_members();
+    }
+
+    /// Carries out what membership has decided.
+    pub fn settle_members(&self) {
+        let outcome = self.gossip.members.borrow_mut().outcome(self.now());
+        for (to, packet) in outcome.packets {
+            self.gossip.send(to, &Datagram::Swim(packet));
+        }
+        outcome.went_down.iter().for_each(|node| self.member_changed(node, false));
+        outcome.came_up.iter().for_each(|node| self.member_changed(node, true));
+    }
+
+    fn gossip_round(self: &Rc<Self>, round: u64) {
+        let listener = self.gossip.members.borrow().up().choose(&mut self.gossip.random.borrow_mut()).cloned();
+        if let Some(listener) = &listener {
+            self.send_hints(listener.address, false, true);
+        }
+        if listener.is_some() && !round.is_multiple_of(ROUNDS_PER_CALL) {
+            return;
+        }
+        let (mut members, mut random) = (self.gossip.members.borrow_mut(), self.gossip.random.borrow_mut());
+        if let Some(lost) = members.others().filter(|known| !known.up).choose(&mut random) {
+            let lost = lost.member.clone();
+            members.call_on(lost);
+        }
+        if let Some(seed) = self.settings.peers.iter().choose(&mut random).cloned() {
+            spawn_local(self.clone().greet_seed(seed));
+        }
+    }
+
+    async fn greet_seed(self: Rc<Self>, seed: String) {
+        let address = match parse_address(&seed) {
+            Some(address) => Some(address),
+            None => tokio::task::spawn_blocking(move || resolve(&seed)).await.ok().flatten(),
+        };
+        let is_stranger = |&address: &SocketAddr| {
+            let members = self.gossip.members.borrow();
+            members.own().address != address && members.up().all(|member| member.address != address)
+        };
+        if let Some(address) = address.filter(is_stranger) {
+            self.send_hints(address, true, false);
+        }
+    }
+
+    /// Sends this node's report and, with `hearsay`, as many others as fit.
+    pub fn send_hints(&self, to: SocketAddr, answer_wanted: bool, hearsay: bool) {
+        let reports = vec![self.own_report()];
+        let members = self.gossip.members.borrow();
+        let mut hints =
+            Hints { from: members.own().clone(), to, members: members.count_up() as u32, answer_wanted, reports };
+        if hearsay {
+            let used_bytes = postcard::to_stdvec(&hints).map_or(0, |bytes| bytes.len()) + 2;
+            hints.reports.extend(self.placing.digest(DATAGRAM_BYTES.saturating_sub(used_bytes)));
+        }
+        self.gossip.send(to, &Datagram::Hints(hints));
+    }
+
+    fn receive(self: &Rc<Self>, sealed: &[u8]) {
+        match self.gossip.seal.open(sealed).and_then(|plain| postcard::from_bytes(&plain).ok()) {
+            Some(Datagram::Swim(packet)) => self.gossip.members.borrow_mut().receive(&packet),
+            Some(Datagram::Hints(hints)) if hints.from.node != *self.node() => self.receive_hints(hints),
+            Some(Datagram::Hints(_)) => {}
+            None => tracing::debug!("a datagram was not from this cluster"),
+        }
+    }
+
+    fn receive_hints(self: &Rc<Self>, hints: Hints) {
+        let Hints { from, to, members: known_to_sender, answer_wanted, reports } = hints;
+        let mut members = self.gossip.members.borrow_mut();
+        if members.own().address.ip().is_loopback() && !to.ip().is_loopback() {
+            members.change_address(to);
+        }
+        members.meet([from.clone()], true);
+        let knows_less = members.count_up() < known_to_sender as usize;
+        drop(members);
+        self.settle_members();
+
+        self.hear_reports(reports);
+        if answer_wanted {
+            self.send_hints(from.address, false, false);
+        }
+        if knows_less && self.now() >= self.gossip.next_fetch.get() {
+            // Soon after the start the list is growing fast. Later a difference is mostly news that is under way.
+            let pause = (self.now() / 2).clamp(2 * FIRST_ROUND, 10 * ROUND);
+            self.gossip.next_fetch.set(self.now() + pause);
+            spawn_local(self.clone().fetch_members(from.peer()));
+        }
+        self.gossip.polled.borrow_mut().retain(|node| *node != from.node);
+        self.gossip.heard.notify_waiters();
+    }
+
+    /// Where a node is, or last was.
+    pub async fn find_member(&self, node: &NodeId) -> Result<Peer, String> {
+        loop {
+            if let Some(known) = self.gossip.members.borrow().get(node) {
+                return Ok(known.member.peer());
+            }
+            if self.now() > YOUTH {
+                return Err(format!("unknown node {node}; `roam nodes` lists those that there are"));
+            }
+            sleep(FIRST_ROUND).await;
+        }
+    }
+
+    /// The rows of `roam nodes`. Gossip is seconds old, so the nodes heard from longest ago are asked first.
+    pub async fn nodes(&self) -> Vec<NodeRow> {
+        let mut up: Vec<Member> = self.gossip.members.borrow().up().cloned().collect();
+        let heard = self.placing.times_heard();
+        up.sort_by_key(|member| heard.get(&member.node));
+        up.truncate(POLL_LIMIT);
+        up.iter().for_each(|member| self.send_hints(member.address, true, false));
+        self.gossip.polled.replace(up.into_iter().map(|member| member.node).collect());
+        let answered = async {
+            while !self.gossip.polled.borrow().is_empty() {
+                self.gossip.heard.notified().await;
+            }
+        };
+        let _ = timeout(POLL_TIMEOUT, answered).await;
+
+        self.own_report();
+        let members = self.gossip.members.borrow();
+        let all = members.others().map(|known| (&known.member, known.up)).chain([(members.own(), true)]);
+        let mut rows: Vec<NodeRow> =
+            all.map(|(member, up)| row(member, up, self.node(), self.placing.report_of(&member.node))).collect();
+        // n2 comes before n10.
+        rows.sort_by_key(|row| (row.name.0.len(), row.name.clone()));
+        rows
+    }
+}
+
+fn row(member: &Member, up: bool, own: &NodeId, report: Option<Report>) -> NodeRow {
+    let (name, address, this_node) = (member.node.clone(), member.address, member.node == *own);
+    match report {
+        Some(Report { state, slots, load, guests, free_memory_bytes, .. }) if up => {
+            NodeRow { name, address, state, slots, load, guests, free_memory_bytes, this_node }
+        }
+        _ => {
+            let state = if up { NodeState::Up } else { NodeState::Down };
+            NodeRow { name, address, state, slots: 0, load: 0.0, guests: 0, free_memory_bytes: 0, this_node }
+        }
+    }
+}
+
+fn parse_address(seed: &str) -> Option<SocketAddr> {
+    seed.parse().or_else(|_| seed.parse().map(|ip| SocketAddr::new(ip, roam_net::PORT))).ok()
+}
+
+/// May block, to look up a name.
+fn resolve(seed: &str) -> Option<SocketAddr> {
+    let look_up = || seed.to_socket_addrs().or_else(|_| (seed, roam_net::PORT).to_socket_addrs());
+    parse_address(seed).or_else(|| look_up().ok()?.min_by_key(SocketAddr::is_ipv6))
+}
+
+/// The address that packets to `peer` would come from. Nothing is sent.
+fn source_towards(peer: SocketAddr) -> Option<IpAddr> {
+    let socket = std::net::UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
+    socket.connect(peer).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}

@@ -1,0 +1,162 @@
+//! The jobs whose home this is: starting their keepers, listening to them and asking them questions.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::rc::Rc;
+
+use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
+use roam_protocol::listing::JobRow;
+use roam_protocol::local::{Answer, FromKeeper, KeeperSpec, Question, RunOptions, ToKeeper};
+use roam_protocol::{JobKey, Pid};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_local;
+
+use crate::commands::Caller;
+use crate::{Daemon, spawn};
+
+const JOB_LIMIT: usize = 4096;
+const OUTBOX_LIMIT: usize = 1024;
+
+#[derive(Default)]
+pub struct Keepers {
+    connected: BTreeMap<JobKey, Keeper>,
+    /// The `roam run`s that wait to be seized.
+    starting: HashMap<JobKey, oneshot::Sender<Result<(), String>>>,
+    next_question: u64,
+}
+
+struct Keeper {
+    spec: Rc<KeeperSpec>,
+    outbox: mpsc::Sender<ToKeeper>,
+    questions: HashMap<u64, oneshot::Sender<Answer>>,
+    /// The job as it was last described.
+    row: JobRow,
+}
+
+impl Keepers {
+    pub fn is_empty(&self) -> bool {
+        self.connected.is_empty()
+    }
+
+    pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
+        self.connected.values().map(|keeper| keeper.spec.clone()).collect()
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = &JobRow> {
+        self.connected.values().map(|keeper| &keeper.row)
+    }
+}
+
+impl Daemon {
+    /// Makes the caller the first process of a new job.
+    pub async fn start_job(&self, caller: Caller, command: String, options: RunOptions) -> Result<(), String> {
+        if self.keepers.borrow().connected.len() + self.keepers.borrow().starting.len() >= JOB_LIMIT {
+            return Err(format!("this node has {JOB_LIMIT} jobs already; start many processes from one job instead"));
+        }
+        let spec = KeeperSpec {
+            node: self.spec.clone(),
+            key: JobKey(roam_net::random_bytes()),
+            job: self.state.next_job().map_err(|error| format!("{error:#}"))?,
+            root: Pid(caller.pid),
+            uid: caller.uid,
+            user: caller.user_name(),
+            command,
+            options,
+        };
+        let mut child = spawn::start("keeper", &spec).map_err(|error| format!("{error:#}"))?;
+        let (seized, mut outcome) = oneshot::channel();
+        self.keepers.borrow_mut().starting.insert(spec.key, seized);
+        let ended = spawn_local(async move { child.wait().await });
+        let outcome = tokio::select! {
+            outcome = &mut outcome => outcome.ok(),
+            // Its last words may still be on their way.
+            _ = ended => tokio::time::timeout(std::time::Duration::from_millis(200), outcome).await.ok().and_then(Result::ok),
+        };
+        self.keepers.borrow_mut().starting.remove(&spec.key);
+        outcome.unwrap_or_else(|| Err("the job's keeper ended as it started; the daemon's log says why".into()))
+    }
+
+    /// The answer, unless the keeper ends first.
+    pub async fn ask_keeper(&self, key: JobKey, question: Question) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        let (id, outbox) = {
+            let keepers = &mut *self.keepers.borrow_mut();
+            let keeper = keepers.connected.get_mut(&key)?;
+            keepers.next_question += 1;
+            keeper.questions.retain(|_, asker| !asker.is_closed());
+            keeper.questions.insert(keepers.next_question, reply);
+            (keepers.next_question, keeper.outbox.clone())
+        };
+        outbox.send(ToKeeper::Ask { id, question }).await.ok()?;
+        answer.await.ok()
+    }
+
+    pub async fn serve_keeper(
+        self: Rc<Self>,
+        spec: KeeperSpec,
+        mut reader: Reader,
+        mut writer: Writer,
+    ) -> io::Result<()> {
+        let spec = Rc::new(spec);
+        let (outbox, mut unsent) = mpsc::channel(OUTBOX_LIMIT);
+        let (user, command) = (spec.user.clone(), spec.command.clone());
+        let row = JobRow { job: spec.job, user, command, processes: 1, running: true, ..JobRow::default() };
+        let keeper = Keeper { spec: spec.clone(), outbox: outbox.clone(), questions: HashMap::new(), row };
+        self.keepers.borrow_mut().connected.insert(spec.key, keeper);
+
+        // A failed write must not end the reading: a keeper that has exited has left its last word in the socket.
+        let writing = spawn_local(async move {
+            while let Some(message) = unsent.recv().await {
+                let _ = writer.send(&message, None).await;
+            }
+        });
+        let ended = loop {
+            match reader.recv(MESSAGE_LIMIT_BYTES).await {
+                Ok((FromKeeper::Finished(row), _)) => break Ok(row),
+                Ok((message, _)) => self.hear_keeper(spec.key, message, &outbox),
+                Err(error) => break Err(error),
+            }
+        };
+        writing.abort();
+        let keeper = self.keepers.borrow_mut().connected.remove(&spec.key);
+        match (ended, keeper) {
+            (Ok(row), _) => self.history.borrow_mut().finish(row),
+            (Err(error), Some(keeper)) => {
+                tracing::warn!(job = spec.job, %error, "a keeper ended before its job");
+                self.history.borrow_mut().finish(keeper.row);
+            }
+            (Err(_), None) => {}
+        }
+        Ok(())
+    }
+
+    fn hear_keeper(self: &Rc<Self>, key: JobKey, message: FromKeeper, outbox: &mpsc::Sender<ToKeeper>) {
+        match message {
+            FromKeeper::Seized(outcome) => {
+                if let Some(waiting) = self.keepers.borrow_mut().starting.remove(&key) {
+                    let _ = waiting.send(outcome);
+                }
+            }
+            FromKeeper::Reserve { id, node, avoid, memory_bytes } => {
+                let (daemon, outbox) = (self.clone(), outbox.clone());
+                spawn_local(async move {
+                    let grant = daemon.insist(key, node, avoid, memory_bytes).await;
+                    let _ = outbox.send(ToKeeper::Reserved { id, grant }).await;
+                });
+            }
+            FromKeeper::Release(grant) => self.release(key, grant),
+            FromKeeper::Event(event) => self.history.borrow_mut().record(event),
+            FromKeeper::Answer { id, answer } => {
+                if let Some(keeper) = self.keepers.borrow_mut().connected.get_mut(&key) {
+                    if let Answer::Job(row) = &answer {
+                        keeper.row = row.clone();
+                    }
+                    if let Some(asker) = keeper.questions.remove(&id) {
+                        let _ = asker.send(answer);
+                    }
+                }
+            }
+            FromKeeper::Finished(row) => self.history.borrow_mut().finish(row),
+        }
+    }
+}

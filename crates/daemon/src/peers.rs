@@ -1,0 +1,125 @@
+//! What daemons ask of each other over TLS, where each knows for certain who the other is.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_net::frame;
+use roam_net::link::{self, Door, Stream};
+use roam_protocol::placement::{Ask, Refusal, Report};
+use roam_protocol::{JobKey, NodeId, Peer};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::Daemon;
+use crate::members::Member;
+
+const REQUEST_LIMIT_BYTES: usize = 16 << 10;
+/// The list of members of a very large cluster fits.
+const RESPONSE_LIMIT_BYTES: usize = 4 << 20;
+/// An unused connection is closed by the asker after this long, and by the other end after twice as long.
+const IDLE_LIFE: Duration = Duration::from_secs(20);
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// With the home's report, so that the host judges by the job's present share.
+    Reserve(Ask, Report),
+    Release(JobKey, u64),
+    Members,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Response {
+    Reserved(Result<u64, Refusal>, Report),
+    Released,
+    Members(Vec<Member>, Vec<Report>),
+}
+
+/// One connection to each node that was asked lately. Requests take turns on it.
+#[derive(Default)]
+pub struct Peers(RefCell<HashMap<NodeId, Connection>>);
+
+struct Connection {
+    stream: Rc<Mutex<Option<Stream>>>,
+    last_used: Duration,
+}
+
+impl Peers {
+    pub fn close_idle(&self, now: Duration) {
+        self.0.borrow_mut().retain(|_, connection| now < connection.last_used + IDLE_LIFE);
+    }
+
+    pub fn close(&self, node: &NodeId) {
+        self.0.borrow_mut().remove(node);
+    }
+
+    fn stream_to(&self, node: &NodeId, now: Duration) -> Rc<Mutex<Option<Stream>>> {
+        let mut connections = self.0.borrow_mut();
+        let connection =
+            connections.entry(node.clone()).or_insert(Connection { stream: Rc::default(), last_used: now });
+        connection.last_used = now;
+        connection.stream.clone()
+    }
+}
+
+impl Daemon {
+    /// A request may be carried out without its response coming back, so each must be harmless to lose or repeat.
+    pub async fn ask_peer(&self, peer: &Peer, request: &Request, patience: Duration) -> io::Result<Response> {
+        let exchange = async |stream: &mut Stream| {
+            frame::write(stream, request).await?;
+            frame::read::<Response>(stream, RESPONSE_LIMIT_BYTES).await
+        };
+        let shared = self.peers.stream_to(&peer.node, self.now());
+        let asking = async {
+            let mut kept = shared.lock().await;
+            // The stream is taken out meanwhile, so that one left in mid-message by the timeout is never used again.
+            if let Some(mut stream) = kept.take()
+                && let Ok(response) = exchange(&mut stream).await
+            {
+                *kept = Some(stream);
+                return Ok(response);
+            }
+            let mut stream = link::dial(&self.identity, peer, Door::Daemon).await?;
+            let response = exchange(&mut stream).await?;
+            *kept = Some(stream);
+            Ok(response)
+        };
+        let late = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {patience:?}"));
+        timeout(patience, asking).await.map_err(late)?
+    }
+
+    pub async fn serve_peer(self: Rc<Self>, node: NodeId, mut stream: Stream) -> io::Result<()> {
+        loop {
+            let response = match timeout(2 * IDLE_LIFE, frame::read(&mut stream, REQUEST_LIMIT_BYTES)).await?? {
+                Request::Reserve(ask, report) => {
+                    self.hear_reports(vec![report]);
+                    Response::Reserved(self.grant(&node, ask).await, self.own_report())
+                }
+                Request::Release(key, reservation) => {
+                    self.released(&node, key, reservation);
+                    Response::Released
+                }
+                Request::Members => {
+                    Response::Members(self.gossip.members.borrow().up().cloned().collect(), self.placing.reports())
+                }
+            };
+            timeout(IDLE_LIFE, frame::write(&mut stream, &response)).await??;
+        }
+    }
+
+    /// Learns at once whom `peer` knows. By datagrams alone, a newcomer to a thousand nodes would need minutes.
+    pub async fn fetch_members(self: Rc<Self>, peer: Peer) {
+        match self.ask_peer(&peer, &Request::Members, IDLE_LIFE).await {
+            Ok(Response::Members(members, reports)) => {
+                self.gossip.members.borrow_mut().meet(members, false);
+                self.settle_members();
+                self.hear_reports(reports);
+            }
+            Ok(_) => tracing::warn!(node = %peer.node, "a peer answered out of turn"),
+            Err(error) => tracing::debug!(node = %peer.node, %error, "fetching the list of members"),
+        }
+    }
+}

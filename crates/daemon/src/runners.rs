@@ -1,0 +1,135 @@
+//! The jobs that this node hosts: starting their runners, and handing them the connections that ask for them.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_net::link::JobTag;
+use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
+use roam_protocol::local::{FromRunner, Guest, RunnerSpec, ToRunner};
+use roam_protocol::{JobKey, NodeId};
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+
+use crate::{Daemon, spawn};
+
+const RUNNER_LIMIT: usize = 1024;
+const START_TIMEOUT: Duration = Duration::from_secs(6);
+/// Connections that a runner has not taken yet. More are dropped, and their senders try again.
+const DOOR_LIMIT: usize = 256;
+
+#[derive(Default)]
+pub struct Runners {
+    connected: HashMap<JobTag, Runner>,
+    /// An entry goes when its runner connects or ends, which wakes those who wait for it.
+    starting: HashMap<JobTag, watch::Sender<()>>,
+}
+
+pub struct Runner {
+    pub key: JobKey,
+    pub pid: i32,
+    pub guests: Vec<Guest>,
+    home: NodeId,
+    door: mpsc::Sender<OwnedFd>,
+}
+
+impl Runners {
+    pub fn iter(&self) -> impl Iterator<Item = &Runner> {
+        self.connected.values()
+    }
+}
+
+impl Daemon {
+    /// Returns once the job has a runner here that is ready for connections.
+    pub async fn ensure_runner(self: &Rc<Self>, key: JobKey, home: &NodeId) -> Result<(), String> {
+        let tag = JobTag::from(key);
+        if !self.runners.borrow().connected.contains_key(&tag) {
+            let mut start = self.start_runner(key, home)?;
+            let _ = timeout(START_TIMEOUT, start.changed()).await;
+        }
+        match self.runners.borrow().connected.get(&tag) {
+            Some(runner) if runner.home == *home => Ok(()),
+            Some(_) => Err("the job has another home".into()),
+            None => Err("its runner did not start; the daemon's log there says why".into()),
+        }
+    }
+
+    fn start_runner(self: &Rc<Self>, key: JobKey, home: &NodeId) -> Result<watch::Receiver<()>, String> {
+        let (tag, mut runners) = (JobTag::from(key), self.runners.borrow_mut());
+        if let Some(start) = runners.starting.get(&tag) {
+            return Ok(start.subscribe());
+        }
+        if runners.connected.len() + runners.starting.len() >= RUNNER_LIMIT {
+            return Err(format!("it hosts {RUNNER_LIMIT} jobs already"));
+        }
+        let (node, cache, cgroups) = (self.spec.clone(), self.settings.cache(), self.placing.guest_cgroup_files());
+        let spec = RunnerSpec { node, key, home: home.clone(), cache, cgroups };
+        let mut child = spawn::start("runner", &spec).map_err(|error| format!("{error:#}"))?;
+        let (start, started) = watch::channel(());
+        runners.starting.insert(tag, start);
+        let (daemon, own_start) = (self.clone(), started.clone());
+        spawn_local(async move {
+            let _ = child.wait().await;
+            // Once this runner had connected, an entry would be its successor's.
+            if own_start.has_changed().is_ok() {
+                daemon.runners.borrow_mut().starting.remove(&tag);
+            }
+        });
+        Ok(started)
+    }
+
+    pub async fn hand_to_runner(self: &Rc<Self>, tag: JobTag, socket: OwnedFd) -> io::Result<()> {
+        // An idle runner may have retired just after room was granted to its job.
+        if let Some((key, home)) = self.placing.tenant(tag) {
+            self.ensure_runner(key, &home).await.map_err(io::Error::other)?;
+        }
+        let runners = self.runners.borrow();
+        let runner =
+            runners.connected.get(&tag).ok_or_else(|| io::Error::other("it asked for a job that is not here"))?;
+        runner.door.try_send(socket).map_err(io::Error::other)
+    }
+
+    pub async fn serve_runner(
+        self: Rc<Self>,
+        spec: RunnerSpec,
+        pid: i32,
+        mut reader: Reader,
+        mut writer: Writer,
+    ) -> io::Result<()> {
+        let (key, tag) = (spec.key, JobTag::from(spec.key));
+        let (door, mut arrivals) = mpsc::channel(DOOR_LIMIT);
+        let runner = Runner { key, pid, guests: Vec::new(), home: spec.home.clone(), door };
+        self.runners.borrow_mut().connected.insert(tag, runner);
+        self.runners.borrow_mut().starting.remove(&tag);
+
+        let handing = async {
+            while let Some(socket) = arrivals.recv().await {
+                writer.send(&ToRunner::Connection, Some(socket.as_fd())).await?;
+            }
+            Ok(())
+        };
+        let listening = async {
+            loop {
+                match reader.recv(MESSAGE_LIMIT_BYTES).await?.0 {
+                    FromRunner::Claimed { reservation } => self.claimed(key, reservation),
+                    FromRunner::Guests(guests) => {
+                        self.set_guests(key, &spec.home, &guests);
+                        self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.guests = guests);
+                    }
+                }
+            }
+        };
+        let ended: io::Result<()> = tokio::select! {
+            ended = handing => ended,
+            ended = listening => ended,
+        };
+        if self.runners.borrow().connected.get(&tag).is_some_and(|runner| runner.pid == pid) {
+            self.runners.borrow_mut().connected.remove(&tag);
+            self.set_guests(key, &spec.home, &[]);
+        }
+        ended
+    }
+}

@@ -1,0 +1,120 @@
+//! The daemon's two listening sockets, and finding out what each new connection is for.
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use roam_net::link::{self, Knock};
+use roam_net::local;
+use roam_protocol::local::Hello;
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::commands::Caller;
+use crate::{Daemon, Settings};
+
+/// For each socket, the connections that have not yet said who they are. More wait in the kernel's queue.
+const STRANGER_LIMIT: usize = 512;
+const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
+const HELLO_LIMIT_BYTES: usize = 64 << 10;
+/// After a restart, the time that keepers and runners get to come back before anyone is told that they do not exist.
+const REUNION: Duration = Duration::from_millis(400);
+
+pub struct Listeners {
+    local: UnixListener,
+    remote: TcpListener,
+    open_from: Instant,
+}
+
+impl Listeners {
+    pub async fn bind(settings: &Settings) -> Result<Listeners> {
+        let address = SocketAddr::new(settings.address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), settings.port());
+        let remote = TcpListener::bind(address).await.with_context(|| format!("listening on TCP {address}"))?;
+        let path = settings.socket();
+        let restarted = fs::remove_file(&path).is_ok();
+        let bind = || {
+            fs::DirBuilder::new().recursive(true).mode(0o755).create(path.parent().unwrap_or(&path))?;
+            let listener = UnixListener::bind(&path)?;
+            fs::set_permissions(&path, Permissions::from_mode(0o666))?;
+            io::Result::Ok(listener)
+        };
+        let local = bind().with_context(|| format!("listening on {}", path.display()))?;
+        Ok(Listeners { local, remote, open_from: Instant::now() + if restarted { REUNION } else { Duration::ZERO } })
+    }
+}
+
+impl Daemon {
+    pub async fn serve(self: Rc<Self>, listeners: Listeners) {
+        let Listeners { local, remote, open_from } = listeners;
+        let local = accept_all(|| local.accept(), |socket, permit| self.clone().greet_local(socket, permit, open_from));
+        let remote = async {
+            sleep_until(open_from).await;
+            accept_all(|| remote.accept(), |socket, permit| self.clone().greet_remote(socket, permit)).await
+        };
+        tokio::join!(local, remote);
+    }
+
+    async fn greet_local(
+        self: Rc<Self>,
+        socket: UnixStream,
+        permit: OwnedSemaphorePermit,
+        open: Instant,
+    ) -> io::Result<()> {
+        let credentials = socket.peer_cred()?;
+        let caller = Caller { uid: credentials.uid(), pid: credentials.pid().unwrap_or(0) };
+        let (mut reader, writer) = local::split(socket);
+        let (hello, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
+        drop(permit);
+        match hello {
+            Hello::Command(request) => {
+                if Instant::now() < open {
+                    sleep_until(open).await;
+                }
+                self.serve_command(caller, request, reader, writer).await
+            }
+            _ if caller.uid != 0 => Err(io::ErrorKind::PermissionDenied.into()),
+            Hello::Keeper(spec) => self.serve_keeper(spec, reader, writer).await,
+            Hello::Runner(spec) => self.serve_runner(spec, caller.pid, reader, writer).await,
+        }
+    }
+
+    async fn greet_remote(self: Rc<Self>, socket: TcpStream, permit: OwnedSemaphorePermit) -> io::Result<()> {
+        match link::read_knock(socket).await? {
+            (Knock::Runner(tag), socket) => self.hand_to_runner(tag, socket).await,
+            (Knock::Daemon, socket) => {
+                let (stream, node) = link::accept(&self.identity, socket).await?;
+                drop(permit);
+                self.serve_peer(node, stream).await
+            }
+        }
+    }
+}
+
+async fn accept_all<Socket, Address, Accept, Greet>(
+    accept: impl Fn() -> Accept,
+    greet: impl Fn(Socket, OwnedSemaphorePermit) -> Greet,
+) where
+    Accept: Future<Output = io::Result<(Socket, Address)>>,
+    Greet: Future<Output = io::Result<()>> + 'static,
+{
+    let strangers = Arc::new(Semaphore::new(STRANGER_LIMIT));
+    while let Ok(permit) = strangers.clone().acquire_owned().await {
+        match accept().await {
+            Ok((socket, _)) => {
+                let served = greet(socket, permit);
+                spawn_local(async { served.await.inspect_err(|error| tracing::debug!(%error, "a connection ended")) });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "accepting a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Starting keepers and runners, which are this same program under hidden subcommands.
+
+use std::fs;
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tokio::process::{Child, Command};
+
+/// Holds the spec as JSON. Unlike the command line, the environment is hidden from other users.
+pub const SPEC_VARIABLE: &str = "ROAM_SPEC";
+/// What they call themselves in `ps`.
+pub const KEEPER_NAME: &str = "roam-keeper";
+pub const RUNNER_NAME: &str = "roam-runner";
+
+pub fn start(subcommand: &str, spec: &impl Serialize) -> Result<Child> {
+    // This is the daemon's own version even after an upgrade has replaced the file.
+    Command::new("/proc/self/exe")
+        .arg0("roam")
+        .arg(subcommand)
+        .env(SPEC_VARIABLE, serde_json::to_string(spec)?)
+        .current_dir("/")
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .spawn()
+        .with_context(|| format!("starting a {subcommand}"))
+}
+
+/// Whether a keeper traces the process.
+pub fn is_in_job(pid: i32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let tracer = status.lines().find_map(|line| line.strip_prefix("TracerPid:")).map(str::trim);
+    let name =
+        tracer.filter(|&tracer| tracer != "0").and_then(|id| fs::read_to_string(format!("/proc/{id}/comm")).ok());
+    name.is_some_and(|name| name.trim_end() == KEEPER_NAME)
+}

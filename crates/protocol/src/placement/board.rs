@@ -1,0 +1,102 @@
+//! The latest report that this node has heard from each other, and which of them to pass on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::time::Duration;
+
+use super::{Report, Shares};
+use crate::NodeId;
+
+/// A home renews its report far more often than this while it has jobs.
+const DEMAND_LIFE: Duration = Duration::from_secs(30);
+/// Old reports that go with each digest, so that a node which missed one gets it in the end.
+const REPAIRS: usize = 6;
+
+#[derive(Default)]
+pub struct Board {
+    entries: BTreeMap<NodeId, Entry>,
+    /// The short list: nodes that have jobs.
+    homes: BTreeSet<NodeId>,
+    repaired_up_to: Option<NodeId>,
+}
+
+struct Entry {
+    report: Report,
+    heard: Duration,
+    times_told: u32,
+    /// It is about jobs, or says that the last one has ended.
+    urgent: bool,
+}
+
+impl Board {
+    /// Keeps the report if it is news.
+    pub fn hear(&mut self, now: Duration, report: Report) -> bool {
+        if self.get(&report.node).is_some_and(|known| known.version >= report.version) {
+            return false;
+        }
+        let node = report.node.clone();
+        let urgent = self.homes.remove(&node) || !report.demands.is_empty();
+        if !report.demands.is_empty() {
+            self.homes.insert(node.clone());
+        }
+        self.entries.insert(node, Entry { report, heard: now, times_told: 0, urgent });
+        true
+    }
+
+    pub fn forget(&mut self, node: &NodeId) {
+        self.entries.remove(node);
+        self.homes.remove(node);
+    }
+
+    pub fn get(&self, node: &NodeId) -> Option<&Report> {
+        self.entries.get(node).map(|entry| &entry.report)
+    }
+
+    /// Every report, with the time at which it was news.
+    pub fn reports(&self) -> impl Iterator<Item = (&Report, Duration)> {
+        self.entries.values().map(|entry| (&entry.report, entry.heard))
+    }
+
+    /// The recent reports of nodes that have jobs.
+    pub fn homes(&self, now: Duration) -> impl Iterator<Item = &Report> {
+        let entries = self.homes.iter().map(|node| &self.entries[node]);
+        entries.filter(move |entry| now < entry.heard + DEMAND_LIFE).map(|entry| &entry.report)
+    }
+
+    pub fn shares(&self, now: Duration) -> Shares {
+        Shares::of(self.homes(now))
+    }
+
+    /// The reports most worth telling someone, up to `room_bytes` of them: jobs first, then other news.
+    pub fn digest(&mut self, mut room_bytes: usize) -> Vec<Report> {
+        // A rumour has reached nearly everyone once each hearer has told about twice the logarithm of their number.
+        let enough = 2 * (self.entries.len() + 2).ilog2();
+        let mut news: Vec<&mut Entry> = self.entries.values_mut().filter(|entry| entry.times_told < enough).collect();
+        news.sort_by_key(|entry| (!entry.urgent, entry.times_told, std::cmp::Reverse(entry.heard)));
+
+        let mut digest = Vec::new();
+        let mut add = |report: &Report| {
+            let left = room_bytes.checked_sub(most_bytes(report));
+            left.inspect(|&left| room_bytes = left).map(|_| digest.push(report.clone())).is_some()
+        };
+        for entry in news {
+            if !add(&entry.report) {
+                break;
+            }
+            entry.times_told += 1;
+        }
+        let start = self.repaired_up_to.take().map_or(Bound::Unbounded, Bound::Excluded);
+        for (node, entry) in self.entries.range((start, Bound::Unbounded)).take(REPAIRS) {
+            if entry.times_told >= enough {
+                add(&entry.report);
+            }
+            self.repaired_up_to = Some(node.clone());
+        }
+        digest
+    }
+}
+
+/// An upper bound on the encoded size, for a machine with fewer than 16,384 cores, guests or gigabytes.
+fn most_bytes(report: &Report) -> usize {
+    report.node.0.len() + 28 + 16 * report.demands.len()
+}

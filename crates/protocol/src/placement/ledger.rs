@@ -1,0 +1,276 @@
+//! A host's account of its cores and memory: what it has granted, what it will still grant, and who has too much.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::owner::Owner;
+use super::{Allowance, Ask, Claim, Pressure, Refusal, Shares};
+use crate::listing::NodeState;
+use crate::{JobKey, NodeId, Pid};
+
+const RESERVATION_LIFE: Duration = Duration::from_secs(10);
+const RESERVATION_LIMIT: usize = 4096;
+/// With this much of a core idle, another guest is welcome.
+const SPARE: f32 = 0.35;
+/// With this much more load than cores, one should go. As it is above `1 - SPARE`, no grant causes it: no ping-pong.
+const OVERLOAD: f32 = 0.75;
+/// The part of the guests' limit that is never granted, for processes that grow more than was expected.
+const MARGIN_DIVISOR: u64 = 10;
+
+/// The node as its daemon has just measured it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NodeSample {
+    /// The cores used by everything but guests and roam's work for them.
+    pub own_load: f32,
+    /// Whether that includes jobs. They take cores, but unlike the owner they do not mind company.
+    pub is_home: bool,
+    pub guest_bytes: u64,
+    /// What the node has free beyond the owner's reserve.
+    pub unreserved_bytes: i64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct GuestSample {
+    /// The threads that were running or waiting to, on average since the last sample.
+    pub runnable: f32,
+    pub memory_bytes: u64,
+}
+
+pub struct Ledger {
+    slots: u32,
+    limit_bytes: u64,
+    draining: bool,
+    sample: NodeSample,
+    owner: Owner,
+    tenants: BTreeMap<JobKey, Tenant>,
+    reservations: BTreeMap<u64, Reservation>,
+    next_reservation: u64,
+}
+
+/// A job that has guests or reservations here.
+struct Tenant {
+    home: NodeId,
+    guests: BTreeMap<Pid, Guest>,
+    /// What its next guest will grow to.
+    expected_bytes: u64,
+}
+
+struct Guest {
+    load: f32,
+    memory_bytes: u64,
+    expected_bytes: u64,
+}
+
+struct Reservation {
+    key: JobKey,
+    memory_bytes: u64,
+    expires: Duration,
+}
+
+impl Ledger {
+    /// Reservations are numbered from `first_reservation`, which must be above those of any earlier daemon.
+    pub fn new(slots: u32, limit_bytes: u64, first_reservation: u64) -> Ledger {
+        Ledger {
+            slots,
+            limit_bytes,
+            draining: false,
+            sample: NodeSample::default(),
+            owner: Owner::default(),
+            tenants: BTreeMap::new(),
+            reservations: BTreeMap::new(),
+            next_reservation: first_reservation,
+        }
+    }
+
+    pub fn set_draining(&mut self, draining: bool) {
+        self.draining = draining;
+    }
+
+    pub fn observe(&mut self, now: Duration, sample: NodeSample) {
+        self.sample = sample;
+        self.owner.observe(now, if sample.is_home { 0.0 } else { sample.own_load });
+        self.reservations.retain(|_, reservation| now < reservation.expires);
+        let reserved = |key: &JobKey| self.reservations.values().any(|reservation| reservation.key == *key);
+        self.tenants.retain(|key, tenant| !tenant.guests.is_empty() || reserved(key));
+    }
+
+    pub fn observe_guest(&mut self, key: JobKey, pid: Pid, sample: GuestSample) {
+        if let Some(guest) = self.tenants.get_mut(&key).and_then(|tenant| tenant.guests.get_mut(&pid)) {
+            // Quick to rise and slower to fall, so that a short wait does not give away the guest's core.
+            guest.load = sample.runnable.max((guest.load + sample.runnable) / 2.0);
+            guest.memory_bytes = sample.memory_bytes;
+        }
+    }
+
+    /// All the guests that a job has here now.
+    pub fn set_guests(&mut self, key: JobKey, home: &NodeId, pids: impl Iterator<Item = Pid>) {
+        let tenant = self.tenant(key, home);
+        let mut before = std::mem::take(&mut tenant.guests);
+        let expected_bytes = tenant.expected_bytes;
+        let newcomer = || Guest { load: 1.0, memory_bytes: 0, expected_bytes };
+        tenant.guests = pids.map(|pid| (pid, before.remove(&pid).unwrap_or_else(newcomer))).collect();
+    }
+
+    pub fn reserve(&mut self, now: Duration, home: &NodeId, ask: Ask, shares: &Shares) -> Result<u64, Refusal> {
+        match self.state() {
+            NodeState::Draining => return Err(Refusal::Draining),
+            NodeState::OwnerActive if ask.claim != Claim::Insist => return Err(Refusal::OwnerActive),
+            _ => {}
+        }
+        let has_core = match ask.claim {
+            Claim::Spare => self.spare_cores() > 0,
+            Claim::Share => self.spare_cores() > 0 || self.would_displace(home, ask.key, shares),
+            Claim::Insist => true,
+        };
+        if !has_core || self.reservations.len() >= RESERVATION_LIMIT {
+            return Err(Refusal::Busy);
+        }
+        let free_bytes = self.free_memory_bytes();
+        if free_bytes < ask.memory_bytes.max(1) {
+            return Err(Refusal::NoMemory { free_bytes, needed_bytes: ask.memory_bytes });
+        }
+        self.tenant(ask.key, home);
+        self.next_reservation += 1;
+        let reservation = Reservation { key: ask.key, memory_bytes: ask.memory_bytes, expires: now + RESERVATION_LIFE };
+        self.reservations.insert(self.next_reservation, reservation);
+        Ok(self.next_reservation)
+    }
+
+    /// Ends a reservation of the job: a guest has taken the room, or none will.
+    pub fn settle(&mut self, key: JobKey, reservation: u64) {
+        if let Some(found) = self.reservations.get(&reservation).filter(|found| found.key == key) {
+            self.tenants.entry(key).and_modify(|tenant| tenant.expected_bytes = found.memory_bytes);
+            self.reservations.remove(&reservation);
+        }
+    }
+
+    /// The home of a job that has guests or reservations here.
+    pub fn home_of(&self, key: JobKey) -> Option<&NodeId> {
+        self.tenants.get(&key).map(|tenant| &tenant.home)
+    }
+
+    pub fn tenants(&self) -> impl Iterator<Item = (JobKey, &NodeId)> {
+        self.tenants.iter().map(|(key, tenant)| (*key, &tenant.home))
+    }
+
+    pub fn state(&self) -> NodeState {
+        if self.draining {
+            NodeState::Draining
+        } else if self.owner.is_active() || self.sample.unreserved_bytes < 0 {
+            NodeState::OwnerActive
+        } else {
+            NodeState::Up
+        }
+    }
+
+    pub fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    pub fn load(&self) -> f32 {
+        self.sample.own_load + self.guests().map(|guest| guest.load).sum::<f32>() + self.reservations.len() as f32
+    }
+
+    pub fn guest_count(&self) -> u32 {
+        self.guests().count() as u32
+    }
+
+    pub fn spare_cores(&self) -> u32 {
+        if self.state() == NodeState::Up { (self.slots as f32 - self.load() + 1.0 - SPARE) as u32 } else { 0 }
+    }
+
+    pub fn free_memory_bytes(&self) -> u64 {
+        let growth = self.guests().map(|guest| guest.expected_bytes.saturating_sub(guest.memory_bytes));
+        let reserved = self.reservations.values().map(|reservation| reservation.memory_bytes);
+        growth.chain(reserved).fold(self.headroom_bytes().saturating_sub(self.margin_bytes()), u64::saturating_sub)
+    }
+
+    /// The jobs that have more here than they should, each with its home.
+    pub fn allowances(&self, shares: &Shares) -> Vec<(NodeId, JobKey, Allowance)> {
+        let present = || self.tenants.iter().filter(|(_, tenant)| !tenant.guests.is_empty());
+        let all = |allowance| present().map(|(key, tenant)| (tenant.home.clone(), *key, allowance)).collect();
+        if self.draining {
+            return all(Allowance { cores: 0, firm: false, pressure: Pressure::Drain });
+        }
+        if self.headroom_bytes() < self.margin_bytes() / 4 {
+            // They stop growing, and go where there is memory.
+            return all(Allowance { cores: 0, firm: true, pressure: Pressure::Memory });
+        }
+        if self.owner.is_active() {
+            return all(Allowance { cores: 0, firm: false, pressure: Pressure::Owner });
+        }
+        if self.headroom_bytes() < self.margin_bytes() * 3 / 4 {
+            // One goes on alone, so that it ends and frees its memory before the others have taken the rest.
+            return self.divide(1, true, Pressure::Memory, shares);
+        }
+        let guest_load = self.tenants.values().map(Tenant::load).sum::<f32>();
+        if self.sample.own_load + guest_load < self.slots as f32 + OVERLOAD {
+            return Vec::new();
+        }
+        // A job that crowds only itself may do so. Stopping its processes could stop the very ones that others await.
+        let shared = present().filter(|(_, tenant)| tenant.load() >= 0.5).count() > 1;
+        let cores = (self.slots as f32 - self.sample.own_load).round() as u32;
+        self.divide(cores, shared && cores > 0, Pressure::Load, shares)
+    }
+
+    /// Hands out `cores` one at a time, each to the job that is furthest below its share.
+    fn divide(&self, cores: u32, firm: bool, pressure: Pressure, shares: &Shares) -> Vec<(NodeId, JobKey, Allowance)> {
+        struct Part<'a> {
+            key: JobKey,
+            home: &'a NodeId,
+            wanted: u32,
+            given: u32,
+            excess: f32,
+        }
+        let part = |(key, tenant): (&JobKey, &'_ Tenant)| {
+            let wanted = tenant.load().round() as u32;
+            let excess = shares.of_job(&tenant.home, *key).excess() - wanted.min(cores) as f32;
+            Part { key: *key, home: &self.tenants[key].home, wanted, given: 0, excess }
+        };
+        let mut parts: Vec<Part> = self.tenants.iter().map(part).collect();
+        for _ in 0..cores {
+            let unmet = parts.iter_mut().filter(|part| part.given < part.wanted);
+            if let Some(part) = unmet.min_by(|one, other| one.excess.total_cmp(&other.excess)) {
+                part.given += 1;
+                part.excess += 1.0;
+            }
+        }
+        let cut = parts.iter().filter(|part| part.given < part.wanted);
+        cut.map(|part| (part.home.clone(), part.key, Allowance { cores: part.given, firm, pressure })).collect()
+    }
+
+    /// Whether taking a core from some job here and giving it to this one makes the shares strictly fairer.
+    fn would_displace(&self, home: &NodeId, key: JobKey, shares: &Shares) -> bool {
+        let asker = shares.of_job(home, key).excess();
+        let richer = |(other, tenant): (&JobKey, &Tenant)| {
+            let excess = shares.of_job(&tenant.home, *other).excess();
+            tenant.load() >= 0.5 && excess > 0.0 && excess - asker > 1.0
+        };
+        // One at a time, so that the job which lost a core is not still thought to have it.
+        self.reservations.is_empty() && self.tenants.iter().any(richer)
+    }
+
+    fn tenant(&mut self, key: JobKey, home: &NodeId) -> &mut Tenant {
+        let new = || Tenant { home: home.clone(), guests: BTreeMap::new(), expected_bytes: 0 };
+        self.tenants.entry(key).or_insert_with(new)
+    }
+
+    fn guests(&self) -> impl Iterator<Item = &Guest> {
+        self.tenants.values().flat_map(|tenant| tenant.guests.values())
+    }
+
+    /// How much more the guests can use before they reach their limit or the owner's reserve.
+    fn headroom_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(self.sample.guest_bytes).min(self.sample.unreserved_bytes.max(0) as u64)
+    }
+
+    fn margin_bytes(&self) -> u64 {
+        self.limit_bytes / MARGIN_DIVISOR
+    }
+}
+
+impl Tenant {
+    fn load(&self) -> f32 {
+        self.guests.values().map(|guest| guest.load).sum()
+    }
+}
