@@ -3,4 +3,6 @@
 pub mod cgroup;
 pub mod inherit;
 pub mod namespaces;
+#[cfg(feature = "puppet")]
+pub mod puppet;
 pub mod tcp;

@@ -2,6 +2,8 @@
 //! keeper those few calls of a process at home that it must know of.
 
 mod compile;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 

@@ -70,9 +70,14 @@ calls! {
     150 munlock => home("unlocks the process's memory"),
     151 mlockall => pin("locks the process's future memory into RAM"),
     152 munlockall => home("unlocks the process's memory"),
-    330 pkey_alloc => pin("takes a protection key"),
-    331 pkey_free => home("uses a protection key"),
-    329 pkey_mprotect => home("uses a protection key"),
+    // V8 takes a key at every start. Which keys are taken stays with the deputy, and their rights travel in a register,
+    // so nothing is lost until a page is given one.
+    330 pkey_alloc => home("takes a protection key"),
+    331 pkey_free => home("gives back a protection key"),
+    329 pkey_mprotect => cases! {
+        is!(3: NO_KEY) => home("asks for protection keys"),
+        else pin("puts memory under a protection key"),
+    },
 
     237 mbind => MBIND,
     238 set_mempolicy => deputy(&[Int, In(size(2).nodes().at_most(4096)), Int]),
@@ -106,6 +111,7 @@ calls! {
     471 rseq_slice_yield => home("gives back an extended time slice"),
 }
 
+const NO_KEY: i32 = -1;
 const OWN_THREAD: u32 = 0;
 const MEMBARRIER_CMD_GLOBAL: u32 = membarrier_cmd::MEMBARRIER_CMD_GLOBAL as u32;
 const MEMBARRIER_CMD_GLOBAL_EXPEDITED: u32 = membarrier_cmd::MEMBARRIER_CMD_GLOBAL_EXPEDITED as u32;

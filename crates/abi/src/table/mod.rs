@@ -15,11 +15,15 @@ mod ioctl;
 mod ipc;
 mod machine;
 mod memory;
+#[cfg(test)]
+mod page;
 mod prctl;
 mod processes;
 mod signals;
 mod sockets;
 mod sockopt;
+#[cfg(test)]
+mod tests;
 mod time;
 mod words;
 

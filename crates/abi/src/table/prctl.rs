@@ -13,7 +13,7 @@ pub(super) const PRCTL: Rule<Entry> = cases! {
     is!(0: PR_SET_NAME) => deputy(&[Int, Text(COMM_LEN - 1)]),
     is!(0: PR_GET_NAME) => deputy(&[Int, Out(fixed(COMM_LEN), Filled::All)]),
     is!(0: PR_GET_PDEATHSIG, PR_GET_CHILD_SUBREAPER, PR_GET_TSC) => deputy(&[Int, writes::<i32>()]),
-    is!(0: PR_GET_AUXV) => deputy(&[Int, Update(size(2).at_most(4096))]),
+    is!(0: PR_GET_AUXV) => deputy(&[Int, Update(size(2).at_most(4096)), Int]),
     is!(0: PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER, PR_GET_DUMPABLE, PR_SET_DUMPABLE, PR_GET_KEEPCAPS,
         PR_SET_KEEPCAPS, PR_CAPBSET_READ, PR_CAPBSET_DROP, PR_CAP_AMBIENT, PR_GET_SECUREBITS, PR_SET_SECUREBITS,
         PR_GET_NO_NEW_PRIVS, PR_SET_NO_NEW_PRIVS, PR_GET_TIMERSLACK, PR_SET_TIMERSLACK, PR_GET_TIMING, PR_SET_TIMING,

@@ -12,7 +12,7 @@ use super::{MAX_SIZE, Memory, PAGE, Packet, Receipt};
 pub(super) type Reason = &'static str;
 
 pub(super) const PARTLY_BAD: Reason = "was given a buffer of which it can use only a part";
-pub(super) const TOO_LARGE: Reason = "was given more than 255 MiB at once";
+pub(super) const TOO_LARGE: Reason = "was given more than can be carried at once";
 const OVERLAPPING: Reason = "was given outputs that overlap";
 
 /// From here on the kernel refuses a pointer without trying it, which can give another result than a fault does.
@@ -24,22 +24,14 @@ const MAX_ARG_STRLEN: u32 = 32 * PAGE as u32;
 /// Direct I/O works in blocks of this size at least, and minds where they lie.
 const BLOCK: u64 = 512;
 const WORD: u64 = 8;
+const LARGE: u64 = 64 << 10;
 
 /// Packs a call. The error is a reason to make it at home instead, and completes "it called NAME, which".
 pub fn pack(nr: u64, args: &[u64; 6], shape: &[Arg], memory: &impl Memory) -> Result<(Packet, Receipt), &'static str> {
-    let packet = Packet::plain(nr, *args);
-    let mut packer = Packer { memory, args, packet, receipt: Receipt::default(), window: Window::default() };
-    // Pure outputs go last, so that the inputs are one piece.
-    for outputs in [false, true] {
-        for (i, arg) in shape.iter().enumerate().filter(|(_, arg)| matches!(arg, Arg::Out(..)) == outputs) {
-            match packer.follow(arg, args[i], &[])? {
-                Pointer::Absolute(value) => packer.packet.args[i] = value,
-                Pointer::Scratch(offset) => {
-                    packer.packet.args[i] = offset.into();
-                    packer.packet.relative_args |= 1 << i;
-                }
-            }
-        }
+    let mut packer = Packer::new(nr, args, memory, false).call(shape)?;
+    // A call that meets a fault may have written more than its result tells.
+    if packer.may_fault && packer.packet.watches.iter().any(|watch| matches!(watch, Watch::Filled(..))) {
+        packer = Packer::new(nr, args, memory, true).call(shape)?;
     }
     if packer.receipt.is_ambiguous() { Err(OVERLAPPING) } else { Ok((packer.packet, packer.receipt)) }
 }
@@ -57,6 +49,9 @@ impl Pointer {
     }
 }
 
+/// A buffer's place in scratch memory; none if it is empty or wholly bad.
+type Carried = Result<Option<Span>, Reason>;
+
 /// An input that has been copied: its place in scratch memory, and its index in the packet's bytes.
 #[derive(Clone, Copy)]
 struct Input {
@@ -70,47 +65,82 @@ struct Packer<'a, M> {
     packet: Packet,
     receipt: Receipt,
     window: Window,
+    /// Treat every output as an update.
+    compare_all: bool,
+    /// Some buffer is bad.
+    may_fault: bool,
 }
 
-impl<M: Memory> Packer<'_, M> {
+impl<'a, M: Memory> Packer<'a, M> {
+    fn new(nr: u64, args: &'a [u64; 6], memory: &'a M, compare_all: bool) -> Self {
+        let (packet, receipt, window) = (Packet::plain(nr, *args), Receipt::default(), Window::default());
+        Packer { memory, args, packet, receipt, window, compare_all, may_fault: false }
+    }
+
+    fn call(mut self, shape: &[Arg]) -> Result<Self, Reason> {
+        // Pure outputs go last, so that the inputs are one piece.
+        for outputs in [false, true] {
+            for (i, arg) in shape.iter().enumerate().filter(|(_, arg)| matches!(arg, Arg::Out(..)) == outputs) {
+                match self.follow(arg, self.args[i], &[])? {
+                    Pointer::Absolute(value) => self.packet.args[i] = value,
+                    Pointer::Scratch(offset) => {
+                        self.packet.args[i] = offset.into();
+                        self.packet.relative_args |= 1 << i;
+                    }
+                }
+            }
+        }
+        Ok(self)
+    }
+
     /// `record` is the structure in which the pointer was found, if it is not an argument.
     fn follow(&mut self, arg: &Arg, address: u64, record: &[u8]) -> Result<Pointer, Reason> {
-        if address == 0 || address >= END_OF_USER_SPACE {
-            return Ok(Pointer::Absolute(address));
-        }
         let span = match *arg {
             Arg::Int | Arg::Fd => return Ok(Pointer::Absolute(address)),
+            _ if address == 0 || address >= END_OF_USER_SPACE => {
+                // Null mostly means "not wanted", but not where data is due.
+                self.may_fault |= address != 0 || matches!(arg, Arg::Out(_, Filled::Bytes));
+                return Ok(Pointer::Absolute(address));
+            }
             Arg::Path => self.string(address, PATH_MAX)?,
             Arg::Text(limit) => self.string(address, limit)?,
             Arg::Strings => self.strings(address)?,
-            Arg::In(len) => self.input(address, self.measure(len, record))?.map(|input| input.span),
-            Arg::Out(len, filled) => self.output(address, self.measure(len, record), filled)?,
-            Arg::Update(len) => self.update(address, self.measure(len, record))?,
-            Arg::Records(count, layout) => self.records(address, self.measure(count, record), layout)?,
+            Arg::In(len) => self.measured(len, record, |this, len| Ok(this.input(address, len)?.map(|it| it.span)))?,
+            Arg::Out(len, filled) => self.measured(len, record, |this, len| this.output(address, len, filled))?,
+            Arg::Update(len) => self.measured(len, record, |this, len| this.update(address, len))?,
+            Arg::Records(len, layout) => self.measured(len, record, |this, len| this.records(address, len, layout))?,
         };
         Ok(span.map_or(Pointer::bad(address), |span| Pointer::Scratch(span.offset)))
     }
 
-    fn measure(&self, len: Len, record: &[u8]) -> u64 {
-        len.given(match len.source {
+    /// Carries a buffer unless it is empty.
+    fn measured(&mut self, len: Len, record: &[u8], carry: impl FnOnce(&mut Self, u64) -> Carried) -> Carried {
+        let number = match len.source {
             Source::Constant(number) => number.into(),
             Source::Arg(index, width) => width.narrow(self.args[index]),
             Source::Field(offset, width) => width.narrow(word(record, offset)),
             Source::Pointee(index) => {
                 let mut int = [0; 4];
-                let readable = self.args[index] != 0 && self.memory.read(self.args[index], &mut int) == int.len();
-                if readable { Width::Int.narrow(word(&int, 0)) } else { 0 }
+                let readable = self.memory.read(self.args[index], &mut int) == int.len();
+                let number = if readable { Width::Int.narrow(word(&int, 0)) } else { 0 };
+                self.may_fault |= number == 0;
+                number
             }
-        })
+        };
+        let span = match len.given(number) {
+            0 => return Ok(None),
+            len => carry(self, len)?,
+        };
+        self.may_fault |= span.is_none();
+        Ok(span)
     }
 
-    // Each of the following gives `None` for a buffer that is empty or wholly bad.
-
     fn input(&mut self, address: u64, len: u64) -> Result<Option<Input>, Reason> {
-        if len == 0 {
+        let offset = self.place(address, len)?;
+        // A length costs a guest nothing to state, so see that there is something before making room for much.
+        if len > LARGE && self.memory.read(address, &mut [0]) == 0 {
             return Ok(None);
         }
-        let offset = self.place(address, len)?;
         self.append(offset, |packer| {
             let bytes = &mut packer.packet.inputs.bytes;
             let at = bytes.len();
@@ -122,14 +152,13 @@ impl<M: Memory> Packer<'_, M> {
         })
     }
 
-    fn output(&mut self, address: u64, len: u64, filled: Filled) -> Result<Option<Span>, Reason> {
-        if len == 0 {
-            return Ok(None);
-        }
+    fn output(&mut self, address: u64, len: u64, filled: Filled) -> Carried {
         let span = Span { offset: self.place(address, len)?, len: len as u32 };
         if !usable(self.memory.writable(address, len), len)? {
-            // How much of the result a bad buffer would have taken does not matter: the kernel stops there.
             return Ok(None);
+        }
+        if self.compare_all {
+            return self.update(address, len);
         }
         self.packet.size = span.end() as u32;
         self.packet.watches.push(Watch::Filled(span, filled));
@@ -137,14 +166,14 @@ impl<M: Memory> Packer<'_, M> {
         Ok(Some(span))
     }
 
-    fn update(&mut self, address: u64, len: u64) -> Result<Option<Span>, Reason> {
+    fn update(&mut self, address: u64, len: u64) -> Carried {
         let Some(input) = self.input(address, len)? else { return Ok(None) };
         self.require_writable(address, len)?;
         self.watch_changes(input, address);
         Ok(Some(input.span))
     }
 
-    fn records(&mut self, address: u64, count: u64, layout: &Record) -> Result<Option<Span>, Reason> {
+    fn records(&mut self, address: u64, count: u64, layout: &Record) -> Carried {
         let len = count.saturating_mul(layout.size as u64);
         let Some(array) = self.input(address, len)? else { return Ok(None) };
         if !layout.updated.is_empty() {
@@ -173,14 +202,14 @@ impl<M: Memory> Packer<'_, M> {
         Ok(Some(array.span))
     }
 
-    fn string(&mut self, address: u64, limit: u32) -> Result<Option<Span>, Reason> {
+    fn string(&mut self, address: u64, limit: u32) -> Carried {
         let input = self.append(self.next_word(), |packer| {
             packer.window.string(packer.memory, address, limit, &mut packer.packet.inputs.bytes)
         })?;
         Ok(input.map(|input| input.span))
     }
 
-    fn strings(&mut self, address: u64) -> Result<Option<Span>, Reason> {
+    fn strings(&mut self, address: u64) -> Carried {
         let pointers = self.window.pointers(self.memory, address)?;
         let list = self.append(self.next_word(), |packer| {
             packer.packet.inputs.bytes.extend(pointers.iter().flat_map(|pointer| pointer.to_le_bytes()));

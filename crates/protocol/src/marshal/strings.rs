@@ -1,10 +1,12 @@
 //! Reads strings and lists of them from the caller's memory, in few reads and never past the page on which they end.
 
 use super::pack::{PARTLY_BAD, Reason, TOO_LARGE};
-use super::{MAX_SIZE, Memory, PAGE};
+use super::{Memory, PAGE};
 
 /// Most names are short, and a short read is cheaper.
 const FIRST_READ: u64 = 256;
+/// More than the kernel takes: it allows 6 MiB for the strings and their pointers.
+const MAX_STRINGS: usize = 1 << 20;
 
 /// The bytes that were read last. The strings of an `execve` mostly lie side by side.
 #[derive(Default)]
@@ -50,7 +52,7 @@ impl Window {
                 },
             }
             pointers.push(u64::from_le_bytes(word));
-            if 8 * pointers.len() as u64 > MAX_SIZE {
+            if pointers.len() > MAX_STRINGS {
                 return Err(TOO_LARGE);
             }
         }
