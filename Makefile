@@ -6,9 +6,11 @@ export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:/usr/sbin:/sbin
 TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))
 # Passed to cargo-nextest: `make test ONLY=lab::` runs the tests whose names contain that.
 ONLY ?=
+# Passed to the benchmark: `make bench BENCH="sweep --nodes 8 --runs 1"`. See `make bench BENCH=--help`.
+BENCH ?=
 
 .NOTPARALLEL:
-.PHONY: build test lint packages tools
+.PHONY: build test bench demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -16,6 +18,15 @@ build:
 
 test: packages tools lint build
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) $(ONLY)
+
+# Their driver alone is not built for release, where a panic would abort and leave its lab up.
+bench: packages build
+	cargo run --quiet --locked --package roam-bench -- $(BENCH)
+
+demo:
+	@scripts/install-missing build lab
+	cargo build --release --locked
+	@cargo run --quiet --locked --package roam-bench -- demo
 
 lint: tools
 	cargo fmt --all --check
