@@ -47,7 +47,8 @@ pub(super) const IOCTL: Rule<Entry> = cases! {
     // Sockets and interfaces.
     is!(1: FIOSETOWN, SIOCSPGRP) => deputy(&[Fd, Int, reads::<i32>()]),
     is!(1: FIOGETOWN, SIOCGPGRP, SIOCATMARK, SIOCOUTQNSD) => deputy(&[Fd, Int, updates::<i32>()]),
-    is!(1: SIOCGSTAMP_OLD, SIOCGSTAMPNS_OLD) => deputy(&[Fd, Int, updates::<timespec>()]),
+    is!(1: SIOCGSTAMP_OLD, SIOCGSTAMPNS_OLD, SIOCGSTAMP_NEW,
+        SIOCGSTAMPNS_NEW) => deputy(&[Fd, Int, updates::<timespec>()]),
     is!(1: SIOCGIFCONF) => deputy(&[Fd, Int, one(&INTERFACES)]),
     is!(1: SIOCGIFNAME, SIOCGIFINDEX, SIOCGIFFLAGS, SIOCGIFADDR, SIOCGIFDSTADDR, SIOCGIFBRDADDR, SIOCGIFNETMASK,
         SIOCGIFMETRIC, SIOCGIFMTU, SIOCGIFHWADDR, SIOCGIFMAP, SIOCGIFTXQLEN) => deputy(&[Fd, Int, updates::<ifreq>()]),
@@ -57,4 +58,6 @@ pub(super) const IOCTL: Rule<Entry> = cases! {
 // From linux/sockios.h and asm/sockios.h, which the bindings leave out.
 const SIOCGSTAMP_OLD: u32 = 0x8906;
 const SIOCGSTAMPNS_OLD: u32 = 0x8907;
+const SIOCGSTAMP_NEW: u32 = 0x8010_8906;
+const SIOCGSTAMPNS_NEW: u32 = 0x8010_8907;
 const SIOCOUTQNSD: u32 = 0x894b;

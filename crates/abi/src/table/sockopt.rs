@@ -10,6 +10,8 @@ use super::words::*;
 const SOL_TCP: u32 = 6;
 const SOL_ICMPV6: u32 = 58;
 const UDP_CORK: u32 = 1;
+const UDP_NO_CHECK6_TX: u32 = 101;
+const UDP_NO_CHECK6_RX: u32 = 102;
 const UDP_SEGMENT: u32 = 103;
 const UDP_GRO: u32 = 104;
 const SOL_UDPLITE: u32 = 136;
@@ -29,7 +31,7 @@ macro_rules! flat_options {
                     SO_PROTOCOL, SO_DOMAIN, SO_RXQ_OVFL, SO_PEEK_OFF, SO_BUSY_POLL, SO_MAX_PACING_RATE,
                     SO_INCOMING_CPU, SO_MEMINFO, SO_COOKIE, SO_PEERGROUPS, SO_ZEROCOPY, SO_TIMESTAMP_OLD,
                     SO_TIMESTAMPNS_OLD, SO_TIMESTAMPING_OLD, SO_TIMESTAMP_NEW, SO_TIMESTAMPNS_NEW,
-                    SO_TIMESTAMPING_NEW, SO_PASSPIDFD, SO_PEERPIDFD) => $flat,
+                    SO_TIMESTAMPING_NEW, SO_RESERVE_MEM, SO_PASSPIDFD, SO_PEERPIDFD) => $flat,
                 else UNKNOWN_REQUEST,
             },
             is!(1: SOL_TCP) => cases! {
@@ -56,7 +58,7 @@ macro_rules! flat_options {
                 else UNKNOWN_REQUEST,
             },
             is!(1: SOL_UDP) => cases! {
-                is!(2: UDP_CORK, UDP_SEGMENT, UDP_GRO) => $flat,
+                is!(2: UDP_CORK, UDP_NO_CHECK6_TX, UDP_NO_CHECK6_RX, UDP_SEGMENT, UDP_GRO) => $flat,
                 else UNKNOWN_REQUEST,
             },
             is!(1: SOL_UDPLITE, SOL_ICMPV6, SOL_NETLINK) => $flat,

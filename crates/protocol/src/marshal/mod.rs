@@ -23,6 +23,9 @@ pub const MAX_SIZE: u64 = 255 << 20;
 const PAGE: u64 = 4096;
 
 /// The memory of a body, or the scratch memory of a deputy.
+///
+/// A fault here becomes `EFAULT` at home. So memory that the program can use but the body lacks, such as a shared
+/// mapping, must not be reported as one.
 pub trait Memory {
     /// Returns how many bytes were read before the first fault.
     fn read(&self, address: u64, into: &mut [u8]) -> usize;
