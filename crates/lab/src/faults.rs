@@ -4,6 +4,7 @@ use std::fs::File;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::lab::{Lab, Node, lock};
 use crate::{files, network, parallel, ready, up};
@@ -70,9 +71,9 @@ pub fn heal(lab: &Lab) -> Result<()> {
 /// Faults on one node take turns; those on different nodes do not wait for each other.
 fn take<'lab>(lab: &'lab Lab, names: &[String]) -> Result<(Vec<Node<'lab>>, Vec<File>)> {
     let nodes = lab.nodes_named(names)?;
-    let mut descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    descriptors.current = descriptors.maximum;
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, descriptors)?;
+    // A lock is a descriptor, and there may be more nodes than the usual limit of 1,024.
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
     let locks = nodes.iter().map(|node| lock(&node.folder())).collect::<Result<_>>()?;
     Ok((nodes, locks))
 }

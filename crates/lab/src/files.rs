@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use roam_net::PORT;
 use roam_net::identity::Authority;
 use roam_os::cgroup::format_cores;
 use roam_os::namespaces::{DetachedMount, make_read_only};
@@ -18,7 +19,6 @@ use crate::network;
 
 /// Where a node finds `roam`.
 pub const BIN: &str = "/run/lab/bin";
-const PORT: u16 = 7626;
 
 /// Gives the lab its own name for this binary, so that a rebuild does not change a running lab.
 pub fn install_binary(lab: &Lab) -> Result<()> {

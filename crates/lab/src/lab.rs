@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -124,7 +125,7 @@ impl Lab {
     /// `roam lab`, for this lab.
     pub fn command(&self) -> Command {
         let mut command = Command::new("/proc/self/exe");
-        std::os::unix::process::CommandExt::arg0(&mut command, "roam").env("ROAM_LAB", &self.folder.0).arg("lab");
+        command.arg0("roam").env("ROAM_LAB", &self.folder.0).arg("lab");
         command
     }
 

@@ -94,24 +94,15 @@ fn parse_cpus(text: &str) -> Result<Cpus> {
 }
 
 fn parse_memory(text: &str) -> Result<u64> {
-    let bytes = scaled(text.to_lowercase().trim_end_matches('b').trim_end_matches('i'), 1024.0);
-    let bytes = bytes.context("give a size like 512M or 8G")?;
+    let bytes = parse_size::Config::new().with_binary().parse_size(text).context("give a size like 512M or 8G")?;
     ensure!(bytes >= LEAST_MEMORY_BYTES, "a node needs at least {}M", LEAST_MEMORY_BYTES >> 20);
     Ok(bytes)
 }
 
 /// In bits a second.
 fn parse_rate(text: &str) -> Result<u64> {
-    let rate = text.to_lowercase().strip_suffix("bit").and_then(|number| scaled(number, 1000.0));
+    let rate = text.to_lowercase().strip_suffix("bit").and_then(|number| parse_size::parse_size(number).ok());
     rate.filter(|&rate| rate >= 8000).context("give a rate like 100mbit or 1gbit, of at least 8kbit")
-}
-
-/// A number with an optional `k`, `m`, `g` or `t` after it.
-fn scaled(text: &str, step: f64) -> Option<u64> {
-    let mut units = ['k', 'm', 'g', 't'].into_iter().zip(1..);
-    let (number, power) = units.find_map(|(unit, power)| Some((text.strip_suffix(unit)?, power))).unwrap_or((text, 0));
-    let value = number.parse::<f64>().ok()? * step.powi(power);
-    value.is_finite().then_some(value as u64)
 }
 
 #[cfg(test)]

@@ -24,8 +24,10 @@ struct Row {
 pub fn wait_until_all_see(viewers: &[Node], wanted: &[Node], limit: Duration) -> Result<()> {
     let start = Instant::now();
     parallel::for_each(viewers, |viewer| {
+        let old_news = fs::metadata(viewer.path("log"))?.len() as usize;
         while let Err(error) = sees(viewer, wanted) {
-            let log = fs::read_to_string(viewer.path("log")).unwrap_or_default();
+            let log = fs::read(viewer.path("log"))?;
+            let log = String::from_utf8_lossy(log.get(old_news..).unwrap_or_default());
             let lines: Vec<&str> = log.lines().collect();
             let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINES)..];
             let keeps_dying = tail.iter().filter(|line| line.starts_with("init: the daemon exited")).count() >= 3;

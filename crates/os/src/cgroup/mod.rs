@@ -118,7 +118,7 @@ impl Cgroup {
 
     /// A single-threaded process joins by writing `0` to each of these.
     pub fn join_files(&self) -> Vec<PathBuf> {
-        // Moving the calling thread alone needs no machine-wide lock; moving a process waits out an RCU grace period.
+        // Moving only the calling thread needs no lock that holds up every fork on the machine.
         let name = |folder: &Folder| if folder.version == Version::V1 { "tasks" } else { "cgroup.procs" };
         self.folders.iter().map(|folder| folder.path.join(name(folder))).collect()
     }
