@@ -13,6 +13,7 @@ lengths=$(awk -v seed="$seed" -v count="$processes" -v mean="$steps" 'BEGIN {
 index=0
 for length in $lengths; do
     if ((index >= at_once)); then wait -n; fi
-    ./sweep_point "$seed" $((index++)) "$length" "$megabytes" >>results &
+    ./sweep_point "$seed" "$index" "$length" "$megabytes" >>results &
+    index=$((index + 1))
 done
 wait
