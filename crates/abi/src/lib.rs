@@ -3,6 +3,7 @@
 #[macro_use]
 mod rule;
 
+pub mod cpu;
 pub mod errno;
 pub mod filter;
 pub mod shape;

@@ -29,5 +29,10 @@ fn log_to_stderr() -> Result<()> {
     let filter: Targets = filter.parse().context("$ROAM_LOG should be like `debug` or `info,roam_home=trace`")?;
     let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
     tracing_subscriber::registry().with(lines).with(filter).init();
+    // A task that has lost its footing must take its process down, not leave the others limping on without it.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::abort();
+    }));
     Ok(())
 }

@@ -1,13 +1,63 @@
-//! The keeper, and the deputies that it drives.
+//! The keeper: one process for each job, at its home. It traces the job, drives its deputies, and decides which copy of
+//! each process lives.
+//!
+//! Everything runs on one thread, since only the thread that seized a tracee may make requests of it. Each process of
+//! the job has a task (see `process`), and each link to a host has one.
 
-use roam_protocol::local::KeeperSpec;
+mod desk;
+mod files;
+mod hosts;
+mod job;
+mod mailbox;
+mod obstacles;
+mod owed;
+mod placing;
+mod process;
+mod questions;
+mod record;
+mod stamp;
 
-/// Keeps one job, and returns when its last process has ended.
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Context;
+use roam_net::local::{Line, keeper_line};
+use roam_protocol::local::{FromKeeper, KeeperSpec};
+
+use crate::job::Job;
+
+/// How long a keeper whose job is over waits for the daemon to take its last word.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+/// Keeps the job until its last process has ended.
 pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
-    anyhow::bail!("this build has no keeper for job {}", spec.job)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let Line { sender, receiver } = keeper_line(&spec);
+        let started = Job::new(spec, sender.clone()).and_then(|job| process::seize_root(&job).map(|()| job));
+        sender.send(FromKeeper::Seized(started.as_ref().map(drop).map_err(|error| format!("{error:#}"))));
+        let outcome = match started {
+            Ok(job) => keep(&job, receiver).await,
+            Err(error) => Err(error),
+        };
+        let _ = tokio::time::timeout(FAREWELL, sender.flush()).await;
+        outcome
+    })
 }
 
-/// What `roam run` does to itself once it has been seized.
-pub fn enter_job() -> std::io::Result<()> {
-    Err(std::io::ErrorKind::Unsupported.into())
+async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> {
+    tokio::task::spawn_local(questions::answer(job.clone(), daemon));
+    tokio::task::spawn_local(process::adopt_strays(job.clone()));
+    tokio::select! {
+        outcome = job.tracer.run() => outcome.context("waiting for the job's processes")?,
+        () = job.over() => {}
+    }
+    job.daemon.send(FromKeeper::Finished(job.row()));
+    Ok(())
+}
+
+/// To be called by `roam run` once it is seized: shows the keeper the few calls that it has to know of.
+pub fn enter_job() -> io::Result<()> {
+    roam_os::seccomp::wear(&roam_abi::filter::home(roam_stub::code::halted()))
 }

@@ -1,8 +1,100 @@
-//! The runner, its sandbox and the file cache.
+//! The runner: one process for each job that has guests on this node. It traces their bodies in a sandbox, and answers
+//! or forwards their calls.
+//!
+//! Everything runs on one thread, since only the thread that seized a tracee may make requests of it. Each body has a
+//! task (see `body`), and so does the link to the keeper (see `session`).
 
-use roam_protocol::local::RunnerSpec;
+mod berth;
+mod body;
+mod cache;
+mod clock;
+mod depot;
+mod meter;
+mod sandbox;
+mod session;
 
-/// Hosts one job's bodies.
+use std::cell::RefCell;
+use std::os::fd::OwnedFd;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use roam_net::identity::Identity;
+use roam_net::local::{Incoming, Line, LineSender, runner_line};
+use roam_net::pages::Carrier;
+use roam_net::{frame, link};
+use roam_os::tracer::Tracer;
+use roam_protocol::link::Purpose;
+use roam_protocol::local::{FromRunner, RunnerSpec, ToRunner};
+use tokio::time::Instant;
+
+use crate::depot::Ports;
+use crate::session::Session;
+
+/// A runner that has had no link for this long exits.
+const LINGER: Duration = Duration::from_secs(30);
+const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+const GREETING_LIMIT_BYTES: usize = 256;
+
+struct Runner {
+    spec: RunnerSpec,
+    daemon: LineSender<FromRunner>,
+    tracer: Tracer,
+    identity: Identity,
+    carrier: Carrier,
+    ports: Arc<Ports>,
+    session: RefCell<Weak<Session>>,
+}
+
+/// Serves the job's keeper, and returns some time after it has gone.
 pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
-    anyhow::bail!("this build has no runner for the job from {}", spec.home)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let tracer = Tracer::new().context("preparing to trace")?;
+        let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
+        let Line { sender: daemon, mut receiver } = runner_line(&spec);
+        let (carrier, ports, session) = (Carrier::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
+        let runner = Rc::new(Runner { spec, daemon, tracer, identity, carrier, ports, session });
+        let serve = async {
+            let mut needed = Instant::now();
+            while needed.elapsed() < LINGER {
+                let incoming = tokio::time::timeout(LINGER / 10, receiver.recv()).await;
+                let session = runner.session.borrow().upgrade();
+                if incoming.is_ok() || session.is_some() {
+                    needed = Instant::now();
+                }
+                match incoming {
+                    Ok(Incoming::Connected) => session.iter().for_each(|session| session.list_guests()),
+                    Ok(Incoming::Message(ToRunner::Connection, Some(socket))) => {
+                        tokio::task::spawn_local(runner.clone().greet(socket));
+                    }
+                    _ => {}
+                }
+            }
+        };
+        tokio::select! {
+            outcome = runner.tracer.run() => outcome.context("waiting for guests"),
+            () = serve => Ok(()),
+        }
+    })
+}
+
+impl Runner {
+    async fn greet(self: Rc<Self>, socket: OwnedFd) {
+        let serve = async {
+            let (mut stream, peer) = link::accept(&self.identity, socket).await?;
+            match tokio::time::timeout(GREETING_PATIENCE, frame::read(&mut stream, GREETING_LIMIT_BYTES)).await?? {
+                Purpose::Pages => self.carrier.serve(stream, peer, self.ports.clone()),
+                Purpose::Link { cpu } => {
+                    ensure!(peer == self.spec.home, "{peer} is not the job's home");
+                    Session::serve(&self, stream, cpu).await?;
+                }
+            }
+            Ok(())
+        };
+        if let Err(error) = serve.await {
+            tracing::warn!(home = %self.spec.home, "{error:#}");
+        }
+    }
 }

@@ -1,9 +1,11 @@
 //! How roam's processes talk: mutual TLS between nodes, sealed datagrams for gossip, and unix sockets on one node.
 
+pub mod channel;
 pub mod frame;
 pub mod identity;
 pub mod link;
 pub mod local;
+pub mod pages;
 pub mod seal;
 
 use rustix::rand::{GetRandomFlags, getrandom};

@@ -1,8 +1,29 @@
 //! Safe wrappers around the kernel's interfaces.
 #![allow(unsafe_code)]
 pub mod cgroup;
+pub mod clock;
+pub mod cpu;
 pub mod inherit;
+pub mod maps;
+pub mod memory;
 pub mod namespaces;
+pub mod procfs;
 #[cfg(feature = "puppet")]
 pub mod puppet;
+pub mod sandbox;
+pub mod seccomp;
+pub mod shared;
 pub mod tcp;
+pub mod tracee;
+pub mod tracer;
+
+/// The result of a C call that reports failure as -1.
+fn check(result: i64) -> std::io::Result<i64> {
+    if result == -1 { Err(std::io::Error::last_os_error()) } else { Ok(result) }
+}
+
+/// Has the runtime watch a descriptor for input.
+fn watch(descriptor: std::os::fd::OwnedFd) -> std::io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
+    // SAFETY: an `OwnedFd` stays the same open descriptor until it is dropped.
+    Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(descriptor, tokio::io::Interest::READABLE) }?)
+}

@@ -1,9 +1,15 @@
 //! Messages and decisions. No I/O: time is passed in.
 
+pub mod clock;
+pub mod handoff;
 pub mod ids;
+pub mod image;
+pub mod lease;
+pub mod link;
 pub mod listing;
 pub mod local;
 pub mod marshal;
 pub mod placement;
+pub mod usage;
 
 pub use ids::{Epoch, JobKey, NodeId, Peer, Pid};

@@ -20,6 +20,13 @@ pub struct Instruction {
     pub k: u32,
 }
 
+impl Instruction {
+    /// As it lies in memory.
+    pub fn word(&self) -> u64 {
+        u64::from(self.code) | u64::from(self.jt) << 16 | u64::from(self.jf) << 24 | u64::from(self.k) << 32
+    }
+}
+
 // Offsets in `seccomp_data`.
 const NR: u32 = 0;
 const ARCH: u32 = 4;

@@ -1,0 +1,107 @@
+//! The files that the job has mapped, named by their contents and served to its hosts.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::fs::{self, File, Metadata};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::rc::Rc;
+use std::time::SystemTime;
+
+use anyhow::{Context, bail, ensure};
+use roam_os::maps::Region;
+use roam_protocol::image::FileId;
+use roam_protocol::link::FILE_PIECE_BYTES;
+use serde_bytes::ByteBuf;
+use tokio::sync::OnceCell;
+
+/// A host gets the whole of a mapped file, however little of it is used.
+const LARGEST_BYTES: u64 = 2 << 30;
+/// Smaller files are hashed sooner than a thread is woken.
+const SMALL_BYTES: u64 = 256 << 10;
+const MOST_KEPT_OPEN: usize = 4096;
+/// A file that changed more recently than this may change again without its times showing it.
+const SETTLED_S: i64 = 2;
+
+/// Device, inode, length and time of the last change.
+type Version = (u64, u64, u64, i64, i64);
+
+#[derive(Default)]
+pub struct Files {
+    known: RefCell<HashMap<Version, Rc<OnceCell<FileId>>>>,
+    open: RefCell<HashMap<FileId, File>>,
+}
+
+impl Files {
+    /// Names the file behind a region of `tid`, or says why a copy of it would not do.
+    pub async fn identify(&self, tid: i32, region: &Region) -> anyhow::Result<FileId> {
+        let path = region.file_path(tid);
+        let status = fs::metadata(&path).context("looking at a file that it maps")?;
+        let name = || fs::read_link(&path).unwrap_or_default();
+        ensure!(status.is_file(), "it maps {}, which is not a plain file", name().display());
+        ensure!(status.len() <= LARGEST_BYTES, "it maps {}, which is too large to copy", name().display());
+        if region.shared && !is_constant(&name(), &status) {
+            bail!("it shares memory with other processes ({})", name().display());
+        }
+        self.make_room();
+        let version = (status.dev(), status.ino(), status.len(), status.ctime(), status.ctime_nsec());
+        let id = match is_settled(&status) {
+            true => self.known.borrow_mut().entry(version).or_default().clone(),
+            false => Rc::default(),
+        };
+        let id = id.get_or_try_init(|| async { self.add(File::open(&path)?).await }).await;
+        id.copied().with_context(|| format!("reading {}", name().display()))
+    }
+
+    /// Serves bytes that are in no file.
+    pub async fn invent(&self, bytes: &[u8]) -> io::Result<FileId> {
+        let id = FileId { hash: blake3::hash(bytes).into(), len: bytes.len() as u64 };
+        if self.open.borrow().contains_key(&id) {
+            return Ok(id);
+        }
+        let mut file = File::from(rustix::fs::memfd_create("roam", rustix::fs::MemfdFlags::CLOEXEC)?);
+        file.write_all(bytes)?;
+        self.add(file).await
+    }
+
+    /// The host checks the hash, so a file that has changed since is found out there.
+    pub fn piece(&self, id: FileId, offset: u64) -> Result<ByteBuf, String> {
+        let mut bytes = vec![0; id.len.saturating_sub(offset).min(FILE_PIECE_BYTES) as usize];
+        let open = self.open.borrow();
+        let file = open.get(&id).ok_or("home no longer has a file that it maps")?;
+        file.read_exact_at(&mut bytes, offset).map_err(|error| format!("reading a file that it maps: {error}"))?;
+        Ok(ByteBuf::from(bytes))
+    }
+
+    async fn add(&self, file: File) -> io::Result<FileId> {
+        let is_small = file.metadata()?.len() <= SMALL_BYTES;
+        let hash = move || {
+            let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; 64 << 10]);
+            while let len @ 1.. = file.read_at(&mut buffer, hasher.count())? {
+                hasher.update(&buffer[..len]);
+            }
+            io::Result::Ok((FileId { hash: hasher.finalize().into(), len: hasher.count() }, file))
+        };
+        let (id, file) = if is_small { hash()? } else { tokio::task::spawn_blocking(hash).await?? };
+        self.open.borrow_mut().insert(id, file);
+        Ok(id)
+    }
+
+    /// Forgetting a file costs at worst a refused move, and a return home needs none.
+    fn make_room(&self) {
+        if self.open.borrow().len().max(self.known.borrow().len()) >= MOST_KEPT_OPEN {
+            self.open.borrow_mut().clear();
+            self.known.borrow_mut().clear();
+        }
+    }
+}
+
+fn is_settled(status: &Metadata) -> bool {
+    SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() as i64 - status.ctime() > SETTLED_S)
+}
+
+/// Whether a shared mapping of the file can be a copy. Installed files are replaced by renaming, never rewritten.
+fn is_constant(path: &Path, status: &Metadata) -> bool {
+    path.starts_with("/usr") && status.uid() == 0 && status.mode() & 0o022 == 0 && is_settled(status)
+}

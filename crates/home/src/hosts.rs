@@ -1,0 +1,204 @@
+//! The job's links: one to each host on which it has, or is about to have, a body.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use roam_net::channel::{self, Outbox, Recipient};
+use roam_net::frame;
+use roam_net::link::{self, Door, Stream};
+use roam_os::clock::monotonic_ns;
+use roam_protocol::handoff;
+use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, Vigil};
+use roam_protocol::link::{News, Order, Purpose, ToHome, ToHost};
+use roam_protocol::local::Grant;
+use roam_protocol::{Epoch, NodeId, Peer};
+use tokio::sync::watch;
+
+use crate::job::Job;
+use crate::record::{Mail, Record};
+
+/// A link that has had no use for this long is closed, which lets its runner go.
+const IDLE_NS: u64 = 20_000_000_000;
+/// No honest runner lets this many messages pile up in either direction: each thread has one call at a time.
+const BACKLOG_LIMIT: usize = 1 << 16;
+const WELCOME_LIMIT_BYTES: usize = 1024;
+
+#[derive(Default)]
+pub struct Hosts(RefCell<HashMap<NodeId, Rc<Host>>>);
+
+pub struct Host {
+    pub peer: Peer,
+    outbox: Outbox<ToHost>,
+    state: watch::Sender<State>,
+    vigil: RefCell<Vigil>,
+    tenants: RefCell<HashMap<Epoch, Rc<Record>>>,
+}
+
+#[derive(Clone, PartialEq)]
+enum State {
+    Dialling,
+    Up,
+    Lost(String),
+}
+
+/// Room on a host that is linked and ready.
+pub struct Seat {
+    pub host: Rc<Host>,
+    pub reservation: u64,
+}
+
+/// One body on one host. News of it reaches its process's inbox for as long as this lasts.
+pub struct Tenancy {
+    pub host: Rc<Host>,
+    pub epoch: Epoch,
+}
+
+impl Hosts {
+    pub async fn seat(&self, job: &Rc<Job>, Grant { host: peer, reservation }: Grant) -> anyhow::Result<Seat> {
+        let host = self.0.borrow_mut().entry(peer.node.clone()).or_insert_with(|| Host::link(job, peer)).clone();
+        let state = host.state.subscribe().wait_for(|state| *state != State::Dialling).await?.clone();
+        match state {
+            State::Lost(reason) => Err(anyhow!(reason)),
+            _ => Ok(Seat { host, reservation }),
+        }
+    }
+}
+
+impl Host {
+    fn link(job: &Rc<Job>, peer: Peer) -> Rc<Self> {
+        let (state, vigil) = (watch::Sender::new(State::Dialling), RefCell::new(Vigil::new(monotonic_ns())));
+        let host = Rc::new(Self { peer, outbox: Outbox::default(), state, vigil, tenants: RefCell::default() });
+        let link = Link { job: job.clone(), host: host.clone() };
+        tokio::task::spawn_local(async move {
+            let error = tokio::select! {
+                Err(error) = link.converse() => error,
+                error = link.watch() => error,
+            };
+            link.lose(format!("{error:#}"));
+        });
+        host
+    }
+
+    pub fn admit(self: &Rc<Self>, record: &Rc<Record>, epoch: Epoch) -> Tenancy {
+        self.tenants.borrow_mut().insert(epoch, record.clone());
+        if let State::Lost(reason) = &*self.state.borrow() {
+            record.post(Mail::News(epoch, News::Died(reason.clone())));
+        }
+        Tenancy { host: self.clone(), epoch }
+    }
+}
+
+impl Tenancy {
+    pub fn node(&self) -> &NodeId {
+        &self.host.peer.node
+    }
+
+    pub fn order(&self, order: Order) {
+        self.host.outbox.send(ToHost::Order(self.epoch, order));
+    }
+}
+
+impl handoff::Body for Tenancy {
+    fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+}
+
+impl Drop for Tenancy {
+    fn drop(&mut self) {
+        self.host.tenants.borrow_mut().remove(&self.epoch);
+    }
+}
+
+/// The task behind a `Host`.
+struct Link {
+    job: Rc<Job>,
+    host: Rc<Host>,
+}
+
+impl Link {
+    async fn converse(&self) -> anyhow::Result<()> {
+        let node = &self.host.peer.node;
+        let (reader, writer) = tokio::io::split(self.dial().await.with_context(|| format!("linking to {node}"))?);
+        self.heard();
+        self.host.state.send_replace(State::Up);
+        let error = tokio::select! {
+            error = channel::read(reader, self) => error,
+            error = self.host.outbox.write(writer, || self.job.stamper.stamp()) => error,
+        };
+        tracing::debug!(%node, %error, "a link broke");
+        bail!("the link to {node} broke")
+    }
+
+    async fn dial(&self) -> anyhow::Result<Stream> {
+        let mut stream = link::dial(&self.job.identity, &self.host.peer, Door::Runner(self.job.spec.key)).await?;
+        frame::write(&mut stream, &Purpose::Link { cpu: roam_os::cpu::features() }).await?;
+        frame::read::<Result<(), String>>(&mut stream, WELCOME_LIMIT_BYTES).await?.map_err(|reason| anyhow!(reason))?;
+        Ok(stream)
+    }
+
+    /// Returns when the link should end.
+    async fn watch(&self) -> anyhow::Error {
+        let (node, mut used_ns) = (&self.host.peer.node, monotonic_ns());
+        loop {
+            tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
+            let now_ns = monotonic_ns();
+            // The job's table and this task hold one reference each; seats and tenancies hold the rest.
+            if Rc::strong_count(&self.host) > 2 {
+                used_ns = now_ns;
+            }
+            let backlog = self.host.tenants.borrow().values().map(|record| record.inbox.borrow().len()).max();
+            if self.host.vigil.borrow_mut().is_lost(now_ns) {
+                return anyhow!("{node} has been silent for {:?}", Duration::from_nanos(LOST_AFTER_NS));
+            } else if self.host.outbox.len().max(backlog.unwrap_or(0)) > BACKLOG_LIMIT {
+                return anyhow!("{node} flooded its link");
+            } else if now_ns - used_ns > IDLE_NS {
+                return anyhow!("the link to {node} was idle");
+            }
+        }
+    }
+
+    fn lose(&self, reason: String) {
+        self.job.hosts.0.borrow_mut().remove(&self.host.peer.node);
+        for (epoch, record) in &*self.host.tenants.borrow() {
+            record.post(Mail::News(*epoch, News::Died(reason.clone())));
+        }
+        self.host.state.send_replace(State::Lost(reason));
+    }
+}
+
+impl Recipient for Link {
+    type Preface = ();
+    type Message = ToHome;
+
+    fn heard(&self) {
+        self.host.vigil.borrow_mut().heard();
+    }
+
+    fn message(&self, message: ToHome) {
+        let (outbox, tenants) = (&self.host.outbox, self.host.tenants.borrow());
+        match message {
+            ToHome::Renew { asked_ns } => outbox.send_urgently(ToHost::Renewed { asked_ns }),
+            ToHome::Fetch { file, offset } => {
+                outbox.send(ToHost::FilePiece { file, offset, bytes: self.job.files.piece(file, offset) })
+            }
+            // A host is heard only about the bodies that it has been given.
+            ToHome::News(epoch, news) => {
+                if let Some(record) = tenants.get(&epoch) {
+                    record.post(Mail::News(epoch, news));
+                }
+            }
+            ToHome::Reports(reports) => {
+                for (epoch, report) in reports {
+                    let Some(mut facts) = tenants.get(&epoch).map(|record| record.facts.borrow_mut()) else { continue };
+                    if let Some(stay) = facts.stay.as_mut().filter(|stay| stay.epoch == epoch) {
+                        stay.report = report;
+                    }
+                }
+            }
+        }
+    }
+}

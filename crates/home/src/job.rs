@@ -1,0 +1,135 @@
+//! What all the processes of a job share.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, anyhow};
+use roam_net::identity::Identity;
+use roam_net::local::LineSender;
+use roam_net::pages::Carrier;
+use roam_os::tracer::Tracer;
+use roam_protocol::listing::{Event, EventKind, JobRow};
+use roam_protocol::local::{FromKeeper, Grant, KeeperSpec};
+use roam_protocol::{Epoch, NodeId, Pid};
+use tokio::sync::{Notify, oneshot};
+
+use crate::files::Files;
+use crate::hosts::{Hosts, Seat};
+use crate::mailbox::PostOffice;
+use crate::placing::JobPlacing;
+use crate::record::Record;
+use crate::stamp::Stamper;
+
+/// The daemon gives up on a silent node well before this; it only matters if the daemon itself is gone.
+const DAEMON_PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Job {
+    pub spec: KeeperSpec,
+    pub daemon: LineSender<FromKeeper>,
+    pub tracer: Tracer,
+    pub identity: Identity,
+    pub carrier: Carrier,
+    pub hosts: Hosts,
+    pub files: Files,
+    pub post: PostOffice,
+    pub stamper: Stamper,
+    pub placing: JobPlacing,
+    pub processes: RefCell<BTreeMap<Pid, Rc<Record>>>,
+    /// Its times and local calls cover the processes that have ended; `row` adds the living.
+    pub totals: RefCell<JobRow>,
+    reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Grant, String>>>>,
+    last_number: Cell<u64>,
+    emptied: Notify,
+}
+
+impl Job {
+    pub fn new(spec: KeeperSpec, daemon: LineSender<FromKeeper>) -> anyhow::Result<Rc<Self>> {
+        let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
+        let (job, user, command) = (spec.job, spec.user.clone(), spec.command.clone());
+        Ok(Rc::new(Self {
+            tracer: Tracer::new().context("preparing to trace")?,
+            carrier: Carrier::new(identity.clone(), spec.key),
+            hosts: Hosts::default(),
+            files: Files::default(),
+            post: PostOffice::new(spec.uid),
+            stamper: Stamper::new(),
+            placing: JobPlacing::default(),
+            processes: RefCell::default(),
+            totals: RefCell::new(JobRow { job, user, command, running: true, ..JobRow::default() }),
+            reservations: RefCell::default(),
+            last_number: Cell::new(0),
+            emptied: Notify::new(),
+            identity,
+            daemon,
+            spec,
+        }))
+    }
+
+    pub fn home(&self) -> &NodeId {
+        &self.spec.node.node
+    }
+
+    pub fn record(&self, pid: Pid) -> Option<Rc<Record>> {
+        self.processes.borrow().get(&pid).cloned()
+    }
+
+    pub fn remove(&self, record: &Rc<Record>) {
+        let mut processes = self.processes.borrow_mut();
+        if processes.get(&record.pid).is_some_and(|listed| Rc::ptr_eq(listed, record)) {
+            processes.remove(&record.pid);
+        }
+        self.emptied.notify_one();
+    }
+
+    pub async fn over(&self) {
+        while !self.processes.borrow().is_empty() || !self.tracer.strays().is_empty() {
+            self.emptied.notified().await;
+        }
+        self.totals.borrow_mut().running = false;
+    }
+
+    pub fn row(&self) -> JobRow {
+        let mut row = self.totals.borrow().clone();
+        self.processes.borrow().values().for_each(|record| record.count_into(&mut row, record.cpu_ns_at_home()));
+        row
+    }
+
+    pub fn next_epoch(&self) -> Epoch {
+        Epoch(self.next_number())
+    }
+
+    /// Reserves room on `node`, or on any node but `avoid`, and makes sure of a link to it.
+    pub async fn seat(
+        self: &Rc<Self>,
+        node: Option<NodeId>,
+        avoid: Option<NodeId>,
+        memory_bytes: u64,
+    ) -> anyhow::Result<Seat> {
+        let (id, (sender, receiver)) = (self.next_number(), oneshot::channel());
+        self.reservations.borrow_mut().insert(id, sender);
+        self.daemon.send(FromKeeper::Reserve { id, node, avoid, memory_bytes });
+        let answer = tokio::time::timeout(DAEMON_PATIENCE, receiver).await;
+        self.reservations.borrow_mut().remove(&id);
+        let grant = answer.ok().and_then(Result::ok).context("this node's daemon did not answer; is it running?")?;
+        self.hosts.seat(self, grant.map_err(|reason| anyhow!(reason))?).await
+    }
+
+    pub fn reserved(&self, id: u64, grant: Result<Grant, String>) {
+        if let Some(sender) = self.reservations.borrow_mut().remove(&id) {
+            let _ = sender.send(grant);
+        }
+    }
+
+    pub fn announce(&self, kind: EventKind, pid: Pid, from: Option<NodeId>, to: Option<NodeId>, reason: String) {
+        tracing::debug!(?kind, %pid, ?from, ?to, reason);
+        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        self.daemon.send(FromKeeper::Event(Event { time, kind, job: self.spec.job, pid, from, to, reason }));
+    }
+
+    fn next_number(&self) -> u64 {
+        self.last_number.update(|last| last + 1);
+        self.last_number.get()
+    }
+}

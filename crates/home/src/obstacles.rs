@@ -1,0 +1,92 @@
+//! What keeps a process at home: state that a body could not have exactly. Each error completes "it stays because".
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{bail, ensure};
+use roam_image::memory::overlaps;
+use roam_os::maps::{self, Region};
+use roam_os::procfs::{self, Fields, Stat};
+use roam_protocol::Pid;
+use roam_stub::layout::ZONE;
+
+/// Files under /proc/PID whose contents are about the memory or the running of the process.
+const SELF_VIEWS: [&str; 13] = [
+    "clear_refs",
+    "map_files",
+    "maps",
+    "mem",
+    "numa_maps",
+    "pagemap",
+    "sched",
+    "schedstat",
+    "smaps",
+    "smaps_rollup",
+    "stat",
+    "statm",
+    "status",
+];
+
+const MAPPING_FLAGS: [(&str, &str); 10] = [
+    ("sh", "it shares writable memory with other processes"),
+    ("lo", "it has locked memory"),
+    ("io", "it maps a device"),
+    ("pf", "it maps a device"),
+    ("ht", "it maps reserved huge pages"),
+    ("ss", "it has a shadow stack"),
+    ("sl", "it has sealed memory"),
+    ("gu", "it has guard regions"),
+    ("um", "it handles its own page faults"),
+    ("uw", "it handles its own page faults"),
+];
+
+/// What can be seen without stopping the process.
+pub fn at_a_glance(Pid(pid): Pid) -> anyhow::Result<()> {
+    let regions = maps::list(pid)?;
+    ensure!(
+        !regions.iter().any(|region| overlaps(&region.range, &ZONE) && region.range.start < ZONE.start),
+        ZONE_TAKEN
+    );
+    let is_shared = |region: &Region| region.shared && region.protection & libc::PROT_WRITE != 0;
+    ensure!(!regions.iter().any(|region| is_shared(region) && !ZONE.contains(&region.range.start)), MAPPING_FLAGS[0].1);
+    ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
+    for kind in ["pid", "pid_for_children", "ipc", "time", "user"] {
+        let namespace = |process: &str| fs::read_link(format!("/proc/{process}/ns/{kind}")).ok();
+        ensure!(namespace(&pid.to_string()) == namespace("self"), "it is in a namespace of its own");
+    }
+    cpu_limit(pid)?;
+    let timers = Fields::of(pid, "timers")?;
+    ensure!(
+        !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),
+        "it has a timer on a CPU clock"
+    );
+    fs::read_dir(format!("/proc/{pid}/fd"))?.flatten().try_for_each(|entry| descriptor(Pid(pid), &entry.path()))
+}
+
+pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
+
+pub fn cpu_limit(tid: i32) -> anyhow::Result<()> {
+    ensure!(procfs::soft_limits(tid)?.first() == Some(&u64::MAX), "it has a limit on its CPU time");
+    Ok(())
+}
+
+/// `link` is an entry of the process's /proc/PID/fd.
+pub fn descriptor(pid: Pid, link: &Path) -> anyhow::Result<()> {
+    let target = fs::read_link(link).unwrap_or_default();
+    let is_view = target.file_name().is_some_and(|name| SELF_VIEWS.iter().any(|view| name == *view));
+    if is_view && target.starts_with(format!("/proc/{pid}")) {
+        bail!("it is reading {}", target.display());
+    }
+    let kind = target.to_str().and_then(|target| target.strip_prefix("anon_inode:"));
+    if let Some(kind @ ("[io_uring]" | "[userfaultfd]" | "[perf_event]" | "kvm-vm")) = kind {
+        bail!("it has a descriptor for {}", kind.trim_matches(['[', ']']));
+    }
+    Ok(())
+}
+
+pub fn mapping(region: &Region) -> anyhow::Result<()> {
+    match MAPPING_FLAGS.iter().find(|(flag, _)| region.has_flag(flag)) {
+        Some((_, reason)) => bail!(*reason),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,189 @@
+//! What a thread is still owed by a call that was cut short for a reason it must not notice: a move, or a signal that
+//! would have been ignored had nobody been tracing it.
+//!
+//! The thread is wound back to make the call again. Only on the way in and out are the arguments and the result changed,
+//! so that the timeout is the time that is left and a transfer goes on where it stopped.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+
+use roam_abi::cpu::{Registers, words_of};
+use roam_abi::errno::{ERESTARTNOHAND, ERESTARTNOINTR};
+use roam_abi::waits::{self, Form};
+use roam_image::interrupted::{EINTR, is_restart};
+use roam_os::clock::monotonic_ns;
+use roam_os::procfs::Fields;
+use roam_os::tracee::Tracee;
+
+const NS_PER_S: u64 = 1_000_000_000;
+const NS_PER_MS: u64 = 1_000_000;
+const NS_PER_US: u64 = 1_000;
+/// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals.
+const MEMORY_DEVICES: u32 = 1;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Owed {
+    pub deadline_ns: Option<u64>,
+    /// Bytes already transferred.
+    pub done: u64,
+}
+
+/// A call that is running with changed arguments.
+pub struct Resumed {
+    nr: u64,
+    args: [u64; 6],
+    done: u64,
+    /// For a transfer, the bytes that this go asked for.
+    asked: u64,
+}
+
+/// When the relative timeout of the call that a thread is entering ends.
+pub fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
+    let timeout = waits::timeout(nr, args)?;
+    let span_ns = match (timeout.form, args[timeout.arg]) {
+        (Form::Millis, ms) => u64::from(ms as u32) * NS_PER_MS,
+        (form, address) => {
+            let [seconds, fraction] = thread.read_words(address).ok()?;
+            let unit_ns = if form == Form::UpdatedTimeval { NS_PER_US } else { 1 };
+            seconds.saturating_mul(NS_PER_S).saturating_add(fraction.saturating_mul(unit_ns))
+        }
+    };
+    Some(monotonic_ns().saturating_add(span_ns))
+}
+
+impl Owed {
+    /// What a stopped thread is owed, if anything. `entered_ns` is the deadline that was noted as it entered the call.
+    pub fn of(thread: &Tracee, registers: &Registers, entered_ns: Option<u64>) -> Option<Self> {
+        let (nr, args, result) = (registers.call()?, registers.args(), registers.result());
+        if result > 0 {
+            let is_short =
+                rest_of_transfer(thread, nr, args, result as u64).is_some() && waits_for_all(thread, nr, &args);
+            return is_short.then_some(Self { deadline_ns: None, done: result as u64 });
+        }
+        let is_interrupted =
+            is_restart(result) && result != -ERESTARTNOINTR || result == EINTR && nr != libc::SYS_close as u64;
+        is_interrupted.then(|| {
+            let deadline_ns = waits::timeout(nr, &args).and_then(|timeout| match timeout.form {
+                Form::Millis | Form::Timespec => entered_ns,
+                Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
+            });
+            Self { deadline_ns, done: 0 }
+        })
+    }
+
+    /// Changes the call that the thread is entering into what is left of it.
+    pub fn enter(self, thread: &Tracee) -> io::Result<Resumed> {
+        let mut registers = thread.registers()?;
+        let (nr, mut args) = (registers.orig_rax, registers.args());
+        let mut resumed = Resumed { nr, args, done: self.done, asked: 0 };
+        if let (Some(deadline_ns), Some(timeout)) = (self.deadline_ns, waits::timeout(nr, &args)) {
+            let (left_ns, arg) = (deadline_ns.saturating_sub(monotonic_ns()), &mut args[timeout.arg]);
+            let (seconds, ns) = (left_ns / NS_PER_S, left_ns % NS_PER_S);
+            // If the program's memory refuses the new value, the old timeout is late but never early.
+            let put = |address, fraction| thread.write_words(address, &[seconds, fraction]).is_ok();
+            match timeout.form {
+                Form::Millis => *arg = left_ns.div_ceil(NS_PER_MS),
+                Form::Timespec if put(registers.spare_stack(16), ns) => *arg = registers.spare_stack(16),
+                Form::Timespec => {}
+                Form::UpdatedTimespec => drop(put(*arg, ns)),
+                Form::UpdatedTimeval => drop(put(*arg, ns.div_ceil(NS_PER_US))),
+            }
+        } else if self.done > 0 {
+            let nothing = Rest { nr: libc::SYS_sched_yield, args, len: u64::MAX };
+            let rest = rest_of_transfer(thread, nr, args, self.done).unwrap_or(nothing);
+            (registers.orig_rax, args, resumed.asked) = (rest.nr as u64, rest.args, rest.len);
+        }
+        registers.set_args(args);
+        thread.set_registers(registers)?;
+        Ok(resumed)
+    }
+}
+
+impl Resumed {
+    /// Shows the thread that is leaving the call its own arguments, and the whole result.
+    /// Returns true if there is another buffer to go on with.
+    pub fn leave(self, thread: &Tracee) -> io::Result<bool> {
+        let mut registers = thread.registers()?;
+        let result = registers.result();
+        if registers.call().is_none() || self.done == 0 && registers.orig_rax != self.nr {
+            return Ok(false);
+        }
+        registers.orig_rax = self.nr;
+        registers.set_args(self.args);
+        if self.done > 0 {
+            registers.rax = self.done + result.max(0) as u64;
+            if result <= 0 && !is_restart(result) && result != EINTR {
+                // The transfer has ended by itself, so later stops must not take it up again.
+                registers = registers.outside_call();
+            }
+        } else if result == EINTR {
+            // If another thread takes the signal that woke this one, there is no further stop at which to hide it.
+            registers.rax = -ERESTARTNOHAND as u64;
+        }
+        thread.set_registers(registers)?;
+        Ok(self.done > 0 && result as u64 == self.asked && Owed::of(thread, &registers, None).is_some())
+    }
+}
+
+struct Rest {
+    nr: i64,
+    args: [u64; 6],
+    len: u64,
+}
+
+/// A call that transfers the rest of the buffer in which byte `done` lies.
+fn rest_of_transfer(thread: &Tracee, nr: u64, mut args: [u64; 6], done: u64) -> Option<Rest> {
+    let (nr, buffer) = match nr as i64 {
+        nr @ (libc::SYS_write | libc::SYS_read | libc::SYS_sendto | libc::SYS_recvfrom) => (nr, 1),
+        libc::SYS_getrandom => (libc::SYS_getrandom, 0),
+        nr @ (libc::SYS_writev | libc::SYS_sendmsg) => {
+            let [_, _, vector, count] =
+                if nr == libc::SYS_writev { [0, 0, args[1], args[2]] } else { thread.read_words(args[1]).ok()? };
+            let vector = thread.read(vector, count.min(libc::UIO_MAXIOV as u64) as usize * 16).ok()?;
+            let (mut words, mut skipped) = (words_of(&vector), 0u64);
+            let (start, len) = std::iter::from_fn(|| words.next().zip(words.next())).find_map(|(start, len)| {
+                let into = done - skipped;
+                skipped = skipped.saturating_add(len);
+                (into < len).then(|| (start.wrapping_add(into), len - into))
+            })?;
+            let nr = if nr == libc::SYS_writev { libc::SYS_write } else { libc::SYS_sendto };
+            return Some(Rest { nr, args: [args[0], start, len, args[2], 0, 0], len });
+        }
+        _ => return None,
+    };
+    let len = args[buffer + 1].checked_sub(done).filter(|len| *len > 0)?;
+    (args[buffer], args[buffer + 1]) = (args[buffer].wrapping_add(done), len);
+    Some(Rest { nr, args, len })
+}
+
+/// Whether this transfer, left alone, returns only when it is complete.
+fn waits_for_all(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
+    let (tid, descriptor) = (thread.tid(), args[0] as i32);
+    let flags = match nr as i64 {
+        libc::SYS_getrandom => return true,
+        libc::SYS_sendto | libc::SYS_recvfrom => args[3] as i32,
+        libc::SYS_sendmsg => args[2] as i32,
+        _ => 0,
+    };
+    let Ok(file) = fs::metadata(format!("/proc/{tid}/fd/{descriptor}")) else { return false };
+    let blocks = || {
+        let open_flags =
+            Fields::of(tid, &format!("fdinfo/{descriptor}")).map_or(u64::MAX, |info| info.number("flags", 8));
+        open_flags as i32 & libc::O_NONBLOCK == 0 && flags & libc::MSG_DONTWAIT == 0
+    };
+    let kind = file.file_type();
+    match nr as i64 {
+        libc::SYS_read => kind.is_char_device() && libc::major(file.rdev()) == MEMORY_DEVICES,
+        libc::SYS_recvfrom => {
+            flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL && blocks() && is_stream(tid, descriptor)
+        }
+        _ => (kind.is_fifo() || kind.is_socket() || kind.is_char_device()) && blocks(),
+    }
+}
+
+fn is_stream(tid: i32, descriptor: i32) -> bool {
+    let pid = Fields::of(tid, "status").map_or(0, |status| status.number("Tgid", 10) as i32);
+    let kind = |socket| rustix::net::sockopt::socket_type(socket) == Ok(rustix::net::SocketType::STREAM);
+    roam_os::sandbox::borrow_descriptor(pid, descriptor).is_ok_and(kind)
+}

@@ -1,0 +1,106 @@
+//! Adds the time spent away to what the home kernel says about CPU time.
+//!
+//! The job's filter shows these calls whether a native thread or a deputy makes them, so one correction serves both.
+
+use std::io;
+
+use roam_image::script::Script;
+use roam_os::procfs::TICK_NS;
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use roam_protocol::usage::Usage;
+
+use super::Process;
+
+const NS_PER_S: u64 = 1_000_000_000;
+
+pub(super) fn asks_usage(nr: u64, args: &[u64; 6]) -> bool {
+    match nr as i64 {
+        libc::SYS_getrusage | libc::SYS_times | libc::SYS_clock_gettime => true,
+        libc::SYS_wait4 => args[3] != 0,
+        libc::SYS_waitid => args[4] != 0,
+        _ => false,
+    }
+}
+
+/// What the home kernel has counted for a parked thread, and for its process.
+pub(super) async fn at_home(thread: &Tracee) -> io::Result<[Usage; 2]> {
+    let mut script = Script::default();
+    let asked =
+        [(libc::RUSAGE_THREAD, libc::CLOCK_THREAD_CPUTIME_ID), (libc::RUSAGE_SELF, libc::CLOCK_PROCESS_CPUTIME_ID)];
+    let rooms = asked.map(|(who, clock)| {
+        let (rusage, time) = (script.room(18), script.room(2));
+        script.call(libc::SYS_getrusage, &[who as u64, rusage]);
+        script.call(libc::SYS_clock_gettime, &[clock as u64, time]);
+        (rusage, time)
+    });
+    let results = script.run(thread).await?;
+    Ok(rooms.map(|(rusage, time)| {
+        let [seconds, ns] = results.words(time);
+        Usage::from_rusage(&results.words(rusage), seconds * NS_PER_S + ns)
+    }))
+}
+
+impl Process {
+    /// For a thread that is leaving a call for which `asks_usage` held.
+    pub(super) fn correct_usage(&mut self, tid: Pid) -> io::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let registers = tracee.registers()?;
+        let (args, result) = (registers.args(), registers.result());
+        let children = || self.record.facts.borrow_mut().children_away();
+        let add_rusage =
+            |address, away: Usage| tracee.write_words(address, &away.added_to(tracee.read_words(address)?));
+        // The kernel has just written there, so this fails only if the program has unmapped it since.
+        let _ = match registers.orig_rax as i64 {
+            _ if result < 0 => Ok(()),
+            libc::SYS_getrusage => match args[0] as i32 {
+                libc::RUSAGE_CHILDREN => add_rusage(args[1], children()),
+                libc::RUSAGE_THREAD => add_rusage(args[1], self.thread_away(tid)),
+                _ => add_rusage(args[1], self.process_away(self.threads[&tid].group)),
+            },
+            libc::SYS_wait4 => add_rusage(args[3], self.child_away(Pid(result as i32))),
+            libc::SYS_waitid => tracee
+                .read_words::<3>(args[2])
+                .and_then(|info| add_rusage(args[4], self.child_away(Pid(info[2] as i32)))),
+            libc::SYS_times => tracee.read_words::<4>(args[0]).and_then(|ticks| {
+                let (own, children) = (self.process_away(self.threads[&tid].group), children());
+                let away = [own.user_ns, own.system_ns, children.user_ns, children.system_ns];
+                tracee.write_words(args[0], &[0, 1, 2, 3].map(|at| ticks[at] + away[at] / TICK_NS))
+            }),
+            libc::SYS_clock_gettime => tracee.read_words(args[1]).and_then(|[seconds, ns]| {
+                let ns = ns.saturating_add(self.clock_away_ns(tid, args[0] as i32));
+                tracee.write_words(args[1], &[seconds + ns / NS_PER_S, ns % NS_PER_S])
+            }),
+            _ => Ok(()),
+        };
+        Ok(())
+    }
+
+    fn clock_away_ns(&self, tid: Pid, clock: i32) -> u64 {
+        let Some(clock) = roam_abi::cpu::CpuClock::from_id(clock) else { return 0 };
+        let away = match (clock.per_thread, clock.of) {
+            (true, 0) => self.thread_away(tid),
+            (true, other) => self.thread_away(Pid(other)),
+            (false, 0) => self.process_away(self.threads[&tid].group),
+            (false, other) => self.process_away(Pid(other)),
+        };
+        if clock.user_only { away.user_ns } else { away.cpu_ns }
+    }
+
+    fn thread_away(&self, tid: Pid) -> Usage {
+        self.threads.get(&tid).map(|thread| thread.used_away).unwrap_or_default()
+    }
+
+    fn process_away(&self, pid: Pid) -> Usage {
+        self.job.record(pid).map(|record| record.facts.borrow().away()).unwrap_or_default()
+    }
+
+    /// With its own children's, as `wait4` reports it.
+    fn child_away(&self, pid: Pid) -> Usage {
+        let Some(child) = self.job.record(pid) else {
+            return self.record.facts.borrow().dead_child_away(pid).unwrap_or_default();
+        };
+        let mut facts = child.facts.borrow_mut();
+        facts.away() + facts.children_away()
+    }
+}

@@ -1,0 +1,178 @@
+//! New threads, new processes and new programs, made natively at home or for a body.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Context;
+use roam_image::script::{Script, is_error};
+use roam_os::procfs::Fields;
+use roam_os::tracee::Tracee;
+use roam_os::tracer;
+use roam_protocol::Pid;
+use roam_protocol::handoff::Custody;
+use roam_protocol::link::{Order, Outcome, Report};
+use roam_protocol::listing::EventKind;
+
+use super::{Process, Thread};
+use crate::job::Job;
+use crate::record::{Mail, Stay};
+
+const VM: u64 = libc::CLONE_VM as u64;
+const THREAD: u64 = libc::CLONE_THREAD as u64;
+const PARENT: u64 = libc::CLONE_PARENT as u64;
+const CLEAR_SIGHAND: u64 = 1 << 32;
+const EXIT_SIGNAL: u64 = 0xff;
+/// The flags that mean something to a deputy. The rest are about memory and registers, and are the body's business.
+const DEPUTY_FLAGS: u64 = VM
+    | THREAD
+    | PARENT
+    | CLEAR_SIGHAND
+    | EXIT_SIGNAL
+    | (libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_SYSVSEM) as u64;
+const STRAY_PATIENCE: Duration = Duration::from_secs(1);
+
+pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
+    let (pid, mut process) = (job.spec.root, Process::new(job, job.spec.root, None));
+    let tracee =
+        job.tracer.seize(pid.0, &process.record.bell).context("tracing the command; is a debugger attached?")?;
+    process.threads.insert(pid, Thread::new(tracee, pid));
+    job.totals.borrow_mut().processes += 1;
+    process.spawn();
+    Ok(())
+}
+
+/// A parent that is killed in the middle of a fork never reports its child, which would stay stopped for ever.
+pub async fn adopt_strays(job: Rc<Job>) {
+    loop {
+        let earlier = job.tracer.strays();
+        tokio::time::sleep(STRAY_PATIENCE).await;
+        for tid in job.tracer.strays().into_iter().filter(|tid| earlier.contains(tid)) {
+            let status = Fields::of(tid, "status").ok();
+            let number = |key| status.as_ref().map(|status| Pid(status.number(key, 10) as i32));
+            let parent = if number("Tgid") == Some(Pid(tid)) { number("PPid") } else { number("Tgid") };
+            // A parent that is still there is only busy, and will get to it.
+            if parent.is_none_or(|parent| job.record(parent).is_none()) {
+                let mut process = Process::new(&job, Pid(tid), None);
+                process.threads.insert(Pid(tid), Thread::new(job.tracer.claim(tid, &process.record.bell), Pid(tid)));
+                job.totals.borrow_mut().processes += 1;
+                process.spawn();
+            }
+        }
+    }
+}
+
+impl Process {
+    pub(super) fn on_birth(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let (child, registers) = (Pid(tracee.event_tid()?), tracee.registers()?);
+        let flags = match registers.orig_rax as i64 {
+            libc::SYS_clone => registers.rdi,
+            libc::SYS_clone3 => tracee.read_words::<1>(registers.rdi)?[0],
+            libc::SYS_vfork => VM,
+            _ => 0,
+        };
+        if let Some(mut process) = self.adopt(tid, child, flags)? {
+            process.placing.fresh();
+            process.spawn();
+        }
+        self.proceed(tid, 0)
+    }
+
+    /// Adds a newborn to this process if it shares its memory. Otherwise returns it as a process of its own.
+    fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
+        let group = self.thread(parent)?.group;
+        self.job.totals.borrow_mut().processes += u64::from(flags & THREAD == 0);
+        if flags & VM != 0 {
+            let tracee = self.job.tracer.claim(child.0, &self.record.bell);
+            self.threads.insert(child, Thread::new(tracee, if flags & THREAD != 0 { group } else { child }));
+            return Ok(None);
+        }
+        let mut process =
+            Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
+        process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.bell), child));
+        process.pinned = self.pinned.clone();
+        Ok(Some(process))
+    }
+
+    /// The body wants a child. The deputy has one first, so that its PID and descriptors are real.
+    pub(super) async fn clone_deputy(&mut self, tid: Pid, sequence: u64, flags: u64) -> anyhow::Result<()> {
+        let (tracee, mut script) = (self.thread(tid)?.tracee.clone(), Script::default());
+        let asked = if flags & CLEAR_SIGHAND == 0 {
+            script.attempt(libc::SYS_clone, &[flags & DEPUTY_FLAGS])
+        } else {
+            let args = script.data(&[flags & DEPUTY_FLAGS & !EXIT_SIGNAL, 0, 0, 0, flags & EXIT_SIGNAL, 0, 0, 0]);
+            script.attempt(libc::SYS_clone3, &[args, 64])
+        };
+        let (mask, result) = (tracee.mask()?, script.run(&tracee).await?.result(asked));
+        if is_error(result) {
+            self.reply(tid, sequence, Outcome::Done { result, outputs: Default::default() }, Vec::new());
+            return Ok(());
+        }
+        let child = Pid(result as i32);
+        let Some(mut process) = self.adopt(tid, child, flags)? else {
+            self.reply(tid, sequence, Outcome::Born { tid: child, epoch: None }, Vec::new());
+            // The keeper does the waiting of a vfork, since a thread inside a real one could not be brought home.
+            self.thread(tid)?.lent_to = (flags & THREAD == 0).then_some(child);
+            return self.enlist_newborn(child, mask).await;
+        };
+        let host = self.custody.live().context("a deputy without a body")?.host.clone();
+        let body = host.admit(&process.record, self.job.next_epoch());
+        let report = Report { resident_bytes: self.record.resident_bytes(), runnable: true, ..Report::default() };
+        let stay = Stay { node: body.node().clone(), epoch: body.epoch, usage_on_arrival: report.usage, report };
+        self.reply(tid, sequence, Outcome::Born { tid: child, epoch: Some(body.epoch) }, Vec::new());
+        process.record.facts.borrow_mut().stay = Some(stay);
+        (process.custody, process.deputy) = (Custody::new(Some(body)), self.deputy.clone());
+        process.placing.fresh();
+        if let Err(error) = process.enlist_newborn(child, mask).await {
+            process.stumble(&error);
+        }
+        process.spawn();
+        Ok(())
+    }
+
+    pub(super) async fn on_exec(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let former = Pid(tracee.event_tid()?);
+        if former != tid {
+            self.job.tracer.forget(former.0);
+        }
+        if let Some(host) = self.record.host() {
+            self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
+        }
+        let was_deputy = self.thread(tid)?.desk.is_some();
+        self.threads.retain(|_, thread| thread.group != tid);
+        if was_deputy {
+            tracee.set_options(tracer::OPTIONS)?;
+        }
+        if tid == self.pid {
+            self.threads.insert(tid, Thread::new(tracee.clone(), tid));
+            self.end_body().await;
+            return self.begin_program(tracee);
+        }
+        let mut process = Process::new(&self.job, tid, Some(self.pid));
+        if let Err(error) = process.begin_program(tracee) {
+            process.stumble(&error);
+        }
+        process.spawn();
+        self.take_back_memory(tid).await
+    }
+
+    fn begin_program(&mut self, tracee: Tracee) -> anyhow::Result<()> {
+        tracee.report_to(&self.record.bell);
+        self.threads.insert(self.pid, Thread::new(tracee, self.pid));
+        (self.deputy, self.pinned, self.recall) = (None, None, None);
+        self.record.facts.borrow_mut().why = None;
+        self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
+        self.placing.fresh();
+        self.proceed(self.pid, 0)
+    }
+
+    /// A vfork child has exec'd or died.
+    pub(super) async fn take_back_memory(&mut self, child: Pid) -> anyhow::Result<()> {
+        self.order(Order::End(child));
+        let lender = self.threads.iter_mut().find(|(_, thread)| thread.lent_to == Some(child));
+        let Some((&tid, thread)) = lender else { return Ok(()) };
+        thread.lent_to = None;
+        if thread.parked { self.release(tid).await } else { Ok(()) }
+    }
+}

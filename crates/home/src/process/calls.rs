@@ -1,0 +1,167 @@
+//! Calls that come from the body: each is let in once, made by the deputy thread, and answered only when it is done.
+
+use std::path::Path;
+
+use anyhow::Context;
+use roam_abi::cpu::Registers;
+use roam_abi::table;
+use roam_image::script::is_error;
+use roam_image::window::Window;
+use roam_os::maps::Index;
+use roam_protocol::Pid;
+use roam_protocol::link::{Call, Order, Outcome, Request, Signal};
+use roam_protocol::marshal::{MAX_SIZE, Packet};
+use roam_stub::code;
+
+use super::moving::Recall;
+use super::{Process, deputy};
+use crate::desk::{Desk, InHand};
+use crate::obstacles;
+
+impl Process {
+    pub(super) async fn on_call(&mut self, call: Call) -> anyhow::Result<()> {
+        let (tid, is_held) = (call.tid, self.is_held());
+        // The thread may have been killed while its call was on the way.
+        let Some(thread) = self.threads.get_mut(&tid) else { return Ok(()) };
+        let desk = thread.desk.as_mut().context("a call for a thread that is not away")?;
+        if !desk.turnstile.admit(call.sequence, call.withdrawals) {
+            return Ok(());
+        }
+        anyhow::ensure!(desk.in_hand.is_none() && desk.waiting.is_none(), "a thread made two calls at once");
+        match call.request {
+            Request::GoHome { reason, is_call } => {
+                self.recall = Some(Recall { reason, errand: is_call.then_some(tid) })
+            }
+            Request::Packet(packet)
+                if !is_held && !thread.parked && desk.remainder.is_none() && packet.size() <= desk.buffer_bytes =>
+            {
+                self.post(tid, call.sequence, packet)?
+            }
+            _ => {
+                desk.waiting = Some(call);
+                if thread.parked {
+                    return self.release(tid).await;
+                } else if !is_held {
+                    thread.tracee.interrupt()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what needs the deputy thread parked.
+    pub(super) async fn do_deskwork(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let (is_held, tracee) = (self.is_held(), self.thread(tid)?.tracee.clone());
+        let desk = self.desk(tid)?;
+        let Some(Call { sequence, request, .. }) = desk.waiting.take_if(|_| !is_held) else {
+            if desk.in_hand.is_none() && desk.is_oversized() {
+                desk.resize(&tracee, 0).await?;
+            }
+            return Ok(());
+        };
+        let Request::Packet(packet) = request else {
+            desk.remainder = None;
+            return match request {
+                Request::Fault(info) => self.on_fault(tid, info).await,
+                Request::Clone { flags } => {
+                    self.job.totals.borrow_mut().calls_forwarded += 1;
+                    self.clone_deputy(tid, sequence, flags).await
+                }
+                _ => Ok(()),
+            };
+        };
+        if packet.size() > desk.buffer_bytes && desk.resize(&tracee, packet.size().min(MAX_SIZE)).await.is_err() {
+            let reason = format!("it called {} with more data than its deputy has room for", table::name(packet.nr()));
+            self.recall = Some(Recall { reason, errand: Some(tid) });
+            return Ok(());
+        }
+        self.post(tid, sequence, packet)
+    }
+
+    fn post(&mut self, tid: Pid, sequence: u64, packet: Packet) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        let desk = thread.desk.as_mut().context("no desk")?;
+        let scratch = Window { thread: &thread.tracee, regions: None };
+        let (nr, args) = (packet.nr(), packet.lay_out(desk.buffers(), &scratch).context("a malformed call")?);
+        tracing::trace!(%tid, call = table::name(nr), ?args);
+        desk.mailbox.post(nr, args);
+        desk.in_hand = Some(InHand { sequence, packet });
+        let is_resumed = desk.remainder.is_some();
+        if is_resumed {
+            let mut registers = Registers { rax: nr, rip: code::serving(), ..desk.idle(thread.tracee.registers()?) };
+            registers.set_args(args);
+            thread.tracee.set_registers(registers)?;
+            thread.owed = desk.remainder.take();
+        }
+        self.job.totals.borrow_mut().calls_forwarded += u64::from(!is_resumed);
+        self.placing.call_begun(is_resumed);
+        Ok(())
+    }
+
+    pub(super) fn finished_call(&self) -> Option<(Pid, i64)> {
+        let finished = |desk: &Desk| desk.in_hand.as_ref().and_then(|_| desk.mailbox.result());
+        self.threads.iter().find_map(|(tid, thread)| Some((*tid, finished(thread.desk.as_ref()?)?)))
+    }
+
+    pub(super) async fn on_result(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
+        self.desk(tid)?.mailbox.clear();
+        self.finish(tid, result, Vec::new()).await?;
+        if self.desk(tid)?.is_oversized() {
+            self.thread(tid)?.tracee.interrupt()?;
+        }
+        Ok(())
+    }
+
+    /// Answers the call in hand. Its signals arrive with the answer, as they do natively.
+    pub(super) async fn finish(&mut self, tid: Pid, result: i64, signals: Vec<Signal>) -> anyhow::Result<()> {
+        let (tracee, desk) = (self.thread(tid)?.tracee.clone(), self.desk(tid)?);
+        let InHand { sequence, packet } = desk.in_hand.take().context("no call in hand")?;
+        tracing::trace!(%tid, call = table::name(packet.nr()), result);
+        let outputs = packet.gather(desk.buffers(), result, &Window { thread: &tracee, regions: None });
+        // What was gathered from a dying deputy may be incomplete, and the body must not act on it.
+        tracee.live_tid()?;
+        let mut outcome = Outcome::Done { result, outputs };
+        match packet.nr() as i64 {
+            _ if is_error(result) => {}
+            libc::SYS_mmap => {
+                let region = Index::open(tid.0)?.at(result as u64).context("a mapping that is not there")?;
+                match self.job.files.identify(tid.0, &region).await {
+                    Ok(file) => outcome = Outcome::Mapped(file),
+                    Err(obstacle) => {
+                        // The deputy's mapping goes with the rest of what the body does not have.
+                        self.recall =
+                            Some(Recall { reason: format!("{obstacle:#}"), errand: signals.is_empty().then_some(tid) });
+                        return Ok(self.send_signals(tid, signals)?);
+                    }
+                }
+            }
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
+                self.recall_for(obstacles::descriptor(self.pid, Path::new(&format!("/proc/{tid}/fd/{result}"))));
+            }
+            libc::SYS_setrlimit | libc::SYS_prlimit64 if self.threads[&tid].group == self.pid => {
+                self.order(Order::Limits(deputy::limits(&tracee)?));
+                self.recall_for(obstacles::cpu_limit(tid.0));
+            }
+            _ => {}
+        }
+        self.reply(tid, sequence, outcome, signals);
+        Ok(())
+    }
+
+    pub(super) fn reply(&mut self, tid: Pid, sequence: u64, outcome: Outcome, signals: Vec<Signal>) {
+        self.order(Order::Reply { tid, sequence, outcome, signals });
+        if !self.halting && self.threads.values().all(|thread| thread.group == self.pid) {
+            self.placing.call_answered();
+        }
+    }
+
+    fn recall_for(&mut self, check: anyhow::Result<()>) {
+        if let Err(obstacle) = check {
+            self.recall = Some(Recall { reason: obstacle.to_string(), errand: None });
+        }
+    }
+
+    pub(super) fn desk(&mut self, tid: Pid) -> std::io::Result<&mut Desk> {
+        self.thread(tid)?.desk.as_mut().ok_or_else(roam_os::tracee::gone)
+    }
+}

@@ -1,0 +1,154 @@
+//! The end of threads and processes, and of their bodies.
+
+use std::io;
+use std::time::Duration;
+
+use roam_abi::cpu::signal_bit;
+use roam_image::script::Script;
+use roam_os::tracee::Status;
+use roam_protocol::Pid;
+use roam_protocol::link::{News, Order, Outcome};
+use roam_protocol::listing::EventKind;
+use tokio::time::Instant;
+
+use super::Process;
+
+/// How long the parent of a dead process waits for its body's last account of CPU time.
+const LAST_WORD_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The process, or the vfork child with this PID, must die of this signal whatever it had planned for it.
+pub(super) struct Doom(pub Pid, pub i32);
+
+impl Process {
+    /// Something unforeseen has failed. Unless the process is dying anyway, it cannot be trusted to go on.
+    pub(super) fn stumble(&mut self, error: &anyhow::Error) {
+        let code = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>()?.raw_os_error());
+        if code == Some(libc::ESRCH) || self.threads.values().all(|thread| thread.tracee.is_dying()) {
+            return;
+        }
+        tracing::error!(pid = %self.pid, "{error:#}");
+        if self.custody.live().is_some() {
+            self.lose(format!("{error:#}"));
+        } else {
+            self.kill();
+        }
+    }
+
+    /// The body is gone, or out of reach for good.
+    pub(super) fn lose(&mut self, reason: String) {
+        self.order(Order::End(self.pid));
+        self.job.announce(EventKind::Lost, self.pid, self.record.host(), None, reason);
+        self.job.totals.borrow_mut().lost += 1;
+        self.custody.abort().inspect(|next| next.order(Order::End(self.pid)));
+        self.custody.end();
+        self.record.facts.borrow_mut().end_stay(None);
+        self.doom = Some(Doom(self.pid, libc::SIGPWR));
+    }
+
+    pub(super) async fn end_by_signal(&mut self, Doom(victim, signal): Doom) -> anyhow::Result<()> {
+        // One stopped thread is enough, so one that is stuck in the kernel only delays this.
+        let _ = self.halt().await;
+        let mut groups: Vec<_> = self.threads.values().map(|thread| thread.group).collect();
+        groups.retain(|group| victim == self.pid || victim == *group);
+        groups.sort();
+        groups.dedup();
+        for group in groups {
+            if self.strike(group, signal).await.is_err() {
+                self.threads.values().filter(|thread| thread.group == group).for_each(kill);
+            }
+        }
+        // The signal is dealt, so these threads will stop only to die.
+        self.threads.values_mut().filter(|thread| victim == self.pid || victim == thread.group).for_each(|thread| {
+            thread.parked = false;
+        });
+        self.release_all().await
+    }
+
+    async fn strike(&self, group: Pid, signal: i32) -> io::Result<()> {
+        let thread = self.threads.values().find(|thread| thread.group == group && thread.parked);
+        let (tracee, mut script) = (&thread.ok_or(io::ErrorKind::TimedOut)?.tracee, Script::default());
+        let default_action = script.room(4);
+        script.call(libc::SYS_rt_sigaction, &[signal as u64, default_action, 0, 8]);
+        script.run(tracee).await?;
+        tracee.set_mask(!signal_bit(signal))?;
+        tracee.signal(signal)?;
+        let mut passed = 0;
+        while tracee.resume(std::mem::take(&mut passed)).is_ok() {
+            match tracee.stop().await {
+                Ok(Status::Signal(arrived)) if arrived == signal => passed = signal,
+                Ok(_) => {}
+                Err(_) => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn kill(&self) {
+        self.threads.values().for_each(kill);
+    }
+
+    /// Only deputy threads stop here. The parent has not heard of the death, so there is time to settle the accounts.
+    pub(super) async fn on_exiting(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        let (tracee, group) = (thread.tracee.clone(), thread.group);
+        if group == self.pid && self.own_exit(tid).is_none() {
+            self.end_body().await;
+        }
+        Ok(tracee.resume(0)?)
+    }
+
+    pub(super) async fn on_ended(&mut self, tid: Pid, cpu_ns: u64) -> anyhow::Result<()> {
+        if let Some(sequence) = self.own_exit(tid) {
+            self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
+        }
+        if self.threads.remove(&tid).is_none_or(|thread| thread.group != tid) {
+            return Ok(());
+        }
+        self.job.totals.borrow_mut().finished += 1;
+        if tid != self.pid {
+            return self.take_back_memory(tid).await;
+        }
+        self.end_body().await;
+        self.record.count_into(&mut self.job.totals.borrow_mut(), cpu_ns);
+        let mut facts = self.record.facts.borrow_mut();
+        let away = facts.away() + facts.children_away();
+        if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)).filter(|_| away.cpu_ns > 0)
+        {
+            parent.facts.borrow_mut().child_died(self.pid, away);
+        }
+        if !self.threads.is_empty() {
+            // A vfork child outlives its parent. Its time is all that is left to count.
+            facts.used_away = Default::default();
+        }
+        Ok(())
+    }
+
+    /// The sequence number of the `exit` with which this thread is ending only itself.
+    fn own_exit(&self, tid: Pid) -> Option<u64> {
+        let in_hand = self.threads.get(&tid)?.desk.as_ref()?.in_hand.as_ref()?;
+        (in_hand.packet.nr() == libc::SYS_exit as u64).then_some(in_hand.sequence)
+    }
+
+    /// Destroys the live body, and waits a little for its final usage.
+    pub(super) async fn end_body(&mut self) {
+        let Some(body) = self.custody.end() else { return };
+        body.order(Order::End(self.pid));
+        let deadline = Instant::now() + LAST_WORD_PATIENCE;
+        let usage = loop {
+            match self.take_answer(&[body.epoch]) {
+                Some((_, News::Ended(usage))) => break Some(usage),
+                Some((_, News::Died(_))) => break None,
+                Some(_) => {}
+                None if self.wait_for_bell(Some(deadline)).await => {}
+                None => break None,
+            }
+        };
+        self.record.facts.borrow_mut().end_stay(usage);
+        // A vfork child cannot go on without the memory that it had borrowed.
+        self.threads.values().filter(|thread| thread.group != self.pid).for_each(kill);
+    }
+}
+
+fn kill(thread: &super::Thread) {
+    let _ = thread.tracee.signal_process(libc::SIGKILL);
+}

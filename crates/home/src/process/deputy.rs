@@ -1,0 +1,292 @@
+//! Turning a process into its own deputy, and back. Every thread is parked throughout.
+
+use std::io;
+use std::ops::Range;
+
+use anyhow::{Context, bail, ensure};
+use roam_abi::cpu::{PAGE, signal_bit};
+use roam_abi::table::{self, Duty, Route};
+use roam_image::memory::{self, overlaps, span};
+use roam_image::script::{self, Script};
+use roam_image::{process, thread};
+use roam_net::pages::Memory;
+use roam_os::maps::{self, Region};
+use roam_os::procfs::{self, Fields};
+use roam_os::tracee::Tracee;
+use roam_os::tracer;
+use roam_protocol::Pid;
+use roam_protocol::image::{Backing, Image, Limits, Mapping, Vdso, Wait};
+use roam_stub::layout::{CODE, MAX_THREADS, SCRIPT, ZONE};
+use roam_stub::vdso;
+
+use super::{Process, accounting};
+use crate::desk::Desk;
+use crate::obstacles;
+use crate::owed::Owed;
+
+const SHM_EXEC: u64 = 0o100000;
+/// Far more than a vDSO function takes, even if the clock ticks in its middle.
+const MOST_STEPS: usize = 5000;
+
+#[derive(Clone)]
+pub(super) struct Deputy {
+    /// A `syscall` instruction outside the stub.
+    site: u64,
+    /// The kernel's own pages.
+    vdso: Range<u64>,
+    /// What `ps` shows, which stays at home.
+    arguments: Range<u64>,
+}
+
+impl Process {
+    /// Gives the process the stub and captures it. `detach` undoes this.
+    pub(super) async fn attach(&mut self) -> anyhow::Result<(Image, Memory)> {
+        ensure!(self.threads.values().all(|thread| thread.group == self.pid), "it is in the middle of a vfork");
+        obstacles::at_a_glance(self.pid)?;
+        let leader = self.thread(self.pid)?.tracee.clone();
+        let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;
+        for tid in self.tids() {
+            let tracee = self.thread(tid)?.tracee.clone();
+            thread::abort_sequence(&tracee)?;
+            step_out_of(&tracee, &vdso.range).await?;
+        }
+        let segment = self.job.post.segment_id().context("making mailboxes")?;
+        script::call_at(&leader, site, libc::SYS_shmat, [segment as u64, CODE, SHM_EXEC, 0, 0, 0]).await?;
+        let deputy = self.deputy.insert(Deputy { site, vdso: vdso.range.clone(), arguments: 0..0 });
+        let (protection, flags) =
+            (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
+        let args = [SCRIPT.start, SCRIPT.end - SCRIPT.start, protection as u64, flags as u64, u64::MAX, 0];
+        script::call_at(&leader, site, libc::SYS_mmap, args).await?;
+
+        let state = process::capture(&leader).await?;
+        deputy.arguments = process::argument_pages(&state);
+        let mut regions = memory::regions(&leader)?;
+        regions.retain(|region| !overlaps(&region.range, &vdso.range));
+        let mut mappings = stand_in;
+        for region in &regions {
+            mappings.push(self.describe(region).await?);
+        }
+        mappings.sort_by_key(|mapping| mapping.range.start);
+
+        let (usage, last_readings) = (self.record.facts.borrow().away(), self.job.stamper.stamp());
+        let mut image = Image { pid: self.pid, mappings, vdso, state, threads: Vec::new(), usage, last_readings };
+        // The leader goes last, so that the process's time includes all that this has cost the other threads.
+        for tid in self.tids().into_iter().filter(|tid| *tid != image.pid).chain([image.pid]).collect::<Vec<_>>() {
+            let wait = self.wait_to_carry(tid)?;
+            let thread = self.thread(tid)?;
+            let captured = thread::capture(&thread.tracee, tid).await?;
+            let [own, whole] = accounting::at_home(&thread.tracee).await?;
+            image
+                .threads
+                .insert(0, roam_protocol::image::ThreadImage { wait, usage: own + thread.used_away, ..captured });
+            image.usage = usage + whole;
+            let mut script = Script::default();
+            self.give_desk(tid, &mut script)?;
+            script.run(&self.thread(tid)?.tracee).await?;
+        }
+        Ok((image, memory::own_pages(&leader, &regions)?))
+    }
+
+    /// Takes the stub away again.
+    pub(super) async fn detach(&mut self) -> anyhow::Result<()> {
+        self.threads.values_mut().for_each(|thread| thread.desk = None);
+        if let Some(Deputy { site, .. }) = self.deputy.take() {
+            let [start, len] = span(&ZONE);
+            script::call_at(&self.any_thread()?, site, libc::SYS_munmap, [start, len, 0, 0, 0, 0]).await?;
+        }
+        Ok(())
+    }
+
+    /// The move is committed: the process gives its memory back, and its threads start to serve.
+    pub(super) async fn become_deputy(&mut self, image: &Image) -> anyhow::Result<()> {
+        for captured in &image.threads {
+            let thread = self.thread(captured.tid)?;
+            let (desk, mut script) = (thread.desk.as_mut().context("no desk")?, Script::default());
+            desk.remainder = thread.owed.take().filter(|_| captured.wait.is_none());
+            captured.rseq.inspect(|rseq| thread::unregister_rseq(&mut script, *rseq));
+            start_serving(&thread.tracee, desk, script).await?;
+        }
+        let mut script = Script::default();
+        process::set_cpu_timers(&mut script, &Default::default());
+        self.empty(image, script).await
+    }
+
+    /// For a thread or a process that a deputy has just made, with the mask that its parent really has.
+    pub(super) async fn enlist_newborn(&mut self, tid: Pid, mask: u64) -> anyhow::Result<()> {
+        let (tracee, mut script) = (self.thread(tid)?.tracee.clone(), Script::default());
+        tracee.stop().await?;
+        self.thread(tid)?.parked = true;
+        self.give_desk(tid, &mut script)?;
+        start_serving(&tracee, self.desk(tid)?, script).await?;
+        tracee.set_mask(mask)?;
+        Box::pin(self.release(tid)).await
+    }
+
+    /// Maps the image's memory around the deputy's files. Returns where its pages may go; `empty` undoes this.
+    pub(super) async fn make_room(&mut self, image: &Image) -> anyhow::Result<Memory> {
+        let (leader, deputy) = (self.any_thread()?, self.deputy.as_ref().context("no deputy")?);
+        let mut tids: Vec<_> = image.threads.iter().map(|thread| thread.tid).collect();
+        tids.sort();
+        ensure!(tids == self.tids() && image.vdso.range == deputy.vdso, "the image is not of this process");
+        let (files, anonymous): (Vec<_>, Vec<_>) =
+            image.mappings.iter().partition(|mapping| mapping.backing != Backing::Anonymous);
+        let mut script = Script::default();
+        memory::unmap_all_but(
+            &mut script,
+            files.iter().map(|mapping| mapping.range.clone()).chain([deputy.vdso.clone()]),
+        );
+        files
+            .iter()
+            .filter(|mapping| !overlaps(&mapping.range, &deputy.vdso))
+            .for_each(|mapping| memory::refresh(&mut script, mapping));
+        anonymous.iter().for_each(|mapping| memory::map(&mut script, mapping, -1));
+        let arguments = leader.read(deputy.arguments.start, span(&deputy.arguments)[1] as usize).unwrap_or_default();
+        let made = script.run(&leader).await;
+        // `ps` should have something to show if the move is given up. Those pages are all sent, so none of this remains.
+        leader.write_some(deputy.arguments.start, &arguments);
+        made?;
+        Ok(memory::room_for_pages(&leader, image)?)
+    }
+
+    /// The return is committed: the deputy becomes the process again.
+    pub(super) async fn become_process(&mut self, image: &Image) -> anyhow::Result<()> {
+        for captured in &image.threads {
+            let (is_leader, mut script) = (captured.tid == self.pid, Script::default());
+            let thread = self.thread(captured.tid)?;
+            if is_leader {
+                process::restore(&mut script, &image.state);
+            }
+            captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
+            thread::restore(&thread.tracee, captured, script).await?;
+            thread.tracee.set_options(tracer::OPTIONS)?;
+            let wait = captured.wait.map(|wait| Owed { deadline_ns: wait.deadline_ns, done: 0 });
+            thread.owed = thread.desk.as_mut().and_then(|desk| desk.remainder.take()).or(wait);
+        }
+        self.detach().await
+    }
+
+    /// Drops every page but the arguments. Files stay mapped, as `lsof` expects and as a return needs.
+    pub(super) async fn empty(&self, image: &Image, mut script: Script) -> anyhow::Result<()> {
+        let deputy = self.deputy.as_ref().context("no deputy")?;
+        let files = image
+            .mappings
+            .iter()
+            .filter(|mapping| mapping.backing != Backing::Anonymous)
+            .map(|mapping| mapping.range.clone());
+        memory::unmap_all_but(&mut script, files.clone().chain([deputy.vdso.clone(), deputy.arguments.clone()]));
+        for range in files.filter(|range| !overlaps(range, &deputy.vdso)) {
+            script.attempt(libc::SYS_madvise, &[range.start, range.end - range.start, libc::MADV_DONTNEED as u64]);
+        }
+        script.run(&self.any_thread()?).await?;
+        Ok(())
+    }
+
+    fn give_desk(&mut self, tid: Pid, script: &mut Script) -> anyhow::Result<()> {
+        let mut taken: Vec<_> = self.threads.values().filter_map(|thread| Some(thread.desk.as_ref()?.number)).collect();
+        taken.sort_unstable();
+        let number =
+            (0..MAX_THREADS).find(|number| taken.binary_search(number).is_err()).context("it has too many threads")?;
+        let desk = Desk::new(self.job.post.mailbox(&self.record.bell)?, number);
+        desk.map_scratch(script);
+        self.thread(tid)?.desk = Some(desk);
+        Ok(())
+    }
+
+    /// An interrupted futex wait goes on in the body. Any other interrupted call goes on in the deputy.
+    fn wait_to_carry(&mut self, tid: Pid) -> anyhow::Result<Option<Wait>> {
+        let thread = self.thread(tid)?;
+        let (Some(owed), registers) = (thread.owed, thread.tracee.registers()?) else { return Ok(None) };
+        match table::route(registers.rax, &registers.args()) {
+            Route::Deputy(_) => Ok(None),
+            Route::Body | Route::Runner(Duty::Futex) if registers.rax == libc::SYS_futex as u64 => {
+                Ok(Some(Wait { deadline_ns: owed.deadline_ns }))
+            }
+            _ => bail!("it is in the middle of {}", table::name(registers.rax)),
+        }
+    }
+
+    async fn describe(&self, region: &Region) -> anyhow::Result<Mapping> {
+        obstacles::mapping(region)?;
+        if region.inode == 0 {
+            return Ok(memory::describe(region, Backing::Anonymous));
+        }
+        let file = self.job.files.identify(self.pid.0, region).await?;
+        Ok(memory::describe(region, Backing::File { file, offset: region.offset, shared: region.shared }))
+    }
+
+    /// A body gets a redirected copy of the vDSO's code. It may not read the data pages, which only home keeps current.
+    async fn vdso_stand_in(&self, thread: &Tracee) -> anyhow::Result<(Vec<Mapping>, Vdso, u64)> {
+        let mut regions = maps::list(thread.live_tid()?)?;
+        ensure!(!regions.iter().any(|region| overlaps(&region.range, &ZONE)), obstacles::ZONE_TAKEN);
+        regions.retain(|region| region.name == "[vdso]" || region.name.starts_with("[vvar"));
+        let (code, mut bytes) = read_vdso(thread, &regions)?;
+        ensure!(regions.is_sorted_by(|one, next| one.range.end == next.range.start), "it has rearranged its vDSO");
+        let site = code + vdso::call_site(&bytes).context(NO_VDSO)?;
+        let entries = vdso::redirect(&mut bytes).context(NO_VDSO)?;
+        let file = self.job.files.invent(&bytes).await?;
+        let stand_in = |region: &Region| Mapping {
+            range: region.range.clone(),
+            protection: if region.range.start == code { region.protection } else { libc::PROT_NONE },
+            backing: Backing::File { file, offset: 0, shared: false },
+            traits: Vec::new(),
+        };
+        let range = regions[0].range.start..regions[regions.len() - 1].range.end;
+        Ok((regions.iter().map(stand_in).collect(), Vdso { range, code, entries }, site))
+    }
+}
+
+const NO_VDSO: &str = "it has no usable vDSO";
+
+/// A `syscall` instruction in a process that has no stub.
+pub(super) fn call_site(thread: &Tracee) -> anyhow::Result<u64> {
+    let (code, bytes) = read_vdso(thread, &maps::list(thread.live_tid()?)?)?;
+    Ok(code + vdso::call_site(&bytes).context(NO_VDSO)?)
+}
+
+fn read_vdso(thread: &Tracee, regions: &[Region]) -> anyhow::Result<(u64, Vec<u8>)> {
+    let [start, len] = span(&regions.iter().find(|region| region.name == "[vdso]").context(NO_VDSO)?.range);
+    Ok((start, thread.read(start, len.min(16 * PAGE) as usize)?))
+}
+
+pub(super) fn limits(thread: &Tracee) -> io::Result<Limits> {
+    let limits = procfs::soft_limits(thread.live_tid()?)?;
+    let soft = |resource| limits.get(resource as usize).copied().unwrap_or(u64::MAX);
+    Ok(Limits { stack: soft(libc::RLIMIT_STACK), data: soft(libc::RLIMIT_DATA), address_space: soft(libc::RLIMIT_AS) })
+}
+
+async fn start_serving(thread: &Tracee, desk: &Desk, mut script: Script) -> io::Result<()> {
+    desk.use_signal_stack(&mut script);
+    script.run(thread).await?;
+    thread.set_options(tracer::OPTIONS | libc::PTRACE_O_TRACEEXIT)?;
+    desk.reset(thread)
+}
+
+/// Lets a thread finish the vDSO function that it is in, which it could not do on a host.
+async fn step_out_of(thread: &Tracee, vdso: &Range<u64>) -> anyhow::Result<()> {
+    const BUSY: &str = "it is reading the clock";
+    if !vdso.contains(&thread.registers()?.rip) {
+        return Ok(());
+    }
+    // A step ends in a SIGTRAP, and the kernel resets that signal's action if it is blocked or ignored.
+    let (trap, status) = (signal_bit(libc::SIGTRAP), Fields::of(thread.tid(), "status")?);
+    ensure!(["SigIgn", "SigPnd", "ShdPnd"].iter().all(|set| status.number(set, 16) & trap == 0), BUSY);
+    let (mask, mut passed) = (thread.mask()?, 0);
+    thread.set_mask(!trap)?;
+    for steps in 0.. {
+        thread.step(std::mem::take(&mut passed))?;
+        match thread.stop().await? {
+            roam_os::tracee::Status::Signal(libc::SIGTRAP)
+                if steps > MOST_STEPS || !vdso.contains(&thread.registers()?.rip) =>
+            {
+                break;
+            }
+            roam_os::tracee::Status::Signal(signal) if signal != libc::SIGTRAP => passed = signal,
+            _ => {}
+        }
+    }
+    thread.set_mask(mask)?;
+    let registers = thread.registers()?;
+    thread.set_registers(registers.outside_call())?;
+    ensure!(!vdso.contains(&registers.rip), BUSY);
+    Ok(())
+}

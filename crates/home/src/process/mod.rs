@@ -1,0 +1,204 @@
+//! One process of the job, and the task that looks after it from its birth to its death.
+//!
+//! The task does one thing at a time. Whatever happens meanwhile waits as a tracee's status, a result in a mailbox or
+//! mail in the inbox, and all three ring the same bell.
+
+mod accounting;
+mod births;
+mod calls;
+mod deaths;
+mod deputy;
+mod moving;
+mod parking;
+mod signals;
+mod stops;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use roam_abi::cpu::Registers;
+use roam_os::tracee::{Status, Tracee};
+use roam_protocol::handoff::Custody;
+use roam_protocol::link::{News, Order};
+use roam_protocol::usage::Usage;
+use roam_protocol::{Epoch, Pid};
+use tokio::time::Instant;
+
+pub use self::births::{adopt_strays, seize_root};
+use self::deaths::Doom;
+use self::deputy::Deputy;
+use self::moving::Recall;
+use crate::desk::Desk;
+use crate::hosts::Tenancy;
+use crate::job::Job;
+use crate::owed::{Owed, Resumed};
+use crate::placing::Placing;
+use crate::record::{Mail, Record};
+
+struct Process {
+    job: Rc<Job>,
+    record: Rc<Record>,
+    pid: Pid,
+    /// Everything that runs in this memory: its threads, and any vfork child that borrows it.
+    threads: BTreeMap<Pid, Thread>,
+    custody: Custody<Tenancy>,
+    /// Set while it has the stub.
+    deputy: Option<Deputy>,
+    /// Threads that stop are kept parked.
+    halting: bool,
+    /// Why it must stay at home until its next exec.
+    pinned: Option<String>,
+    recall: Option<Recall>,
+    doom: Option<Doom>,
+    placing: Placing,
+}
+
+struct Thread {
+    tracee: Tracee,
+    /// The process's own PID, or that of a vfork child.
+    group: Pid,
+    /// In a ptrace stop, with registers that are outside any call.
+    parked: bool,
+    owed: Option<Owed>,
+    resumed: Option<Resumed>,
+    /// Noted as it entered its latest call with a timeout.
+    deadline_ns: Option<u64>,
+    /// Its call asks for CPU time, so the answer needs correcting.
+    asks_usage: bool,
+    /// It came home to make its next call.
+    has_errand: bool,
+    /// Stays parked until this vfork child is done with the memory.
+    lent_to: Option<Pid>,
+    /// Its own registers, while it is held.
+    resting: Option<Registers>,
+    desk: Option<Desk>,
+    used_away: Usage,
+}
+
+impl Thread {
+    fn new(tracee: Tracee, group: Pid) -> Self {
+        Self {
+            tracee,
+            group,
+            parked: false,
+            owed: None,
+            resumed: None,
+            deadline_ns: None,
+            asks_usage: false,
+            has_errand: false,
+            lent_to: None,
+            resting: None,
+            desk: None,
+            used_away: Usage::default(),
+        }
+    }
+}
+
+impl Process {
+    /// A process with no threads yet, listed in its job.
+    fn new(job: &Rc<Job>, pid: Pid, parent: Option<Pid>) -> Self {
+        let record = Rc::new(Record::new(pid, parent));
+        job.processes.borrow_mut().insert(pid, record.clone());
+        Self {
+            placing: Placing::new(job, &record),
+            job: job.clone(),
+            record,
+            pid,
+            threads: BTreeMap::new(),
+            custody: Custody::new(None),
+            deputy: None,
+            halting: false,
+            pinned: None,
+            recall: None,
+            doom: None,
+        }
+    }
+
+    fn spawn(mut self) {
+        tokio::task::spawn_local(async move {
+            while !self.threads.is_empty() {
+                if let Err(error) = self.turn().await {
+                    self.stumble(&error);
+                }
+            }
+            self.job.remove(&self.record);
+            self.record.inbox.borrow_mut().clear();
+        });
+    }
+
+    async fn turn(&mut self) -> anyhow::Result<()> {
+        if let Some((tid, status)) = self.next_status() {
+            self.on_status(tid, status).await
+        } else if let Some(doom) = self.doom.take() {
+            self.end_by_signal(doom).await
+        } else if let Some((tid, result)) = self.finished_call() {
+            self.on_result(tid, result).await
+        } else if let Some(recall) = self.recall.take() {
+            self.come_home(recall).await
+        } else if let Some(mail) = self.next_mail() {
+            match mail {
+                Mail::News(epoch, news) => self.on_news(epoch, news).await,
+                Mail::Move(order) => self.obey(order).await,
+            }
+        } else if self.placing.due.is_some_and(|due| due <= Instant::now()) {
+            self.consider_moving().await
+        } else {
+            self.wait_for_bell(self.placing.due).await;
+            Ok(())
+        }
+    }
+
+    async fn on_news(&mut self, epoch: Epoch, news: News) -> anyhow::Result<()> {
+        match news {
+            News::Call(call) if self.custody.admits(epoch) => return self.on_call(call).await,
+            News::Raise(signal @ (libc::SIGVTALRM | libc::SIGPROF)) => self.any_thread()?.signal_process(signal)?,
+            News::Died(reason) if self.custody.is_live(epoch) => self.lose(reason),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn next_status(&self) -> Option<(Pid, Status)> {
+        self.threads.iter().find_map(|(tid, thread)| Some((*tid, thread.tracee.take_status()?)))
+    }
+
+    fn next_mail(&self) -> Option<Mail> {
+        self.record.inbox.borrow_mut().pop_front()
+    }
+
+    /// Returns false if the deadline came first.
+    async fn wait_for_bell(&self, deadline: Option<Instant>) -> bool {
+        match deadline {
+            Some(deadline) => tokio::time::timeout_at(deadline, self.record.bell.notified()).await.is_ok(),
+            None => {
+                self.record.bell.notified().await;
+                true
+            }
+        }
+    }
+
+    fn thread(&mut self, tid: Pid) -> std::io::Result<&mut Thread> {
+        self.threads.get_mut(&tid).ok_or_else(roam_os::tracee::gone)
+    }
+
+    /// The leader, if it is still there.
+    fn any_thread(&self) -> std::io::Result<Tracee> {
+        let thread = self.threads.get(&self.pid).or_else(|| self.threads.values().next());
+        thread.map(|thread| thread.tracee.clone()).ok_or_else(roam_os::tracee::gone)
+    }
+
+    fn tids(&self) -> Vec<Pid> {
+        self.threads.keys().copied().collect()
+    }
+
+    /// Sends an order to the live body, if there is one.
+    fn order(&self, order: Order) {
+        if let Some(body) = self.custody.live() {
+            body.order(order);
+        }
+    }
+
+    fn is_held(&self) -> bool {
+        self.record.facts.borrow().held
+    }
+}

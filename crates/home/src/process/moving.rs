@@ -1,0 +1,334 @@
+//! The hand-off: freeze, copy, hear that the new copy is ready, commit.
+//!
+//! Home, host and host to host differ only in who is frozen and who receives. Until the commit, every failure ends with
+//! the process running where it was.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use roam_image::script::Script;
+use roam_net::pages::Memory;
+use roam_protocol::image::Image;
+use roam_protocol::link::{News, Order, Report, Step, Transfer};
+use roam_protocol::listing::{EventKind, MoveRow};
+use roam_protocol::{Epoch, NodeId, Pid};
+use tokio::time::Instant;
+
+use super::{Process, deputy};
+use crate::desk::Progress;
+use crate::hosts::Seat;
+use crate::owed::Owed;
+use crate::record::{Mail, MoveOrder, Stay};
+
+/// How long a body waits before it asks again for a return that failed.
+const RECALL_RETRY: Duration = Duration::from_millis(100);
+/// A host's readings pass home's only if its clock is broken, or home was suspended.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The process has to come home.
+pub(super) struct Recall {
+    pub reason: String,
+    /// The thread that must make its next call natively before the process may leave again.
+    pub errand: Option<Pid>,
+}
+
+impl Process {
+    pub(super) async fn consider_moving(&mut self) -> anyhow::Result<()> {
+        match self.bond() {
+            None => self.placing.act(),
+            Some(bond) => {
+                self.record.facts.borrow_mut().why.get_or_insert(bond);
+                self.placing.postpone();
+                self.release_all().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What ties the process to where it is, of the things that only the keeper knows.
+    fn bond(&self) -> Option<String> {
+        let any =
+            |is_bound: fn(&super::Thread, Pid) -> bool| self.threads.values().any(|thread| is_bound(thread, self.pid));
+        let has_errand =
+            any(|thread, _| thread.has_errand).then(|| "it is making a call that works only at home".to_owned());
+        let lends = any(|thread, pid| thread.group != pid).then(|| "it is in the middle of a vfork".to_owned());
+        let is_lost = (self.deputy.is_some() && self.custody.live().is_none()).then(|| "it is ending".to_owned());
+        self.pinned.clone().or(has_errand).or(lends).or(is_lost)
+    }
+
+    pub(super) async fn obey(&mut self, order: MoveOrder) -> anyhow::Result<()> {
+        self.placing.answered(&order);
+        let MoveOrder { seat, reason, asker } = order;
+        let to = seat.as_ref().ok().map(|seat| self.node_of(seat.as_ref()));
+        let outcome = match seat {
+            Ok(seat) => self.relocate(seat, reason).await,
+            Err(refusal) => Err(refusal),
+        };
+        match &outcome {
+            Ok(_) => self.placing.moved(asker.is_some(), false),
+            Err(refusal) => self.refuse(to, format!("{refusal:#}"), asker.is_some()),
+        }
+        let released = self.release_all().await;
+        if let Some(asker) = asker {
+            let _ = asker.send(outcome.map_err(|refusal| format!("{refusal:#}")));
+        }
+        released
+    }
+
+    pub(super) async fn come_home(&mut self, Recall { reason, errand }: Recall) -> anyhow::Result<()> {
+        if self.custody.live().is_none() {
+            return Ok(());
+        }
+        self.record.facts.borrow_mut().held = false;
+        match self.relocate(None, reason.clone()).await {
+            Ok(_) => {
+                // If a signal came first, its handler runs next, and the call will bring the process home again.
+                let is_next = |thread: &&mut super::Thread| {
+                    thread
+                        .tracee
+                        .registers()
+                        .and_then(|at| thread.tracee.read(at.rip, 2))
+                        .is_ok_and(|code| code == b"\x0f\x05" || code == b"\xcd\x80")
+                };
+                if let Some(thread) = errand.and_then(|tid| self.threads.get_mut(&tid)).filter(is_next) {
+                    thread.owed.get_or_insert_with(Owed::default);
+                    thread.has_errand = true;
+                }
+                self.placing.moved(false, true);
+            }
+            Err(refusal) => {
+                self.refuse(Some(self.job.home().clone()), format!("{refusal:#}"), false);
+                // The body must not get an answer that only home could have given rightly.
+                self.recall = Some(Recall { reason, errand });
+                self.wait_for_bell(Some(Instant::now() + RECALL_RETRY)).await;
+                self.heed_death();
+            }
+        }
+        self.release_all().await
+    }
+
+    fn refuse(&mut self, to: Option<NodeId>, reason: String, asked: bool) {
+        self.placing.refused();
+        let is_news = self.record.facts.borrow().why.as_ref() != Some(&reason);
+        if (asked || is_news) && self.threads.values().any(|thread| !thread.tracee.is_dying()) {
+            let from = self.record.host().unwrap_or_else(|| self.job.home().clone());
+            self.job.announce(EventKind::Refused, self.pid, Some(from), to, reason.clone());
+        }
+        if !asked && self.custody.live().is_none() {
+            self.record.facts.borrow_mut().why = Some(reason);
+        }
+    }
+
+    /// Leaves the threads parked, whatever the outcome.
+    async fn relocate(&mut self, seat: Option<Seat>, reason: String) -> anyhow::Result<MoveRow> {
+        let (started, to) = (Instant::now(), self.node_of(seat.as_ref()));
+        let check = |process: &Self| {
+            let from = process.record.host().unwrap_or_else(|| process.job.home().clone());
+            ensure!(from != to, "it is on {to} already");
+            match process.bond() {
+                Some(bond) if seat.is_some() || process.custody.live().is_none() => Err(anyhow!(bond)),
+                _ => Ok(from),
+            }
+        };
+        check(self)?;
+        self.halt().await?;
+        // It may have exec'd, or pinned itself, on the way to the halt.
+        let from = check(self)?;
+        self.record.facts.borrow_mut().moving = true;
+        let outcome = self.hand_off(seat).await;
+        let mut facts = self.record.facts.borrow_mut();
+        facts.moving = false;
+        let bytes_sent = outcome?;
+        let to = facts.stay.as_ref().map_or(self.job.home(), |stay| &stay.node).clone();
+        (facts.moves, facts.why) = (facts.moves + 1, Some(reason.clone()));
+        self.job.totals.borrow_mut().moves += 1;
+        self.job.announce(EventKind::Moved, self.pid, Some(from.clone()), Some(to.clone()), reason);
+        let frozen_ms = started.elapsed().as_secs_f64() * 1e3;
+        Ok(MoveRow { pid: self.pid, from, to, total_ms: frozen_ms, frozen_ms, bytes_sent })
+    }
+
+    async fn hand_off(&mut self, seat: Option<Seat>) -> anyhow::Result<u64> {
+        self.settle_calls().await?;
+        // A call that has just been answered may have left it something that only home can serve.
+        let seat = seat.filter(|_| self.recall.is_none());
+        let (epoch, reservation) = (self.job.next_epoch(), seat.as_ref().map_or(0, |seat| seat.reservation));
+        self.custody.begin(seat.map(|seat| seat.host.admit(&self.record, epoch)));
+        let (image, bytes) = match self.copy(epoch, reservation).await {
+            Ok(copied) => copied,
+            Err(error) => {
+                self.give_up().await;
+                return Err(error);
+            }
+        };
+        if let Some(old) = self.custody.commit() {
+            old.order(Order::End(self.pid));
+        }
+        if let Err(error) = self.take_effect(&image).await {
+            self.stumble(&error);
+            return Err(error);
+        }
+        Ok(bytes)
+    }
+
+    /// Answers the calls that the parked deputy threads have finished, and withdraws the rest.
+    async fn settle_calls(&mut self) -> anyhow::Result<()> {
+        for tid in self.tids() {
+            let thread = self.thread(tid)?;
+            let Some(desk) = &mut thread.desk else { continue };
+            let progress = desk.progress(&thread.tracee.registers()?);
+            desk.reset(&thread.tracee)?;
+            desk.remainder = thread.owed.take().or(desk.remainder);
+            desk.waiting = None;
+            match progress {
+                Progress::Done(result) if desk.in_hand.is_some() => self.finish(tid, result, Vec::new()).await?,
+                _ => desk.in_hand = None,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the new copy is ready, with the bytes that it took.
+    async fn copy(&mut self, epoch: Epoch, reservation: u64) -> anyhow::Result<(Image, u64)> {
+        let (image, pages) = match self.custody.live() {
+            None => self.attach().await.map(|(image, pages)| (image, Some(pages)))?,
+            Some(_) => (self.freeze(epoch).await?, None),
+        };
+        self.custody.frozen();
+        let bytes = match self.custody.next() {
+            Some(_) => self.copy_to_host(&image, pages, reservation).await?,
+            None => self.copy_home(epoch, &image).await?,
+        };
+        self.custody.ready();
+        Ok((image, bytes))
+    }
+
+    async fn freeze(&mut self, epoch: Epoch) -> anyhow::Result<Image> {
+        self.threads.values_mut().filter_map(|thread| thread.desk.as_mut()).for_each(|desk| desk.turnstile.withdraw());
+        self.order(Order::Freeze(epoch));
+        let Step::Frozen(image) = self.step(epoch).await? else { bail!("its host answered out of turn") };
+        roam_image::memory::check(&image)?;
+        Ok(*image)
+    }
+
+    async fn copy_to_host(&self, image: &Image, pages: Option<Memory>, reservation: u64) -> anyhow::Result<u64> {
+        let next = self.custody.next().context("no destination")?;
+        let source = self.record.host().unwrap_or_else(|| self.job.home().clone());
+        let limits = deputy::limits(&self.any_thread()?)?;
+        next.order(Order::Build { image: Box::new(image.clone()), limits, reservation, source });
+        ensure!(matches!(self.step(next.epoch).await?, Step::Built), "{} answered out of turn", next.node());
+        let (to, epoch) = (next.host.peer.clone(), next.epoch);
+        let sent = async {
+            match pages {
+                Some(pages) => drop(self.job.carrier.carry(to, Transfer::Put(epoch), Arc::new(pages)).await?),
+                None => self.order(Order::SendPages { to, epoch }),
+            }
+            anyhow::Ok(())
+        };
+        match tokio::try_join!(sent, self.step(epoch))? {
+            ((), Step::Ready { bytes }) => Ok(bytes),
+            _ => bail!("{} answered out of turn", next.node()),
+        }
+    }
+
+    async fn copy_home(&mut self, epoch: Epoch, image: &Image) -> anyhow::Result<u64> {
+        let fetched = async {
+            let room = Arc::new(self.make_room(image).await?);
+            let body = self.custody.live().context("no body")?;
+            tokio::select! {
+                bytes = self.job.carrier.carry(body.host.peer.clone(), Transfer::Get(body.epoch), room) => Ok(bytes?),
+                Err(error) = self.step(epoch) => Err(error),
+            }
+        };
+        let bytes = fetched.await;
+        if bytes.is_err() {
+            self.empty(image, Script::default()).await?;
+        }
+        let ahead_ns =
+            image.last_readings.reading_ns(libc::CLOCK_MONOTONIC).saturating_sub(roam_os::clock::monotonic_ns());
+        if ahead_ns > 0 {
+            tokio::time::sleep(Duration::from_nanos(ahead_ns).min(CLOCK_PATIENCE)).await;
+        }
+        bytes
+    }
+
+    async fn give_up(&mut self) {
+        if let Some(next) = self.custody.abort() {
+            next.order(Order::End(self.pid));
+        }
+        if self.custody.live().is_some() {
+            self.order(Order::Run);
+        } else if let Err(error) = self.detach().await {
+            self.stumble(&error);
+        }
+    }
+
+    /// What follows the commit.
+    async fn take_effect(&mut self, image: &Image) -> anyhow::Result<()> {
+        let was_away = self.record.host().is_some();
+        let resident_bytes = self.record.resident_bytes();
+        self.record.facts.borrow_mut().end_stay(Some(image.usage));
+        self.recall = None;
+        for captured in &image.threads {
+            let Some(thread) = self.threads.get_mut(&captured.tid) else { continue };
+            let desk = thread.desk.as_mut().context("no desk")?;
+            if was_away {
+                thread.used_away += captured.usage - desk.usage_on_arrival;
+            }
+            (desk.usage_on_arrival, desk.turnstile, desk.told_stopped) = (captured.usage, Default::default(), false);
+            self.tell_job_control(captured.tid)?;
+        }
+        let Some(body) = self.custody.live() else { return self.become_process(image).await };
+        body.order(Order::Run);
+        let report = Report { usage: image.usage, resident_bytes, runnable: true };
+        let stay = Stay { node: body.node().clone(), epoch: body.epoch, usage_on_arrival: image.usage, report };
+        self.record.facts.borrow_mut().stay = Some(stay);
+        if was_away { Ok(()) } else { self.become_deputy(image).await }
+    }
+
+    /// The next step's answer from either end of the move. A failure at either end, or the deputy's death, is an error.
+    async fn step(&self, epoch: Epoch) -> anyhow::Result<Step> {
+        let epochs: Vec<_> =
+            self.custody.live().into_iter().chain(self.custody.next()).map(|body| body.epoch).collect();
+        loop {
+            match self.take_answer(&epochs) {
+                Some((_, News::Step(of, Step::Failed(reason)))) if of == epoch => bail!(reason),
+                Some((_, News::Step(of, step))) if of == epoch => return Ok(step),
+                Some((epoch, News::Died(reason))) => {
+                    self.record.post(Mail::News(epoch, News::Died(reason.clone())));
+                    bail!(reason)
+                }
+                Some(_) => {}
+                None if self.threads.values().any(|thread| thread.tracee.has_final_status()) => bail!("it has ended"),
+                None => drop(self.wait_for_bell(None).await),
+            }
+        }
+    }
+
+    /// Takes from the inbox the first news of these bodies that is not of their own making.
+    pub(super) fn take_answer(&self, epochs: &[Epoch]) -> Option<(Epoch, News)> {
+        let mut inbox = self.record.inbox.borrow_mut();
+        let is_answer = |news: &News| !matches!(news, News::Call(_) | News::Raise(_));
+        let at = inbox
+            .iter()
+            .position(|mail| matches!(mail, Mail::News(epoch, news) if epochs.contains(epoch) && is_answer(news)))?;
+        match inbox.remove(at)? {
+            Mail::News(epoch, news) => Some((epoch, news)),
+            Mail::Move(_) => None,
+        }
+    }
+
+    /// While a recall keeps failing the inbox is not read, but a lost host must still be noticed.
+    fn heed_death(&mut self) {
+        let epochs: Vec<_> = self.custody.live().map(|body| body.epoch).into_iter().collect();
+        while let Some((_, news)) = self.take_answer(&epochs) {
+            if let News::Died(reason) = news {
+                return self.lose(reason);
+            }
+        }
+    }
+
+    fn node_of(&self, seat: Option<&Seat>) -> NodeId {
+        seat.map_or(self.job.home(), |seat| &seat.host.peer.node).clone()
+    }
+}

@@ -1,0 +1,149 @@
+//! Stopping threads and letting them go again, so that they cannot tell.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use roam_abi::cpu::Registers;
+use roam_image::interrupted::is_restart;
+use roam_os::tracee::Status;
+use roam_protocol::Pid;
+use roam_protocol::link::Order;
+use roam_stub::code;
+use tokio::time::Instant;
+
+use super::{Process, deputy};
+use crate::owed::Owed;
+
+/// A thread that does not stop within this is waiting for a disk or a network file system.
+const HALT_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Process {
+    /// Takes a thread that has trapped out of whatever call it was in, and notes what that call owes it.
+    pub(super) fn park(&mut self, tid: Pid) -> io::Result<()> {
+        let thread = self.thread(tid)?;
+        let registers = thread.tracee.registers()?;
+        if let Some(nr) = registers.call() {
+            let is_idling = thread.desk.is_some() && registers.rip != code::served();
+            let owed = Owed::of(&thread.tracee, &registers, thread.deadline_ns);
+            let is_undone = owed.is_some() || is_restart(registers.result());
+            thread.tracee.set_registers(if is_undone {
+                registers.before_call(nr)
+            } else {
+                registers.outside_call()
+            })?;
+            thread.owed = owed.filter(|_| !is_idling);
+        }
+        thread.parked = true;
+        Ok(())
+    }
+
+    /// Parks every thread. They stay so until `release_all`.
+    pub(super) async fn halt(&mut self) -> anyhow::Result<()> {
+        self.halting = true;
+        for thread in self.threads.values().filter(|thread| !thread.parked) {
+            // One that has just died has a status to say so.
+            let _ = thread.tracee.interrupt();
+        }
+        let deadline = Instant::now() + HALT_PATIENCE;
+        loop {
+            if let Some((tid, status)) = self.next_status() {
+                if let Err(error) = self.on_status(tid, status).await {
+                    self.stumble(&error);
+                }
+            } else if self.threads.values().all(|thread| thread.parked) {
+                ensure!(!self.threads.is_empty(), "it has ended");
+                return Ok(());
+            } else {
+                ensure!(self.wait_for_bell(Some(deadline)).await, "it is in a call that cannot be interrupted");
+            }
+        }
+    }
+
+    pub(super) async fn release_all(&mut self) -> anyhow::Result<()> {
+        self.halting = false;
+        let mut outcome = Ok(());
+        for tid in self.tids() {
+            let thread = self.thread(tid)?;
+            let is_waiting =
+                thread.resting.is_some() || thread.desk.as_ref().is_some_and(|desk| desk.waiting.is_some());
+            if thread.parked {
+                outcome = outcome.and(self.release(tid).await);
+            } else if is_waiting {
+                let _ = thread.tracee.interrupt();
+            }
+        }
+        outcome
+    }
+
+    /// Lets a parked thread go on, unless something still keeps it.
+    pub(super) async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.tell_job_control(tid)?;
+        if self.halting || self.thread(tid)?.lent_to.is_some() {
+            return Ok(());
+        }
+        if !self.thread(tid)?.tracee.is_job_stopped() && self.thread(tid)?.desk.is_some() {
+            self.do_deskwork(tid).await?;
+        }
+        let (is_held, thread) = (self.is_held(), self.thread(tid)?);
+        if thread.tracee.is_job_stopped() {
+            thread.parked = false;
+            // Only a trap can be listened at. From any other stop, get to one first.
+            return Ok(thread.tracee.listen().or_else(|_| thread.tracee.resume_to_trap(0))?);
+        }
+        if thread.lent_to.is_some() || thread.desk.as_ref().is_some_and(|desk| desk.remainder.is_some()) {
+            return Ok(());
+        }
+        thread.parked = false;
+        if thread.owed.is_some() {
+            return self.reenter(tid).await;
+        }
+        if is_held && thread.desk.is_none() {
+            // Asleep in a call rather than in a ptrace stop, it is listed and takes signals as usual.
+            let site = deputy::call_site(&thread.tracee).context("holding it")?;
+            let registers = *thread.resting.insert(thread.tracee.registers()?);
+            thread.tracee.set_registers(Registers { rax: libc::SYS_pause as u64, ..registers.at(site) })?;
+        }
+        Ok(thread.tracee.resume(0)?)
+    }
+
+    /// A body thread stops and continues with its deputy thread.
+    pub(super) fn tell_job_control(&mut self, tid: Pid) -> io::Result<()> {
+        let thread = self.thread(tid)?;
+        let stopped = thread.tracee.is_job_stopped();
+        if thread.desk.as_mut().is_some_and(|desk| std::mem::replace(&mut desk.told_stopped, stopped) != stopped) {
+            self.order(Order::JobStopped { tid, stopped });
+        }
+        Ok(())
+    }
+
+    /// Puts a thread back inside the call that it was taken out of. Signals wait until it is in: one whose handler ran
+    /// just before would leave a `pause` asleep for ever.
+    async fn reenter(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        let (tracee, mut signal) = (thread.tracee.clone(), 0);
+        let mask = tracee.mask()?;
+        tracee.set_mask(u64::MAX)?;
+        loop {
+            tracee.resume_to_call(std::mem::take(&mut signal))?;
+            match tracee.stop().await? {
+                Status::Syscall if tracee.registers()?.call().is_some() => break,
+                Status::Signal(arrived) => signal = arrived,
+                Status::GroupStop => {
+                    tracee.set_mask(mask)?;
+                    self.tell_job_control(tid)?;
+                    return Ok(tracee.listen()?);
+                }
+                _ => {}
+            }
+        }
+        tracee.set_mask(mask)?;
+        let owed = thread.owed.take().unwrap_or_default();
+        thread.deadline_ns = owed.deadline_ns.or_else(|| {
+            let registers = tracee.registers().ok()?;
+            crate::owed::deadline_ns(&tracee, registers.orig_rax, &registers.args())
+        });
+        thread.resumed = Some(owed.enter(&tracee)?);
+        Ok(tracee.resume_to_call(0)?)
+    }
+}

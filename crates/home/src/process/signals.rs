@@ -1,0 +1,134 @@
+//! Signals for a process that is away.
+//!
+//! The keeper never decides what a signal does. It lets the home kernel deliver it to the deputy thread, and traps before
+//! the first instruction of a handler that is not there. The kernel has by then ignored, stopped or killed, or else
+//! changed the mask and pushed a frame, from which the keeper reads all that the body needs to do the same.
+
+use std::io;
+
+use roam_abi::cpu::{Registers, SignalInfo, frame, signal_bit};
+use roam_abi::errno::ERESTARTSYS;
+use roam_image::interrupted::{EINTR, after_handler};
+use roam_image::script::Script;
+use roam_os::procfs::{self, Fields};
+use roam_os::tracee::{Status, Tracee};
+use roam_protocol::Pid;
+use roam_protocol::link::{Order, Signal};
+use roam_stub::code;
+
+use super::deaths::Doom;
+use super::moving::Recall;
+use super::{Process, stops};
+use crate::desk::{Desk, Progress};
+
+/// Handlers that are nested in one go. More simply come in the next.
+const MOST_AT_ONCE: usize = 64;
+/// After this many deliveries in a row that let the program get nowhere, its signals are faster than its link.
+const STORM: u32 = 500;
+
+impl Process {
+    pub(super) async fn on_deputy_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let (registers, desk) = (tracee.registers()?, self.desk(tid)?);
+        let progress = desk.progress(&registers);
+        let Some(first) = deliver(&tracee, desk, signal).await? else {
+            tracee.set_registers(registers)?;
+            self.park(tid)?;
+            return self.release(tid).await;
+        };
+        let result = match progress {
+            _ if desk.in_hand.is_none() => None,
+            Progress::NotBegun => None,
+            Progress::Interrupted(code) => after_handler(code, first.restarts),
+            Progress::Done(result) => Some(result),
+        };
+        let signals = deliver_pending(&tracee, desk, vec![first]).await?;
+        let is_stuck = desk.waiting.is_some()
+            || desk
+                .in_hand
+                .as_ref()
+                .is_some_and(|call| result.is_none() || call.packet.nr() == libc::SYS_rt_sigprocmask as u64);
+        desk.stuck = if is_stuck { desk.stuck + 1 } else { 0 };
+        if desk.stuck == STORM {
+            self.recall =
+                Some(Recall { reason: "it gets signals faster than its link carries them".to_owned(), errand: None });
+        }
+        self.thread(tid)?.parked = true;
+        match result {
+            Some(result) => self.finish(tid, result, signals).await?,
+            None => self.send_signals(tid, signals)?,
+        }
+        self.release(tid).await
+    }
+
+    /// An instruction of the body's has raised a signal. The thread is parked.
+    pub(super) async fn on_fault(&mut self, tid: Pid, info: SignalInfo) -> anyhow::Result<()> {
+        let (thread, signal) = (self.thread(tid)?, info.signal());
+        let (tracee, group) = (thread.tracee.clone(), thread.group);
+        anyhow::ensure!(info.is_fault(), "a fault that is none");
+        let handled = Fields::of(tid.0, "status")?.number("SigCgt", 16) & !tracee.mask()?;
+        if handled & signal_bit(signal) != 0 {
+            let mut script = Script::default();
+            let details = script.data(&info.0);
+            script.call(libc::SYS_rt_tgsigqueueinfo, &[group.0 as u64, tid.0 as u64, signal as u64, details]);
+            script.run(&tracee).await?;
+            let signals = deliver_pending(&tracee, self.desk(tid)?, Vec::new()).await?;
+            self.send_signals(tid, signals)?;
+        } else if procfs::soft_limits(tid.0)?.get(libc::RLIMIT_CORE as usize) == Some(&0) {
+            self.doom = Some(Doom(group, signal));
+        } else {
+            self.recall = Some(Recall { reason: "it is about to dump core".to_owned(), errand: None });
+        }
+        Ok(())
+    }
+
+    /// Any call of the thread's that has not been answered is withdrawn by this, on both sides.
+    pub(super) fn send_signals(&mut self, tid: Pid, signals: Vec<Signal>) -> io::Result<()> {
+        let desk = self.desk(tid)?;
+        (desk.in_hand, desk.waiting) = (None, None);
+        desk.turnstile.withdraw();
+        self.order(Order::Signals { tid, signals });
+        Ok(())
+    }
+}
+
+/// Takes a thread from a signal's stop to a trap. Returns the signal if a handler is to run.
+async fn deliver(thread: &Tracee, desk: &Desk, signal: i32) -> io::Result<Option<Signal>> {
+    stops::disguise_cpu_timer(thread, signal)?;
+    let info = thread.signal_info()?;
+    // The thread poses as being in a restartable call, so that the frame shows whether the handler has SA_RESTART.
+    let idle = desk.idle(thread.registers()?);
+    thread.set_registers(Registers { orig_rax: 0, rax: -ERESTARTSYS as u64, ..idle })?;
+    thread.resume_to_trap(signal)?;
+    thread.stop().await?;
+    let entered = thread.registers()?;
+    if entered.rsp == idle.rsp {
+        thread.set_registers(idle)?;
+        return Ok(None);
+    }
+    let word = |offset| thread.read_words::<1>(entered.rsp + offset).map(|[word]| word);
+    Ok(Some(Signal {
+        info,
+        handler: entered.rip,
+        restorer: word(frame::RESTORER)?,
+        mask: word(frame::MASK)?,
+        restarts: word(frame::RAX)? != EINTR as u64,
+        on_signal_stack: desk.signal_stack().contains(&entered.rsp),
+    }))
+}
+
+/// Natively, no instruction runs while an unblocked signal is pending, so all such signals must travel together.
+/// Leaves the thread parked, with an empty mailbox.
+async fn deliver_pending(thread: &Tracee, desk: &Desk, mut signals: Vec<Signal>) -> io::Result<Vec<Signal>> {
+    while signals.len() < MOST_AT_ONCE && !thread.is_job_stopped() {
+        thread.set_registers(desk.idle(thread.registers()?).at(code::halt()))?;
+        thread.resume(0)?;
+        match thread.stop().await? {
+            Status::Signal(signal) => signals.extend(deliver(thread, desk, signal).await?),
+            Status::Seccomp => break,
+            _ => {}
+        }
+    }
+    desk.reset(thread)?;
+    Ok(signals)
+}

@@ -1,0 +1,113 @@
+//! What the keeper does at each kind of ptrace stop. A deputy thread is treated like any other wherever that works.
+
+use roam_abi::table::{self, Route};
+use roam_abi::{cpu::SignalInfo, filter};
+use roam_os::procfs::Fields;
+use roam_os::tracee::Status;
+use roam_protocol::Pid;
+use roam_stub::code;
+
+use super::{Process, accounting};
+use crate::owed::{self, Owed};
+
+impl Process {
+    pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
+        tracing::trace!(%tid, ?status);
+        let thread = self.thread(tid)?;
+        thread.parked = false;
+        let was_resting = thread.resting.take();
+        if let Some(registers) = was_resting.filter(|_| !status.is_final()) {
+            thread.tracee.set_registers(registers)?;
+        }
+        match status {
+            Status::Trap | Status::GroupStop => {
+                self.park(tid)?;
+                self.release(tid).await
+            }
+            Status::Signal(signal) if thread.desk.is_some() => self.on_deputy_signal(tid, signal).await,
+            Status::Signal(signal) => self.on_signal(tid, signal),
+            Status::Seccomp => self.on_watched_call(tid),
+            Status::Syscall => self.on_call_exit(tid),
+            Status::Birth => self.on_birth(tid),
+            Status::Exec => self.on_exec(tid).await,
+            Status::Exiting => self.on_exiting(tid).await,
+            Status::Ended { cpu_ns } => self.on_ended(tid, cpu_ns).await,
+        }
+    }
+
+    fn on_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let (is_held, thread) = (self.is_held(), self.thread(tid)?);
+        let tracee = thread.tracee.clone();
+        disguise_cpu_timer(&tracee, signal)?;
+        // If no handler runs, the call has to go on as if it had never been woken. The trap will tell.
+        if Owed::of(&tracee, &tracee.registers()?, thread.deadline_ns).is_some() {
+            tracee.interrupt()?;
+        }
+        if is_held && Fields::of(tid.0, "status")?.number("SigCgt", 16) & roam_abi::cpu::signal_bit(signal) != 0 {
+            // A handler should not have to wait for a core.
+            self.record.facts.borrow_mut().held = false;
+        }
+        self.proceed(tid, signal)
+    }
+
+    /// The thread is entering one of the few calls that the job's filter shows.
+    fn on_watched_call(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        let registers = thread.tracee.registers()?;
+        let (nr, args) = (registers.orig_rax, registers.args());
+        if !thread.tracee.is_in_native_call()? {
+            self.pinned = Some("it makes 32-bit system calls".to_owned());
+        } else if let Route::Pin(reason) = table::route(nr, &args) {
+            self.pinned = Some(format!("it called {}, which {reason}", table::name(nr)));
+        } else if accounting::asks_usage(nr, &args) {
+            thread.asks_usage = true;
+        } else if nr == filter::HALT_CALL as u64 && registers.rip == code::halted() {
+            anyhow::bail!("a thread ran into the stub's end");
+        } else if thread.resumed.is_none() {
+            thread.deadline_ns = owed::deadline_ns(&thread.tracee, nr, &args);
+        }
+        self.proceed(tid, 0)
+    }
+
+    fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        thread.has_errand = false;
+        let goes_on = thread.resumed.take().map_or(Ok(false), |resumed| resumed.leave(&thread.tracee))?;
+        if goes_on {
+            thread.tracee.interrupt()?;
+        }
+        let tracee = thread.tracee.clone();
+        if std::mem::take(&mut thread.asks_usage) {
+            self.correct_usage(tid)?;
+        }
+        // A trap would come before the signal that cut the call short, and the signal would never be taken.
+        if !self.halting && Owed::of(&tracee, &tracee.registers()?, None).is_some() {
+            return Ok(tracee.resume(0)?);
+        }
+        self.proceed(tid, 0)
+    }
+
+    /// Lets a thread go on from a stop at which it cannot be parked.
+    pub(super) fn proceed(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let (halting, is_held, thread) = (self.halting, self.is_held(), self.thread(tid)?);
+        let has_business =
+            thread.desk.as_ref().map_or(is_held && thread.resumed.is_none(), |desk| desk.waiting.is_some());
+        // Any stop uses up an earlier interrupt.
+        if halting || has_business {
+            thread.tracee.interrupt()?;
+        }
+        if thread.resumed.is_some() || thread.asks_usage {
+            return Ok(thread.tracee.resume_to_call(signal)?);
+        }
+        Ok(thread.tracee.resume(signal)?)
+    }
+}
+
+/// A CPU timer that expired on a host is raised by the keeper, but the program must see it come from the kernel.
+pub(super) fn disguise_cpu_timer(thread: &roam_os::tracee::Tracee, signal: i32) -> std::io::Result<()> {
+    if matches!(signal, libc::SIGVTALRM | libc::SIGPROF) && thread.signal_info()?.sender() == std::process::id() as i32
+    {
+        thread.set_signal_info(SignalInfo::from_kernel(signal))?;
+    }
+    Ok(())
+}

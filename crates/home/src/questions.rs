@@ -1,0 +1,71 @@
+//! Answers what users ask through the daemon.
+
+use std::rc::Rc;
+
+use roam_net::local::{Incoming, LineReceiver};
+use roam_protocol::listing::MoveRow;
+use roam_protocol::local::{Answer, Destination, FromKeeper, Question, ToKeeper};
+use tokio::sync::oneshot;
+
+use crate::job::Job;
+use crate::obstacles;
+use crate::record::{Mail, MoveOrder, Record};
+
+pub type Receiver = LineReceiver<ToKeeper>;
+
+pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
+    loop {
+        match daemon.recv().await {
+            Incoming::Connected => {}
+            Incoming::Message(ToKeeper::Reserved { id, grant }, _) => job.reserved(id, grant),
+            Incoming::Message(ToKeeper::Ask { id, question }, _) => {
+                let job = job.clone();
+                tokio::task::spawn_local(async move {
+                    let answer = consider(&job, question).await.unwrap_or(Answer::Unknown);
+                    job.daemon.send(FromKeeper::Answer { id, answer });
+                });
+            }
+        }
+    }
+}
+
+async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
+    Some(match question {
+        Question::Job => Answer::Job(job.row()),
+        Question::Processes => {
+            let row = |record: &Rc<Record>| record.row(job, job.tracer.is_job_stopped(record.pid.0));
+            Answer::Processes(job.processes.borrow().values().map(row).collect())
+        }
+        Question::Why(pid) => Answer::Why(why(job, &*job.record(pid)?)),
+        Question::Move(pid, destination) => Answer::Moved(move_now(job, &*job.record(pid)?, destination).await),
+    })
+}
+
+fn why(job: &Job, record: &Record) -> String {
+    let (pid, why) = (record.pid, record.facts.borrow().why.clone());
+    let Some(host) = record.host() else {
+        let obstacle = obstacles::at_a_glance(pid).err().map(|obstacle| obstacle.to_string());
+        let why = obstacle.or(why).unwrap_or_else(|| "it has had no reason to leave".to_owned());
+        return format!("Process {pid} is at home, on {}, because {why}.", job.home());
+    };
+    format!("Process {pid} is on {host} because {}.", why.as_deref().unwrap_or("it was born there"))
+}
+
+async fn move_now(job: &Rc<Job>, record: &Record, destination: Destination) -> Result<MoveRow, String> {
+    let seat = match destination {
+        Destination::Node(node) if Some(&node) == record.host().as_ref() => {
+            return Err(format!("it is on {node} already"));
+        }
+        Destination::Node(node) if node != *job.home() => {
+            job.seat(Some(node), None, record.resident_bytes()).await.map(Some)
+        }
+        _ => Ok(None),
+    };
+    let (asker, outcome) = oneshot::channel();
+    if job.record(record.pid).is_some() {
+        record.post(Mail::Move(MoveOrder { seat, reason: "its user moved it".to_owned(), asker: Some(asker) }));
+    } else {
+        drop(asker);
+    }
+    outcome.await.unwrap_or_else(|_| Err("it ended before it could move".to_owned()))
+}

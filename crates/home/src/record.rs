@@ -1,0 +1,161 @@
+//! The part of a process that the rest of the keeper can see and write to: its facts, and its inbox.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use roam_os::clock::{self, Cpu};
+use roam_os::procfs::{self, Stat};
+use roam_os::tracee::Bell;
+use roam_protocol::link::{News, Report};
+use roam_protocol::listing::{JobRow, MoveRow, ProcessRow, ProcessState};
+use roam_protocol::usage::Usage;
+use roam_protocol::{Epoch, NodeId, Pid};
+use tokio::sync::oneshot;
+
+use crate::hosts::Seat;
+use crate::job::Job;
+
+const NS_PER_S: f64 = 1e9;
+/// Dead children are looked at when there are this many, so that the list stays short.
+const UNREAPED_BATCH: usize = 256;
+
+pub struct Record {
+    pub pid: Pid,
+    pub parent: Option<Pid>,
+    pub bell: Bell,
+    pub inbox: RefCell<VecDeque<Mail>>,
+    pub facts: RefCell<Facts>,
+}
+
+pub enum Mail {
+    News(Epoch, News),
+    Move(MoveOrder),
+}
+
+pub struct MoveOrder {
+    /// `None` for home. An error is the refusal that came instead of a seat.
+    pub seat: anyhow::Result<Option<Seat>>,
+    pub reason: String,
+    /// The user who is waiting for the outcome.
+    pub asker: Option<oneshot::Sender<Result<MoveRow, String>>>,
+}
+
+#[derive(Default)]
+pub struct Facts {
+    pub stay: Option<Stay>,
+    pub moving: bool,
+    /// Runnable, but kept from running until there is room.
+    pub held: bool,
+    pub moves: u64,
+    /// Why it is where it is, as a clause.
+    pub why: Option<String>,
+    /// Used by bodies that are over.
+    pub used_away: Usage,
+    /// Used away by descendants that it has reaped.
+    reaped_away: Usage,
+    /// The same for dead children that it may not have reaped yet.
+    unreaped_away: Vec<(Pid, Usage)>,
+}
+
+/// A stay on a host.
+pub struct Stay {
+    pub node: NodeId,
+    pub epoch: Epoch,
+    pub usage_on_arrival: Usage,
+    pub report: Report,
+}
+
+impl Facts {
+    /// All the use that the home kernel has not seen.
+    pub fn away(&self) -> Usage {
+        self.used_away
+            + self.stay.as_ref().map_or_else(Usage::default, |stay| stay.report.usage - stay.usage_on_arrival)
+    }
+
+    pub fn end_stay(&mut self, final_usage: Option<Usage>) {
+        if let (Some(stay), Some(usage)) = (&mut self.stay, final_usage) {
+            stay.report.usage = usage;
+        }
+        self.used_away = self.away();
+        self.stay = None;
+    }
+
+    pub fn child_died(&mut self, pid: Pid, away: Usage) {
+        if self.unreaped_away.len() % UNREAPED_BATCH == UNREAPED_BATCH - 1 {
+            self.children_away();
+        }
+        self.unreaped_away.push((pid, away));
+    }
+
+    pub fn dead_child_away(&self, pid: Pid) -> Option<Usage> {
+        self.unreaped_away.iter().rev().find(|(child, _)| *child == pid).map(|(_, away)| *away)
+    }
+
+    /// Most waits are never shown to the keeper, so it finds out here which zombies have gone.
+    pub fn children_away(&mut self) -> Usage {
+        let is_zombie = |pid: Pid| Stat::of_thread(pid.0).is_ok_and(|stat| stat.state == 'Z');
+        for (_, away) in self.unreaped_away.extract_if(.., |(pid, _)| !is_zombie(*pid)) {
+            self.reaped_away += away;
+        }
+        self.reaped_away
+    }
+}
+
+impl Record {
+    pub fn new(pid: Pid, parent: Option<Pid>) -> Self {
+        Self { pid, parent, bell: Bell::default(), inbox: RefCell::default(), facts: RefCell::default() }
+    }
+
+    pub fn post(&self, mail: Mail) {
+        self.inbox.borrow_mut().push_back(mail);
+        self.bell.notify_one();
+    }
+
+    pub fn host(&self) -> Option<NodeId> {
+        self.facts.borrow().stay.as_ref().map(|stay| stay.node.clone())
+    }
+
+    pub fn cpu_ns_at_home(&self) -> u64 {
+        clock::process_cpu_ns(self.pid.0, Cpu::Total).unwrap_or(0)
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        match &self.facts.borrow().stay {
+            Some(stay) => stay.report.resident_bytes,
+            None => Stat::of_thread(self.pid.0).map_or(0, |stat| stat.resident_bytes()),
+        }
+    }
+
+    pub fn count_into(&self, totals: &mut JobRow, cpu_ns_at_home: u64) {
+        let away = self.facts.borrow().away();
+        totals.cpu_seconds += cpu_ns_at_home.saturating_add(away.cpu_ns) as f64 / NS_PER_S;
+        totals.cpu_seconds_away += away.cpu_ns as f64 / NS_PER_S;
+        totals.calls_local = totals.calls_local.saturating_add(away.local_calls);
+    }
+
+    pub fn row(&self, job: &Job, job_stopped: bool) -> ProcessRow {
+        let facts = self.facts.borrow();
+        let runnable = match &facts.stay {
+            Some(stay) => stay.report.runnable,
+            None => Stat::of_thread(self.pid.0).is_ok_and(|stat| matches!(stat.state, 'R' | 't')),
+        };
+        let state = match () {
+            () if facts.moving => ProcessState::Moving,
+            () if job_stopped => ProcessState::Stopped,
+            () if facts.held && facts.stay.is_none() => ProcessState::Held,
+            () if runnable => ProcessState::Running,
+            () => ProcessState::Sleeping,
+        };
+        ProcessRow {
+            pid: self.pid,
+            job: job.spec.job,
+            user: job.spec.user.clone(),
+            command: procfs::command_line(self.pid.0),
+            node: self.host().unwrap_or_else(|| job.home().clone()),
+            state,
+            cpu_seconds: self.cpu_ns_at_home().saturating_add(facts.away().cpu_ns) as f64 / NS_PER_S,
+            memory_bytes: self.resident_bytes(),
+            moves: facts.moves,
+        }
+    }
+}

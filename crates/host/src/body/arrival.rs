@@ -1,0 +1,117 @@
+//! Making a body from an image.
+
+use std::collections::HashMap;
+use std::io;
+
+use roam_image::script::Script;
+use roam_image::{memory, process, thread};
+use roam_os::sandbox::set_soft_limit;
+use roam_os::tracee::Tracee;
+use roam_protocol::NodeId;
+use roam_protocol::image::{Backing, FileId, Image, Limits};
+use roam_protocol::link::{News, Step};
+use rustix::process::Resource;
+use tokio::task::JoinSet;
+
+use super::{Body, Phase, Thread};
+use crate::berth::Berth;
+use crate::sandbox::Lent;
+
+const THREAD: i32 = libc::CLONE_VM
+    | libc::CLONE_FS
+    | libc::CLONE_FILES
+    | libc::CLONE_SIGHAND
+    | libc::CLONE_THREAD
+    | libc::CLONE_SYSVSEM;
+
+/// Starts the task of a body whose pages will come from `source`.
+pub fn build(berth: Berth, image: Image, limits: Limits, source: NodeId) {
+    tokio::task::spawn_local(async move {
+        let (epoch, session) = (berth.epoch, berth.session.clone());
+        let failed =
+            |error| Some(News::Step(epoch, Step::Failed(format!("on {}: {error:#}", session.runner.spec.node.node))));
+        let leader = async {
+            memory::check(&image)?;
+            session.sandbox.hatch(image.pid, &berth.bell).await
+        };
+        let leader = match leader.await {
+            Ok(caller) => Thread::new(caller, image.pid, image.threads[0].usage),
+            Err(error) => return berth.close(failed(error)),
+        };
+        let Ok(mut body) = Body::new(berth, image.pid, leader, image.vdso.clone(), image.usage) else { return };
+        match body.furnish(&image, limits, source).await {
+            Ok(()) => body.live().await,
+            Err(error) => body.berth.last_word = failed(error),
+        }
+    });
+}
+
+pub(super) fn set_limits(body: &Tracee, limits: Limits) -> io::Result<()> {
+    set_soft_limit(body, Resource::Stack, limits.stack)?;
+    set_soft_limit(body, Resource::Data, limits.data)?;
+    set_soft_limit(body, Resource::As, limits.address_space)
+}
+
+impl Body {
+    async fn furnish(&mut self, image: &Image, limits: Limits, source: NodeId) -> anyhow::Result<()> {
+        let (leader, files, mut script) = (self.tracee(self.pid)?, self.gather_files(image).await?, Script::default());
+        for mapping in &image.mappings {
+            let descriptor = match mapping.backing {
+                Backing::File { file, .. } => files[&file].descriptor(),
+                Backing::Anonymous => -1,
+            };
+            memory::map(&mut script, mapping, descriptor);
+        }
+        process::restore(&mut script, &image.state);
+        for captured in &image.threads {
+            if captured.tid != self.pid {
+                let caller = self
+                    .session
+                    .sandbox
+                    .bear(&leader, [THREAD as u64, 0, 0, 0, 0], captured.tid, &self.berth.bell)
+                    .await?;
+                self.threads.insert(captured.tid, Thread::new(caller, self.pid, captured.usage));
+            }
+            let new = self.thread(captured.tid)?;
+            (new.owed, new.rseq) = (captured.wait, captured.rseq);
+            thread::restore(new.tracee(), captured, std::mem::take(&mut script)).await?;
+        }
+        set_limits(&leader, limits)?;
+        self.session.clock.observe(&image.last_readings);
+
+        let (epoch, session) = (self.berth.epoch, self.session.clone());
+        let filled = session.runner.ports.expect(epoch, source, memory::room_for_pages(&leader, image)?);
+        self.berth.tell(News::Step(epoch, Step::Built));
+        tokio::task::spawn_local(async move {
+            if let Ok(bytes) = filled.await {
+                session.tell(epoch, News::Step(epoch, Step::Ready { bytes }));
+            }
+        });
+        Ok(())
+    }
+
+    /// All at once, since each may take a trip home.
+    async fn gather_files(&self, image: &Image) -> anyhow::Result<HashMap<FileId, Lent>> {
+        let (mut wanted, mut fetches) = (std::collections::HashSet::new(), JoinSet::new());
+        for mapping in &image.mappings {
+            if let Backing::File { file, .. } = mapping.backing
+                && wanted.insert(file)
+            {
+                let session = self.session.clone();
+                fetches.spawn_local(async move { Ok((file, session.sandbox.lend(&session.cache, file).await?)) });
+            }
+        }
+        fetches.join_all().await.into_iter().collect()
+    }
+
+    /// Home has committed the move that brought the body, or given up the one that was to take it.
+    pub(super) async fn run(&mut self) -> anyhow::Result<()> {
+        if matches!(std::mem::replace(&mut self.phase, Phase::Running), Phase::Arriving) {
+            for arrived in self.threads.values() {
+                arrived.rseq.map_or(Ok(()), |rseq| thread::suspend_rseq(arrived.tracee(), rseq))?;
+            }
+        }
+        self.session.runner.ports.close(self.berth.epoch);
+        self.release_all().await
+    }
+}

@@ -1,0 +1,182 @@
+//! A body's calls: sorted by the call table, sent home, and finished when the reply comes.
+
+use std::ops::Range;
+
+use anyhow::bail;
+use roam_abi::table::{self, Duty, Route};
+use roam_image::window::Window;
+use roam_os::seccomp::Notice;
+use roam_protocol::Pid;
+use roam_protocol::link::{Call, News, Outcome, Request, Signal};
+use roam_protocol::marshal::{self, Packet, Receipt};
+
+use super::births::Birth;
+use super::mappings::FileMapping;
+use super::{Body, Posture};
+use crate::berth::Berth;
+use crate::meter::Meter;
+
+pub(super) const EFAULT: i64 = -(libc::EFAULT as i64);
+
+/// A call that has gone home.
+pub(super) struct Outstanding {
+    sequence: u64,
+    then: Then,
+}
+
+/// What is left to do here when home has done its part.
+pub(super) enum Then {
+    /// No reply is expected: a signal, a freeze or the end will come instead.
+    Nothing,
+    Unpack(Receipt),
+    /// `times`, whose own half is the runner's to fill in at this address.
+    Times(Receipt, u64),
+    Map(FileMapping),
+    Unmap(Range<u64>),
+    Bear(Birth),
+    Exit,
+    ReturnFromSignal,
+}
+
+impl Body {
+    pub(super) async fn on_call(
+        &mut self,
+        tid: Pid,
+        Notice { id, nr, args, native, .. }: Notice,
+    ) -> anyhow::Result<()> {
+        self.thread(tid)?.posture = Posture::Notified(id);
+        tracing::trace!(%tid, call = table::name(nr), ?args);
+        if !native {
+            return self.go_home(tid, "it makes 32-bit system calls".to_owned(), true);
+        }
+        let duty = match table::route(nr, &args) {
+            Route::Body => return self.allow(tid),
+            Route::Deputy(_) => return self.forward(tid, nr, args, Then::Unpack),
+            Route::Home(reason) | Route::Pin(reason) => return self.refuse(tid, nr, reason),
+            Route::Runner(duty) => duty,
+        };
+        match duty {
+            Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, nr, args)? {
+                Some(result) => self.answer_here(tid, result).await,
+                None => self.forward(tid, nr, args, Then::Unpack),
+            },
+            Duty::Times => self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0])),
+            Duty::MapFile => self.on_map(tid, args).await,
+            Duty::Unmap => self.on_unmap(tid, args),
+            Duty::Remap => self.on_remap(tid, args),
+            Duty::Sync => self.allow(tid),
+            Duty::Futex => self.on_futex(tid, args).await,
+            Duty::Clone => self.on_clone(tid, nr, args),
+            Duty::Exec | Duty::SetLimit => self.forward(tid, nr, args, Then::Unpack),
+            Duty::Exit => self.on_exit(tid, args),
+            Duty::ExitGroup => self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Nothing),
+            Duty::SigReturn => bail!("rt_sigreturn came as a notice"),
+            Duty::Rseq => self.on_rseq(tid, args).await,
+        }
+    }
+
+    fn forward(&mut self, tid: Pid, nr: u64, args: [u64; 6], then: impl FnOnce(Receipt) -> Then) -> anyhow::Result<()> {
+        let tracee = self.tracee(tid)?;
+        let memory = Window { thread: &tracee, regions: Some(&self.regions) };
+        match marshal::pack(nr, &args, table::shape(nr, &args).unwrap_or_default(), &memory) {
+            // The memory of a body that is being killed reads as faults, and those must not become a call.
+            Ok(_) if tracee.has_final_status() => bail!("it has died"),
+            Ok((packet, receipt)) => self.ask(tid, Request::Packet(packet), then(receipt)),
+            Err(reason) => self.refuse(tid, nr, reason),
+        }
+    }
+
+    /// The thread stays where it is until the request is answered or withdrawn.
+    pub(super) fn ask(&mut self, tid: Pid, request: Request, then: Then) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        thread.sequence += 1;
+        let (sequence, withdrawals) = (thread.sequence, thread.withdrawals);
+        thread.call = Some(Outstanding { sequence, then });
+        self.berth.tell(News::Call(Call { tid, sequence, withdrawals, request }));
+        Ok(())
+    }
+
+    pub(super) fn refuse(&mut self, tid: Pid, nr: u64, which: &str) -> anyhow::Result<()> {
+        self.go_home(tid, format!("it called {}, which {which}", table::name(nr)), true)
+    }
+
+    pub(super) fn go_home(&mut self, tid: Pid, reason: String, is_call: bool) -> anyhow::Result<()> {
+        self.ask(tid, Request::GoHome { reason, is_call }, Then::Nothing)
+    }
+
+    /// Lets the host's kernel make the call. Only for calls that are harmless whatever their arguments point to.
+    pub(super) fn allow(&mut self, tid: Pid) -> anyhow::Result<()> {
+        if let Posture::Notified(id) = std::mem::replace(&mut self.thread(tid)?.posture, Posture::Running) {
+            self.session.sandbox.listener.allow(id);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn answer_here(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
+        self.meter(Meter::count_local_call);
+        self.finish(tid, Some(result), Vec::new()).await
+    }
+
+    pub(super) async fn on_reply(
+        &mut self,
+        tid: Pid,
+        sequence: u64,
+        outcome: Outcome,
+        signals: Vec<Signal>,
+        child: Option<Berth>,
+    ) -> anyhow::Result<()> {
+        let Some(call) = self.thread(tid)?.call.take_if(|call| call.sequence == sequence) else {
+            bail!("home answered a call that was not made");
+        };
+        let tracee = self.tracee(tid)?;
+        let memory = Window { thread: &tracee, regions: Some(&self.regions) };
+        let result = match (call.then, outcome) {
+            (Then::Unpack(receipt), Outcome::Done { result, outputs }) => {
+                Some(if receipt.unpack(&outputs, &memory) { result } else { EFAULT })
+            }
+            (Then::Times(receipt, address), Outcome::Done { result, outputs }) => {
+                receipt.unpack(&outputs, &memory);
+                self.fill_in_times(&tracee, address);
+                Some(result)
+            }
+            (Then::Map(mapping), outcome) => self.finish_map(tid, mapping, outcome, signals.is_empty()).await?,
+            (Then::Unmap(range), Outcome::Done { result: 0, .. }) => Some(self.finish_unmap(tid, range).await?),
+            (Then::Bear(birth), Outcome::Born { tid: born, .. }) => {
+                Some(self.finish_clone(tid, birth, born, child).await?)
+            }
+            (Then::Exit, _) => return self.finish_exit(tid).await,
+            (Then::ReturnFromSignal, _) => self.finish_signal_return(tid).await.map(|()| None)?,
+            (_, Outcome::Done { result, .. }) => Some(result),
+            _ => bail!("home's answer does not fit the call"),
+        };
+        self.finish(tid, result, signals).await
+    }
+
+    /// Ends the thread's call with `result`, unless its registers are already as they should be.
+    async fn finish(&mut self, tid: Pid, result: Option<i64>, signals: Vec<Signal>) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        if let (Posture::Notified(id), Some(result), true) = (thread.posture, result, signals.is_empty()) {
+            thread.posture = Posture::Running;
+            self.session.sandbox.listener.answer(id, result);
+            return Ok(());
+        }
+        self.park(tid).await?;
+        if let Some(result) = result {
+            let tracee = self.tracee(tid)?;
+            tracee.set_registers(tracee.registers()?.after_call(result))?;
+        }
+        self.deliver(tid, signals).await?;
+        self.release(tid).await
+    }
+
+    /// Parks the thread as if it had not yet made its unanswered call. Home will not carry that call out.
+    pub(super) async fn withdraw(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.park(tid).await?;
+        let thread = self.thread(tid)?;
+        thread.withdrawals += 1;
+        match thread.call.take().map(|call| call.then) {
+            Some(Then::Map(mapping)) => self.cancel_map(tid, &mapping).await,
+            _ => Ok(()),
+        }
+    }
+}

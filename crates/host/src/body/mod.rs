@@ -1,0 +1,207 @@
+//! One body, and the task that looks after it from its arrival to its end.
+//!
+//! A body is registers and memory and nothing else. Its kernel state has no handler, mask or descriptor of the program's,
+//! so the faults with which the runner catches instructions disturb nothing.
+
+mod arrival;
+mod births;
+mod calls;
+mod departure;
+mod futex;
+mod mappings;
+mod parking;
+mod signals;
+mod time;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use anyhow::{Context, bail};
+use roam_os::maps::Index;
+use roam_os::seccomp::Notice;
+use roam_os::tracee::{Status, Tracee};
+use roam_protocol::Pid;
+use roam_protocol::image::{Vdso, Wait};
+use roam_protocol::link::{News, Order};
+use roam_protocol::usage::Usage;
+
+pub use self::arrival::build;
+use self::calls::Outstanding;
+use self::departure::Departure;
+use self::futex::Waiting;
+use crate::berth::Berth;
+use crate::meter::{Meter, Tally};
+use crate::sandbox::Caller;
+use crate::session::Session;
+
+struct Body {
+    berth: Berth,
+    session: Rc<Session>,
+    pid: Pid,
+    /// Everything that runs in this memory: its threads, and any vfork child that borrows it.
+    threads: BTreeMap<Pid, Thread>,
+    vdso: Vdso,
+    regions: Index,
+    phase: Phase,
+    /// Its threads are parked because the lease has lapsed.
+    lapsed: bool,
+}
+
+enum Phase {
+    /// Built, but home has not committed the move.
+    Arriving,
+    Running,
+    Frozen(Option<Departure>),
+}
+
+struct Thread {
+    caller: Rc<Caller>,
+    /// The body's own PID, or that of a vfork child.
+    group: Pid,
+    posture: Posture,
+    call: Option<Outstanding>,
+    sequence: u64,
+    withdrawals: u64,
+    /// A futex wait that it was taken out of.
+    owed: Option<Wait>,
+    waiting: Option<Waiting>,
+    job_stopped: bool,
+    /// Stays parked until this vfork child is done with the memory.
+    lent_to: Option<Pid>,
+    /// Registered only in the program's belief: see `thread::suspend_rseq`.
+    rseq: Option<[u64; 3]>,
+    tally: Tally,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Posture {
+    Running,
+    /// Blocked in a call until the notice with this ID is answered.
+    Notified(u64),
+    /// In a ptrace stop, wound back to before any call that it was in.
+    Parked,
+}
+
+impl Thread {
+    fn new(caller: Rc<Caller>, group: Pid, usage: Usage) -> Self {
+        Self {
+            caller,
+            group,
+            posture: Posture::Parked,
+            call: None,
+            sequence: 0,
+            withdrawals: 0,
+            owed: None,
+            waiting: None,
+            job_stopped: false,
+            lent_to: None,
+            rseq: None,
+            tally: Tally::new(usage),
+        }
+    }
+
+    fn tracee(&self) -> &Tracee {
+        &self.caller.tracee
+    }
+}
+
+impl Drop for Thread {
+    /// A thread that has exited is past harm, and any other takes its process with it.
+    fn drop(&mut self) {
+        let _ = self.tracee().signal_process(libc::SIGKILL);
+    }
+}
+
+impl Body {
+    fn new(berth: Berth, pid: Pid, leader: Thread, vdso: Vdso, usage: Usage) -> io::Result<Self> {
+        let regions = Index::open(leader.tracee().live_tid()?)?;
+        berth.occupy(Meter::new(pid, leader.tracee().clone(), usage));
+        let (session, threads) = (berth.session.clone(), BTreeMap::from([(pid, leader)]));
+        Ok(Self { berth, session, pid, threads, vdso, regions, phase: Phase::Arriving, lapsed: false })
+    }
+
+    async fn live(mut self) {
+        while self.berth.last_word.is_none() {
+            if let Err(error) = self.turn().await {
+                self.berth.last_word = Some(News::Died(self.explain(&error)));
+            }
+        }
+    }
+
+    fn explain(&self, error: &anyhow::Error) -> String {
+        let node = &self.session.runner.spec.node.node;
+        if self.threads.values().any(|thread| thread.tracee().is_dying()) {
+            return format!("it was killed on {node}, perhaps for lack of memory");
+        }
+        tracing::warn!(pid = %self.pid, "{error:#}");
+        format!("on {node}: {error:#}")
+    }
+
+    async fn turn(&mut self) -> anyhow::Result<()> {
+        if self.lapsed != self.session.is_lapsed() {
+            self.lapsed = !self.lapsed;
+            if self.lapsed { self.park_all().await } else { self.release_all().await }
+        } else if let Some((order, child)) = self.berth.next_order() {
+            self.obey(order, child).await
+        } else if let Some((tid, status)) = self.next_status() {
+            self.on_stop(tid, status).await
+        } else if let Some((tid, notice)) = self.next_notice() {
+            self.on_call(tid, notice).await
+        } else {
+            self.berth.bell.notified().await;
+            Ok(())
+        }
+    }
+
+    async fn obey(&mut self, order: Order, child: Option<Berth>) -> anyhow::Result<()> {
+        match order {
+            Order::Build { .. } => bail!("a body was ordered twice"),
+            Order::Run => self.run().await,
+            Order::Freeze(epoch) => self.freeze(epoch).await,
+            Order::SendPages { to, epoch } => self.send_pages(to, epoch),
+            Order::End(pid) if pid == self.pid => {
+                self.berth.last_word = Some(News::Ended(self.meter(Meter::all)));
+                Ok(())
+            }
+            Order::End(child) => self.take_back_memory(child).await,
+            Order::Reply { tid, sequence, outcome, signals } => {
+                self.on_reply(tid, sequence, outcome, signals, child).await
+            }
+            Order::Signals { tid, signals } => {
+                self.withdraw(tid).await?;
+                self.deliver(tid, signals).await?;
+                self.release(tid).await
+            }
+            Order::JobStopped { tid, stopped } => {
+                self.thread(tid)?.job_stopped = stopped;
+                if stopped { self.park(tid).await } else { self.release(tid).await }
+            }
+            Order::Limits(limits) => Ok(arrival::set_limits(&self.tracee(self.pid)?, limits)?),
+        }
+    }
+
+    fn next_status(&self) -> Option<(Pid, Status)> {
+        self.threads.iter().find_map(|(tid, thread)| Some((*tid, thread.tracee().take_status()?)))
+    }
+
+    fn next_notice(&self) -> Option<(Pid, Notice)> {
+        self.threads.iter().find_map(|(tid, thread)| Some((*tid, thread.caller.notice.take()?)))
+    }
+
+    fn thread(&mut self, tid: Pid) -> anyhow::Result<&mut Thread> {
+        self.threads.get_mut(&tid).context("home named a thread that is not here")
+    }
+
+    fn tracee(&mut self, tid: Pid) -> anyhow::Result<Tracee> {
+        Ok(self.thread(tid)?.tracee().clone())
+    }
+
+    fn tids(&self) -> Vec<Pid> {
+        self.threads.keys().copied().collect()
+    }
+
+    fn meter<T: Default>(&self, read: impl FnOnce(&mut Meter) -> T) -> T {
+        self.berth.meter.borrow_mut().as_mut().map(read).unwrap_or_default()
+    }
+}

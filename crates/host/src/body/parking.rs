@@ -1,0 +1,149 @@
+//! Stopping a body's threads and letting them go again.
+
+use anyhow::bail;
+use roam_abi::cpu::SignalInfo;
+use roam_abi::errno::ERESTARTNOINTR;
+use roam_image::interrupted::is_restart;
+use roam_os::tracee::{Status, gone};
+use roam_protocol::Pid;
+use roam_protocol::image::Wait;
+use roam_protocol::link::News;
+
+use super::{Body, Phase, Posture, futex};
+
+/// Why a thread stopped by itself. Either happens again if the thread is simply let go.
+enum Cause {
+    Fault(SignalInfo),
+    SignalReturn,
+}
+
+impl Body {
+    pub(super) async fn on_stop(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
+        match self.settle(tid, status)? {
+            Some(Cause::Fault(info)) => self.on_fault(tid, info)?,
+            Some(Cause::SignalReturn) => self.on_signal_return(tid)?,
+            None => {}
+        }
+        self.release(tid).await
+    }
+
+    pub(super) async fn park(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.ask_to_park(tid)?;
+        self.await_parking(tid).await
+    }
+
+    pub(super) async fn park_all(&mut self) -> anyhow::Result<()> {
+        self.tids().into_iter().try_for_each(|tid| self.ask_to_park(tid))?;
+        for tid in self.tids() {
+            self.await_parking(tid).await?;
+        }
+        Ok(())
+    }
+
+    fn ask_to_park(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        if thread.posture != Posture::Parked {
+            thread.tracee().interrupt()?;
+        }
+        // A thread whose call has been received does not stop until it is answered.
+        if let Posture::Notified(id) = thread.posture {
+            thread.posture = Posture::Running;
+            self.session.sandbox.listener.answer(id, -ERESTARTNOINTR);
+        }
+        Ok(())
+    }
+
+    async fn await_parking(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let caller = self.thread(tid)?.caller.clone();
+        while self.thread(tid)?.posture != Posture::Parked {
+            if let Some(notice) = caller.notice.take() {
+                self.session.sandbox.listener.answer(notice.id, -ERESTARTNOINTR);
+            } else if let Some(status) = caller.tracee.try_stop()? {
+                self.settle(tid, status)?;
+            } else {
+                self.berth.bell.notified().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Turns any stop into a parked thread.
+    fn settle(&mut self, tid: Pid, status: Status) -> anyhow::Result<Option<Cause>> {
+        if status.is_final() {
+            return Err(gone().into());
+        }
+        let tracee = self.tracee(tid)?;
+        let mut registers = tracee.registers()?;
+        let mut cause = match status {
+            Status::Signal(_) => self.heed(tracee.signal_info()?).map(Cause::Fault),
+            _ => None,
+        };
+        let (session, thread) = (self.session.clone(), self.thread(tid)?);
+        thread.posture = Posture::Parked;
+        registers = match (thread.waiting.take(), registers.call()) {
+            (Some(waiting), _) => waiting.conclude(&registers, &session.clock, &mut thread.owed),
+            (None, Some(nr)) if status == Status::Seccomp => {
+                if nr != libc::SYS_rt_sigreturn as u64 {
+                    bail!("it ran into roam's own code");
+                }
+                cause = Some(Cause::SignalReturn);
+                registers.before_call(nr)
+            }
+            (None, Some(nr)) if is_restart(registers.result()) => {
+                if thread.call.is_none()
+                    && registers.result() != -ERESTARTNOINTR
+                    && futex::is_wait(nr, &registers.args())
+                {
+                    thread.owed = Some(Wait::default());
+                }
+                registers.before_call(nr)
+            }
+            // Cut short by this very stop, and as good as new if made again.
+            (None, Some(nr)) if nr == libc::SYS_getrandom as u64 && registers.rax < registers.rsi => {
+                registers.before_call(nr)
+            }
+            _ => registers.outside_call(),
+        };
+        // A breakpoint is reported after its instruction. Stepping back makes it a fault like the others.
+        if matches!(cause, Some(Cause::Fault(info)) if info.signal() == libc::SIGTRAP && info.code() == libc::SI_KERNEL)
+        {
+            registers.rip -= if tracee.read(registers.rip - 1, 1)? == [0xcc] { 1 } else { 2 };
+        }
+        tracee.set_registers(registers)?;
+        Ok(cause)
+    }
+
+    /// No signal of the host's reaches the program as it is. Returns the ones that are faults.
+    pub(super) fn heed(&self, info: SignalInfo) -> Option<SignalInfo> {
+        if matches!(info.signal(), libc::SIGVTALRM | libc::SIGPROF) && info.code() == libc::SI_KERNEL {
+            self.berth.tell(News::Raise(info.signal()));
+        }
+        info.is_fault().then_some(info)
+    }
+
+    pub(super) async fn release_all(&mut self) -> anyhow::Result<()> {
+        for tid in self.tids() {
+            self.release(tid).await?;
+        }
+        Ok(())
+    }
+
+    /// Lets a parked thread go on, unless something still keeps it.
+    pub(super) async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let may_run = matches!(self.phase, Phase::Running) && !self.lapsed;
+        let thread = self.thread(tid)?;
+        let is_kept = thread.job_stopped || thread.lent_to.is_some() || thread.call.is_some();
+        if !may_run || is_kept || thread.posture != Posture::Parked {
+            return Ok(());
+        }
+        if let Some(wait) = thread.owed.take() {
+            self.enter_wait(tid, wait)?;
+        }
+        let thread = self.thread(tid)?;
+        if thread.call.is_none() {
+            thread.posture = Posture::Running;
+            thread.tracee().resume(0)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! Running a handler that home has decided on, returning from it, and telling home of faults.
+//!
+//! The host's kernel builds the frame, for a carrier signal that stands in for the real one. The runner then corrects the
+//! few words that differ. So stack growth, the signal stack and the vector registers are all the kernel's own work.
+
+use roam_abi::cpu::{Registers, SignalInfo, bytes_of, frame};
+use roam_image::interrupted::EINTR;
+use roam_image::script;
+use roam_os::tracee::Status;
+use roam_protocol::Pid;
+use roam_protocol::link::{Request, Signal};
+use roam_protocol::marshal::Packet;
+use roam_stub::{code, vdso};
+
+use super::calls::Then;
+use super::{Body, futex};
+use crate::sandbox::{CARRIER, CARRIER_ON_SIGNAL_STACK};
+
+impl Body {
+    /// Pushes a frame for each signal on a parked thread, so that the last one's handler runs first.
+    pub(super) async fn deliver(&mut self, tid: Pid, signals: Vec<Signal>) -> anyhow::Result<()> {
+        let tracee = self.tracee(tid)?;
+        for signal in signals {
+            self.leave_stub(tid)?;
+            let registers = tracee.registers()?;
+            if self.thread(tid)?.owed.take().is_some() && !futex::restarts(&registers.args(), signal.restarts) {
+                tracee.set_registers(registers.after_call(EINTR))?;
+            }
+            let carrier = if signal.on_signal_stack { CARRIER_ON_SIGNAL_STACK } else { CARRIER };
+            tracee.signal(carrier)?;
+            loop {
+                tracee.resume(0)?;
+                match tracee.stop().await? {
+                    Status::Signal(arrived) if arrived == carrier => break,
+                    Status::Signal(_) => drop(self.heed(tracee.signal_info()?)),
+                    _ => {}
+                }
+            }
+            tracee.resume_to_trap(carrier)?;
+            tracee.stop().await?;
+            let entered = tracee.registers()?;
+            // If there was no room for the frame, a SIGSEGV is on its way, as it would be natively.
+            if entered.rip == code::halt() {
+                tracee.write_words(entered.rsp + frame::RESTORER, &[signal.restorer])?;
+                tracee.write_words(entered.rsp + frame::OLD_MASK, &[signal.mask])?;
+                tracee.write_words(entered.rsp + frame::MASK, &[&[signal.mask], signal.info.0.as_slice()].concat())?;
+                tracee.set_registers(Registers { rip: signal.handler, rdi: signal.info.signal() as u64, ..entered })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The deputy takes the old mask back first, and any signals that this lets through come with its answer.
+    pub(super) fn on_signal_return(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.tracee(tid)?;
+        let Ok(mask) = tracee.read_words::<1>(tracee.registers()?.rsp.wrapping_add(frame::MASK - frame::CONTEXT))
+        else {
+            return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "has no frame to return from");
+        };
+        let args = [libc::SIG_SETMASK as u64, 0, 0, 8, 0, 0];
+        let packet = Packet::with_input(libc::SYS_rt_sigprocmask as u64, args, 1, &bytes_of(&mask));
+        self.ask(tid, Request::Packet(packet), Then::ReturnFromSignal)
+    }
+
+    pub(super) async fn finish_signal_return(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.tracee(tid)?;
+        tracee.set_mask(u64::MAX)?;
+        tracee.set_registers(tracee.registers()?.at(code::call()))?;
+        script::run_through_call(&tracee).await?;
+        Ok(tracee.set_mask(0)?)
+    }
+
+    pub(super) fn on_fault(&mut self, tid: Pid, info: SignalInfo) -> anyhow::Result<()> {
+        let tracee = self.tracee(tid)?;
+        let registers = tracee.registers()?;
+        if info.signal() == libc::SIGSEGV && info.code() == libc::SI_KERNEL {
+            let mut code = [0; 3];
+            tracee.read_some(registers.rip, &mut code);
+            let (len, rcx) = match code {
+                [0x0f, 0x31, _] => (2, registers.rcx), // rdtsc
+                [0x0f, 0x01, 0xf9] => (3, 0),          // rdtscp
+                _ => return self.ask(tid, Request::Fault(info), Then::Nothing),
+            };
+            let cycles = self.session.clock.read_cycles();
+            let (rax, rdx, rip) = (cycles & 0xffff_ffff, cycles >> 32, registers.rip + len);
+            return Ok(tracee.set_registers(Registers { rax, rdx, rcx, rip, ..registers })?);
+        }
+        match info.signal() {
+            libc::SIGTRAP => self.go_home(tid, "it hit a breakpoint".to_owned(), false),
+            // Natively, the file may have grown.
+            libc::SIGBUS => self.go_home(tid, "it read past the end of a mapped file".to_owned(), false),
+            libc::SIGSEGV if self.vdso.range.contains(&info.address()) => {
+                self.go_home(tid, "it reads the kernel's clock data".to_owned(), false)
+            }
+            _ => self.ask(tid, Request::Fault(info), Then::Nothing),
+        }
+    }
+
+    /// No frame and no image may point into the stub, which is not there at home.
+    pub(super) fn leave_stub(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.tracee(tid)?;
+        let undone = vdso::undo(tracee.registers()?, self.vdso.code, &self.vdso.entries, |at| tracee.read_words(at))?;
+        Ok(tracee.set_registers(undone)?)
+    }
+}

@@ -1,0 +1,57 @@
+//! Which node may read or fill which body's memory just now. The carrier's thread looks here.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use roam_net::pages::{Depot, Memory};
+use roam_protocol::link::Transfer;
+use roam_protocol::{Epoch, NodeId};
+use tokio::sync::oneshot;
+
+#[derive(Default)]
+pub struct Ports(Mutex<HashMap<Epoch, Port>>);
+
+struct Port {
+    peer: NodeId,
+    memory: Arc<Memory>,
+    /// Only a port for incoming pages has this.
+    filled: Option<oneshot::Sender<u64>>,
+}
+
+impl Ports {
+    /// The receiver yields the bytes that came.
+    pub fn expect(&self, epoch: Epoch, peer: NodeId, memory: Memory) -> oneshot::Receiver<u64> {
+        let (filled, receiver) = oneshot::channel();
+        self.lock().insert(epoch, Port { peer, memory: Arc::new(memory), filled: Some(filled) });
+        receiver
+    }
+
+    pub fn offer(&self, epoch: Epoch, peer: NodeId, memory: Arc<Memory>) {
+        self.lock().insert(epoch, Port { peer, memory, filled: None });
+    }
+
+    pub fn close(&self, epoch: Epoch) {
+        self.lock().remove(&epoch);
+    }
+
+    fn lock(&self) -> MutexGuard<'_, HashMap<Epoch, Port>> {
+        self.0.lock().expect("never poisoned")
+    }
+}
+
+impl Depot for Ports {
+    fn memory(&self, transfer: &Transfer, peer: &NodeId) -> Option<Arc<Memory>> {
+        let (Transfer::Put(epoch) | Transfer::Get(epoch)) = transfer;
+        let ports = self.lock();
+        let port = ports.get(epoch)?;
+        (port.peer == *peer && port.filled.is_some() == matches!(transfer, Transfer::Put(_)))
+            .then(|| port.memory.clone())
+    }
+
+    /// The port closes, so that nothing can be written into a body that may start at any moment.
+    fn filled(&self, epoch: Epoch, bytes: u64) {
+        if let Some(filled) = self.lock().remove(&epoch).and_then(|port| port.filled) {
+            let _ = filled.send(bytes);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Where one job's bodies live: namespaces with nothing in them, under a filter that lets almost nothing through.
+//!
+//! Its first process, the nursery, is only the stub and never runs by itself. A new body is a fork of it. All of them
+//! share one descriptor table, in which there are only read-only copies of the job's own mapped files.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use roam_abi::cpu::PAGE;
+use roam_abi::filter;
+use roam_image::memory;
+use roam_image::script::{self, Script};
+use roam_os::maps::Region;
+use roam_os::seccomp::{Listener, Notice};
+use roam_os::tracee::{Bell, Status, Tracee};
+use roam_protocol::Pid;
+use roam_protocol::image::FileId;
+use roam_stub::layout::CLOCKS;
+use roam_stub::{code, elf};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use tokio::sync::{Mutex, OnceCell};
+
+use crate::Runner;
+use crate::cache::Cache;
+
+/// A body has handlers for only these two signals, and neither ever runs: see `body::signals`.
+pub const CARRIER: i32 = libc::SIGUSR1;
+pub const CARRIER_ON_SIGNAL_STACK: i32 = libc::SIGUSR2;
+
+const SOCKET: u64 = 0;
+const CLOCK_PAGE: u64 = 1;
+const MOST_FILES_OPEN: usize = 512;
+/// An earlier body with the same PID may still be giving its memory back.
+const PID_RETRY: Duration = Duration::from_millis(1);
+const PID_TRIES: u32 = 5000;
+
+pub struct Sandbox {
+    runner: Rc<Runner>,
+    nursery: Tracee,
+    /// Held while the nursery runs a script.
+    turn: Mutex<()>,
+    pub listener: Listener,
+    socket: UnixDatagram,
+    callers: RefCell<HashMap<i32, Weak<Caller>>>,
+    open: RefCell<HashMap<FileId, Rc<OnceCell<i32>>>>,
+    /// Every file that a body may have mapped, by its name in the cache.
+    names: RefCell<HashMap<String, FileId>>,
+}
+
+/// Where a thread's call waits for its body's task.
+pub struct Caller {
+    pub tracee: Tracee,
+    pub notice: Cell<Option<Notice>>,
+}
+
+/// A file's descriptor in the sandbox, which stays open while this is held.
+pub struct Lent(Rc<OnceCell<i32>>);
+
+impl Lent {
+    pub fn descriptor(&self) -> i32 {
+        self.0.get().copied().unwrap_or(-1)
+    }
+}
+
+impl Sandbox {
+    pub async fn start(runner: &Rc<Runner>, clock_page: OwnedFd) -> anyhow::Result<Self> {
+        let (socket, inner) = UnixDatagram::pair()?;
+        let descriptors = [inner.as_fd(), clock_page.as_fd()];
+        let nursery = roam_os::sandbox::start(
+            &runner.tracer,
+            &Bell::default(),
+            &elf::program(),
+            descriptors,
+            &runner.spec.cgroups,
+        )?;
+        let listener = furnish(&nursery).await.inspect_err(|_| drop(nursery.signal_process(libc::SIGKILL)))?;
+        let (turn, callers, open, names) = Default::default();
+        Ok(Self { runner: runner.clone(), nursery, turn, listener, socket, callers, open, names })
+    }
+
+    /// The kernel kills the whole PID namespace with its first process.
+    pub fn destroy(&self) {
+        let _ = self.nursery.signal_process(libc::SIGKILL);
+    }
+
+    pub async fn listen(&self) -> io::Result<()> {
+        loop {
+            let notice = self.listener.next().await?;
+            if let Some(caller) = self.callers.borrow().get(&notice.tid).and_then(Weak::upgrade) {
+                caller.notice.set(Some(notice));
+                caller.tracee.ring();
+            }
+        }
+    }
+
+    /// An empty body, parked.
+    pub async fn hatch(&self, pid: Pid, bell: &Bell) -> anyhow::Result<Rc<Caller>> {
+        let args = [libc::CLONE_FILES as u64, 0, 0, 0, libc::SIGCHLD as u64];
+        self.bear(&self.nursery, args, pid, bell).await
+    }
+
+    /// Has the parked `parent` make a thread or process whose ID is `tid`. `args` are the first words of `clone3`'s.
+    pub async fn bear(&self, parent: &Tracee, args: [u64; 5], tid: Pid, bell: &Bell) -> anyhow::Result<Rc<Caller>> {
+        for _ in 0..PID_TRIES {
+            let mut script = Script::default();
+            let wanted = script.data(&[tid.0 as u64]);
+            let args = script.data(&[args.as_slice(), &[0, 0, 0, wanted, 1]].concat());
+            let asked = script.attempt(libc::SYS_clone3, &[args, 80]);
+            let turn = if parent.tid() == self.nursery.tid() { Some(self.turn.lock().await) } else { None };
+            let results = script.run(parent).await?;
+            drop(turn);
+            match results.born {
+                Some(born) => return Ok(self.admit(self.runner.tracer.claim(born, bell)).await?),
+                None if results.result(asked) == -i64::from(libc::EEXIST) => tokio::time::sleep(PID_RETRY).await,
+                None => anyhow::bail!("clone3: {}", io::Error::from_raw_os_error(-results.result(asked) as i32)),
+            }
+        }
+        anyhow::bail!("its PID is still in use")
+    }
+
+    async fn admit(&self, tracee: Tracee) -> io::Result<Rc<Caller>> {
+        tracee.stop().await?;
+        tracee.set_mask(0)?;
+        let caller = Rc::new(Caller { tracee, notice: Cell::new(None) });
+        let mut callers = self.callers.borrow_mut();
+        if callers.len() == callers.capacity() {
+            callers.retain(|_, caller| caller.strong_count() > 0);
+        }
+        callers.insert(caller.tracee.tid(), Rc::downgrade(&caller));
+        Ok(caller)
+    }
+
+    pub async fn lend(&self, cache: &Cache, id: FileId) -> anyhow::Result<Lent> {
+        let lent = Lent(self.open.borrow_mut().entry(id).or_default().clone());
+        lent.0.get_or_try_init(async || self.pass_in(cache.open(id).await?).await).await?;
+        self.names.borrow_mut().insert(id.to_string(), id);
+        Ok(lent)
+    }
+
+    pub fn file_of(&self, region: &Region) -> Option<FileId> {
+        let name = region.name.trim_end_matches(" (deleted)").rsplit('/').next()?;
+        self.names.borrow().get(name).copied()
+    }
+
+    async fn pass_in(&self, file: File) -> anyhow::Result<i32> {
+        let (_turn, mut script) = (self.turn.lock().await, Script::default());
+        if self.open.borrow().len() > MOST_FILES_OPEN {
+            for (_, unused) in self.open.borrow_mut().extract_if(|_, lent| Rc::strong_count(lent) == 1) {
+                if let Some(descriptor) = unused.get() {
+                    script.call(libc::SYS_close, &[*descriptor as u64]);
+                }
+            }
+        }
+        let (descriptors, mut space) = ([file.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        rustix::net::sendmsg(&self.socket, &[IoSlice::new(&[])], &mut control, SendFlags::DONTWAIT)?;
+
+        let control = script.room(3);
+        let message = script.data(&[0, 0, 0, 0, control, 24, 0]);
+        script.call(libc::SYS_recvmsg, &[SOCKET, message, libc::MSG_DONTWAIT as u64]);
+        let [len, _, descriptor] = script.run(&self.nursery).await?.words(control);
+        ensure!(len != 0, "the sandbox has too many files open");
+        Ok(descriptor as i32)
+    }
+}
+
+/// Takes the nursery from its exec to an address space with only the stub, and puts the filter on it.
+async fn furnish(nursery: &Tracee) -> anyhow::Result<Listener> {
+    const SA_RESTORER: u64 = 0x0400_0000;
+    const LISTEN_AND_WAIT_KILLABLE: u64 = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | 1 << 5;
+    while nursery.stop().await.is_ok() {
+        nursery.resume(0)?;
+    }
+    ensure!(
+        nursery.take_status() == Some(Status::Exec),
+        "its first process did not start; are user namespaces enabled?"
+    );
+    nursery.resume_to_trap(0)?;
+    nursery.stop().await?;
+
+    // Without the filter a script could not stop, so the filter goes on by a single call.
+    let program: Vec<u64> = filter::body(code::filter_sites()).iter().map(filter::Instruction::word).collect();
+    let start = roam_stub::layout::SCRIPT_DATA;
+    nursery.write_words(start, &[&[program.len() as u64, start + 16], program.as_slice()].concat())?;
+    let flags = LISTEN_AND_WAIT_KILLABLE | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    let args = [libc::SECCOMP_SET_MODE_FILTER.into(), flags, start, 0, 0, 0];
+    let number = script::call_at(nursery, code::call(), libc::SYS_seccomp, args).await?;
+    let listener = roam_os::sandbox::borrow_descriptor(nursery.tid(), number as i32).context("taking the listener")?;
+
+    let mut script = Script::default();
+    script.call(libc::SYS_close, &[number]);
+    memory::unmap_all_but(&mut script, std::iter::empty());
+    let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
+    script.call(libc::SYS_mmap, &[CLOCKS, PAGE, libc::PROT_READ as u64, flags, CLOCK_PAGE, 0]);
+    script.call(libc::SYS_close, &[CLOCK_PAGE]);
+    script.call(libc::SYS_prctl, &[libc::PR_SET_TSC as u64, libc::PR_TSC_SIGSEGV as u64]);
+    let carried = (libc::SA_SIGINFO | libc::SA_NODEFER) as u64 | SA_RESTORER;
+    for (signal, action) in [
+        (CARRIER, [code::halt(), carried, code::halt(), 0]),
+        (CARRIER_ON_SIGNAL_STACK, [code::halt(), carried | libc::SA_ONSTACK as u64, code::halt(), 0]),
+        // Dead bodies are reaped by the kernel.
+        (libc::SIGCHLD, [libc::SIG_IGN as u64, 0, 0, 0]),
+    ] {
+        let action = script.data(&action);
+        script.call(libc::SYS_rt_sigaction, &[signal as u64, action, 0, 8]);
+    }
+    script.run(nursery).await?;
+    Ok(Listener::new(listener)?)
+}

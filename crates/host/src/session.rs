@@ -1,0 +1,161 @@
+//! One link to the keeper, with the sandbox and the bodies that live and die with it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use roam_net::channel::{self, Outbox, Recipient};
+use roam_net::frame;
+use roam_net::link::Stream;
+use roam_os::clock::now_ns;
+use roam_protocol::Epoch;
+use roam_protocol::clock::Stamp;
+use roam_protocol::lease::{Lease, RENEWAL_NS};
+use roam_protocol::link::{News, Order, Outcome, ToHome, ToHost};
+use roam_protocol::local::FromRunner;
+use tokio::sync::Notify;
+
+use crate::berth::{Berth, Slot};
+use crate::cache::Cache;
+use crate::clock::Clock;
+use crate::sandbox::Sandbox;
+use crate::{Runner, body};
+
+pub struct Session {
+    pub runner: Rc<Runner>,
+    pub outbox: Outbox<ToHome>,
+    pub sandbox: Sandbox,
+    pub cache: Cache,
+    pub clock: Clock,
+    pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
+    lease: Cell<Lease>,
+    lapsed: Cell<bool>,
+    replaced: Notify,
+}
+
+impl Session {
+    /// Returns when the link is over, and with it every body.
+    pub async fn serve(runner: &Rc<Runner>, mut stream: Stream, cpu: [u32; 8]) -> anyhow::Result<()> {
+        // Home links anew only after it has declared everything on the old link lost.
+        runner.session.take().upgrade().inspect(|old| old.replaced.notify_one());
+        let session = Self::open(runner, cpu).await;
+        frame::write(&mut stream, &session.as_ref().map(drop).map_err(|error| format!("{error:#}"))).await?;
+        let session = session?;
+        runner.session.replace(Rc::downgrade(&session));
+        let (reader, writer) = tokio::io::split(stream);
+        let inbox = Inbox(session.clone());
+        let outcome = tokio::select! {
+            biased;
+            outcome = session.sandbox.listen() => outcome.context("listening to the sandbox"),
+            _ = channel::read(reader, &inbox) => Ok(()),
+            _ = session.outbox.write(writer, || ()) => Ok(()),
+            outcome = session.keep_lease() => outcome,
+            () = session.replaced.notified() => Ok(()),
+        };
+        session.sandbox.destroy();
+        session.cache.abandon();
+        outcome
+    }
+
+    async fn open(runner: &Rc<Runner>, cpu: [u32; 8]) -> anyhow::Result<Rc<Self>> {
+        let node = &runner.spec.node.node;
+        ensure!(cpu == roam_os::cpu::features(), "{node} has another kind of CPU");
+        let (clock, page) = Clock::new()?;
+        let sandbox = Sandbox::start(runner, page).await.with_context(|| format!("making a sandbox on {node}"))?;
+        let outbox = Outbox::default();
+        Ok(Rc::new(Self {
+            cache: Cache::new(runner.spec.cache.clone(), outbox.clone()),
+            runner: runner.clone(),
+            outbox,
+            sandbox,
+            clock,
+            slots: RefCell::default(),
+            lease: Cell::new(Lease::new(lease_now_ns())),
+            lapsed: Cell::new(false),
+            replaced: Notify::new(),
+        }))
+    }
+
+    pub fn tell(&self, epoch: Epoch, news: News) {
+        self.outbox.send(ToHome::News(epoch, news));
+    }
+
+    /// While this holds, no body may run: home may be about to declare them lost.
+    pub fn is_lapsed(&self) -> bool {
+        self.lapsed.get()
+    }
+
+    pub fn list_guests(&self) {
+        let guests = self.slots.borrow().values().filter_map(|slot| slot.guest()).collect();
+        self.runner.daemon.send(FromRunner::Guests(guests));
+    }
+
+    async fn keep_lease(&self) -> anyhow::Result<()> {
+        loop {
+            let asked_ns = lease_now_ns();
+            if self.lease.get().is_abandoned(asked_ns) {
+                bail!("home has been silent for too long, so its bodies are destroyed");
+            }
+            self.check_lease();
+            self.outbox.send_urgently(ToHome::Renew { asked_ns });
+            let reports: Vec<_> = self.slots.borrow().values().filter_map(|slot| slot.report()).collect();
+            if !reports.is_empty() && !self.is_lapsed() {
+                self.outbox.send(ToHome::Reports(reports));
+            }
+            tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
+        }
+    }
+
+    fn check_lease(&self) {
+        let lapsed = !self.lease.get().holds(lease_now_ns());
+        if self.lapsed.replace(lapsed) != lapsed {
+            self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
+        }
+    }
+}
+
+/// Time spent suspended counts against the lease.
+fn lease_now_ns() -> u64 {
+    now_ns(libc::CLOCK_BOOTTIME)
+}
+
+struct Inbox(Rc<Session>);
+
+impl Recipient for Inbox {
+    type Preface = Stamp;
+    type Message = ToHost;
+
+    fn preface(&self, stamp: Stamp) {
+        self.0.clock.observe(&stamp);
+    }
+
+    fn message(&self, message: ToHost) {
+        let session = &self.0;
+        match message {
+            ToHost::Renewed { asked_ns } => {
+                let mut lease = session.lease.get();
+                lease.renewed(asked_ns.min(lease_now_ns()));
+                session.lease.set(lease);
+                session.check_lease();
+            }
+            ToHost::FilePiece { file, offset, bytes } => session.cache.arrived(file, offset, bytes),
+            ToHost::Order(epoch, Order::Build { image, limits, reservation, source }) => {
+                body::build(Berth::open(session, epoch), *image, limits, source);
+                session.runner.daemon.send(FromRunner::Claimed { reservation });
+            }
+            ToHost::Order(epoch, order) => {
+                // Orders for a forked child may follow at once, before its parent's task has got to it.
+                let child = match &order {
+                    Order::Reply { outcome: Outcome::Born { epoch: Some(child), .. }, .. } => {
+                        Some(Berth::open(session, *child))
+                    }
+                    _ => None,
+                };
+                let slot = session.slots.borrow().get(&epoch).cloned();
+                slot.inspect(|slot| slot.post(order, child));
+            }
+        }
+    }
+}

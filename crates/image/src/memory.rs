@@ -1,0 +1,128 @@
+//! A process's mappings, and which of their pages have to travel.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+
+use roam_abi::cpu::{PAGE, USER_END};
+use roam_net::pages::Memory;
+use roam_os::maps::{self, Region};
+use roam_os::tracee::Tracee;
+use roam_protocol::image::{Backing, Image, Mapping, Trait};
+use roam_stub::layout::ZONE;
+
+use crate::script::Script;
+
+/// How a trait shows in `VmFlags`, and the `mmap` flag or the advice that brings it back.
+const TRAITS: [(Trait, &str, i32, i32); 8] = [
+    (Trait::GrowsDown, "gd", libc::MAP_GROWSDOWN, 0),
+    (Trait::NoReserve, "nr", libc::MAP_NORESERVE, 0),
+    (Trait::DontFork, "dc", 0, libc::MADV_DONTFORK),
+    (Trait::WipeOnFork, "wf", 0, libc::MADV_WIPEONFORK),
+    (Trait::WipeOnFork, "dp", 0, libc::MADV_WIPEONFORK),
+    (Trait::DontDump, "dd", 0, libc::MADV_DONTDUMP),
+    (Trait::HugePages, "hg", 0, libc::MADV_HUGEPAGE),
+    (Trait::NoHugePages, "nh", 0, libc::MADV_NOHUGEPAGE),
+];
+
+pub fn overlaps(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
+/// The program's regions: all but roam's own and the vsyscall page.
+pub fn regions(thread: &Tracee) -> io::Result<Vec<Region>> {
+    let mut regions = maps::detailed(thread.live_tid()?)?;
+    regions.retain(|region| region.range.end <= USER_END && !ZONE.contains(&region.range.start));
+    Ok(regions)
+}
+
+pub fn describe(region: &Region, backing: Backing) -> Mapping {
+    let traits = TRAITS.iter().filter(|(_, flag, ..)| region.has_flag(flag)).map(|(found, ..)| *found).collect();
+    Mapping { range: region.range.clone(), protection: region.protection, backing, traits }
+}
+
+/// The pages that mapping the regions afresh would not bring back.
+pub fn own_pages(thread: &Tracee, regions: &[Region]) -> io::Result<Memory> {
+    let tid = thread.live_tid()?;
+    let (pagemap, mut ranges) = (File::open(format!("/proc/{tid}/pagemap"))?, Vec::new());
+    for region in regions.iter().filter(|region| region.has_own_pages) {
+        ranges.extend(maps::own_pages(&pagemap, region.range.clone())?);
+    }
+    Ok(Memory { file: File::open(format!("/proc/{tid}/mem"))?, ranges })
+}
+
+/// Where the image's pages may land.
+pub fn room_for_pages(thread: &Tracee, image: &Image) -> io::Result<Memory> {
+    let private =
+        image.mappings.iter().filter(|mapping| !matches!(mapping.backing, Backing::File { shared: true, .. }));
+    let ranges = private.map(|mapping| mapping.range.clone()).filter(|range| !overlaps(range, &image.vdso.range));
+    let file = File::options().write(true).open(format!("/proc/{}/mem", thread.live_tid()?))?;
+    Ok(Memory { file, ranges: ranges.collect() })
+}
+
+/// An image comes from another machine, so nothing about it is taken for granted.
+pub fn check(image: &Image) -> io::Result<()> {
+    let mut end = 0;
+    for Mapping { range, .. } in &image.mappings {
+        let aligned = (range.start | range.end).is_multiple_of(PAGE);
+        if !aligned || range.start < end || range.is_empty() || range.end > USER_END || overlaps(range, &ZONE) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the image's mappings are malformed"));
+        }
+        end = range.end;
+    }
+    match image.threads.first() {
+        Some(leader) if leader.tid == image.pid => Ok(()),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the image has no leading thread")),
+    }
+}
+
+/// Makes the mapping, from `descriptor` if it is a file's.
+pub fn map(script: &mut Script, mapping: &Mapping, descriptor: i32) {
+    let (kind, offset) = match mapping.backing {
+        Backing::Anonymous => (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, 0),
+        Backing::File { offset, shared: false, .. } => (libc::MAP_PRIVATE, offset),
+        Backing::File { offset, shared: true, .. } => (libc::MAP_SHARED, offset),
+    };
+    let flags = traits_of(mapping).fold(kind | libc::MAP_FIXED, |flags, (flag, _)| flags | flag);
+    let [start, len] = span(&mapping.range);
+    script.call(libc::SYS_mmap, &[start, len, mapping.protection as u64, flags as u64, descriptor as u64, offset]);
+    advise(script, mapping);
+}
+
+/// Brings a mapping that is already there up to date.
+pub fn refresh(script: &mut Script, mapping: &Mapping) {
+    let [start, len] = span(&mapping.range);
+    script.call(libc::SYS_mprotect, &[start, len, mapping.protection as u64]);
+    advise(script, mapping);
+}
+
+/// Unmaps everything but `kept`, which must be in order of address, and the zone.
+pub fn unmap_all_but(script: &mut Script, kept: impl Iterator<Item = Range<u64>>) {
+    let mut kept: Vec<_> = kept.chain([ZONE, USER_END..USER_END]).collect();
+    kept.sort_by_key(|range| range.start);
+    let mut from = 0;
+    for range in kept {
+        if from < range.start {
+            script.call(libc::SYS_munmap, &span(&(from..range.start)));
+        }
+        from = from.max(range.end);
+    }
+}
+
+/// A range as calls take it: start and length.
+pub fn span(range: &Range<u64>) -> [u64; 2] {
+    [range.start, range.end - range.start]
+}
+
+fn advise(script: &mut Script, mapping: &Mapping) {
+    let [start, len] = span(&mapping.range);
+    for (_, advice) in traits_of(mapping).filter(|(_, advice)| *advice != 0) {
+        // A kernel without huge pages refuses advice on them, which changes no answer.
+        script.attempt(libc::SYS_madvise, &[start, len, advice as u64]);
+    }
+}
+
+fn traits_of(mapping: &Mapping) -> impl Iterator<Item = (i32, i32)> {
+    let row = |wanted| TRAITS.iter().find(|(known, ..)| known == wanted);
+    mapping.traits.iter().filter_map(row).map(|(_, _, flag, advice)| (*flag, *advice))
+}

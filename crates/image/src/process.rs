@@ -1,0 +1,59 @@
+//! What the kernel keeps for a process as a whole, and a body has to have too.
+
+use std::io;
+use std::ops::Range;
+
+use roam_abi::cpu::PAGE;
+use roam_os::procfs::Stat;
+use roam_os::tracee::Tracee;
+use roam_protocol::image::ProcessState;
+
+use crate::script::Script;
+
+const CPU_TIMERS: [u64; 2] = [libc::ITIMER_VIRTUAL as u64, libc::ITIMER_PROF as u64];
+const MEMBARRIER_GET_REGISTRATIONS: u64 = 1 << 9;
+/// The fields of /proc/PID/stat that make up the bounds. It has none for the end of the heap.
+const BOUNDS: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
+const HEAP_END: usize = 5;
+const ARGUMENTS: usize = 7;
+const ENVIRONMENT_END: usize = 10;
+
+pub async fn capture(thread: &Tracee) -> io::Result<ProcessState> {
+    let mut script = Script::default();
+    let timers = CPU_TIMERS.map(|timer| {
+        let room = script.room(4);
+        script.call(libc::SYS_getitimer, &[timer, room]);
+        room
+    });
+    let heap_end = script.call(libc::SYS_brk, &[0]);
+    let membarriers = script.attempt(libc::SYS_membarrier, &[MEMBARRIER_GET_REGISTRATIONS]);
+    let results = script.run(thread).await?;
+
+    let stat = Stat::of_thread(thread.live_tid()?)?;
+    let mut bounds = BOUNDS.map(|field| stat.field(field));
+    bounds[HEAP_END] = results.result(heap_end) as u64;
+    let membarriers = results.result(membarriers).max(0) as u64;
+    Ok(ProcessState { bounds, cpu_timers: timers.map(|room| results.words(room)), membarriers })
+}
+
+pub fn restore(script: &mut Script, state: &ProcessState) {
+    const KEEP_AUXV_AND_PROGRAM: [u64; 2] = [0, (u32::MAX as u64) << 32];
+    let map = script.data(&[state.bounds.as_slice(), &KEEP_AUXV_AND_PROGRAM].concat());
+    script.call(libc::SYS_prctl, &[libc::PR_SET_MM as u64, libc::PR_SET_MM_MAP as u64, map, 13 * 8]);
+    for command in (0..32).map(|bit| 1 << bit).filter(|command| state.membarriers & command != 0) {
+        script.attempt(libc::SYS_membarrier, &[command]);
+    }
+    set_cpu_timers(script, &state.cpu_timers);
+}
+
+pub fn set_cpu_timers(script: &mut Script, values: &[[u64; 4]; 2]) {
+    for (timer, value) in CPU_TIMERS.into_iter().zip(values) {
+        let value = script.data(value);
+        script.call(libc::SYS_setitimer, &[timer, value]);
+    }
+}
+
+/// The pages that `ps` reads a process's arguments and environment from.
+pub fn argument_pages(state: &ProcessState) -> Range<u64> {
+    state.bounds[ARGUMENTS] & !(PAGE - 1)..state.bounds[ENVIRONMENT_END].next_multiple_of(PAGE)
+}

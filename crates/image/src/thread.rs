@@ -1,0 +1,76 @@
+//! A thread's registers, and the small things that the kernel keeps for it.
+
+use std::io;
+
+use roam_abi::cpu::Registers;
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use roam_protocol::image::ThreadImage;
+
+use crate::script::Script;
+
+const ROBUST_LIST_HEAD_LEN: u64 = 24;
+const RSEQ_UNREGISTER: u64 = 1;
+/// Offsets in a restartable-sequence area.
+const RSEQ_CPU_ID: u64 = 4;
+const RSEQ_SECTION: u64 = 8;
+
+/// Leaves `wait` and `usage` for the tracer to fill in.
+pub async fn capture(thread: &Tracee, tid: Pid) -> io::Result<ThreadImage> {
+    let mut script = Script::default();
+    let (stack, robust, clear) = (script.room(3), script.room(2), script.room(1));
+    script.call(libc::SYS_sigaltstack, &[0, stack]);
+    script.call(libc::SYS_get_robust_list, &[0, robust, robust + 8]);
+    script.call(libc::SYS_prctl, &[libc::PR_GET_TID_ADDRESS as u64, clear]);
+    let results = script.run(thread).await?;
+    Ok(ThreadImage {
+        tid,
+        registers: thread.registers()?,
+        vector_state: thread.vector_state()?,
+        signal_stack: results.words(stack),
+        robust_list: results.words::<1>(robust)[0],
+        clear_tid: results.words::<1>(clear)[0],
+        rseq: thread.rseq()?,
+        wait: None,
+        usage: Default::default(),
+    })
+}
+
+/// Runs `script` too, which saves a stop. The rseq area is left out: only home registers it.
+pub async fn restore(thread: &Tracee, image: &ThreadImage, mut script: Script) -> io::Result<()> {
+    let stack = script.data(&image.signal_stack);
+    script.call(libc::SYS_sigaltstack, &[stack, 0]);
+    script.call(libc::SYS_set_robust_list, &[image.robust_list, ROBUST_LIST_HEAD_LEN]);
+    script.call(libc::SYS_set_tid_address, &[image.clear_tid]);
+    script.run(thread).await?;
+    thread.set_vector_state(&image.vector_state)?;
+    thread.set_registers(image.registers.outside_call())
+}
+
+/// Does what the kernel would on resuming a thread inside a restartable sequence. To be done before running any script,
+/// since that makes the kernel forget the sequence.
+pub fn abort_sequence(thread: &Tracee) -> io::Result<()> {
+    let Some([area, ..]) = thread.rseq()? else { return Ok(()) };
+    let [section] = thread.read_words(area + RSEQ_SECTION)?;
+    if section != 0 {
+        let ([_, start, len, abort], registers) = (thread.read_words(section)?, thread.registers()?);
+        if registers.rip.wrapping_sub(start) < len {
+            thread.set_registers(Registers { rip: abort, ..registers })?;
+        }
+    }
+    Ok(())
+}
+
+pub fn register_rseq(script: &mut Script, [area, len, signature]: [u64; 3]) {
+    script.attempt(libc::SYS_rseq, &[area, len, 0, signature]);
+}
+
+/// The kernel writes to a registered area, and kills a thread whose area is gone.
+pub fn unregister_rseq(script: &mut Script, [area, len, signature]: [u64; 3]) {
+    script.call(libc::SYS_rseq, &[area, len, RSEQ_UNREGISTER, signature]);
+}
+
+/// Marks the area as not kept up, so that the C library asks for its CPU by a call, and gets home's answer.
+pub fn suspend_rseq(thread: &Tracee, [area, ..]: [u64; 3]) -> io::Result<()> {
+    thread.write(area.wrapping_add(RSEQ_CPU_ID), &u32::MAX.to_le_bytes())
+}

@@ -1,0 +1,38 @@
+//! A tracee's memory as marshalling sees it.
+
+use roam_os::maps::Index;
+use roam_os::tracee::Tracee;
+use roam_protocol::marshal::Memory;
+
+pub struct Window<'a> {
+    pub thread: &'a Tracee,
+    /// A deputy has none: its scratch memory is known to be writable.
+    pub regions: Option<&'a Index>,
+}
+
+impl Memory for Window<'_> {
+    fn read(&self, address: u64, into: &mut [u8]) -> usize {
+        self.thread.read_some(address, into)
+    }
+
+    fn write(&self, address: u64, bytes: &[u8]) -> usize {
+        self.thread.write_some(address, bytes)
+    }
+
+    fn write_all(&self, pieces: &[(u64, &[u8])]) -> bool {
+        self.thread.write_many(pieces)
+    }
+
+    fn writable(&self, address: u64, len: u64) -> u64 {
+        let Some(regions) = self.regions else { return len };
+        let region_at = |at| regions.at(at).or_else(|| self.thread.grow_stack_to(at).then(|| regions.at(at))?);
+        let mut reached = address;
+        while reached - address < len {
+            match region_at(reached) {
+                Some(region) if region.protection & libc::PROT_WRITE != 0 => reached = region.range.end,
+                _ => break,
+            }
+        }
+        len.min(reached - address)
+    }
+}

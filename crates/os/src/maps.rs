@@ -1,0 +1,180 @@
+//! What is mapped where in another process, and which pages hold data of its own.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+
+const PROCMAP_QUERY: u64 = 0xc068_6611;
+const PAGEMAP_SCAN: u64 = 0xc060_6610;
+
+#[derive(Clone, Debug, Default)]
+pub struct Region {
+    pub range: Range<u64>,
+    /// `PROT_*` bits.
+    pub protection: i32,
+    pub shared: bool,
+    pub offset: u64,
+    /// Zero for anonymous memory.
+    pub inode: u64,
+    pub name: String,
+    /// The two-letter `VmFlags`. Only `detailed` fills this in.
+    pub flags: String,
+    /// Whether any page is the process's own rather than a file's. Only `detailed` fills this in.
+    pub has_own_pages: bool,
+}
+
+impl Region {
+    pub fn has_flag(&self, flag: &str) -> bool {
+        self.flags.split(' ').any(|own| own == flag)
+    }
+
+    /// The very file that is mapped, even if it has since been renamed or deleted.
+    pub fn file_path(&self, tid: i32) -> String {
+        format!("/proc/{tid}/map_files/{:x}-{:x}", self.range.start, self.range.end)
+    }
+}
+
+pub fn list(tid: i32) -> io::Result<Vec<Region>> {
+    Ok(parse(&fs::read(format!("/proc/{tid}/maps"))?))
+}
+
+/// Slower than `list`: the kernel walks the page tables.
+pub fn detailed(tid: i32) -> io::Result<Vec<Region>> {
+    Ok(parse(&fs::read(format!("/proc/{tid}/smaps"))?))
+}
+
+fn parse(text: &[u8]) -> Vec<Region> {
+    let mut regions: Vec<Region> = Vec::new();
+    for line in String::from_utf8_lossy(text).lines() {
+        if !line.starts_with(|first: char| first.is_ascii_uppercase()) {
+            regions.extend(parse_heading(line));
+        } else if let (Some(region), Some((key, value))) = (regions.last_mut(), line.split_once(':')) {
+            match key {
+                "VmFlags" => region.flags = value.trim().to_owned(),
+                "Anonymous" | "Swap" => region.has_own_pages |= value.trim() != "0 kB",
+                _ => {}
+            }
+        }
+    }
+    regions
+}
+
+fn parse_heading(line: &str) -> Option<Region> {
+    let hex = |text| u64::from_str_radix(text, 16).ok();
+    let mut fields = line.splitn(6, ' ');
+    let (start, end) = fields.next()?.split_once('-')?;
+    let modes = fields.next()?.as_bytes();
+    Some(Region {
+        range: hex(start)?..hex(end)?,
+        protection: modes.iter().take(3).enumerate().map(|(bit, mode)| i32::from(*mode != b'-') << bit).sum(),
+        shared: modes.get(3) == Some(&b's'),
+        offset: hex(fields.next()?)?,
+        inode: fields.nth(1)?.parse().ok()?,
+        name: fields.next().unwrap_or("").trim_start().to_owned(),
+        ..Region::default()
+    })
+}
+
+/// Looks regions up by address.
+pub struct Index {
+    tid: i32,
+    maps: File,
+}
+
+impl Index {
+    pub fn open(tid: i32) -> io::Result<Self> {
+        Ok(Self { tid, maps: File::open(format!("/proc/{tid}/maps"))? })
+    }
+
+    /// The region that holds `address`, or else the next one above it.
+    pub fn at_or_after(&self, address: u64) -> Option<Region> {
+        const COVERING_OR_NEXT: u64 = 0x10;
+        let mut query = [0u64; 13];
+        query[..3].copy_from_slice(&[104, COVERING_OR_NEXT, address]);
+        // SAFETY: `query` is a whole `procmap_query` that asks for no name or build ID.
+        let answer = crate::check(unsafe { libc::ioctl(self.maps.as_raw_fd(), PROCMAP_QUERY, &mut query) }.into());
+        let [_, _, _, start, end, modes, _, offset, inode, ..] = query;
+        match answer {
+            Ok(_) => {
+                let (protection, shared) = (modes as i32 & 7, modes & 8 != 0);
+                Some(Region { range: start..end, protection, shared, offset, inode, ..Region::default() })
+            }
+            // Before Linux 6.11.
+            Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => {
+                list(self.tid).ok()?.into_iter().find(|region| region.range.end > address)
+            }
+            Err(_) => None,
+        }
+    }
+
+    pub fn at(&self, address: u64) -> Option<Region> {
+        self.at_or_after(address).filter(|region| region.range.contains(&address))
+    }
+
+    pub fn overlapping(&self, range: Range<u64>) -> impl Iterator<Item = Region> {
+        let next = move |from| (from < range.end).then(|| self.at_or_after(from)).flatten();
+        std::iter::successors(next(range.start), move |last| next(last.range.end))
+            .take_while(move |region| region.range.start < range.end)
+    }
+}
+
+/// The pages in `range` that a fresh mapping would not reproduce: present or swapped, and neither a file's nor zero.
+pub fn own_pages(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    const FILE_OR_ZERO: u64 = 1 << 2 | 1 << 5;
+    const PRESENT_OR_SWAPPED: u64 = 1 << 3 | 1 << 4;
+    let mut found = [[0u64; 3]; 256];
+    let (mut runs, mut from) = (Vec::new(), range.start);
+    while from < range.end {
+        let (vector, room) = (found.as_mut_ptr() as u64, found.len() as u64);
+        let mut scan =
+            [96, 0, from, range.end, 0, vector, room, 0, FILE_OR_ZERO, FILE_OR_ZERO, PRESENT_OR_SWAPPED, FILE_OR_ZERO];
+        // SAFETY: `scan` is a whole `pm_scan_arg`, whose vector is `found` with its true length.
+        match crate::check(unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &mut scan) }.into()) {
+            Ok(count) => runs.extend(found[..count as usize].iter().map(|&[start, end, _]| start..end)),
+            Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => return own_pages_slowly(pagemap, range),
+            Err(error) => return Err(error),
+        }
+        from = scan[4];
+    }
+    Ok(runs)
+}
+
+/// For kernels before 6.7: one word for every page.
+fn own_pages_slowly(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    use roam_abi::cpu::{PAGE, words_of};
+    use std::os::unix::fs::FileExt;
+    const PAGES_AT_ONCE: u64 = 4096;
+    let mut runs: Vec<Range<u64>> = Vec::new();
+    for start in range.clone().step_by((PAGES_AT_ONCE * PAGE) as usize) {
+        let mut entries = vec![0; ((range.end - start) / PAGE).min(PAGES_AT_ONCE) as usize * 8];
+        pagemap.read_exact_at(&mut entries, start / PAGE * 8)?;
+        let pages = words_of(&entries).zip((start..).step_by(PAGE as usize));
+        for (_, page) in pages.filter(|(entry, _)| entry >> 62 != 0 && entry >> 61 & 1 == 0) {
+            match runs.last_mut() {
+                Some(run) if run.end == page => run.end += PAGE,
+                _ => runs.push(page..page + PAGE),
+            }
+        }
+    }
+    Ok(runs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_way_of_looking_finds_the_same_memory() {
+        let (me, written) = (std::process::id() as i32, vec![7u8; 1 << 20]);
+        let start = (written.as_ptr() as u64).next_multiple_of(4096);
+        let listed = detailed(me).unwrap().into_iter().find(|region| region.range.contains(&start)).unwrap();
+        let queried = Index::open(me).unwrap().at(start).unwrap();
+        assert!(listed.has_own_pages && listed.has_flag("wr"));
+        assert_eq!((queried.protection, queried.inode), (listed.protection, 0));
+
+        let (pagemap, range) = (File::open("/proc/self/pagemap").unwrap(), start..start + (512 << 10));
+        assert_eq!(own_pages(&pagemap, range.clone()).unwrap(), std::slice::from_ref(&range));
+        assert_eq!(own_pages_slowly(&pagemap, range.clone()).unwrap(), [range]);
+    }
+}

@@ -1,0 +1,104 @@
+//! What /proc says about a thread.
+
+use std::fs;
+use std::io;
+
+/// Clock ticks in /proc and in `times` are a hundredth of a second on every x86-64 kernel.
+pub const TICK_NS: u64 = 10_000_000;
+
+/// `/proc/TID/stat`.
+pub struct Stat {
+    pub state: char,
+    fields: Vec<u64>,
+}
+
+impl Stat {
+    /// With the counters of the whole process.
+    pub fn of_process(tid: i32) -> io::Result<Self> {
+        Self::read(format!("/proc/{tid}/stat"))
+    }
+
+    pub fn of_thread(tid: i32) -> io::Result<Self> {
+        Self::read(format!("/proc/{tid}/task/{tid}/stat"))
+    }
+
+    fn read(path: String) -> io::Result<Self> {
+        let text = read(path)?;
+        let mut fields = text.rsplit_once(") ").ok_or(io::ErrorKind::InvalidData)?.1.split_ascii_whitespace();
+        let state = fields.next().and_then(|state| state.chars().next()).unwrap_or('?');
+        Ok(Self { state, fields: fields.map(|field| field.parse().unwrap_or(0)).collect() })
+    }
+
+    /// A field by its number in proc(5).
+    pub fn field(&self, number: usize) -> u64 {
+        self.fields.get(number - 4).copied().unwrap_or(0)
+    }
+
+    pub fn parent(&self) -> i32 {
+        self.field(4) as i32
+    }
+
+    pub fn minor_faults(&self) -> u64 {
+        self.field(10)
+    }
+
+    pub fn major_faults(&self) -> u64 {
+        self.field(12)
+    }
+
+    pub fn user_ns(&self) -> u64 {
+        self.field(14) * TICK_NS
+    }
+
+    pub fn system_ns(&self) -> u64 {
+        self.field(15) * TICK_NS
+    }
+
+    pub fn threads(&self) -> u64 {
+        self.field(20)
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.field(24) * roam_abi::cpu::PAGE
+    }
+}
+
+/// A file of `Key: value` lines, such as `/proc/TID/status`.
+pub struct Fields(String);
+
+impl Fields {
+    pub fn of(tid: i32, file: &str) -> io::Result<Self> {
+        read(format!("/proc/{tid}/{file}")).map(Self)
+    }
+
+    /// The first word of each line with this key.
+    pub fn all(&self, key: &str) -> impl Iterator<Item = &str> {
+        self.0.lines().filter_map(move |line| line.strip_prefix(key)?.strip_prefix(':')?.split_whitespace().next())
+    }
+
+    pub fn number(&self, key: &str, radix: u32) -> u64 {
+        self.all(key).next().and_then(|word| u64::from_str_radix(word, radix).ok()).unwrap_or(0)
+    }
+}
+
+/// The exact CPU time of one thread, as of the last time that it left its core.
+pub fn thread_cpu_ns(tid: i32) -> io::Result<u64> {
+    let text = read(format!("/proc/{tid}/schedstat"))?;
+    text.split(' ').next().and_then(|ns| ns.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+/// The soft limits, indexed by `RLIMIT_*`. Asking by `prlimit` would take a capability that root may lack.
+pub fn soft_limits(tid: i32) -> io::Result<Vec<u64>> {
+    const NAME_WIDTH: usize = 26;
+    let soft = |line: &str| line.get(NAME_WIDTH..)?.split(' ').next()?.parse().ok();
+    Ok(read(format!("/proc/{tid}/limits"))?.lines().skip(1).map(|line| soft(line).unwrap_or(u64::MAX)).collect())
+}
+
+pub fn command_line(tid: i32) -> String {
+    read(format!("/proc/{tid}/cmdline")).unwrap_or_default().trim_end_matches('\0').replace('\0', " ")
+}
+
+/// Names and arguments need not be UTF-8.
+fn read(path: String) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&fs::read(path)?).into_owned())
+}

@@ -1,0 +1,120 @@
+//! Starts a program as the first process of new namespaces: no files, no network, a uid of its own.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+use std::ptr::null;
+
+use rustix::process::{Pid, Resource, Rlimit};
+
+use crate::tracee::{Bell, Tracee};
+use crate::tracer::Tracer;
+
+/// Far above the uids that people and containers are given.
+const FIRST_GUEST_UID: u32 = 2_000_000_000;
+/// Lets a process choose its children's PIDs, inside the sandbox only.
+const CAP_CHECKPOINT_RESTORE: u64 = 40;
+/// The kernel keeps new mappings this far below the top of memory, where every guest's stack has to grow.
+const STACK_ROOM: u64 = 256 << 30;
+const NAMESPACES: i32 = libc::CLONE_NEWUSER
+    | libc::CLONE_NEWPID
+    | libc::CLONE_NEWNET
+    | libc::CLONE_NEWNS
+    | libc::CLONE_NEWIPC
+    | libc::CLONE_NEWUTS;
+
+/// Runs the ELF file `program` with `descriptors` as its 0 and 1, traced from before its exec.
+/// It joins the cgroups whose join files are given, and yields to everything else on the machine.
+pub fn start(
+    tracer: &Tracer,
+    bell: &Bell,
+    program: &[u8],
+    descriptors: [BorrowedFd; 2],
+    cgroups: &[PathBuf],
+) -> io::Result<Tracee> {
+    let mut file = File::from(rustix::fs::memfd_create("roam-guest", rustix::fs::MemfdFlags::CLOEXEC)?);
+    file.write_all(program)?;
+    let open = |path| File::options().write(true).open(path);
+    let cgroups = cgroups.iter().map(open).collect::<io::Result<Vec<_>>>()?;
+    let (wait, go) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
+
+    // SAFETY: this is a fork, and the child makes only raw system calls until it execs or exits.
+    let pid = crate::check(unsafe { libc::syscall(libc::SYS_clone, NAMESPACES | libc::SIGCHLD, 0, 0, 0, 0) })? as i32;
+    if pid == 0 {
+        drop(go);
+        let _ = confine(&wait, &cgroups).and_then(|()| exec(&file, descriptors));
+        // SAFETY: leaves without running any of the parent's clean-up.
+        unsafe { libc::_exit(1) };
+    }
+    // If any of this fails, the child sees the pipe close and exits.
+    let tracee = tracer.seize(pid, bell)?;
+    for map in ["uid_map", "gid_map"] {
+        fs::write(format!("/proc/{pid}/{map}"), format!("0 {} 1", FIRST_GUEST_UID + pid as u32))?;
+    }
+    fs::write(format!("/proc/{pid}/oom_score_adj"), "1000")?;
+    rustix::io::write(go, b"!")?;
+    Ok(tracee)
+}
+
+fn confine(wait: &OwnedFd, cgroups: &[File]) -> io::Result<()> {
+    use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
+    use rustix::process::{Gid, Uid};
+
+    if rustix::io::read(wait, &mut [0u8; 1])? == 0 {
+        return Err(io::ErrorKind::BrokenPipe.into());
+    }
+    for cgroup in cgroups {
+        rustix::io::write(cgroup, b"0")?;
+    }
+    rustix::thread::set_thread_groups(&[])?;
+    rustix::thread::set_thread_res_gid(Gid::ROOT, Gid::ROOT, Gid::ROOT)?;
+    rustix::thread::set_thread_res_uid(Uid::ROOT, Uid::ROOT, Uid::ROOT)?;
+
+    rustix::mount::mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+    rustix::mount::mount(c"empty", c"/proc", c"tmpfs", MountFlags::RDONLY, None)?;
+    rustix::process::chdir(c"/proc")?;
+    rustix::process::pivot_root(c".", c".")?;
+    rustix::mount::unmount(c".", UnmountFlags::DETACH)?;
+    rustix::process::chdir(c"/")?;
+
+    let maximum = rustix::process::getrlimit(Resource::Stack).maximum;
+    let current = Some(maximum.map_or(STACK_ROOM, |maximum| maximum.min(STACK_ROOM)));
+    rustix::process::setrlimit(Resource::Stack, Rlimit { current, maximum })?;
+    rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    for capability in (0..64).filter(|capability| *capability != CAP_CHECKPOINT_RESTORE) {
+        // SAFETY: the arguments are numbers. It fails, harmlessly, for capabilities that do not exist.
+        unsafe { libc::prctl(libc::PR_CAPBSET_DROP, capability) };
+    }
+    Ok(rustix::thread::set_no_new_privs(true)?)
+}
+
+fn exec(program: &File, descriptors: [BorrowedFd; 2]) -> io::Result<()> {
+    let (arguments, environment) = ([c"roam-guest".as_ptr(), null()], [null::<u8>()]);
+    // SAFETY: every pointer is to a live, terminated value, and no descriptor is used after it is replaced.
+    unsafe {
+        let idle = libc::sched_param { sched_priority: 0 };
+        crate::check(libc::sched_setscheduler(0, libc::SCHED_IDLE, &idle).into())?;
+        for (number, descriptor) in (0..).zip(descriptors) {
+            crate::check(libc::dup2(descriptor.as_raw_fd(), number).into())?;
+        }
+        crate::check(libc::syscall(libc::SYS_close_range, 2, u32::MAX, libc::CLOSE_RANGE_CLOEXEC))?;
+        let (file, flags) = (program.as_raw_fd(), libc::AT_EMPTY_PATH);
+        crate::check(libc::syscall(libc::SYS_execveat, file, c"".as_ptr(), &arguments, &environment, flags)).map(drop)
+    }
+}
+
+/// Sets a soft limit of a guest. Its hard limits stay the sandbox's, so that the soft one can be raised again.
+pub fn set_soft_limit(guest: &Tracee, resource: Resource, soft: u64) -> io::Result<()> {
+    let maximum = rustix::process::getrlimit(resource).maximum;
+    let current = Some(soft.min(maximum.unwrap_or(u64::MAX)));
+    rustix::process::prlimit(Pid::from_raw(guest.live_tid()?), resource, Rlimit { current, maximum })?;
+    Ok(())
+}
+
+/// A duplicate of one of a process's descriptors.
+pub fn borrow_descriptor(pid: i32, number: i32) -> io::Result<OwnedFd> {
+    use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+    let process = pidfd_open(Pid::from_raw(pid).ok_or(io::ErrorKind::InvalidInput)?, PidfdFlags::empty())?;
+    Ok(pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
+}

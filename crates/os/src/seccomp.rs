@@ -1,0 +1,92 @@
+//! Wearing a seccomp filter, and listening to one.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use roam_abi::filter::Instruction;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use tokio::io::unix::AsyncFd;
+
+const RECEIVE: u64 = 0xc050_2100;
+const SEND: u64 = 0xc018_2101;
+const SET_FLAGS: u64 = 0x4008_2104;
+const SYNC_WAKE_UP: u64 = 1;
+const CONTINUE: u64 = 1;
+pub(crate) const NATIVE_ARCHITECTURE: u32 = 0xc000_003e;
+
+/// Puts the filter on this thread and all its descendants. Unless it is privileged, that costs it set-uid execs.
+pub fn wear(filter: &[Instruction]) -> io::Result<()> {
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_ptr().cast_mut().cast() };
+    let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW);
+    // SAFETY: `Instruction` is the kernel's `sock_filter`, and the kernel copies the program.
+    let install = || crate::check(unsafe { libc::syscall(libc::SYS_seccomp, mode, flags, &program) }).map(drop);
+    install().or_else(|_| {
+        rustix::thread::set_no_new_privs(true)?;
+        install()
+    })
+}
+
+/// A call that a thread is blocked in until it is answered.
+#[derive(Clone, Copy, Debug)]
+pub struct Notice {
+    pub id: u64,
+    pub tid: i32,
+    pub nr: u64,
+    pub args: [u64; 6],
+    /// False for the 32-bit calls, which have other numbers.
+    pub native: bool,
+}
+
+pub struct Listener(AsyncFd<OwnedFd>);
+
+impl Listener {
+    pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
+        // Wakes the other side on this core, nine times faster. Kernels before 6.6 refuse, and are only slower.
+        // SAFETY: the argument is a number.
+        unsafe { libc::ioctl(descriptor.as_raw_fd(), SET_FLAGS, SYNC_WAKE_UP) };
+        Ok(Self(crate::watch(descriptor)?))
+    }
+
+    pub async fn next(&self) -> io::Result<Notice> {
+        loop {
+            let mut ready = self.0.readable().await?;
+            // Receiving has no non-blocking form, but does not block once a poll has seen a call.
+            let mut poll = [PollFd::new(self.0.get_ref(), PollFlags::IN)];
+            rustix::io::retry_on_intr(|| rustix::event::poll(&mut poll, Some(&Timespec::default())))?;
+            if poll[0].revents().contains(PollFlags::HUP) {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            } else if !poll[0].revents().contains(PollFlags::IN) {
+                ready.clear_ready();
+                continue;
+            }
+            let mut raw = [0u64; 10];
+            // SAFETY: `raw` is a whole, zeroed `seccomp_notif`.
+            match crate::check(unsafe { libc::ioctl(self.0.as_raw_fd(), RECEIVE, &mut raw) }.into()) {
+                Ok(_) => {
+                    let [id, tid, call, _, args @ ..] = raw;
+                    let native = (call >> 32) as u32 == NATIVE_ARCHITECTURE;
+                    return Ok(Notice { id, tid: tid as i32, nr: call as u32 as u64, args, native });
+                }
+                // The caller was interrupted first.
+                Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EINTR)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Ends the call with `result`, which may be one of the kernel's restart codes.
+    pub fn answer(&self, id: u64, result: i64) {
+        self.send([id, result as u64, 0]);
+    }
+
+    /// Lets the kernel make the call, with whatever the caller's memory holds by then.
+    pub fn allow(&self, id: u64) {
+        self.send([id, 0, CONTINUE << 32]);
+    }
+
+    fn send(&self, mut response: [u64; 3]) {
+        // It fails only when the caller has died, which is reported in its own way.
+        // SAFETY: `response` is a whole `seccomp_notif_resp`.
+        unsafe { libc::ioctl(self.0.as_raw_fd(), SEND, &mut response) };
+    }
+}

@@ -1,0 +1,292 @@
+//! One traced thread: the ptrace requests, and the stops that the tracer has collected for it.
+//!
+//! SIGKILL ignores stops, so any request can fail with `ESRCH`. The death then arrives as a status like any other.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+
+use roam_abi::cpu::{Registers, SignalInfo};
+use tokio::sync::Notify;
+
+const NT_X86_XSTATE: usize = 0x202;
+const GET_RSEQ_CONFIGURATION: u32 = 0x420f;
+const GET_SIGNAL_MASK: u32 = 0x420a;
+const SET_SIGNAL_MASK: u32 = 0x420b;
+/// Larger than any CPU's XSAVE area.
+const XSAVE_LIMIT: usize = 16 << 10;
+
+/// Wakes the task that looks after a process.
+pub type Bell = Rc<Notify>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// About to act on this signal.
+    Signal(i32),
+    /// Interrupted, newly born, or continued after a job-control stop.
+    Trap,
+    /// In a job-control stop.
+    GroupStop,
+    Syscall,
+    Seccomp,
+    /// Has made a thread or a process.
+    Birth,
+    Exec,
+    /// About to die; its parent does not know yet.
+    Exiting,
+    /// Dead and reaped. `cpu_ns` is its whole process's, and zero unless it was the leader.
+    Ended {
+        cpu_ns: u64,
+    },
+}
+
+impl Status {
+    /// Whether the program that the thread was running is over.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Exec | Self::Exiting | Self::Ended { .. })
+    }
+}
+
+/// Not `Send`: only the thread that seized a tracee may make requests of it.
+#[derive(Clone)]
+pub struct Tracee(Rc<Shared>);
+
+struct Shared {
+    tid: i32,
+    statuses: RefCell<VecDeque<Status>>,
+    bell: RefCell<Option<Bell>>,
+    reaped: Cell<bool>,
+    job_stopped: Cell<bool>,
+}
+
+pub fn gone() -> io::Error {
+    io::Error::from_raw_os_error(libc::ESRCH)
+}
+
+impl Tracee {
+    pub(crate) fn new(tid: i32) -> Self {
+        let (statuses, bell, reaped, job_stopped) = Default::default();
+        Self(Rc::new(Shared { tid, statuses, bell, reaped, job_stopped }))
+    }
+
+    pub(crate) fn push(&self, status: Status) {
+        match status {
+            Status::Trap => self.0.job_stopped.set(false),
+            Status::GroupStop => self.0.job_stopped.set(true),
+            Status::Ended { .. } => self.0.reaped.set(true),
+            _ => {}
+        }
+        self.0.statuses.borrow_mut().push_back(status);
+        self.ring();
+    }
+
+    pub(crate) fn is_claimed(&self) -> bool {
+        self.0.bell.borrow().is_some()
+    }
+
+    /// Has `bell` rung at each status from now on.
+    pub fn report_to(&self, bell: &Bell) {
+        self.0.bell.replace(Some(bell.clone()));
+        bell.notify_one();
+    }
+
+    pub fn ring(&self) {
+        if let Some(bell) = &*self.0.bell.borrow() {
+            bell.notify_one();
+        }
+    }
+
+    pub fn tid(&self) -> i32 {
+        self.0.tid
+    }
+
+    /// The thread's ID, for as long as it cannot have passed to another.
+    pub fn live_tid(&self) -> io::Result<i32> {
+        if self.0.reaped.get() { Err(gone()) } else { Ok(self.0.tid) }
+    }
+
+    /// Whether job control had its process stopped, as of its last trap.
+    pub fn is_job_stopped(&self) -> bool {
+        self.0.job_stopped.get()
+    }
+
+    pub fn has_final_status(&self) -> bool {
+        self.0.reaped.get() || self.0.statuses.borrow().iter().any(|status| status.is_final())
+    }
+
+    /// Whether its death is certain, even if that has not been reported yet. It explains any failure.
+    pub fn is_dying(&self) -> bool {
+        const EXITING_OR_KILLED: u64 = 0x404;
+        const FLAGS: usize = 9;
+        const PENDING: usize = 31;
+        let is_doomed = |stat: crate::procfs::Stat| {
+            stat.field(FLAGS) & EXITING_OR_KILLED != 0
+                || stat.field(PENDING) & roam_abi::cpu::signal_bit(libc::SIGKILL) != 0
+        };
+        self.has_final_status() || crate::procfs::Stat::of_thread(self.tid()).map_or(true, is_doomed)
+    }
+
+    pub fn take_status(&self) -> Option<Status> {
+        self.0.statuses.borrow_mut().pop_front()
+    }
+
+    /// The next stop if there is one. A final status is an error, and stays for `take_status`.
+    pub fn try_stop(&self) -> io::Result<Option<Status>> {
+        let mut statuses = self.0.statuses.borrow_mut();
+        match statuses.front() {
+            Some(status) if status.is_final() => Err(gone()),
+            None if self.0.reaped.get() => Err(gone()),
+            _ => Ok(statuses.pop_front()),
+        }
+    }
+
+    /// Waits for `try_stop` to have something.
+    pub async fn stop(&self) -> io::Result<Status> {
+        loop {
+            if let Some(status) = self.try_stop()? {
+                return Ok(status);
+            }
+            let bell = self.0.bell.borrow().clone().ok_or_else(gone)?;
+            bell.notified().await;
+        }
+    }
+
+    pub fn resume(&self, signal: i32) -> io::Result<()> {
+        self.plain(libc::PTRACE_CONT, signal)
+    }
+
+    /// Resumes until the next entry to or exit from a call.
+    pub fn resume_to_call(&self, signal: i32) -> io::Result<()> {
+        self.plain(libc::PTRACE_SYSCALL, signal)
+    }
+
+    pub fn step(&self, signal: i32) -> io::Result<()> {
+        self.plain(libc::PTRACE_SINGLESTEP, signal)
+    }
+
+    /// Asks for a `Trap`. A stopped thread gives it on resuming, before it runs an instruction or takes another signal.
+    pub fn interrupt(&self) -> io::Result<()> {
+        self.plain(libc::PTRACE_INTERRUPT, 0)
+    }
+
+    /// Resumes for just long enough to act on `signal`, or to finish the call that it is in.
+    pub fn resume_to_trap(&self, signal: i32) -> io::Result<()> {
+        self.interrupt()?;
+        self.resume(signal)
+    }
+
+    /// Leaves the thread in its job-control stop.
+    pub fn listen(&self) -> io::Result<()> {
+        self.plain(libc::PTRACE_LISTEN, 0)
+    }
+
+    pub(crate) fn seize(&self, options: i32) -> io::Result<()> {
+        self.plain(libc::PTRACE_SEIZE, options)
+    }
+
+    pub fn set_options(&self, options: i32) -> io::Result<()> {
+        self.plain(libc::PTRACE_SETOPTIONS, options)
+    }
+
+    /// Sends a signal to this thread alone.
+    pub fn signal(&self, signal: i32) -> io::Result<()> {
+        // SAFETY: tkill takes no pointers, and an unreaped tracee's ID is still its own.
+        crate::check(unsafe { libc::syscall(libc::SYS_tkill, self.live_tid()?, signal) }).map(drop)
+    }
+
+    /// Sends a signal to the thread's whole process.
+    pub fn signal_process(&self, signal: i32) -> io::Result<()> {
+        // SAFETY: as for `signal`.
+        crate::check(unsafe { libc::kill(self.live_tid()?, signal) }.into()).map(drop)
+    }
+
+    pub fn registers(&self) -> io::Result<Registers> {
+        // SAFETY: `Registers` is the kernel's `user_regs_struct`.
+        unsafe { self.get(libc::PTRACE_GETREGS, 0) }
+    }
+
+    pub fn set_registers(&self, registers: Registers) -> io::Result<()> {
+        // SAFETY: `Registers` is the kernel's `user_regs_struct`.
+        unsafe { self.request(libc::PTRACE_SETREGS, 0, &raw const registers as usize) }
+    }
+
+    pub fn signal_info(&self) -> io::Result<SignalInfo> {
+        // SAFETY: `SignalInfo` has the 128 bytes of a `siginfo_t`.
+        unsafe { self.get(libc::PTRACE_GETSIGINFO, 0) }
+    }
+
+    pub fn set_signal_info(&self, info: SignalInfo) -> io::Result<()> {
+        // SAFETY: `SignalInfo` has the 128 bytes of a `siginfo_t`.
+        unsafe { self.request(libc::PTRACE_SETSIGINFO, 0, &raw const info as usize) }
+    }
+
+    /// Inside `ppoll` and its kin, this is the mask to be restored and not the call's own.
+    pub fn mask(&self) -> io::Result<u64> {
+        // SAFETY: the kernel writes as many bytes as it is told: those of a `u64`.
+        unsafe { self.get(GET_SIGNAL_MASK, size_of::<u64>()) }
+    }
+
+    pub fn set_mask(&self, mask: u64) -> io::Result<()> {
+        // SAFETY: the kernel reads as many bytes as it is told: those of `mask`.
+        unsafe { self.request(SET_SIGNAL_MASK, size_of::<u64>(), &raw const mask as usize) }
+    }
+
+    /// False if the call that it is entering is a 32-bit one.
+    pub fn is_in_native_call(&self) -> io::Result<bool> {
+        const X32_BIT: u64 = 1 << 30;
+        // SAFETY: the kernel writes at most as many bytes as it is told: those of the array.
+        let [kind, _, _, nr] = unsafe { self.get::<[u64; 4]>(libc::PTRACE_GET_SYSCALL_INFO, 32) }?;
+        Ok((kind >> 32) as u32 == crate::seccomp::NATIVE_ARCHITECTURE && nr & X32_BIT == 0)
+    }
+
+    /// The new thread's ID at a `Birth`; the thread's former ID at an `Exec`.
+    pub fn event_tid(&self) -> io::Result<i32> {
+        // SAFETY: the message is one word.
+        unsafe { self.get::<u64>(libc::PTRACE_GETEVENTMSG, 0) }.map(|tid| tid as i32)
+    }
+
+    /// The address, length and signature of the thread's restartable-sequence area.
+    pub fn rseq(&self) -> io::Result<Option<[u64; 3]>> {
+        // SAFETY: the kernel writes at most as many bytes as it is told: those of the array.
+        let [address, sizes, _] = unsafe { self.get::<[u64; 3]>(GET_RSEQ_CONFIGURATION, 24) }?;
+        Ok((address != 0).then_some([address, sizes & 0xffff_ffff, sizes >> 32]))
+    }
+
+    /// The floating-point and vector registers, as an XSAVE area.
+    pub fn vector_state(&self) -> io::Result<Vec<u8>> {
+        let mut state = vec![0u8; XSAVE_LIMIT];
+        let mut span = libc::iovec { iov_base: state.as_mut_ptr().cast(), iov_len: state.len() };
+        // SAFETY: `span` covers `state`, and both outlive the request.
+        unsafe { self.request(libc::PTRACE_GETREGSET, NT_X86_XSTATE, &raw mut span as usize) }?;
+        state.truncate(span.iov_len);
+        Ok(state)
+    }
+
+    pub fn set_vector_state(&self, state: &[u8]) -> io::Result<()> {
+        let mut span = libc::iovec { iov_base: state.as_ptr().cast_mut().cast(), iov_len: state.len() };
+        // SAFETY: `span` covers `state`, which the kernel only reads.
+        unsafe { self.request(libc::PTRACE_SETREGSET, NT_X86_XSTATE, &raw mut span as usize) }
+    }
+
+    fn plain(&self, request: u32, number: i32) -> io::Result<()> {
+        // SAFETY: every caller in this file names a request whose data is a number.
+        unsafe { self.request(request, 0, number as usize) }
+    }
+
+    /// # Safety
+    /// The request must write no more than a `T`, for which any bytes must be valid.
+    unsafe fn get<T: Default>(&self, request: u32, address: usize) -> io::Result<T> {
+        let mut value = T::default();
+        // SAFETY: the caller vouches for the size.
+        unsafe { self.request(request, address, &raw mut value as usize) }?;
+        Ok(value)
+    }
+
+    /// # Safety
+    /// Where the request takes `data` as a pointer, it must be valid for that request.
+    unsafe fn request(&self, request: u32, address: usize, data: usize) -> io::Result<()> {
+        // SAFETY: the caller vouches for `data`.
+        crate::check(unsafe { libc::ptrace(request, self.live_tid()?, address, data) }).map(drop)
+    }
+}

@@ -1,0 +1,133 @@
+//! Collects the stops and deaths of all tracees, and hands each to its `Tracee`.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::{FromRawFd, OwnedFd};
+
+use tokio::io::unix::AsyncFd;
+
+use crate::clock;
+use crate::tracee::{Bell, Status, Tracee};
+
+/// Follows births and execs, and takes the tracees along if the tracer dies.
+pub const OPTIONS: i32 = libc::PTRACE_O_EXITKILL
+    | libc::PTRACE_O_TRACESYSGOOD
+    | libc::PTRACE_O_TRACESECCOMP
+    | libc::PTRACE_O_TRACEFORK
+    | libc::PTRACE_O_TRACEVFORK
+    | libc::PTRACE_O_TRACECLONE
+    | libc::PTRACE_O_TRACEEXEC;
+
+/// Statuses collected in one go, before the tasks that wait for them get their turn.
+const BATCH: usize = 64;
+
+pub struct Tracer {
+    tracees: RefCell<HashMap<i32, Tracee>>,
+    sigchld: AsyncFd<OwnedFd>,
+}
+
+impl Tracer {
+    /// Blocks SIGCHLD, so it must be called before the process has other threads.
+    pub fn new() -> io::Result<Self> {
+        // SAFETY: an all-zero `sigset_t` is the empty set, and the new descriptor has no other owner.
+        let signals = unsafe {
+            let mut set = std::mem::zeroed();
+            libc::sigaddset(&mut set, libc::SIGCHLD);
+            libc::signal(libc::SIGCHLD, libc::SIG_DFL);
+            libc::sigprocmask(libc::SIG_BLOCK, &set, std::ptr::null_mut());
+            let flags = libc::SFD_CLOEXEC | libc::SFD_NONBLOCK;
+            OwnedFd::from_raw_fd(crate::check(libc::signalfd(-1, &set, flags).into())? as i32)
+        };
+        Ok(Self { tracees: RefCell::default(), sigchld: crate::watch(signals)? })
+    }
+
+    pub fn seize(&self, tid: i32, bell: &Bell) -> io::Result<Tracee> {
+        Tracee::new(tid).seize(OPTIONS)?;
+        Ok(self.claim(tid, bell))
+    }
+
+    /// Takes charge of a newborn, whose first status may have come already.
+    pub fn claim(&self, tid: i32, bell: &Bell) -> Tracee {
+        let tracee = self.tracee(tid);
+        tracee.report_to(bell);
+        if tracee.live_tid().is_err() {
+            self.forget(tid);
+        }
+        tracee
+    }
+
+    /// For a thread whose ID vanished in an exec, with no death to report.
+    pub fn forget(&self, tid: i32) {
+        self.tracees.borrow_mut().remove(&tid);
+    }
+
+    /// Newborns that nobody has claimed. They stay so when their parent is killed before it can report them.
+    pub fn strays(&self) -> Vec<i32> {
+        self.tracees.borrow().values().filter(|tracee| !tracee.is_claimed()).map(Tracee::tid).collect()
+    }
+
+    pub fn is_job_stopped(&self, tid: i32) -> bool {
+        self.tracees.borrow().get(&tid).is_some_and(Tracee::is_job_stopped)
+    }
+
+    pub async fn run(&self) -> io::Result<()> {
+        loop {
+            let mut ready = self.sigchld.readable().await?;
+            ready.clear_ready();
+            // SIGCHLD does not queue, so one read empties the descriptor.
+            let _ = rustix::io::read(self.sigchld.get_ref(), &mut [0u8; 128]);
+            while (0..BATCH).all(|_| self.collect_one()) {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn collect_one(&self) -> bool {
+        // Look before reaping: a process's CPU clock goes when its zombie does.
+        let Some((tid, dead)) = peek() else { return false };
+        let cpu_ns = if dead { clock::process_cpu_ns(tid, clock::Cpu::Total).unwrap_or(0) } else { 0 };
+        let mut raw = 0;
+        // SAFETY: `raw` is valid for the one word that is written.
+        if unsafe { libc::waitpid(tid, &mut raw, libc::WNOHANG | libc::__WALL) } == tid {
+            let (tracee, status) = (self.tracee(tid), decode(raw, cpu_ns));
+            if matches!(status, Status::Ended { .. }) && tracee.is_claimed() {
+                self.forget(tid);
+            }
+            tracee.push(status);
+        }
+        true
+    }
+
+    fn tracee(&self, tid: i32) -> Tracee {
+        self.tracees.borrow_mut().entry(tid).or_insert_with(|| Tracee::new(tid)).clone()
+    }
+}
+
+/// A thread that has something to report, and whether that is its death.
+fn peek() -> Option<(i32, bool)> {
+    let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
+    // SAFETY: `info` is valid for the call, and zeroed so that its PID reads 0 when nothing was reported.
+    let (tid, code) = unsafe {
+        let mut info: libc::siginfo_t = std::mem::zeroed();
+        libc::waitid(libc::P_ALL, 0, &mut info, flags);
+        (info.si_pid(), info.si_code)
+    };
+    (tid != 0).then_some((tid, code != libc::CLD_TRAPPED))
+}
+
+fn decode(raw: i32, cpu_ns: u64) -> Status {
+    if !libc::WIFSTOPPED(raw) {
+        return Status::Ended { cpu_ns };
+    }
+    match (raw >> 16, libc::WSTOPSIG(raw)) {
+        (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) => Status::Trap,
+        (libc::PTRACE_EVENT_STOP, _) => Status::GroupStop,
+        (libc::PTRACE_EVENT_SECCOMP, _) => Status::Seccomp,
+        (libc::PTRACE_EVENT_FORK | libc::PTRACE_EVENT_VFORK | libc::PTRACE_EVENT_CLONE, _) => Status::Birth,
+        (libc::PTRACE_EVENT_EXEC, _) => Status::Exec,
+        (libc::PTRACE_EVENT_EXIT, _) => Status::Exiting,
+        (_, signal) if signal == libc::SIGTRAP | 0x80 => Status::Syscall,
+        (_, signal) => Status::Signal(signal),
+    }
+}

@@ -1,0 +1,121 @@
+//! A frozen process, all but the contents of its pages.
+//!
+//! Descriptors, signal dispositions, masks, pending signals and wall timers are not here: they never leave the deputy.
+
+use std::fmt;
+use std::ops::Range;
+
+use roam_abi::cpu::Registers;
+use serde::{Deserialize, Serialize};
+
+use crate::Pid;
+use crate::clock::Stamp;
+use crate::usage::Usage;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Image {
+    pub pid: Pid,
+    /// In order of address.
+    pub mappings: Vec<Mapping>,
+    pub vdso: Vdso,
+    pub state: ProcessState,
+    /// The leader comes first.
+    pub threads: Vec<ThreadImage>,
+    /// What the process would be told now if it asked.
+    pub usage: Usage,
+    /// No clock reading that it has seen is later than these.
+    pub last_readings: Stamp,
+}
+
+/// A file's contents, named by their hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    pub hash: [u8; 32],
+    pub len: u64,
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.hash.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mapping {
+    pub range: Range<u64>,
+    pub protection: i32,
+    pub backing: Backing,
+    pub traits: Vec<Trait>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Backing {
+    Anonymous,
+    /// The deputy keeps the real file mapped at the same place, so a return has only the changed pages to bring.
+    File {
+        file: FileId,
+        offset: u64,
+        shared: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trait {
+    GrowsDown,
+    NoReserve,
+    DontFork,
+    WipeOnFork,
+    DontDump,
+    HugePages,
+    NoHugePages,
+}
+
+/// The kernel's own pages in a process. They stay as they are in the deputy, and a body gets stand-ins.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Vdso {
+    /// The code and the kernel's data pages beside it.
+    pub range: Range<u64>,
+    pub code: u64,
+    pub entries: [u64; 6],
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessState {
+    /// The first eleven words of a `prctl_mm_map`: where code, data, heap, stack, arguments and environment lie.
+    pub bounds: [u64; 11],
+    /// `ITIMER_VIRTUAL` and `ITIMER_PROF`, the only timers that must run where the process does.
+    pub cpu_timers: [[u64; 4]; 2],
+    pub membarriers: u64,
+}
+
+/// The soft limits that the host's kernel has to enforce.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Limits {
+    pub stack: u64,
+    pub data: u64,
+    pub address_space: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ThreadImage {
+    pub tid: Pid,
+    /// Never inside a call: an interrupted one is wound back to its `syscall` instruction.
+    pub registers: Registers,
+    #[serde(with = "serde_bytes")]
+    pub vector_state: Vec<u8>,
+    /// A `stack_t`.
+    pub signal_stack: [u64; 3],
+    pub robust_list: u64,
+    pub clear_tid: u64,
+    /// Address, length and signature.
+    pub rseq: Option<[u64; 3]>,
+    /// Set if the call that was wound back is a futex wait, which a signal handler must still interrupt.
+    pub wait: Option<Wait>,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Wait {
+    /// When a relative timeout ends, on home's monotonic clock.
+    pub deadline_ns: Option<u64>,
+}

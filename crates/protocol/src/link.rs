@@ -1,0 +1,164 @@
+//! What a keeper and a runner say to each other. Each direction is in order.
+
+use roam_abi::cpu::SignalInfo;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::image::{FileId, Image, Limits};
+use crate::marshal::{Outputs, Packet};
+use crate::usage::Usage;
+use crate::{Epoch, NodeId, Peer, Pid};
+
+pub const FILE_PIECE_BYTES: u64 = 256 << 10;
+
+/// The first message on a connection to a runner.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Answered by a `Result<(), String>`. Whatever an earlier link left on the host is destroyed.
+    Link {
+        cpu: [u32; 8],
+    },
+    Pages,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToHost {
+    Renewed { asked_ns: u64 },
+    Order(Epoch, Order),
+    FilePiece { file: FileId, offset: u64, bytes: Result<ByteBuf, String> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToHome {
+    Renew { asked_ns: u64 },
+    News(Epoch, News),
+    Reports(Vec<(Epoch, Report)>),
+    Fetch { file: FileId, offset: u64 },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Makes a body that does not run yet. Answered by `Built`, and by `Ready` once its pages have come from `source`.
+    Build {
+        image: Box<Image>,
+        limits: Limits,
+        reservation: u64,
+        source: NodeId,
+    },
+    /// Starts a new body, or thaws one whose move was given up.
+    Run,
+    /// For the move that has this epoch. Answered by `Frozen`. Calls that have no reply by now never happened.
+    Freeze(Epoch),
+    SendPages {
+        to: Peer,
+        epoch: Epoch,
+    },
+    /// Destroys the body, or only the vfork child with this PID that borrows its memory. The former answers `Ended`.
+    End(Pid),
+    Reply {
+        tid: Pid,
+        sequence: u64,
+        outcome: Outcome,
+        signals: Vec<Signal>,
+    },
+    /// A call of this thread that has no reply by now never happened.
+    Signals {
+        tid: Pid,
+        signals: Vec<Signal>,
+    },
+    JobStopped {
+        tid: Pid,
+        stopped: bool,
+    },
+    Limits(Limits),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum News {
+    Call(Call),
+    /// A CPU timer has expired.
+    Raise(i32),
+    /// Of the move that has this epoch, which home may since have given up.
+    Step(Epoch, Step),
+    Ended(Usage),
+    /// The body is gone, and home did not ask for that.
+    Died(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Step {
+    Frozen(Box<Image>),
+    Built,
+    Ready {
+        bytes: u64,
+    },
+    /// The old copy is unharmed.
+    Failed(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub tid: Pid,
+    pub sequence: u64,
+    /// See `Turnstile`.
+    pub withdrawals: u64,
+    pub request: Request,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Packet(Packet),
+    /// `CLONE_*` flags and the exit signal.
+    Clone {
+        flags: u64,
+    },
+    /// An instruction raised this signal.
+    Fault(SignalInfo),
+    /// The next instruction, a call if `is_call`, cannot be carried out exactly on a host.
+    GoHome {
+        reason: String,
+        is_call: bool,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Done {
+        result: i64,
+        outputs: Outputs,
+    },
+    /// The deputy has mapped a file with these contents.
+    Mapped(FileId),
+    /// The deputy has a new child or thread. A child with memory of its own is a new body, with an epoch.
+    Born {
+        tid: Pid,
+        epoch: Option<Epoch>,
+    },
+}
+
+/// A signal that the home kernel has decided to handle. The deputy's mask is already the handler's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Signal {
+    pub info: SignalInfo,
+    pub handler: u64,
+    pub restorer: u64,
+    /// The mask to go back to when the handler returns.
+    pub mask: u64,
+    pub restarts: bool,
+    pub on_signal_stack: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// As the process would be told it, time from before its arrival included.
+    pub usage: Usage,
+    pub resident_bytes: u64,
+    pub runnable: bool,
+}
+
+/// What a connection for pages is asked to do next.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Transfer {
+    Put(Epoch),
+    Get(Epoch),
+}

@@ -1,0 +1,52 @@
+//! The zone: one stretch of addresses that belongs to roam in every deputy and body.
+//!
+//! It lies between where the kernel puts programs and where it puts their mappings.
+
+use std::ops::Range;
+
+use roam_abi::cpu::PAGE;
+
+pub const ZONE: Range<u64> = CODE..SCRATCH + MAX_THREADS * SCRATCH_STRIDE;
+pub const CODE: u64 = 0x6a00_0000_0000;
+
+/// In a body: a read-only page with a `LINE` for each clock ID.
+pub const CLOCKS: u64 = CODE + PAGE;
+/// A clock's offset from the host's raw clock, then the least that it may read. An offset of 0 means "ask the runner".
+pub const LINE: u64 = 16;
+pub const CLOCK_IDS: u64 = 12;
+
+/// In a deputy the code is the start of a segment that the job's deputies share with their keeper. Offsets in it:
+pub mod segment {
+    use super::PAGE;
+
+    /// Counts the calls that have finished, so that the keeper can sleep on it.
+    pub const DOORBELL: u64 = PAGE;
+    /// A bit for each mailbox whose call has finished.
+    pub const FINISHED: u64 = 2 * PAGE;
+    pub const MAILBOXES: u64 = 3 * PAGE;
+    pub const MAILBOX_COUNT: u64 = PAGE * 8;
+    pub const LEN: u64 = MAILBOXES + MAILBOX_COUNT * super::mailbox::LEN;
+}
+
+/// Offsets in a mailbox, and its states.
+pub mod mailbox {
+    pub const STATE: u64 = 0;
+    /// The number, then six arguments.
+    pub const CALL: u64 = 8;
+    pub const RESULT: u64 = 64;
+    pub const LEN: u64 = 128;
+
+    pub const EMPTY: u32 = 0;
+    pub const POSTED: u32 = 1;
+    pub const DONE: u32 = 2;
+}
+
+/// A script: calls of eight words each (number, six arguments, result), and after them the data that they point to.
+pub const SCRIPT: Range<u64> = CODE + (8 << 20)..SCRIPT_DATA + (64 << 10);
+pub const SCRIPT_DATA: u64 = CODE + (8 << 20) + SCRIPT_CALLS as u64 * 64;
+pub const SCRIPT_CALLS: usize = 1024;
+
+/// Each thread of a deputy has its own scratch memory, for the buffers of its calls.
+pub const SCRATCH: u64 = CODE + SCRATCH_STRIDE;
+pub const SCRATCH_STRIDE: u64 = 256 << 20;
+pub const MAX_THREADS: u64 = 4096;

@@ -1,0 +1,192 @@
+.pushsection .rodata.roam_stub, "a"
+.balign 16
+
+# Makes the labelled place known to code.rs.
+.macro site name
+    .globl roam_stub_\name
+    .hidden roam_stub_\name
+    roam_stub_\name:
+.endm
+
+# Loads a call from the seven words at \at.
+.macro load_call at
+    mov rax, [\at]
+    mov rdi, [\at + 8]
+    mov rsi, [\at + 16]
+    mov rdx, [\at + 24]
+    mov r10, [\at + 32]
+    mov r8, [\at + 40]
+    mov r9, [\at + 48]
+.endm
+
+# A stand-in for a vDSO function first saves the arguments that it may change, so that it can be undone.
+.macro function name
+    site \name
+    mov [rsp - 8], rdi
+    mov [rsp - 16], rsi
+    mov [rsp - 24], rcx
+.endm
+
+# Reads the clock whose ID is in edi: seconds in rax, nanoseconds in rdx.
+.macro read_clock
+    mov r9d, edi
+    imul r9, r9, {line}
+    lea rax, [rip + roam_stub_start + {clocks}]
+    add r9, rax
+    mov r8, [r9]
+    mov eax, {clock_gettime}
+    mov edi, {raw_clock}
+    lea rsi, [rsp - 40]
+    syscall
+    imul rax, [rsp - 40], 1000000000
+    add rax, [rsp - 32]
+    mov rdx, rax
+    shr rdx, {drift_shift}
+    sub rax, rdx
+    add rax, r8
+    cmp rax, [r9 + 8]
+    cmovb rax, [r9 + 8]
+    xor edx, edx
+    mov ecx, 1000000000
+    div rcx
+.endm
+
+# Makes the call for real. Being outside the gate, it goes to the runner.
+.macro ask nr
+    mov eax, \nr
+    syscall
+    ret
+.endm
+
+site start
+
+# ---- The gate: from here a body's filter allows a few more calls.
+
+# Runs r12 calls from the list at rbx.
+site script
+    load_call rbx
+    syscall
+    mov [rbx + 56], rax
+    add rbx, 64
+    dec r12
+    jnz roam_stub_script
+    jmp roam_stub_halt
+
+# Makes the call in the registers and leaves its result in r12.
+site call
+    syscall
+site called
+    mov r12, rax
+    jmp roam_stub_halt
+
+function clock_gettime
+    cmp edi, {clock_ids}
+    jae .Lnot_kept
+    mov eax, edi
+    imul rax, rax, {line}
+    lea rdx, [rip + roam_stub_start + {clocks}]
+    cmp qword ptr [rdx + rax], 0
+    je .Lnot_kept
+    read_clock
+    mov rsi, [rsp - 16]
+    mov [rsi], rax
+    mov [rsi + 8], rdx
+    xor eax, eax
+    ret
+.Lnot_kept:
+    jmp .Lask_clock_gettime
+
+function gettimeofday
+    test rsi, rsi
+    jnz .Lask_gettimeofday
+    test rdi, rdi
+    jz .Lask_gettimeofday
+    mov edi, {wall_clock}
+    read_clock
+    mov rdi, [rsp - 8]
+    mov [rdi], rax
+    imul rdx, rdx, 274877907
+    shr rdx, 38
+    mov [rdi + 8], rdx
+    xor eax, eax
+    ret
+
+function time
+    mov edi, {coarse_wall_clock}
+    read_clock
+    mov rdi, [rsp - 8]
+    test rdi, rdi
+    jz .Ltime_done
+    mov [rdi], rax
+.Ltime_done:
+    ret
+
+# ---- The end of the gate.
+
+function clock_getres
+    ask {clock_getres}
+
+function getcpu
+    ask {getcpu}
+
+function getrandom
+    # Declines to set up a generator inside the process, so that the C library uses the call.
+    mov rax, -{enosys}
+    cmp r8, -1
+    je .Lgetrandom_done
+    mov eax, {getrandom}
+    syscall
+.Lgetrandom_done:
+    ret
+
+# The ends of two of the functions above.
+.Lask_clock_gettime:
+site clock_gettime_tail
+    ask {clock_gettime}
+.Lask_gettimeofday:
+site gettimeofday_tail
+    ask {gettimeofday}
+site functions_end
+
+# Both filters turn this call into a ptrace stop: a way to stop that involves no signal.
+site halt
+    mov eax, {halt_call}
+    syscall
+site halted
+    jmp roam_stub_halt
+
+# A deputy thread's whole life. rbx is its mailbox; r14 is its bit in the word at r13.
+site serve
+    mov edx, [rbx + {state}]
+    cmp edx, {posted}
+    je .Lposted
+    mov eax, {futex}
+    mov rdi, rbx
+    mov esi, {futex_wait}
+    xor r10d, r10d
+    syscall
+    jmp roam_stub_serve
+.Lposted:
+    load_call rbx + {call}
+site serving
+    syscall
+site served
+    mov [rbx + {result}], rax
+    mov dword ptr [rbx + {state}], {done}
+site delivered
+    lock or [r13], r14
+    lea rdi, [rip + roam_stub_start + {doorbell}]
+    lock inc dword ptr [rdi]
+    mov eax, {futex}
+    mov esi, {futex_wake}
+    mov edx, 1
+    syscall
+    jmp roam_stub_serve
+
+site end
+.purgem site
+.purgem load_call
+.purgem function
+.purgem read_clock
+.purgem ask
+.popsection

@@ -1,0 +1,72 @@
+//! The vDSO that a body gets: a copy of home's whose entry points jump to the stub.
+
+use object::read::elf::ElfFile64;
+use object::{Endianness, Object, ObjectSymbol};
+use roam_abi::cpu::Registers;
+
+use crate::code;
+
+/// Where each of the functions below starts in a vDSO; 0 for one that it lacks.
+pub type Entries = [u64; 6];
+
+const JUMP_LEN: u64 = 12;
+/// The three instructions with which each stand-in saves its arguments.
+const PROLOGUE_LEN: u64 = 15;
+
+fn functions() -> [(&'static str, u64); 6] {
+    [
+        ("__vdso_clock_gettime", code::clock_gettime()),
+        ("__vdso_gettimeofday", code::gettimeofday()),
+        ("__vdso_time", code::time()),
+        ("__vdso_clock_getres", code::clock_getres()),
+        ("__vdso_getcpu", code::getcpu()),
+        ("__vdso_getrandom", code::getrandom()),
+    ]
+}
+
+/// Redirects a copy of the vDSO. Returns `None` if it does not look like one.
+pub fn redirect(vdso: &mut [u8]) -> Option<Entries> {
+    let file = ElfFile64::<Endianness>::parse(&*vdso).ok()?;
+    let find = |name| file.dynamic_symbols().find(|symbol| symbol.name() == Ok(name));
+    let entries = functions().map(|(name, _)| find(name).map_or(0, |symbol| symbol.address()));
+    for (entry, (_, target)) in entries.into_iter().zip(functions()).filter(|(entry, _)| *entry != 0) {
+        // Functions are 16 bytes apart at least, so the jump overwrites no other.
+        entry.is_multiple_of(16).then_some(())?;
+        let jump = [b"\x48\xb8".as_slice(), &target.to_le_bytes(), b"\xff\xe0"].concat(); // mov rax, target; jmp rax
+        vdso.get_mut(entry as usize..(entry + JUMP_LEN) as usize)?.copy_from_slice(&jump);
+    }
+    Some(entries)
+}
+
+/// The offset of a `syscall` instruction, which is all that a tracer needs to make a process do anything.
+pub fn call_site(vdso: &[u8]) -> Option<u64> {
+    vdso.windows(2).position(|bytes| bytes == b"\x0f\x05").map(|offset| offset as u64)
+}
+
+/// Takes a thread that is inside a stand-in back to the vDSO's entry point, which means the same on every node.
+/// `saved` reads the three words at an address on the thread's stack.
+pub fn undo<E>(
+    registers: Registers,
+    vdso: u64,
+    entries: &Entries,
+    saved: impl FnOnce(u64) -> Result<[u64; 3], E>,
+) -> Result<Registers, E> {
+    let rip = registers.rip;
+    let mut starts = entries.iter().filter(|entry| **entry != 0).map(|entry| vdso.wrapping_add(*entry));
+    if let Some(entry) = starts.find(|entry| rip.wrapping_sub(*entry) < JUMP_LEN) {
+        return Ok(Registers { rip: entry, ..registers });
+    }
+    if !(code::clock_gettime()..code::functions_end()).contains(&rip) {
+        return Ok(registers);
+    }
+    let index = match rip {
+        _ if rip >= code::gettimeofday_tail() => 1,
+        _ if rip >= code::clock_gettime_tail() => 0,
+        _ => functions().iter().rposition(|(_, start)| *start <= rip).unwrap_or(0),
+    };
+    let mut undone = Registers { rip: vdso.wrapping_add(entries[index]), ..registers };
+    if rip >= functions()[index].1 + PROLOGUE_LEN {
+        [undone.rcx, undone.rsi, undone.rdi] = saved(registers.rsp.wrapping_sub(24))?;
+    }
+    Ok(undone)
+}
