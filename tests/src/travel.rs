@@ -6,6 +6,10 @@ use serde_json::Value;
 
 use crate::{Launch, Node, PATIENCE, Process, wait_for};
 
+/// A move may find a process in one of these states, and then only waits a moment.
+const PASSING_STATES: [&str; 5] =
+    ["is making a call", "middle of a vfork", "reading the clock", "it has ended", "it is ending"];
+
 /// The account of one finished job, from `roam jobs` and `roam events`.
 #[derive(Debug)]
 pub struct Travel {
@@ -20,9 +24,14 @@ pub struct Travel {
 impl Travel {
     /// Each of `allowed` is a part of a reason for which this job may go home.
     #[track_caller]
-    pub fn assert_was_away(&self, allowed: &[&str]) {
+    pub fn assert_went_home_only_for(&self, allowed: &[&str]) {
         let unexpected = self.reasons_for_home.iter().find(|reason| !allowed.iter().any(|part| reason.contains(part)));
         assert_eq!(unexpected, None, "a process had to be at home");
+    }
+
+    #[track_caller]
+    pub fn assert_was_away(&self, allowed: &[&str]) {
+        self.assert_went_home_only_for(allowed);
         assert!(self.moves > 0 && self.calls_forwarded > 0, "the job never left: {self:?}");
         assert!(self.cpu_seconds_away > 0.0, "the job did nothing away: {self:?}");
     }
@@ -36,6 +45,7 @@ impl Node<'_> {
         let mut reasons_for_home: Vec<String> = (self.events().iter())
             .filter(|event| event["job"] == job["job"])
             .filter_map(|event| event["reason"].as_str().filter(|reason| reason.starts_with("it ")).map(String::from))
+            .filter(|reason| !PASSING_STATES.iter().any(|state| reason.contains(state)))
             .collect();
         reasons_for_home.dedup();
         let count = |field: &str| job[field].as_u64().expect("a count");

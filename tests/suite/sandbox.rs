@@ -1,6 +1,7 @@
 //! A body cannot reach its host's files, processes or network: tried from inside, and inspected from outside.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use roam_tests::{Lab, program};
 
@@ -66,16 +67,21 @@ fn a_body_has_no_files_processes_network_or_privileges_of_its_host() {
     let entries = |folder: &str| fs::read_dir(format!("/proc/{body}/{folder}")).expect("list a folder").flatten();
     let text = |file: &str| fs::read_to_string(format!("/proc/{body}/{file}")).expect("read about the body");
 
-    for kind in ["mnt", "net", "pid", "ipc"] {
+    for kind in ["mnt", "net", "pid", "ipc", "user"] {
         let namespace = |pid: i32| fs::read_link(format!("/proc/{pid}/ns/{kind}")).expect("a namespace");
         assert_ne!(namespace(body), namespace(login), "it shares the host's {kind} namespace");
     }
     assert_eq!(entries("root").count(), 0, "its root is not empty");
     assert_eq!(entries("cwd").count(), 0, "its working directory is not empty");
     assert!(!text("net/dev").contains("eth0"));
+    // It may hold the job's own mapped files, read-only, and a socket that can reach nothing but its other end.
+    let sockets = fs::read_to_string(format!("/proc/{login}/net/unix")).expect("list the host's sockets");
+    let is_private_line = |inode: u64| sockets.lines().any(|line| line.contains(&format!(" 0005 03 {inode}")));
     for descriptor in entries("fd") {
-        let target = fs::read_link(descriptor.path()).expect("a descriptor's target").display().to_string();
-        assert!(target.starts_with("/memfd:") || target.starts_with("anon_inode:"), "it holds {target}");
+        let (path, target) = (descriptor.path(), fs::read_link(descriptor.path()).expect("a descriptor's target"));
+        let (link, file) = (fs::symlink_metadata(&path).expect("a link"), fs::metadata(&path).expect("a file"));
+        let is_mapped_file = target.to_string_lossy().contains("/roam/") && file.is_file() && link.mode() & 0o200 == 0;
+        assert!(is_mapped_file || is_private_line(file.ino()), "it holds {target:?}");
     }
 
     let status = text("status");
@@ -85,8 +91,11 @@ fn a_body_has_no_files_processes_network_or_privileges_of_its_host() {
     for ids in ["Uid:", "Gid:", "Groups:"] {
         assert!(!field(ids).contains(&"0"), "{ids} {:?}", field(ids));
     }
+    // Choosing its own PID and TIDs takes this one, which counts only inside its user namespace.
+    const CHECKPOINT_RESTORE: u64 = 1 << 40;
     for capabilities in ["CapPrm:", "CapEff:", "CapAmb:"] {
-        assert_eq!(field(capabilities), ["0000000000000000"], "{capabilities}");
+        let held = u64::from_str_radix(field(capabilities)[0], 16).expect("a set of capabilities");
+        assert_eq!(held & !CHECKPOINT_RESTORE, 0, "{capabilities}");
     }
     assert_eq!((field("Seccomp:"), field("NoNewPrivs:")), (vec!["2"], vec!["1"]));
 }

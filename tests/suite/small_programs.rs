@@ -12,12 +12,15 @@ fn passes_everywhere(name: &str, reasons_for_home: &[&str]) {
     assert!(native.ends_with("passed"), "{native}");
 
     // The shortest program makes some ten calls that only home can answer while it loads.
-    for (options, least_moves) in [("--on n1", 1), ("--shuffle 0", 4), ("--shuffle 20", 1)] {
+    for (options, least_moves) in [("--on n1", 1), ("--shuffle 0", 4)] {
         assert_eq!(home.run(options, &path).wait().ok(), native, "under {options}");
         let travel = home.last_travel();
         travel.assert_was_away(reasons_for_home);
         assert!(travel.moves >= least_moves, "under {options}: {travel:?}");
     }
+    // This moves the longer programs between their calls as well. The shorter ones may end before their first move.
+    assert_eq!(home.run("--shuffle 10", &path).wait().ok(), native, "under --shuffle 10");
+    home.last_travel().assert_went_home_only_for(reasons_for_home);
 }
 
 /// A module for each folder and a test for each program. Brackets hold the reasons for which it may go home.
@@ -43,16 +46,20 @@ macro_rules! programs {
 
 programs! {
     cpu: floating_point, general_registers, restartable_sequences, segment_bases, vector_registers;
-    memory: bad_pointers, libraries, memory_advice, private_file_mappings, program_break, protections, remapping,
-        sparse_memory, stack_growth;
-    files: appends, descriptors, directories, file_io, file_locks, large_transfers, pipes, readiness, terminal;
-    signals: alternate_stack, fatal_signals, handled_faults, handler_flags, handlers, ignored_signals,
+    memory: bad_pointers, libraries, memory_advice, partial_buffers ["only a part", "readv"],
+        private_file_mappings ["past the end", "/dev/zero"], program_break, protections, remapping, sparse_memory ["mincore"],
+        stack_growth;
+    files: appends, descriptors, directories, file_io, file_locks, large_transfers ["pread64"], pipes, readiness,
+        terminal;
+    signals: alternate_stack, fatal_signals, handled_faults ["breakpoint"], handler_flags, handlers, ignored_signals,
         pending_signals, restarts, signal_stream, signals_from_writes, stop_and_continue, waiting_for_signals;
-    time: causal_time, clocks, cpu_limit, cpu_timers, cpu_usage, sleeps, time_stamp_counter, vsyscall, wall_timers;
-    processes: executing, forking, identity, orphans, proc_self, rare_calls ["1000", "mlock", "munlock", "io_"],
-        resource_limits, small_state, spawning, static_binary, vforking, waiting;
-    threads: blocked_threads, condition_variables, mutexes, robust_and_inheriting_locks, thread_churn, thread_fates,
-        thread_signals, thread_state;
-    ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings ["shared"],
-        shared_memory ["shared", "shm"], unix_sockets;
+    time: causal_time, clocks, cpu_limit ["limit on its CPU time"], cpu_timers ["on a CPU clock"], cpu_usage, sleeps,
+        time_stamp_counter, vsyscall, wall_timers;
+    processes: executing, forking, identity, orphans, proc_self ["reading /proc"],
+        rare_calls ["unknown system call", "lock", "io_"], resource_limits, small_state ["prctl", "personality"],
+        spawning, static_binary, vforking, waiting;
+    threads: blocked_threads, condition_variables, mutexes, robust_and_inheriting_locks, thread_churn,
+        thread_fates ["first thread"], thread_signals, thread_state;
+    ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings ["share"],
+        shared_memory ["share", "shm"], unix_sockets;
 }

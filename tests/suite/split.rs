@@ -78,15 +78,15 @@ fn kill_and_wait_at_home_act_on_a_process_that_is_away() {
 fn time_inside_the_job_counts_cpu_time_away() {
     let lab = Lab::with_nodes(2);
     let home = lab.node(0);
-    home.install(&program("cpu_limit"));
-    // That program computes for one second of its own CPU time, however fast or busy the machine is.
-    for timed in ["time -f '%U %S' cpu_limit", "bash -c 'TIMEFORMAT=\"%U %S\"; time cpu_limit'"] {
+    home.install(&program("cpu_usage"));
+    // That program computes for 0.75 s of CPU time, in three generations, however fast or busy the machine is.
+    for timed in ["time -f '%U %S' cpu_usage", "bash -c 'TIMEFORMAT=\"%U %S\"; time cpu_usage'"] {
         let outcome = home.run_on(1, timed).wait();
         outcome.ok();
         let counted: f64 = outcome.stderr.split_whitespace().map(|part| part.parse::<f64>().expect("seconds")).sum();
         let travel = home.last_travel();
-        assert!(travel.cpu_seconds_away > 0.75, "{travel:?}");
-        assert!((0.75..travel.cpu_seconds + 0.1).contains(&counted), "`{timed}` counted {counted} s of {travel:?}");
+        assert!(travel.cpu_seconds_away > 0.7, "{travel:?}");
+        assert!((0.7..travel.cpu_seconds + 0.1).contains(&counted), "`{timed}` counted {counted} s of {travel:?}");
     }
 }
 

@@ -9,7 +9,6 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::net::UnixDatagram;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -25,7 +24,9 @@ use roam_protocol::Pid;
 use roam_protocol::image::FileId;
 use roam_stub::layout::CLOCKS;
 use roam_stub::{code, elf};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use rustix::net::{
+    AddressFamily, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType, socketpair,
+};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::Runner;
@@ -48,7 +49,7 @@ pub struct Sandbox {
     /// Held while the nursery runs a script.
     turn: Mutex<()>,
     pub listener: Listener,
-    socket: UnixDatagram,
+    socket: OwnedFd,
     callers: RefCell<HashMap<i32, Weak<Caller>>>,
     open: RefCell<HashMap<FileId, Rc<OnceCell<i32>>>>,
     /// Every file that a body may have mapped, by its name in the cache.
@@ -72,7 +73,8 @@ impl Lent {
 
 impl Sandbox {
     pub async fn start(runner: &Rc<Runner>, clock_page: OwnedFd) -> anyhow::Result<Self> {
-        let (socket, inner) = UnixDatagram::pair()?;
+        // The pair belongs to the host's network, so it must be of a kind that can never be given another address.
+        let (socket, inner) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let descriptors = [inner.as_fd(), clock_page.as_fd()];
         let nursery = roam_os::sandbox::start(
             &runner.tracer,

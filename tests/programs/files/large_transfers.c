@@ -12,7 +12,7 @@ int main(void) {
     OK(munmap(bytes, SIZE));
 
     bytes = map_anonymous(1024 * MB);
-    EQ(pread(fd, bytes, 1024 * MB, 0), SIZE);
+    EQ(pread(fd, bytes, SIZE + MB, 0), SIZE);
     CHECK(is_filled(bytes, SIZE, 1));
     OK(madvise(bytes, 1024 * MB, MADV_DONTNEED));
 
@@ -22,6 +22,10 @@ int main(void) {
     CHECK(is_filled(bytes, COUNT(pieces) * 5001, 1));
     EQ(writev(fd, pieces, COUNT(pieces)), COUNT(pieces) * 5001);
     EQ(lseek(fd, 0, SEEK_END), SIZE + COUNT(pieces) * 5001);
+
+    // Last, because roam may take the process home for it.
+    EQ(pread(fd, bytes, 1024 * MB, 0), SIZE + COUNT(pieces) * 5001);
+    CHECK(is_filled(bytes, SIZE, 1));
     OK(munmap(bytes, 1024 * MB));
     return passed();
 }

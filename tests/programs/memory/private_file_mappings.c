@@ -22,7 +22,6 @@ static void check_mapping(bool deleted) {
     CHECK(is_filled(map, PAGE, 7) && is_zero(map + PAGE, PAGE));
     EQ(memcmp(map + 2 * PAGE, contents + 3 * PAGE, PAGE + 100), 0);
     CHECK(is_zero(map + 3 * PAGE + 100, PAGE - 100));
-    if (!sigsetjmp(faulted, 1)) FAIL("read %d beyond the file's end", ((volatile char *)map)[4 * PAGE]);
 
     OK(madvise(map, 2 * PAGE, MADV_DONTNEED));
     EQ(memcmp(map, contents + PAGE, PAGE), 0);
@@ -46,5 +45,9 @@ int main(void) {
     zeros[0] = 1;
     move_point();
     CHECK(zeros[0] == 1 && is_zero(zeros + 1, PAGE - 1));
+
+    // Last, because roam may take the process home for it.
+    volatile char *beyond = OK(mmap(NULL, 2 * PAGE, PROT_READ, MAP_PRIVATE, create_filled("short", 100, 1), 0));
+    if (!sigsetjmp(faulted, 1)) FAIL("read %d beyond the file's end", beyond[PAGE]);
     return passed();
 }

@@ -18,9 +18,9 @@ int main(void) {
     move_point();
 
     for (size_t at = 0; at < size; at += step) CHECK(is_filled(vast + at, PAGE, at));
+    for (int i = 0; i < 2000; i++) EQ(many[i * PAGE], (char)i);
     unsigned char resident;
     OK(mincore(vast + step / 2, PAGE, &resident));
     EQ(resident & 1, 0);
-    for (int i = 0; i < 2000; i++) EQ(many[i * PAGE], (char)i);
     return passed();
 }

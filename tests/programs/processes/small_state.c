@@ -7,8 +7,6 @@
 int main(void) {
     OK(prctl(PR_SET_NAME, "renamed"));
     OK(prctl(PR_SET_TIMERSLACK, 123456));
-    OK(prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0));
-    OK(personality(ADDR_NO_RANDOMIZE));
     OK(setpriority(PRIO_PROCESS, 0, 19));
     umask(0123);
     char random[16], name[16];
@@ -19,15 +17,22 @@ int main(void) {
     TEXT_EQ(name, "renamed");
     expect(OK(open("/proc/self/comm", O_RDONLY)), "renamed\n");
     EQ(prctl(PR_GET_TIMERSLACK), 123456);
-    EQ(prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0), 1);
     EQ(prctl(PR_GET_DUMPABLE), 1);
     EQ(prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0), 0);
-    EQ(personality(0xffffffff), ADDR_NO_RANDOMIZE);
     EQ(getpriority(PRIO_PROCESS, 0), 19);
     EQ(sched_getscheduler(0), SCHED_OTHER);
     EQ(umask(0), 0123);
     EQ(memcmp(random, (void *)getauxval(AT_RANDOM), sizeof random), 0);
     EQ(getrandom(random, sizeof random, 0), sizeof random);
     CHECK(memcmp(random, (void *)getauxval(AT_RANDOM), sizeof random));
+
+    // Last, because roam may take the process home for them.
+    OK(prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0));
+    sleep_for(50 * MS);
+    move_point();
+    EQ(prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0), 1);
+    OK(personality(ADDR_NO_RANDOMIZE));
+    move_point();
+    EQ(personality(0xffffffff), ADDR_NO_RANDOMIZE);
     return passed();
 }
