@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{bail, ensure};
 use roam_image::memory::overlaps;
 use roam_os::maps::{self, Region};
-use roam_os::procfs::{self, Fields, Stat};
+use roam_os::procfs::{Fields, Stat};
 use roam_protocol::Pid;
 use roam_stub::layout::ZONE;
 
@@ -27,9 +27,8 @@ const SELF_VIEWS: [&str; 13] = [
     "status",
 ];
 
-const MAPPING_FLAGS: [(&str, &str); 10] = [
+const MAPPING_FLAGS: [(&str, &str); 9] = [
     ("sh", "it shares writable memory with other processes"),
-    ("lo", "it has locked memory"),
     ("io", "it maps a device"),
     ("pf", "it maps a device"),
     ("ht", "it maps reserved huge pages"),
@@ -54,7 +53,6 @@ pub fn at_a_glance(Pid(pid): Pid) -> anyhow::Result<()> {
         let namespace = |process: &str| fs::read_link(format!("/proc/{process}/ns/{kind}")).ok();
         ensure!(namespace(&pid.to_string()) == namespace("self"), "it is in a namespace of its own");
     }
-    cpu_limit(pid)?;
     let timers = Fields::of(pid, "timers")?;
     ensure!(
         !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),
@@ -64,11 +62,6 @@ pub fn at_a_glance(Pid(pid): Pid) -> anyhow::Result<()> {
 }
 
 pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
-
-pub fn cpu_limit(tid: i32) -> anyhow::Result<()> {
-    ensure!(procfs::soft_limits(tid)?.first() == Some(&u64::MAX), "it has a limit on its CPU time");
-    Ok(())
-}
 
 /// `link` is an entry of the process's /proc/PID/fd.
 pub fn descriptor(pid: Pid, link: &Path) -> anyhow::Result<()> {

@@ -6,6 +6,7 @@
 
 use std::fs;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 
 use roam_abi::cpu::{Registers, words_of};
@@ -15,6 +16,7 @@ use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
+use rustix::net::sockopt::{self, Timeout};
 
 const NS_PER_S: u64 = 1_000_000_000;
 const NS_PER_MS: u64 = 1_000_000;
@@ -27,6 +29,17 @@ pub struct Owed {
     pub deadline_ns: Option<u64>,
     /// Bytes already transferred.
     pub done: u64,
+    /// When the timeout of the socket that it waits on ends.
+    pub expiry_ns: Option<u64>,
+}
+
+/// What is known of the time at which a thread entered its call.
+#[derive(Clone, Copy, Default)]
+pub struct Entry {
+    /// Of the latest call whose arguments held a timeout. The job's filter shows every such call.
+    pub deadline_ns: Option<u64>,
+    /// Of the present call. For one made natively, this is only when it was first interrupted.
+    pub began_ns: Option<u64>,
 }
 
 /// A call that is running with changed arguments.
@@ -36,6 +49,8 @@ pub struct Resumed {
     done: u64,
     /// For a transfer, the bytes that this go asked for.
     asked: u64,
+    pub expiry_ns: Option<u64>,
+    pub is_expired: bool,
 }
 
 /// When the relative timeout of the call that a thread is entering ends.
@@ -53,30 +68,38 @@ pub fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
 }
 
 impl Owed {
-    /// What a stopped thread is owed, if anything. `entered_ns` is the deadline that was noted as it entered the call.
-    pub fn of(thread: &Tracee, registers: &Registers, entered_ns: Option<u64>) -> Option<Self> {
+    /// What a stopped thread is owed, if anything.
+    pub fn of(thread: &Tracee, registers: &Registers, entry: Entry) -> Option<Self> {
         let (nr, args, result) = (registers.call()?, registers.args(), registers.result());
+        let expiry_ns = || Some(entry.began_ns?.saturating_add(socket_timeout_ns(thread, nr, &args)?));
         if result > 0 {
             let is_short =
                 rest_of_transfer(thread, nr, args, result as u64).is_some() && waits_for_all(thread, nr, &args);
-            return is_short.then_some(Self { deadline_ns: None, done: result as u64 });
+            return is_short.then(|| Self { deadline_ns: None, done: result as u64, expiry_ns: expiry_ns() });
         }
         let is_interrupted =
             is_restart(result) && result != -ERESTARTNOINTR || result == EINTR && nr != libc::SYS_close as u64;
         is_interrupted.then(|| {
             let deadline_ns = waits::timeout(nr, &args).and_then(|timeout| match timeout.form {
-                Form::Millis | Form::Timespec => entered_ns,
+                Form::Millis | Form::Timespec => entry.deadline_ns,
                 Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
             });
-            Self { deadline_ns, done: 0 }
+            Self { deadline_ns, done: 0, expiry_ns: expiry_ns() }
         })
+    }
+
+    /// The result of call `nr`, if its socket's timeout has ended.
+    pub fn expired(&self, nr: u64) -> Option<i64> {
+        let error = if nr == libc::SYS_connect as u64 { libc::EINPROGRESS } else { libc::EAGAIN };
+        let result = if self.done > 0 { self.done as i64 } else { -i64::from(error) };
+        (self.expiry_ns? <= monotonic_ns()).then_some(result)
     }
 
     /// Changes the call that the thread is entering into what is left of it.
     pub fn enter(self, thread: &Tracee) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
-        let mut resumed = Resumed { nr, args, done: self.done, asked: 0 };
+        let mut resumed = Resumed { nr, args, done: self.done, asked: 0, expiry_ns: self.expiry_ns, is_expired: false };
         if let (Some(deadline_ns), Some(timeout)) = (self.deadline_ns, waits::timeout(nr, &args)) {
             let (left_ns, arg) = (deadline_ns.saturating_sub(monotonic_ns()), &mut args[timeout.arg]);
             let (seconds, ns) = (left_ns / NS_PER_S, left_ns % NS_PER_S);
@@ -122,7 +145,7 @@ impl Resumed {
             registers.rax = -ERESTARTNOHAND as u64;
         }
         thread.set_registers(registers)?;
-        Ok(self.done > 0 && result as u64 == self.asked && Owed::of(thread, &registers, None).is_some())
+        Ok(self.done > 0 && result as u64 == self.asked && Owed::of(thread, &registers, Entry::default()).is_some())
     }
 }
 
@@ -183,7 +206,22 @@ fn waits_for_all(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
 }
 
 fn is_stream(tid: i32, descriptor: i32) -> bool {
-    let pid = Fields::of(tid, "status").map_or(0, |status| status.number("Tgid", 10) as i32);
-    let kind = |socket| rustix::net::sockopt::socket_type(socket) == Ok(rustix::net::SocketType::STREAM);
-    roam_os::sandbox::borrow_descriptor(pid, descriptor).is_ok_and(kind)
+    socket(tid, descriptor).is_some_and(|socket| sockopt::socket_type(socket) == Ok(rustix::net::SocketType::STREAM))
+}
+
+fn socket_timeout_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
+    let direction = match nr as i64 {
+        libc::SYS_read | libc::SYS_readv | libc::SYS_accept | libc::SYS_accept4 => Timeout::Recv,
+        libc::SYS_recvfrom | libc::SYS_recvmsg | libc::SYS_recvmmsg => Timeout::Recv,
+        libc::SYS_write | libc::SYS_writev | libc::SYS_connect | libc::SYS_sendfile => Timeout::Send,
+        libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => Timeout::Send,
+        _ => return None,
+    };
+    sockopt::socket_timeout(socket(thread.tid(), args[0] as i32)?, direction).ok()??.as_nanos().try_into().ok()
+}
+
+/// A duplicate of the descriptor, if it is a socket.
+fn socket(tid: i32, descriptor: i32) -> Option<OwnedFd> {
+    fs::metadata(format!("/proc/{tid}/fd/{descriptor}")).ok().filter(|file| file.file_type().is_socket())?;
+    roam_os::sandbox::borrow_descriptor(Fields::of(tid, "status").ok()?.number("Tgid", 10) as i32, descriptor).ok()
 }

@@ -52,7 +52,8 @@ impl Placing {
     pub fn fresh(&mut self) {
         (self.placed_by_user, self.patience, self.arrived) = (false, Duration::ZERO, Instant::now());
         self.plan();
-        if self.due.is_some_and(|due| due <= Instant::now()) {
+        if self.is_wanted_away() && self.record.host().is_none() {
+            self.due = Some(Instant::now());
             self.hold();
         }
     }

@@ -14,7 +14,7 @@ use roam_stub::layout::ZONE;
 use crate::script::Script;
 
 /// How a trait shows in `VmFlags`, and the `mmap` flag or the advice that brings it back.
-const TRAITS: [(Trait, &str, i32, i32); 8] = [
+const TRAITS: [(Trait, &str, i32, i32); 9] = [
     (Trait::GrowsDown, "gd", libc::MAP_GROWSDOWN, 0),
     (Trait::NoReserve, "nr", libc::MAP_NORESERVE, 0),
     (Trait::DontFork, "dc", 0, libc::MADV_DONTFORK),
@@ -23,6 +23,7 @@ const TRAITS: [(Trait, &str, i32, i32); 8] = [
     (Trait::DontDump, "dd", 0, libc::MADV_DONTDUMP),
     (Trait::HugePages, "hg", 0, libc::MADV_HUGEPAGE),
     (Trait::NoHugePages, "nh", 0, libc::MADV_NOHUGEPAGE),
+    (Trait::Locked, "lo", 0, 0),
 ];
 
 pub fn overlaps(one: &Range<u64>, other: &Range<u64>) -> bool {
@@ -119,6 +120,9 @@ fn advise(script: &mut Script, mapping: &Mapping) {
     for (_, advice) in traits_of(mapping).filter(|(_, advice)| *advice != 0) {
         // A kernel without huge pages refuses advice on them, which changes no answer.
         script.attempt(libc::SYS_madvise, &[start, len, advice as u64]);
+    }
+    if mapping.traits.contains(&Trait::Locked) {
+        script.call(libc::SYS_mlock2, &[start, len, libc::MLOCK_ONFAULT.into()]);
     }
 }
 

@@ -49,14 +49,15 @@ pub async fn restore(thread: &Tracee, image: &ThreadImage, mut script: Script) -
 
 /// Does what the kernel would on resuming a thread inside a restartable sequence. To be done before running any script,
 /// since that makes the kernel forget the sequence.
-pub fn abort_sequence(thread: &Tracee) -> io::Result<()> {
-    let Some([area, ..]) = thread.rseq()? else { return Ok(()) };
+pub fn abort_sequence(thread: &Tracee, rseq: Option<[u64; 3]>) -> io::Result<()> {
+    let Some([area, ..]) = rseq else { return Ok(()) };
     let [section] = thread.read_words(area + RSEQ_SECTION)?;
     if section != 0 {
         let ([_, start, len, abort], registers) = (thread.read_words(section)?, thread.registers()?);
         if registers.rip.wrapping_sub(start) < len {
             thread.set_registers(Registers { rip: abort, ..registers })?;
         }
+        thread.write_words(area + RSEQ_SECTION, &[0])?;
     }
     Ok(())
 }

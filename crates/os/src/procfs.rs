@@ -87,11 +87,22 @@ pub fn thread_cpu_ns(tid: i32) -> io::Result<u64> {
     text.split(' ').next().and_then(|ns| ns.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
-/// The soft limits, indexed by `RLIMIT_*`. Asking by `prlimit` would take a capability that root may lack.
-pub fn soft_limits(tid: i32) -> io::Result<Vec<u64>> {
+/// `u64::MAX` stands for no limit.
+pub struct Limit {
+    pub soft: u64,
+    pub hard: u64,
+}
+
+/// Asking by `prlimit` would take a capability that root may lack.
+pub fn limits<const N: usize>(tid: i32, resources: [u32; N]) -> io::Result<[Limit; N]> {
     const NAME_WIDTH: usize = 26;
-    let soft = |line: &str| line.get(NAME_WIDTH..)?.split(' ').next()?.parse().ok();
-    Ok(read(format!("/proc/{tid}/limits"))?.lines().skip(1).map(|line| soft(line).unwrap_or(u64::MAX)).collect())
+    let text = read(format!("/proc/{tid}/limits"))?;
+    Ok(resources.map(|resource| {
+        let line = text.lines().nth(1 + resource as usize).and_then(|line| line.get(NAME_WIDTH..));
+        let mut words = line.unwrap_or_default().split_whitespace();
+        let mut next = || words.next().and_then(|word| word.parse().ok()).unwrap_or(u64::MAX);
+        Limit { soft: next(), hard: next() }
+    }))
 }
 
 pub fn command_line(tid: i32) -> String {

@@ -68,6 +68,7 @@ pub enum Trait {
     DontDump,
     HugePages,
     NoHugePages,
+    Locked,
 }
 
 /// The kernel's own pages in a process. They stay as they are in the deputy, and a body gets stand-ins.

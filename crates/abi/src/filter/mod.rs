@@ -35,12 +35,13 @@ const NOTIFY: Decision = Decision::Verdict(SECCOMP_RET_USER_NOTIF);
 
 /// What the stub may call besides. A hostile guest can jump to the gate, so each of these must be harmless in a sandbox
 /// with an empty root, in which only read-only cached files are open.
-const GATE_CALLS: [u32; 12] = [
+const GATE_CALLS: [u32; 13] = [
     __NR_clock_gettime,
     __NR_mmap,
     __NR_munmap,
     __NR_mremap,
     __NR_msync,
+    __NR_mlock2,
     __NR_futex,
     __NR_close,
     __NR_recvmsg,

@@ -12,6 +12,7 @@ use roam_protocol::Pid;
 use roam_protocol::handoff::Custody;
 use roam_protocol::link::{Order, Outcome, Report};
 use roam_protocol::listing::EventKind;
+use roam_protocol::usage::Usage;
 
 use super::{Process, Thread};
 use crate::job::Job;
@@ -123,6 +124,7 @@ impl Process {
         process.record.facts.borrow_mut().stay = Some(stay);
         (process.custody, process.deputy) = (Custody::new(Some(body)), self.deputy.clone());
         process.placing.fresh();
+        process.cpu_watch.look_again();
         if let Err(error) = process.enlist_newborn(child, mask).await {
             process.stumble(&error);
         }
@@ -140,6 +142,11 @@ impl Process {
             self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
         }
         let was_deputy = self.thread(tid)?.desk.is_some();
+        let (mut used_away, before) = (
+            self.thread(former).map(|thread| thread.used_away).unwrap_or_default(),
+            self.record.facts.borrow().used_away,
+        );
+        let was_alone = self.threads.len() == 1;
         self.threads.retain(|_, thread| thread.group != tid);
         if was_deputy {
             tracee.set_options(tracer::OPTIONS)?;
@@ -147,19 +154,23 @@ impl Process {
         if tid == self.pid {
             self.threads.insert(tid, Thread::new(tracee.clone(), tid));
             self.end_body().await;
-            return self.begin_program(tracee);
+            // A body's last word is of its process alone, which is also its thread's only if it had no other.
+            if was_alone {
+                used_away += self.record.facts.borrow().used_away - before;
+            }
+            return self.begin_program(tracee, used_away);
         }
         let mut process = Process::new(&self.job, tid, Some(self.pid));
-        if let Err(error) = process.begin_program(tracee) {
+        if let Err(error) = process.begin_program(tracee, used_away) {
             process.stumble(&error);
         }
         process.spawn();
         self.take_back_memory(tid).await
     }
 
-    fn begin_program(&mut self, tracee: Tracee) -> anyhow::Result<()> {
+    fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.bell);
-        self.threads.insert(self.pid, Thread::new(tracee, self.pid));
+        self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.pinned, self.recall) = (None, None, None);
         self.record.facts.borrow_mut().why = None;
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));

@@ -92,6 +92,8 @@ impl Process {
             registers.set_args(args);
             thread.tracee.set_registers(registers)?;
             thread.owed = desk.remainder.take();
+        } else {
+            thread.entry.began_ns = Some(roam_os::clock::monotonic_ns());
         }
         self.job.totals.borrow_mut().calls_forwarded += u64::from(!is_resumed);
         self.placing.call_begun(is_resumed);
@@ -140,7 +142,7 @@ impl Process {
             }
             libc::SYS_setrlimit | libc::SYS_prlimit64 if self.threads[&tid].group == self.pid => {
                 self.order(Order::Limits(deputy::limits(&tracee)?));
-                self.recall_for(obstacles::cpu_limit(tid.0));
+                self.cpu_watch.look_again();
             }
             _ => {}
         }

@@ -47,7 +47,7 @@ impl Process {
         let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;
         for tid in self.tids() {
             let tracee = self.thread(tid)?.tracee.clone();
-            thread::abort_sequence(&tracee)?;
+            thread::abort_sequence(&tracee, tracee.rseq()?)?;
             step_out_of(&tracee, &vdso.range).await?;
         }
         let segment = self.job.post.segment_id().context("making mailboxes")?;
@@ -159,8 +159,9 @@ impl Process {
             captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
             thread::restore(&thread.tracee, captured, script).await?;
             thread.tracee.set_options(tracer::OPTIONS)?;
-            let wait = captured.wait.map(|wait| Owed { deadline_ns: wait.deadline_ns, done: 0 });
+            let wait = captured.wait.map(|wait| Owed { deadline_ns: wait.deadline_ns, ..Owed::default() });
             thread.owed = thread.desk.as_mut().and_then(|desk| desk.remainder.take()).or(wait);
+            thread.entry.began_ns = thread.entry.began_ns.filter(|_| thread.owed.is_some());
         }
         self.detach().await
     }
@@ -249,9 +250,9 @@ fn read_vdso(thread: &Tracee, regions: &[Region]) -> anyhow::Result<(u64, Vec<u8
 }
 
 pub(super) fn limits(thread: &Tracee) -> io::Result<Limits> {
-    let limits = procfs::soft_limits(thread.live_tid()?)?;
-    let soft = |resource| limits.get(resource as usize).copied().unwrap_or(u64::MAX);
-    Ok(Limits { stack: soft(libc::RLIMIT_STACK), data: soft(libc::RLIMIT_DATA), address_space: soft(libc::RLIMIT_AS) })
+    let resources = [libc::RLIMIT_STACK, libc::RLIMIT_DATA, libc::RLIMIT_AS];
+    let [stack, data, address_space] = procfs::limits(thread.live_tid()?, resources)?.map(|limit| limit.soft);
+    Ok(Limits { stack, data, address_space })
 }
 
 async fn start_serving(thread: &Tracee, desk: &Desk, mut script: Script) -> io::Result<()> {

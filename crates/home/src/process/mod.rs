@@ -4,6 +4,7 @@
 //! mail in the inbox, and all three ring the same bell.
 
 mod accounting;
+mod alarms;
 mod births;
 mod calls;
 mod deaths;
@@ -24,6 +25,7 @@ use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, Pid};
 use tokio::time::Instant;
 
+use self::alarms::CpuWatch;
 pub use self::births::{adopt_strays, seize_root};
 use self::deaths::Doom;
 use self::deputy::Deputy;
@@ -31,7 +33,7 @@ use self::moving::Recall;
 use crate::desk::Desk;
 use crate::hosts::Tenancy;
 use crate::job::Job;
-use crate::owed::{Owed, Resumed};
+use crate::owed::{Entry, Owed, Resumed};
 use crate::placing::Placing;
 use crate::record::{Mail, Record};
 
@@ -51,6 +53,7 @@ struct Process {
     recall: Option<Recall>,
     doom: Option<Doom>,
     placing: Placing,
+    cpu_watch: CpuWatch,
 }
 
 struct Thread {
@@ -61,8 +64,7 @@ struct Thread {
     parked: bool,
     owed: Option<Owed>,
     resumed: Option<Resumed>,
-    /// Noted as it entered its latest call with a timeout.
-    deadline_ns: Option<u64>,
+    entry: Entry,
     /// Its call asks for CPU time, so the answer needs correcting.
     asks_usage: bool,
     /// It came home to make its next call.
@@ -83,7 +85,7 @@ impl Thread {
             parked: false,
             owed: None,
             resumed: None,
-            deadline_ns: None,
+            entry: Entry::default(),
             asks_usage: false,
             has_errand: false,
             lent_to: None,
@@ -111,6 +113,7 @@ impl Process {
             pinned: None,
             recall: None,
             doom: None,
+            cpu_watch: CpuWatch::default(),
         }
     }
 
@@ -142,9 +145,10 @@ impl Process {
             }
         } else if self.placing.due.is_some_and(|due| due <= Instant::now()) {
             self.consider_moving().await
-        } else {
-            self.wait_for_bell(self.placing.due).await;
+        } else if self.wait_for_bell(self.next_alarm().into_iter().chain(self.placing.due).min()).await {
             Ok(())
+        } else {
+            Ok(self.on_alarm()?)
         }
     }
 

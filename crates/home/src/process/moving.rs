@@ -111,7 +111,10 @@ impl Process {
     fn refuse(&mut self, to: Option<NodeId>, reason: String, asked: bool) {
         self.placing.refused();
         let is_news = self.record.facts.borrow().why.as_ref() != Some(&reason);
-        if (asked || is_news) && self.threads.values().any(|thread| !thread.tracee.is_dying()) {
+        // A vfork or an errand is over in a moment, and a death needs no explaining.
+        let is_passing = self.pinned.is_none() && self.bond().is_some()
+            || self.threads.values().all(|thread| thread.tracee.is_dying());
+        if asked || is_news && !is_passing {
             let from = self.record.host().unwrap_or_else(|| self.job.home().clone());
             self.job.announce(EventKind::Refused, self.pid, Some(from), to, reason.clone());
         }
@@ -269,6 +272,7 @@ impl Process {
         let resident_bytes = self.record.resident_bytes();
         self.record.facts.borrow_mut().end_stay(Some(image.usage));
         self.recall = None;
+        self.cpu_watch.look_again();
         for captured in &image.threads {
             let Some(thread) = self.threads.get_mut(&captured.tid) else { continue };
             let desk = thread.desk.as_mut().context("no desk")?;

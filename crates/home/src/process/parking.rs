@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use roam_abi::cpu::Registers;
 use roam_image::interrupted::is_restart;
+use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::link::Order;
@@ -25,14 +26,18 @@ impl Process {
         let registers = thread.tracee.registers()?;
         if let Some(nr) = registers.call() {
             let is_idling = thread.desk.is_some() && registers.rip != code::served();
-            let owed = Owed::of(&thread.tracee, &registers, thread.deadline_ns);
+            thread.entry.began_ns.get_or_insert_with(monotonic_ns);
+            let owed = Owed::of(&thread.tracee, &registers, thread.entry).filter(|_| !is_idling);
             let is_undone = owed.is_some() || is_restart(registers.result());
             thread.tracee.set_registers(if is_undone {
                 registers.before_call(nr)
             } else {
                 registers.outside_call()
             })?;
-            thread.owed = owed.filter(|_| !is_idling);
+            thread.owed = owed;
+        }
+        if thread.owed.is_none() && thread.desk.is_none() {
+            thread.entry.began_ns = None;
         }
         thread.parked = true;
         Ok(())
@@ -95,12 +100,16 @@ impl Process {
             return Ok(());
         }
         thread.parked = false;
-        if thread.owed.is_some() {
-            return self.reenter(tid).await;
+        if let Some(owed) = thread.owed {
+            let registers = thread.tracee.registers()?;
+            let Some(result) = owed.expired(registers.rax) else { return self.reenter(tid).await };
+            thread.tracee.set_registers(registers.after_call(result))?;
+            (thread.owed, thread.entry.began_ns, thread.has_errand) = (None, None, false);
         }
         if is_held && thread.desk.is_none() {
             // Asleep in a call rather than in a ptrace stop, it is listed and takes signals as usual.
             let site = deputy::call_site(&thread.tracee).context("holding it")?;
+            roam_image::thread::abort_sequence(&thread.tracee, thread.tracee.rseq()?)?;
             let registers = *thread.resting.insert(thread.tracee.registers()?);
             thread.tracee.set_registers(Registers { rax: libc::SYS_pause as u64, ..registers.at(site) })?;
         }
@@ -139,7 +148,7 @@ impl Process {
         }
         tracee.set_mask(mask)?;
         let owed = thread.owed.take().unwrap_or_default();
-        thread.deadline_ns = owed.deadline_ns.or_else(|| {
+        thread.entry.deadline_ns = owed.deadline_ns.or_else(|| {
             let registers = tracee.registers().ok()?;
             crate::owed::deadline_ns(&tracee, registers.orig_rax, &registers.args())
         });

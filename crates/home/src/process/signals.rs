@@ -74,7 +74,7 @@ impl Process {
             script.run(&tracee).await?;
             let signals = deliver_pending(&tracee, self.desk(tid)?, Vec::new()).await?;
             self.send_signals(tid, signals)?;
-        } else if procfs::soft_limits(tid.0)?.get(libc::RLIMIT_CORE as usize) == Some(&0) {
+        } else if procfs::limits(tid.0, [libc::RLIMIT_CORE])?[0].soft == 0 {
             self.doom = Some(Doom(group, signal));
         } else {
             self.recall = Some(Recall { reason: "it is about to dump core".to_owned(), errand: None });

@@ -8,7 +8,7 @@ use roam_protocol::Pid;
 use roam_stub::code;
 
 use super::{Process, accounting};
-use crate::owed::{self, Owed};
+use crate::owed::{self, Entry, Owed};
 
 impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
@@ -40,7 +40,7 @@ impl Process {
         let tracee = thread.tracee.clone();
         disguise_cpu_timer(&tracee, signal)?;
         // If no handler runs, the call has to go on as if it had never been woken. The trap will tell.
-        if Owed::of(&tracee, &tracee.registers()?, thread.deadline_ns).is_some() {
+        if Owed::of(&tracee, &tracee.registers()?, Entry::default()).is_some() {
             tracee.interrupt()?;
         }
         if is_held && Fields::of(tid.0, "status")?.number("SigCgt", 16) & roam_abi::cpu::signal_bit(signal) != 0 {
@@ -64,7 +64,7 @@ impl Process {
         } else if nr == filter::HALT_CALL as u64 && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         } else if thread.resumed.is_none() {
-            thread.deadline_ns = owed::deadline_ns(&thread.tracee, nr, &args);
+            thread.entry.deadline_ns = owed::deadline_ns(&thread.tracee, nr, &args);
         }
         self.proceed(tid, 0)
     }
@@ -72,16 +72,19 @@ impl Process {
     fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         thread.has_errand = false;
-        let goes_on = thread.resumed.take().map_or(Ok(false), |resumed| resumed.leave(&thread.tracee))?;
-        if goes_on {
+        let resumed = thread.resumed.take();
+        let is_expired = resumed.as_ref().is_some_and(|resumed| resumed.is_expired);
+        if resumed.map_or(Ok(false), |resumed| resumed.leave(&thread.tracee))? || is_expired {
             thread.tracee.interrupt()?;
         }
         let tracee = thread.tracee.clone();
         if std::mem::take(&mut thread.asks_usage) {
             self.correct_usage(tid)?;
         }
-        // A trap would come before the signal that cut the call short, and the signal would never be taken.
-        if !self.halting && Owed::of(&tracee, &tracee.registers()?, None).is_some() {
+        if Owed::of(&tracee, &tracee.registers()?, Entry::default()).is_none() {
+            self.thread(tid)?.entry.began_ns = None;
+        } else if !self.halting {
+            // A trap would come before the signal that cut the call short, and the signal would never be taken.
             return Ok(tracee.resume(0)?);
         }
         self.proceed(tid, 0)
@@ -105,7 +108,8 @@ impl Process {
 
 /// A CPU timer that expired on a host is raised by the keeper, but the program must see it come from the kernel.
 pub(super) fn disguise_cpu_timer(thread: &roam_os::tracee::Tracee, signal: i32) -> std::io::Result<()> {
-    if matches!(signal, libc::SIGVTALRM | libc::SIGPROF) && thread.signal_info()?.sender() == std::process::id() as i32
+    if matches!(signal, libc::SIGVTALRM | libc::SIGPROF | libc::SIGXCPU)
+        && thread.signal_info()?.sender() == std::process::id() as i32
     {
         thread.set_signal_info(SignalInfo::from_kernel(signal))?;
     }

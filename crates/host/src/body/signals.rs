@@ -96,9 +96,10 @@ impl Body {
         }
     }
 
-    /// No frame and no image may point into the stub, which is not there at home.
+    /// No frame and no image may point into a restartable sequence, or into the stub, which is not there at home.
     pub(super) fn leave_stub(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
+        roam_image::thread::abort_sequence(&tracee, self.thread(tid)?.rseq)?;
         let undone = vdso::undo(tracee.registers()?, self.vdso.code, &self.vdso.entries, |at| tracee.read_words(at))?;
         Ok(tracee.set_registers(undone)?)
     }
