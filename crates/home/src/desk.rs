@@ -15,7 +15,7 @@ use roam_stub::code;
 use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE};
 
 use crate::mailbox::Mailbox;
-use crate::owed::Owed;
+use crate::owed::Remainder;
 
 /// Scratch memory starts with two stacks, each with room for one signal frame: see `process::signals`.
 const STACK_BYTES: u64 = 16 << 10;
@@ -33,7 +33,7 @@ pub struct Desk {
     pub waiting: Option<Call>,
     /// What is left of a call that a move interrupted. The body will make it again, and until then the thread stays
     /// parked, so that a signal finds it still inside the call.
-    pub remainder: Option<Owed>,
+    pub remainder: Option<Remainder>,
     pub told_stopped: bool,
     /// Signal deliveries in a row that left the program no further on.
     pub stuck: u32,

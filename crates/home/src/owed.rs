@@ -149,6 +149,31 @@ impl Resumed {
     }
 }
 
+/// What is owed, on its way between a process and its deputy, who make the same call with different buffers.
+pub struct Remainder {
+    owed: Owed,
+    /// What a read has received so far.
+    received: Vec<u8>,
+}
+
+impl Remainder {
+    /// From a thread that is wound back to before the call.
+    pub fn take(owed: Owed, thread: &Tracee) -> io::Result<Self> {
+        let received = read_buffer(&thread.registers()?).map(|buffer| thread.read(buffer, owed.done as usize));
+        Ok(Self { owed, received: received.transpose()?.unwrap_or_default() })
+    }
+
+    /// To a thread that is about to make the call.
+    pub fn give(self, thread: &Tracee) -> io::Result<Owed> {
+        read_buffer(&thread.registers()?).inspect(|buffer| drop(thread.write(*buffer, &self.received)));
+        Ok(self.owed)
+    }
+}
+
+fn read_buffer(before_call: &Registers) -> Option<u64> {
+    matches!(before_call.rax as i64, libc::SYS_read | libc::SYS_recvfrom).then_some(before_call.rsi)
+}
+
 struct Rest {
     nr: i64,
     args: [u64; 6],

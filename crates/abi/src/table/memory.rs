@@ -59,7 +59,7 @@ calls! {
     25 mremap => runner(Duty::Remap),
     26 msync => both(Duty::Sync, &[Int, Int, Int]),
     28 madvise => MADVISE,
-    27 mincore => PLACES,
+    27 mincore => BODY,
     216 remap_file_pages => home("rearranges a shared mapping"),
     462 mseal => pin("forbids unmapping the process's memory"),
     447 memfd_secret => pin("makes memory that no other process can read"),

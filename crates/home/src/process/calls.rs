@@ -91,7 +91,7 @@ impl Process {
             let mut registers = Registers { rax: nr, rip: code::serving(), ..desk.idle(thread.tracee.registers()?) };
             registers.set_args(args);
             thread.tracee.set_registers(registers)?;
-            thread.owed = desk.remainder.take();
+            thread.owed = desk.remainder.take().map(|rest| rest.give(&thread.tracee)).transpose()?;
         } else {
             thread.entry.began_ns = Some(roam_os::clock::monotonic_ns());
         }

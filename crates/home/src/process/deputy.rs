@@ -22,7 +22,7 @@ use roam_stub::vdso;
 use super::{Process, accounting};
 use crate::desk::Desk;
 use crate::obstacles;
-use crate::owed::Owed;
+use crate::owed::{Owed, Remainder};
 
 const SHM_EXEC: u64 = 0o100000;
 /// Far more than a vDSO function takes, even if the clock ticks in its middle.
@@ -102,7 +102,8 @@ impl Process {
         for captured in &image.threads {
             let thread = self.thread(captured.tid)?;
             let (desk, mut script) = (thread.desk.as_mut().context("no desk")?, Script::default());
-            desk.remainder = thread.owed.take().filter(|_| captured.wait.is_none());
+            let owed = thread.owed.take().filter(|_| captured.wait.is_none());
+            desk.remainder = owed.map(|owed| Remainder::take(owed, &thread.tracee)).transpose()?;
             captured.rseq.inspect(|rseq| thread::unregister_rseq(&mut script, *rseq));
             start_serving(&thread.tracee, desk, script).await?;
         }
@@ -160,7 +161,8 @@ impl Process {
             thread::restore(&thread.tracee, captured, script).await?;
             thread.tracee.set_options(tracer::OPTIONS)?;
             let wait = captured.wait.map(|wait| Owed { deadline_ns: wait.deadline_ns, ..Owed::default() });
-            thread.owed = thread.desk.as_mut().and_then(|desk| desk.remainder.take()).or(wait);
+            let remainder = thread.desk.as_mut().and_then(|desk| desk.remainder.take());
+            thread.owed = remainder.map(|rest| rest.give(&thread.tracee)).transpose()?.or(wait);
             thread.entry.began_ns = thread.entry.began_ns.filter(|_| thread.owed.is_some());
         }
         self.detach().await

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::{Process, deputy};
 use crate::desk::Progress;
 use crate::hosts::Seat;
-use crate::owed::Owed;
+use crate::owed::{Owed, Remainder};
 use crate::record::{Mail, MoveOrder, Stay};
 
 /// How long a body waits before it asks again for a return that failed.
@@ -180,8 +180,10 @@ impl Process {
             let thread = self.thread(tid)?;
             let Some(desk) = &mut thread.desk else { continue };
             let progress = desk.progress(&thread.tracee.registers()?);
+            if let Some(owed) = thread.owed.take() {
+                desk.remainder = Some(Remainder::take(owed, &thread.tracee)?);
+            }
             desk.reset(&thread.tracee)?;
-            desk.remainder = thread.owed.take().or(desk.remainder);
             desk.waiting = None;
             match progress {
                 Progress::Done(result) if desk.in_hand.is_some() => self.finish(tid, result, Vec::new()).await?,
