@@ -11,6 +11,7 @@ use roam_protocol::image::ProcessState;
 use crate::script::Script;
 
 const CPU_TIMERS: [u64; 2] = [libc::ITIMER_VIRTUAL as u64, libc::ITIMER_PROF as u64];
+const US_PER_S: u64 = 1_000_000;
 const MEMBARRIER_GET_REGISTRATIONS: u64 = 1 << 9;
 /// The fields of /proc/PID/stat that make up the bounds. It has none for the end of the heap.
 const BOUNDS: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
@@ -47,8 +48,14 @@ pub fn restore(script: &mut Script, state: &ProcessState) {
 }
 
 pub fn set_cpu_timers(script: &mut Script, values: &[[u64; 4]; 2]) {
-    for (timer, value) in CPU_TIMERS.into_iter().zip(values) {
-        let value = script.data(value);
+    // The kernel adds a tick to whatever it is given, which would add up over many moves.
+    let tick_us = roam_os::clock::resolution_ns(libc::CLOCK_MONOTONIC_COARSE) / 1000;
+    for (timer, &[interval_s, interval_us, left_s, left_us]) in CPU_TIMERS.into_iter().zip(values) {
+        let left_us = match left_s.saturating_mul(US_PER_S).saturating_add(left_us) {
+            0 => 0,
+            left_us => left_us.saturating_sub(tick_us).max(1),
+        };
+        let value = script.data(&[interval_s, interval_us, left_us / US_PER_S, left_us % US_PER_S]);
         script.call(libc::SYS_setitimer, &[timer, value]);
     }
 }

@@ -61,7 +61,7 @@ impl Process {
             self.pinned = Some(format!("it called {}, which {reason}", table::name(nr)));
         } else if accounting::asks_usage(nr, &args) {
             thread.asks_usage = true;
-        } else if nr == filter::HALT_CALL as u64 && registers.rip == code::halted() {
+        } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         } else if thread.resumed.is_none() {
             thread.entry.deadline_ns = owed::deadline_ns(&thread.tracee, nr, &args);
