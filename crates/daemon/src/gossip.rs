@@ -11,9 +11,9 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use roam_net::seal::{self, Seal};
-use roam_protocol::listing::{NodeRow, NodeState};
-use roam_protocol::placement::Report;
-use roam_protocol::{NodeId, Peer};
+use roam_protocol::local::Advice;
+use roam_protocol::placement::{Allowance, Report};
+use roam_protocol::{JobKey, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
@@ -31,16 +31,13 @@ const ROUND: Duration = Duration::from_millis(500);
 const FIRST_ROUND: Duration = Duration::from_millis(50);
 /// Every so many rounds a node calls on one that it has lost, in case a cut has healed.
 const ROUNDS_PER_CALL: u64 = 3;
-/// A listing asks this many nodes for a fresh report, and waits so long for them.
-const POLL_LIMIT: usize = 128;
 const POLL_TIMEOUT: Duration = Duration::from_millis(200);
-/// A daemon younger than this may not have heard of a node yet.
-const YOUTH: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 enum Datagram {
     Swim(Vec<u8>),
     Hints(Hints),
+    Allowance { host: NodeId, key: JobKey, allowance: Allowance },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -160,14 +157,16 @@ impl Daemon {
     }
 
     /// Sends this node's report and, with `hearsay`, as many others as fit.
-    pub fn send_hints(&self, to: SocketAddr, answer_wanted: bool, hearsay: bool) {
+    fn send_hints(&self, to: SocketAddr, answer_wanted: bool, hearsay: bool) {
         let reports = vec![self.own_report()];
         let members = self.gossip.members.borrow();
         let mut hints =
             Hints { from: members.own().clone(), to, members: members.count_up() as u32, answer_wanted, reports };
         if hearsay {
             let used_bytes = postcard::to_stdvec(&hints).map_or(0, |bytes| bytes.len()) + 2;
-            hints.reports.extend(self.placing.digest(DATAGRAM_BYTES.saturating_sub(used_bytes)));
+            hints
+                .reports
+                .extend(self.placing.placer.borrow_mut().board.digest(DATAGRAM_BYTES.saturating_sub(used_bytes)));
         }
         self.gossip.send(to, &Datagram::Hints(hints));
     }
@@ -177,6 +176,9 @@ impl Daemon {
             Some(Datagram::Swim(packet)) => self.gossip.members.borrow_mut().receive(&packet),
             Some(Datagram::Hints(hints)) if hints.from.node != *self.node() => self.receive_hints(hints),
             Some(Datagram::Hints(_)) => {}
+            Some(Datagram::Allowance { host, key, allowance }) => {
+                self.advise(key, Advice::Allowance(host, allowance));
+            }
             None => tracing::debug!("a datagram was not from this cluster"),
         }
     }
@@ -206,55 +208,32 @@ impl Daemon {
         self.gossip.heard.notify_waiters();
     }
 
-    /// Where a node is, or last was.
-    pub async fn find_member(&self, node: &NodeId) -> Result<Peer, String> {
-        loop {
-            if let Some(known) = self.gossip.members.borrow().get(node) {
-                return Ok(known.member.peer());
-            }
-            if self.now() > YOUTH {
-                return Err(format!("unknown node {node}; `roam nodes` lists those that there are"));
-            }
-            sleep(FIRST_ROUND).await;
-        }
-    }
-
-    /// The rows of `roam nodes`. Gossip is seconds old, so the nodes heard from longest ago are asked first.
-    pub async fn nodes(&self) -> Vec<NodeRow> {
-        let mut up: Vec<Member> = self.gossip.members.borrow().up().cloned().collect();
-        let heard = self.placing.times_heard();
-        up.sort_by_key(|member| heard.get(&member.node));
-        up.truncate(POLL_LIMIT);
-        up.iter().for_each(|member| self.send_hints(member.address, true, false));
-        self.gossip.polled.replace(up.into_iter().map(|member| member.node).collect());
+    /// Asks nodes for their reports, and waits a moment for them.
+    pub async fn poll_members(&self, members: Vec<Member>) {
+        members.iter().for_each(|member| self.send_hints(member.address, true, false));
+        self.gossip.polled.replace(members.into_iter().map(|member| member.node).collect());
         let answered = async {
             while !self.gossip.polled.borrow().is_empty() {
                 self.gossip.heard.notified().await;
             }
         };
         let _ = timeout(POLL_TIMEOUT, answered).await;
-
-        self.own_report();
-        let members = self.gossip.members.borrow();
-        let all = members.others().map(|known| (&known.member, known.up)).chain([(members.own(), true)]);
-        let mut rows: Vec<NodeRow> =
-            all.map(|(member, up)| row(member, up, self.node(), self.placing.report_of(&member.node))).collect();
-        // n2 comes before n10.
-        rows.sort_by_key(|row| (row.name.0.len(), row.name.clone()));
-        rows
     }
-}
 
-fn row(member: &Member, up: bool, own: &NodeId, report: Option<Report>) -> NodeRow {
-    let (name, address, this_node) = (member.node.clone(), member.address, member.node == *own);
-    match report {
-        Some(Report { state, slots, load, guests, free_memory_bytes, .. }) if up => {
-            NodeRow { name, address, state, slots, load, guests, free_memory_bytes, this_node }
+    pub fn send_report(&self, to: &NodeId) {
+        if let Some(address) = self.address_of(to) {
+            self.send_hints(address, false, false);
         }
-        _ => {
-            let state = if up { NodeState::Up } else { NodeState::Down };
-            NodeRow { name, address, state, slots: 0, load: 0.0, guests: 0, free_memory_bytes: 0, this_node }
+    }
+
+    pub fn send_allowance(&self, home: &NodeId, key: JobKey, allowance: Allowance) {
+        if let Some(address) = self.address_of(home) {
+            self.gossip.send(address, &Datagram::Allowance { host: self.node().clone(), key, allowance });
         }
+    }
+
+    fn address_of(&self, node: &NodeId) -> Option<SocketAddr> {
+        self.gossip.members.borrow().get(node).map(|known| known.member.address)
     }
 }
 

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_protocol::listing::JobRow;
-use roam_protocol::local::{Answer, FromKeeper, KeeperSpec, Question, RunOptions, ToKeeper};
+use roam_protocol::local::{Advice, Answer, FromKeeper, KeeperSpec, Question, RunOptions, ToKeeper};
 use roam_protocol::{JobKey, Pid};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -34,10 +34,6 @@ struct Keeper {
 }
 
 impl Keepers {
-    pub fn is_empty(&self) -> bool {
-        self.connected.is_empty()
-    }
-
     pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
     }
@@ -62,6 +58,8 @@ impl Daemon {
             user: caller.user_name(),
             command,
             options,
+            automatic: !self.settings.manual,
+            room: self.placing.placer.borrow().first_room(),
         };
         let mut child = spawn::start("keeper", &spec).map_err(|error| format!("{error:#}"))?;
         let (seized, mut outcome) = oneshot::channel();
@@ -74,6 +72,12 @@ impl Daemon {
         };
         self.keepers.borrow_mut().starting.remove(&spec.key);
         outcome.unwrap_or_else(|| Err("the job's keeper ended as it started; the daemon's log says why".into()))
+    }
+
+    /// Returns whether the keeper will get it. One that is far behind has no use for more advice.
+    pub fn advise(&self, key: JobKey, advice: Advice) -> bool {
+        let keepers = self.keepers.borrow();
+        keepers.connected.get(&key).is_some_and(|keeper| keeper.outbox.try_send(ToKeeper::Advice(advice)).is_ok())
     }
 
     /// The answer, unless the keeper ends first.
@@ -113,11 +117,12 @@ impl Daemon {
         let ended = loop {
             match reader.recv(MESSAGE_LIMIT_BYTES).await {
                 Ok((FromKeeper::Finished(row), _)) => break Ok(row),
-                Ok((message, _)) => self.hear_keeper(spec.key, message, &outbox),
+                Ok((message, _)) => self.hear_keeper(&spec, message, &outbox),
                 Err(error) => break Err(error),
             }
         };
         writing.abort();
+        self.placing.tell(|placer| placer.end_job(spec.key));
         let keeper = self.keepers.borrow_mut().connected.remove(&spec.key);
         match (ended, keeper) {
             (Ok(row), _) => self.history.borrow_mut().finish(row),
@@ -130,7 +135,8 @@ impl Daemon {
         Ok(())
     }
 
-    fn hear_keeper(self: &Rc<Self>, key: JobKey, message: FromKeeper, outbox: &mpsc::Sender<ToKeeper>) {
+    fn hear_keeper(self: &Rc<Self>, job: &KeeperSpec, message: FromKeeper, outbox: &mpsc::Sender<ToKeeper>) {
+        let key = job.key;
         match message {
             FromKeeper::Seized(outcome) => {
                 if let Some(waiting) = self.keepers.borrow_mut().starting.remove(&key) {
@@ -144,6 +150,7 @@ impl Daemon {
                     let _ = outbox.send(ToKeeper::Reserved { id, grant }).await;
                 });
             }
+            FromKeeper::Need(need) => self.set_need(job, need),
             FromKeeper::Release(grant) => self.release(key, grant),
             FromKeeper::Event(event) => self.history.borrow_mut().record(event),
             FromKeeper::Answer { id, answer } => {

@@ -9,8 +9,10 @@ mod history;
 mod keepers;
 mod machine;
 mod members;
+mod nodes;
 mod peers;
 mod placing;
+mod reservations;
 mod runners;
 mod server;
 mod settings;
@@ -89,8 +91,8 @@ async fn serve(settings: Settings) -> Result<()> {
     tracing::info!(%node, address = %daemon.gossip.members.borrow().own().address, "the daemon is up");
 
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    daemon.measure();
-    spawn_local(daemon.clone().watch_load());
+    daemon.measure(0);
+    spawn_local(daemon.clone().place());
     spawn_local(daemon.clone().gossip());
     spawn_local(daemon.clone().serve(listeners));
     tokio::select! {

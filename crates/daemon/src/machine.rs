@@ -2,29 +2,26 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roam_os::cgroup::Cgroup;
-use roam_protocol::placement::GuestSample;
+use roam_protocol::placement::{GuestSample, Limits, NodeSample};
 
 use crate::Settings;
 
 /// Without a setting, this part of the memory is kept free for the owner.
 const RESERVE_DIVISOR: u64 = 8;
-/// The time over which the node's own load is averaged.
-const SMOOTHING: Duration = Duration::from_millis(300);
 
 pub struct Machine {
-    pub slots: u32,
-    pub guest_limit_bytes: u64,
-    reserve_bytes: u64,
+    pub limits: Limits,
     /// All that this node can see of the machine, and its limit if it has one.
     whole: Cgroup,
     whole_limit_bytes: Option<u64>,
     guests: Cgroup,
-    own_load: f32,
+    /// A cgroup that confines programs, guests or not, to a fraction of a core; and that fraction, which is then a slot.
+    confinement: Option<(Cgroup, f64)>,
     /// When the node's own CPU time was last read, and what it was.
     last: Option<(Duration, Duration)>,
     /// The CPU time of the daemon and each runner at that time.
@@ -50,24 +47,23 @@ impl Machine {
         let limits = [own.memory_limit().ok().flatten(), settings.memory.map(|size| size.0)];
         let total_bytes = limits.into_iter().flatten().fold(meminfo("MemTotal:"), u64::min);
         let reserve_bytes = settings.reserve.map_or(total_bytes / RESERVE_DIVISOR, |size| size.0);
-        let guest_limit_bytes = total_bytes.saturating_sub(reserve_bytes);
+        let cores = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let limits = Limits { slots: settings.slots.unwrap_or_else(cores).max(1), total_bytes, reserve_bytes };
 
         let guests = own.child(settings.guests_cgroup());
         guests.create().context("making the guests' cgroup")?;
-        for limited in [guests.set_idle(), guests.set_memory_limit(guest_limit_bytes)] {
+        for limited in [guests.set_idle(), guests.set_memory_limit(limits.guest_bytes())] {
             if let Err(error) = limited {
                 tracing::warn!(%error, "guests may get in the way of this node's owner");
             }
         }
-        let cores = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let programs = own.child(settings.guests_cgroup().parent().unwrap_or(Path::new("")));
         Ok(Machine {
-            slots: settings.slots.unwrap_or_else(cores).max(1),
-            guest_limit_bytes,
-            reserve_bytes,
+            limits,
+            confinement: programs.cpu_share().filter(|&share| share < 1.0).map(|share| (programs, share)),
             whole_limit_bytes: whole.memory_limit().ok().flatten(),
             whole,
             guests,
-            own_load: 0.0,
             last: None,
             servants: HashMap::new(),
             bodies: HashMap::new(),
@@ -78,30 +74,31 @@ impl Machine {
         self.guests.join_files()
     }
 
-    pub fn guest_bytes(&self) -> u64 {
-        self.guests.memory_used().unwrap_or(0)
-    }
+    pub fn sample(&mut self, now: Duration, runners: impl Iterator<Item = i32>) -> NodeSample {
+        let cpu_time = |cgroup: &Cgroup| cgroup.cpu_time().unwrap_or_default();
+        let serving = if self.confinement.is_none() { self.time_serving(runners) } else { Duration::ZERO };
+        let (programs, speed) =
+            self.confinement.as_ref().map_or((&self.whole, 1.0), |(cgroup, share)| (cgroup, *share));
+        let own_time = cpu_time(programs).saturating_sub(cpu_time(&self.guests));
+        let (then, own_time_then) = self.last.replace((now, own_time)).unwrap_or((now, own_time));
+        let (interval, used) = (now - then, own_time.saturating_sub(own_time_then + serving));
 
-    /// What is free beyond the owner's reserve.
-    pub fn unreserved_bytes(&self) -> i64 {
         let within_limit =
             self.whole_limit_bytes.map(|limit| limit.saturating_sub(self.whole.memory_used().unwrap_or(0)));
-        meminfo("MemAvailable:").min(within_limit.unwrap_or(u64::MAX)) as i64 - self.reserve_bytes as i64
+        NodeSample {
+            interval,
+            own_load: if interval.is_zero() { 0.0 } else { used.div_duration_f32(interval) / speed as f32 },
+            guest_bytes: self.guests.memory_used().unwrap_or(0),
+            available_bytes: meminfo("MemAvailable:").min(within_limit.unwrap_or(u64::MAX)),
+        }
     }
 
-    /// The cores lately used by all but the guests, the daemon and the runners.
-    pub fn own_load(&mut self, now: Duration, runners: impl Iterator<Item = i32>) -> f32 {
-        let cpu_time = |cgroup: &Cgroup| cgroup.cpu_time().unwrap_or_default();
-        let own_time = cpu_time(&self.whole).saturating_sub(cpu_time(&self.guests));
+    /// The CPU time that the daemon and the runners have used since the last call.
+    fn time_serving(&mut self, runners: impl Iterator<Item = i32>) -> Duration {
         let servants = runners.chain([std::process::id() as i32]).filter_map(|pid| Some((pid, activity(pid)?.running)));
         let before = std::mem::replace(&mut self.servants, servants.collect());
         let since = |(pid, time): (&i32, &Duration)| time.saturating_sub(before.get(pid).copied().unwrap_or_default());
-        let serving: Duration = self.servants.iter().map(since).sum();
-        if let Some((then, own_time_then)) = self.last.replace((now, own_time)).filter(|(then, _)| *then < now) {
-            let load = own_time.saturating_sub(own_time_then + serving).div_duration_f32(now - then);
-            self.own_load += (load - self.own_load) * (now - then).div_duration_f32(SMOOTHING).min(1.0);
-        }
-        self.own_load
+        self.servants.iter().map(since).sum()
     }
 
     /// What a body has done since it was last sampled. The first time there is nothing to say.

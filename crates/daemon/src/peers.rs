@@ -99,11 +99,13 @@ impl Daemon {
                     Response::Reserved(self.grant(&node, ask).await, self.own_report())
                 }
                 Request::Release(key, reservation) => {
-                    self.released(&node, key, reservation);
+                    self.settle(&node, key, reservation);
                     Response::Released
                 }
                 Request::Members => {
-                    Response::Members(self.gossip.members.borrow().up().cloned().collect(), self.placing.reports())
+                    let reports =
+                        self.placing.placer.borrow().board.reports().map(|(report, _)| report.clone()).collect();
+                    Response::Members(self.gossip.members.borrow().up().cloned().collect(), reports)
                 }
             };
             timeout(IDLE_LIFE, frame::write(&mut stream, &response)).await??;

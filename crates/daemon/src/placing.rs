@@ -1,206 +1,142 @@
-//! The daemon's side of placement: it feeds measurements to the logic in `protocol`, and carries out its decisions.
+//! The daemon's side of placement: it feeds measurements and messages to the [`Placer`], and carries out its steps.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rand::seq::SliceRandom;
-use roam_net::link::JobTag;
-use roam_protocol::local::{Grant, Guest};
-use roam_protocol::placement::{Ask, Board, Claim, Ledger, NodeSample, Refusal, Report};
-use roam_protocol::{JobKey, NodeId, Peer};
+use roam_protocol::local::{Advice, Grant, Guest, KeeperSpec};
+use roam_protocol::placement::{Ask, Need, Offer, Placer, Refusal, Report, Step};
+use roam_protocol::{JobKey, NodeId};
+use tokio::sync::Notify;
 use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep_until};
 
 use crate::machine::Machine;
-use crate::peers::{Request, Response};
 use crate::{Daemon, Settings};
 
-const TICK: Duration = Duration::from_millis(500);
-const PATIENCE: Duration = Duration::from_secs(8);
-/// A node that is thought to be down is asked all the same, since it may just have come back.
-const PATIENCE_IF_DOWN: Duration = Duration::from_secs(2);
-/// How many nodes are tried when any will do.
-const TRIES: usize = 8;
+/// With more guests than this, they are sampled less often than every tick.
+const GUESTS_PER_TICK: u64 = 24;
 
 pub struct Placing {
+    pub placer: RefCell<Placer>,
     machine: RefCell<Machine>,
-    ledger: RefCell<Ledger>,
-    board: RefCell<Board>,
-    generation: u64,
+    /// The placer has been told something, and may have steps to take.
+    stirred: Notify,
 }
 
 impl Placing {
-    pub fn new(settings: &Settings, _node: &NodeId, generation: u64, draining: bool) -> Result<Placing> {
+    pub fn new(settings: &Settings, node: &NodeId, generation: u64, draining: bool) -> Result<Placing> {
         let cache = settings.cache();
         std::fs::create_dir_all(&cache).with_context(|| format!("making {}", cache.display()))?;
         let machine = Machine::new(settings)?;
-        let mut ledger = Ledger::new(machine.slots, machine.guest_limit_bytes, generation << 10);
-        ledger.set_draining(draining);
-        Ok(Placing { machine: machine.into(), ledger: ledger.into(), board: RefCell::default(), generation })
+        let seed = u64::from_le_bytes(roam_net::random_bytes());
+        let mut placer = Placer::new(node.clone(), machine.limits, generation, seed);
+        placer.ledger.set_draining(draining);
+        Ok(Placing { placer: placer.into(), machine: machine.into(), stirred: Notify::new() })
     }
 
     pub fn guest_cgroup_files(&self) -> Vec<PathBuf> {
         self.machine.borrow().guest_cgroup_files()
     }
 
-    /// The job with this tag and its home, if it has guests or reservations here.
-    pub fn tenant(&self, tag: JobTag) -> Option<(JobKey, NodeId)> {
-        self.ledger.borrow().tenants().find(|(key, _)| JobTag::from(*key) == tag).map(|(key, home)| (key, home.clone()))
-    }
-
-    pub fn digest(&self, room_bytes: usize) -> Vec<Report> {
-        self.board.borrow_mut().digest(room_bytes)
-    }
-
-    pub fn reports(&self) -> Vec<Report> {
-        self.board.borrow().reports().map(|(report, _)| report.clone()).collect()
-    }
-
-    pub fn report_of(&self, node: &NodeId) -> Option<Report> {
-        self.board.borrow().get(node).cloned()
-    }
-
-    pub fn times_heard(&self) -> HashMap<NodeId, Duration> {
-        self.board.borrow().reports().map(|(report, heard)| (report.node.clone(), heard)).collect()
+    /// Tells the placer something. Its steps follow when the daemon has dealt with all else that has arrived.
+    pub fn tell<T>(&self, news: impl FnOnce(&mut Placer) -> T) -> T {
+        self.stirred.notify_one();
+        news(&mut self.placer.borrow_mut())
     }
 }
 
 impl Daemon {
-    pub async fn watch_load(self: Rc<Self>) {
+    pub async fn place(self: Rc<Self>) {
+        let (mut ticks, mut last_tick) = (0, Instant::now());
         loop {
-            tokio::time::sleep(TICK).await;
-            self.measure();
-            self.peers.close_idle(self.now());
+            let due = last_tick + self.placing.placer.borrow().tick_period();
+            tokio::select! {
+                biased;
+                () = sleep_until(due) => {
+                    (ticks, last_tick) = (ticks + 1, Instant::now());
+                    self.measure(ticks);
+                    self.peers.close_idle(self.now());
+                }
+                () = self.placing.stirred.notified() => {}
+            }
+            let steps = self.placing.placer.borrow_mut().poll(self.now());
+            steps.into_iter().for_each(|step| self.take(step));
         }
     }
 
-    pub fn measure(&self) {
+    pub fn measure(&self, ticks: u64) {
         let (now, runners) = (self.now(), self.runners.borrow());
-        let (mut machine, mut ledger) = (self.placing.machine.borrow_mut(), self.placing.ledger.borrow_mut());
-        for runner in runners.iter() {
-            for guest in &runner.guests {
+        let (mut machine, mut placer) = (self.placing.machine.borrow_mut(), self.placing.placer.borrow_mut());
+        if ticks.is_multiple_of(u64::from(placer.ledger.guest_count()) / GUESTS_PER_TICK + 1) {
+            for (key, guest) in runners.iter().flat_map(|runner| runner.guests.iter().map(|guest| (runner.key, guest)))
+            {
                 if let Some(sample) = machine.sample_body(now, guest.host_pid) {
-                    ledger.observe_guest(runner.key, guest.pid, sample);
+                    placer.ledger.observe_guest(key, guest.pid, sample);
                 }
             }
+            machine.forget_gone_bodies(now);
         }
-        machine.forget_gone_bodies(now);
-        let sample = NodeSample {
-            own_load: machine.own_load(now, runners.iter().map(|runner| runner.pid)),
-            is_home: !self.keepers.borrow().is_empty(),
-            guest_bytes: machine.guest_bytes(),
-            unreserved_bytes: machine.unreserved_bytes(),
-        };
-        ledger.observe(now, sample);
+        placer.tick(now, machine.sample(now, runners.iter().map(|runner| runner.pid)));
     }
 
     pub fn own_report(&self) -> Report {
-        let (ledger, mut board) = (self.placing.ledger.borrow(), self.placing.board.borrow_mut());
-        let report = Report {
-            node: self.node().clone(),
-            version: board.get(self.node()).map_or(self.placing.generation << 10, |last| last.version + 1),
-            state: ledger.state(),
-            slots: ledger.slots(),
-            load: ledger.load(),
-            guests: ledger.guest_count(),
-            spare_cores: ledger.spare_cores(),
-            free_memory_bytes: ledger.free_memory_bytes(),
-            demands: Vec::new(),
-        };
-        board.hear(self.now(), report.clone());
-        report
+        self.placing.placer.borrow_mut().report(self.now()).clone()
     }
 
     pub fn hear_reports(&self, reports: Vec<Report>) {
         let members = self.gossip.members.borrow();
         for report in reports.into_iter().filter(|report| members.get(&report.node).is_some_and(|known| known.up)) {
-            self.placing.board.borrow_mut().hear(self.now(), report);
+            self.placing.tell(|placer| placer.hear(self.now(), report));
         }
     }
 
     pub fn member_changed(&self, node: &NodeId, up: bool) {
         self.peers.close(node);
         if !up {
-            self.placing.board.borrow_mut().forget(node);
+            self.placing.placer.borrow_mut().board.forget(node);
         }
     }
 
     pub fn drain(&self, draining: bool) -> Result<()> {
         self.state.set_draining(draining)?;
-        self.placing.ledger.borrow_mut().set_draining(draining);
+        self.placing.tell(|placer| placer.ledger.set_draining(draining));
         Ok(())
     }
 
-    pub async fn grant(self: &Rc<Self>, home: &NodeId, ask: Ask) -> Result<u64, Refusal> {
-        let shares = self.placing.board.borrow().shares(self.now());
-        let reservation = self.placing.ledger.borrow_mut().reserve(self.now(), home, ask, &shares)?;
-        let ready = self.ensure_runner(ask.key, home).await;
-        ready.inspect_err(|_| self.claimed(ask.key, reservation)).map(|()| reservation).map_err(Refusal::Failed)
-    }
-
-    pub fn claimed(&self, key: JobKey, reservation: u64) {
-        self.placing.ledger.borrow_mut().settle(key, reservation);
-    }
-
-    pub fn released(&self, home: &NodeId, key: JobKey, reservation: u64) {
-        if self.placing.ledger.borrow().home_of(key) == Some(home) {
-            self.claimed(key, reservation);
-        }
-    }
-
     pub fn set_guests(&self, key: JobKey, home: &NodeId, guests: &[Guest]) {
-        self.placing.ledger.borrow_mut().set_guests(key, home, guests.iter().map(|guest| guest.pid));
+        self.placing.tell(|placer| placer.set_guests(self.now(), key, home, guests.iter().map(|guest| guest.pid)));
     }
 
-    pub fn release(self: &Rc<Self>, key: JobKey, grant: Grant) {
-        let daemon = self.clone();
-        spawn_local(
-            async move { daemon.ask_peer(&grant.host, &Request::Release(key, grant.reservation), PATIENCE).await },
-        );
+    pub fn set_need(&self, job: &KeeperSpec, need: Need) {
+        self.placing.tell(|placer| placer.set_need(job.key, job.job, &job.user, need));
     }
 
-    /// Gets room on `node` however busy its cores are; with no `node`, on any but `avoid`.
-    pub async fn insist(
-        &self,
-        key: JobKey,
-        node: Option<NodeId>,
-        avoid: Option<NodeId>,
-        memory_bytes: u64,
-    ) -> Result<Grant, String> {
-        let hosts = match node {
-            Some(node) if node == *self.node() => return Err(format!("{node} is the job's home")),
-            Some(node) => vec![self.find_member(&node).await?],
-            None => {
-                let members = self.gossip.members.borrow();
-                let others = members.up().filter(|member| Some(&member.node) != avoid.as_ref());
-                let mut hosts: Vec<Peer> = others.map(|member| member.peer()).collect();
-                hosts.shuffle(&mut self.gossip.random.borrow_mut());
-                hosts
-            }
+    fn take(self: &Rc<Self>, step: Step) {
+        tracing::trace!(?step);
+        match step {
+            Step::Ask { host, ask } => drop(spawn_local(self.clone().seek(host, ask))),
+            Step::Tell(node) => self.send_report(&node),
+            Step::Allow { home, key, allowance } => self.send_allowance(&home, key, allowance),
+            Step::Room { key, room } => drop(self.advise(key, Advice::Room(room))),
+        }
+    }
+
+    async fn seek(self: Rc<Self>, node: NodeId, ask: Ask) {
+        let outcome = async {
+            let host = self.find_member(&node).await.map_err(Refusal::Failed)?;
+            Ok(Grant { reservation: self.ask_host(&host, ask).await?, host })
         };
-        let mut refused = "no other node is up".to_owned();
-        for host in hosts.into_iter().take(TRIES) {
-            match self.ask_host(&host, Ask { key, memory_bytes, claim: Claim::Insist }).await {
-                Ok(reservation) => return Ok(Grant { host, reservation }),
-                Err(refusal) => refused = format!("{} cannot take it: {refusal}", host.node),
-            }
-        }
-        Err(refused)
-    }
-
-    async fn ask_host(&self, host: &Peer, ask: Ask) -> Result<u64, Refusal> {
-        let up = self.gossip.members.borrow().get(&host.node).is_some_and(|known| known.up);
-        let request = Request::Reserve(ask, self.own_report());
-        match self.ask_peer(host, &request, if up { PATIENCE } else { PATIENCE_IF_DOWN }).await {
-            Ok(Response::Reserved(outcome, report)) => {
-                self.hear_reports(vec![report]);
-                outcome
-            }
-            Ok(_) => Err(Refusal::Failed("it answered out of turn".into())),
-            Err(error) => Err(Refusal::Failed(format!("it is down or unreachable ({error})"))),
-        }
+        let outcome: Result<Grant, Refusal> = outcome.await;
+        tracing::debug!(%node, ?ask.claim, ask.memory_bytes, refusal = ?outcome.as_ref().err(), "asked for room");
+        let outcome = outcome.and_then(|grant| {
+            let offer = Offer { grant: grant.clone(), memory_bytes: ask.memory_bytes, claim: ask.claim };
+            self.advise(ask.key, Advice::Offer(offer)).then_some(()).ok_or_else(|| {
+                self.release(ask.key, grant);
+                Refusal::Busy
+            })
+        });
+        self.placing.tell(|placer| placer.answered(self.now(), &node, ask, outcome.as_ref().copied()));
     }
 }

@@ -83,7 +83,9 @@ impl Daemon {
 
     pub async fn hand_to_runner(self: &Rc<Self>, tag: JobTag, socket: OwnedFd) -> io::Result<()> {
         // An idle runner may have retired just after room was granted to its job.
-        if let Some((key, home)) = self.placing.tenant(tag) {
+        let is_wanted = |(key, home): (JobKey, &NodeId)| (JobTag::from(key) == tag).then(|| (key, home.clone()));
+        let tenant = self.placing.placer.borrow().ledger.tenants().find_map(is_wanted);
+        if let Some((key, home)) = tenant {
             self.ensure_runner(key, &home).await.map_err(io::Error::other)?;
         }
         let runners = self.runners.borrow();
@@ -114,7 +116,7 @@ impl Daemon {
         let listening = async {
             loop {
                 match reader.recv(MESSAGE_LIMIT_BYTES).await?.0 {
-                    FromRunner::Claimed { reservation } => self.claimed(key, reservation),
+                    FromRunner::Claimed { reservation } => self.settle(&spec.home, key, reservation),
                     FromRunner::Guests(guests) => {
                         self.set_guests(key, &spec.home, &guests);
                         self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.guests = guests);

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::listing::{Event, JobRow, MoveRow, NodeRow, ProcessRow};
+use crate::placement::{Allowance, Need, Offer, Room};
 use crate::{JobKey, NodeId, Peer, Pid};
 
 /// The options of `roam run`.
@@ -36,6 +37,9 @@ pub struct KeeperSpec {
     pub user: String,
     pub command: String,
     pub options: RunOptions,
+    /// Whether this home's processes move without being asked to, and what the job has at home to begin with.
+    pub automatic: bool,
+    pub room: Room,
 }
 
 /// All that a runner starts from.
@@ -92,7 +96,7 @@ pub enum Reply {
 }
 
 /// Where a user wants a process.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Destination {
     Home,
     Node(NodeId),
@@ -126,12 +130,22 @@ pub enum FromKeeper {
     Finished(JobRow),
     /// Gives back room that no body will claim.
     Release(Grant),
+    Need(Need),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToKeeper {
     Reserved { id: u64, grant: Result<Grant, String> },
     Ask { id: u64, question: Question },
+    Advice(Advice),
+}
+
+/// News for the job's placement policy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Advice {
+    Offer(Offer),
+    Room(Room),
+    Allowance(NodeId, Allowance),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -33,6 +33,17 @@ impl Cgroup {
         }
     }
 
+    /// The cap on its CPU time, in cores, if it has one of its own.
+    pub fn cpu_share(&self) -> Option<f64> {
+        let folder = self.folder(Controller::Cpu).ok()?;
+        let cap = match folder.version {
+            Version::V1 => folder.read("cpu.cfs_quota_us").ok()? + &folder.read("cpu.cfs_period_us").ok()?,
+            Version::V2 => folder.read("cpu.max").ok()?,
+        };
+        let mut numbers = cap.split_whitespace().map(|number| number.parse::<u32>().map(f64::from).ok());
+        Some(numbers.next()?? / numbers.next()??)
+    }
+
     /// Makes it yield at once to its siblings.
     pub fn set_idle(&self) -> io::Result<()> {
         self.folder(Controller::Cpu)?.write("cpu.idle", 1)

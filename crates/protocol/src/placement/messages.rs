@@ -1,8 +1,11 @@
 //! What the parts of placement say to each other.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::listing::NodeState;
+use crate::local::Grant;
 use crate::{JobKey, NodeId};
 
 /// A node's account of itself. It spreads by gossip, so it may be old.
@@ -65,7 +68,10 @@ pub enum Claim {
     Spare,
     /// The job has less than its fair share, so it may displace a job that has more.
     Share,
-    /// However busy the cores are: a user chose this host, or processes are waiting for the one that would come.
+    /// Beside the job's own processes, which may be waiting for this one. Unless that is `likely`, half of the host's
+    /// memory stays free for other jobs.
+    Crowd { likely: bool },
+    /// A user chose this host, however busy it is.
     Insist,
 }
 
@@ -99,4 +105,45 @@ pub enum Pressure {
     Memory,
     Owner,
     Drain,
+}
+
+/// What a job tells its own daemon. Each replaces the one before.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Need {
+    /// The cores that it is using, at home and away.
+    pub cores: u32,
+    /// Its processes that could use a core elsewhere.
+    pub waiting: u32,
+    /// How many of those it could start to move now.
+    pub wanted: u32,
+    /// The offers that it had seen when it said so.
+    pub offers_seen: u64,
+    /// What the next in line will need, and the least that any of them will.
+    pub memory_bytes: u64,
+    pub least_memory_bytes: u64,
+    /// Hosts on which a held process could go on without a move, with the memory that it will yet need.
+    pub held_on: Vec<(NodeId, u64)>,
+    /// It is stalled, and asks for a place on one of these hosts even without a core.
+    pub crowd: Option<(Claim, Vec<NodeId>)>,
+    /// The cores that its workers at home would fill, and all the CPU time that it has seen used there.
+    pub home_load: u32,
+    pub home_cpu: Duration,
+}
+
+/// Room on a host for whichever process the job chooses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub grant: Grant,
+    pub memory_bytes: u64,
+    pub claim: Claim,
+}
+
+/// What a job has at home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub cores: u32,
+    pub available_bytes: u64,
+    pub total_bytes: u64,
+    /// Some nodes have an idle core, but not the memory that the job needs.
+    pub hosts_lack_memory: bool,
 }

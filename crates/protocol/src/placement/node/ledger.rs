@@ -4,29 +4,41 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::owner::Owner;
-use super::{Allowance, Ask, Claim, Pressure, Refusal, Shares};
+use super::shares::Shares;
 use crate::listing::NodeState;
+use crate::placement::{Allowance, Ask, BUSY, Claim, OVERLOAD, Pressure, Refusal, SPARE, next_load};
 use crate::{JobKey, NodeId, Pid};
 
 const RESERVATION_LIFE: Duration = Duration::from_secs(10);
 const RESERVATION_LIMIT: usize = 4096;
-/// With this much of a core idle, another guest is welcome.
-const SPARE: f32 = 0.35;
-/// With this much more load than cores, one should go. As it is above `1 - SPARE`, no grant causes it: no ping-pong.
-const OVERLOAD: f32 = 0.75;
 /// The part of the guests' limit that is never granted, for processes that grow more than was expected.
 const MARGIN_DIVISOR: u64 = 10;
+
+/// The time over which the node's own load is averaged.
+const SMOOTHING: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub slots: u32,
+    pub total_bytes: u64,
+    /// Kept free for the owner. Guests may use the rest.
+    pub reserve_bytes: u64,
+}
+
+impl Limits {
+    pub fn guest_bytes(self) -> u64 {
+        self.total_bytes.saturating_sub(self.reserve_bytes)
+    }
+}
 
 /// The node as its daemon has just measured it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NodeSample {
-    /// The cores used by everything but guests and roam's work for them.
+    /// The time since the last sample, and the cores used in it by everything but guests and roam's work for them.
+    pub interval: Duration,
     pub own_load: f32,
-    /// Whether that includes jobs. They take cores, but unlike the owner they do not mind company.
-    pub is_home: bool,
     pub guest_bytes: u64,
-    /// What the node has free beyond the owner's reserve.
-    pub unreserved_bytes: i64,
+    pub available_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,8 +49,7 @@ pub struct GuestSample {
 }
 
 pub struct Ledger {
-    slots: u32,
-    limit_bytes: u64,
+    limits: Limits,
     draining: bool,
     sample: NodeSample,
     owner: Owner,
@@ -69,10 +80,9 @@ struct Reservation {
 
 impl Ledger {
     /// Reservations are numbered from `first_reservation`, which must be above those of any earlier daemon.
-    pub fn new(slots: u32, limit_bytes: u64, first_reservation: u64) -> Ledger {
+    pub(super) fn new(limits: Limits, first_reservation: u64) -> Ledger {
         Ledger {
-            slots,
-            limit_bytes,
+            limits,
             draining: false,
             sample: NodeSample::default(),
             owner: Owner::default(),
@@ -86,9 +96,12 @@ impl Ledger {
         self.draining = draining;
     }
 
-    pub fn observe(&mut self, now: Duration, sample: NodeSample) {
-        self.sample = sample;
-        self.owner.observe(now, if sample.is_home { 0.0 } else { sample.own_load });
+    /// A home's own jobs take cores too, but unlike an owner they do not mind company.
+    pub(super) fn observe(&mut self, now: Duration, sample: NodeSample, is_home: bool) {
+        let weight = sample.interval.div_duration_f32(SMOOTHING).min(1.0);
+        let own_load = self.sample.own_load + (sample.own_load - self.sample.own_load) * weight;
+        self.sample = NodeSample { own_load, ..sample };
+        self.owner.observe(now, if is_home { 0.0 } else { own_load });
         self.reservations.retain(|_, reservation| now < reservation.expires);
         let reserved = |key: &JobKey| self.reservations.values().any(|reservation| reservation.key == *key);
         self.tenants.retain(|key, tenant| !tenant.guests.is_empty() || reserved(key));
@@ -96,8 +109,7 @@ impl Ledger {
 
     pub fn observe_guest(&mut self, key: JobKey, pid: Pid, sample: GuestSample) {
         if let Some(guest) = self.tenants.get_mut(&key).and_then(|tenant| tenant.guests.get_mut(&pid)) {
-            // Quick to rise and slower to fall, so that a short wait does not give away the guest's core.
-            guest.load = sample.runnable.max((guest.load + sample.runnable) / 2.0);
+            guest.load = next_load(guest.load, sample.runnable);
             guest.memory_bytes = sample.memory_bytes;
         }
     }
@@ -111,7 +123,7 @@ impl Ledger {
         tenant.guests = pids.map(|pid| (pid, before.remove(&pid).unwrap_or_else(newcomer))).collect();
     }
 
-    pub fn reserve(&mut self, now: Duration, home: &NodeId, ask: Ask, shares: &Shares) -> Result<u64, Refusal> {
+    pub(super) fn reserve(&mut self, now: Duration, home: &NodeId, ask: Ask, shares: &Shares) -> Result<u64, Refusal> {
         match self.state() {
             NodeState::Draining => return Err(Refusal::Draining),
             NodeState::OwnerActive if ask.claim != Claim::Insist => return Err(Refusal::OwnerActive),
@@ -120,12 +132,13 @@ impl Ledger {
         let has_core = match ask.claim {
             Claim::Spare => self.spare_cores() > 0,
             Claim::Share => self.spare_cores() > 0 || self.would_displace(home, ask.key, shares),
-            Claim::Insist => true,
+            Claim::Crowd { .. } | Claim::Insist => true,
         };
         if !has_core || self.reservations.len() >= RESERVATION_LIMIT {
             return Err(Refusal::Busy);
         }
-        let free_bytes = self.free_memory_bytes();
+        let kept_bytes = if ask.claim == (Claim::Crowd { likely: false }) { self.limits.guest_bytes() / 2 } else { 0 };
+        let free_bytes = self.free_memory_bytes().saturating_sub(kept_bytes);
         if free_bytes < ask.memory_bytes.max(1) {
             return Err(Refusal::NoMemory { free_bytes, needed_bytes: ask.memory_bytes });
         }
@@ -156,15 +169,15 @@ impl Ledger {
     pub fn state(&self) -> NodeState {
         if self.draining {
             NodeState::Draining
-        } else if self.owner.is_active() || self.sample.unreserved_bytes < 0 {
+        } else if self.owner.is_active() || self.owner_needs_memory() {
             NodeState::OwnerActive
         } else {
             NodeState::Up
         }
     }
 
-    pub fn slots(&self) -> u32 {
-        self.slots
+    pub fn limits(&self) -> Limits {
+        self.limits
     }
 
     pub fn load(&self) -> f32 {
@@ -176,7 +189,7 @@ impl Ledger {
     }
 
     pub fn spare_cores(&self) -> u32 {
-        if self.state() == NodeState::Up { (self.slots as f32 - self.load() + 1.0 - SPARE) as u32 } else { 0 }
+        if self.state() == NodeState::Up { (self.limits.slots as f32 - self.load() + 1.0 - SPARE) as u32 } else { 0 }
     }
 
     pub fn free_memory_bytes(&self) -> u64 {
@@ -186,7 +199,7 @@ impl Ledger {
     }
 
     /// The jobs that have more here than they should, each with its home.
-    pub fn allowances(&self, shares: &Shares) -> Vec<(NodeId, JobKey, Allowance)> {
+    pub(super) fn allowances(&self, shares: &Shares) -> Vec<(NodeId, JobKey, Allowance)> {
         let present = || self.tenants.iter().filter(|(_, tenant)| !tenant.guests.is_empty());
         let all = |allowance| present().map(|(key, tenant)| (tenant.home.clone(), *key, allowance)).collect();
         if self.draining {
@@ -204,12 +217,12 @@ impl Ledger {
             return self.divide(1, true, Pressure::Memory, shares);
         }
         let guest_load = self.tenants.values().map(Tenant::load).sum::<f32>();
-        if self.sample.own_load + guest_load < self.slots as f32 + OVERLOAD {
+        if self.sample.own_load + guest_load < self.limits.slots as f32 + OVERLOAD {
             return Vec::new();
         }
         // A job that crowds only itself may do so. Stopping its processes could stop the very ones that others await.
-        let shared = present().filter(|(_, tenant)| tenant.load() >= 0.5).count() > 1;
-        let cores = (self.slots as f32 - self.sample.own_load).round() as u32;
+        let shared = present().filter(|(_, tenant)| tenant.load() >= BUSY).count() > 1;
+        let cores = (self.limits.slots as f32 - self.sample.own_load).round() as u32;
         self.divide(cores, shared && cores > 0, Pressure::Load, shares)
     }
 
@@ -241,10 +254,9 @@ impl Ledger {
 
     /// Whether taking a core from some job here and giving it to this one makes the shares strictly fairer.
     fn would_displace(&self, home: &NodeId, key: JobKey, shares: &Shares) -> bool {
-        let asker = shares.of_job(home, key).excess();
+        let asker = shares.of_job(home, key);
         let richer = |(other, tenant): (&JobKey, &Tenant)| {
-            let excess = shares.of_job(&tenant.home, *other).excess();
-            tenant.load() >= 0.5 && excess > 0.0 && excess - asker > 1.0
+            tenant.load() >= BUSY && shares.of_job(&tenant.home, *other).should_yield_to(asker)
         };
         // One at a time, so that the job which lost a core is not still thought to have it.
         self.reservations.is_empty() && self.tenants.iter().any(richer)
@@ -261,11 +273,16 @@ impl Ledger {
 
     /// How much more the guests can use before they reach their limit or the owner's reserve.
     fn headroom_bytes(&self) -> u64 {
-        self.limit_bytes.saturating_sub(self.sample.guest_bytes).min(self.sample.unreserved_bytes.max(0) as u64)
+        let unreserved = self.sample.available_bytes.saturating_sub(self.limits.reserve_bytes);
+        self.limits.guest_bytes().saturating_sub(self.sample.guest_bytes).min(unreserved)
+    }
+
+    fn owner_needs_memory(&self) -> bool {
+        self.sample.available_bytes < self.limits.reserve_bytes
     }
 
     fn margin_bytes(&self) -> u64 {
-        self.limit_bytes / MARGIN_DIVISOR
+        self.limits.guest_bytes() / MARGIN_DIVISOR
     }
 }
 

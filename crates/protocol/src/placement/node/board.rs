@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use super::{Report, Shares};
+use super::shares::Shares;
 use crate::NodeId;
+use crate::placement::Report;
 
 /// A home renews its report far more often than this while it has jobs.
 const DEMAND_LIFE: Duration = Duration::from_secs(30);
@@ -63,7 +64,7 @@ impl Board {
         entries.filter(move |entry| now < entry.heard + DEMAND_LIFE).map(|entry| &entry.report)
     }
 
-    pub fn shares(&self, now: Duration) -> Shares {
+    pub(super) fn shares(&self, now: Duration) -> Shares {
         Shares::of(self.homes(now))
     }
 

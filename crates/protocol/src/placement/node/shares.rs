@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Demand, Report};
+use crate::placement::{Demand, Report};
 use crate::{JobKey, NodeId};
 
 /// The cores that a job has, and those that it should have.
@@ -16,6 +16,11 @@ impl Share {
     /// Negative for a job that has less than its share.
     pub fn excess(self) -> f32 {
         self.cores - self.fair
+    }
+
+    /// Whether giving one of this job's cores to the other makes things strictly fairer.
+    pub fn should_yield_to(self, other: Share) -> bool {
+        self.excess() > 0.0 && self.excess() - other.excess() > 1.0
     }
 }
 
@@ -44,6 +49,10 @@ impl Shares {
             }
         }
         shares
+    }
+
+    pub fn home_count(&self) -> usize {
+        self.0.len()
     }
 
     /// A job that nobody has heard of counts as having just its share.

@@ -1,0 +1,67 @@
+//! The cluster as users name and list it.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use roam_protocol::listing::{NodeRow, NodeState};
+use roam_protocol::placement::Report;
+use roam_protocol::{NodeId, Peer};
+use tokio::time::sleep;
+
+use crate::Daemon;
+use crate::members::Member;
+
+/// A listing asks this many nodes for a fresh report.
+const POLL_LIMIT: usize = 128;
+/// A daemon younger than this may not have heard of a node yet.
+const YOUTH: Duration = Duration::from_secs(3);
+
+impl Daemon {
+    /// Where a node is, or last was.
+    pub async fn find_member(&self, node: &NodeId) -> Result<Peer, String> {
+        loop {
+            if let Some(known) = self.gossip.members.borrow().get(node) {
+                return Ok(known.member.peer());
+            }
+            if self.now() > YOUTH {
+                return Err(format!("unknown node {node}; `roam nodes` lists those that there are"));
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// The rows of `roam nodes`. Gossip is seconds old, so the nodes with the oldest news are asked first.
+    pub async fn nodes(&self) -> Vec<NodeRow> {
+        self.poll_members(self.stalest()).await;
+        self.own_report();
+        let (members, placer) = (self.gossip.members.borrow(), self.placing.placer.borrow());
+        let all = members.others().map(|known| (&known.member, known.up)).chain([(members.own(), true)]);
+        let mut rows: Vec<_> = all.map(|(member, up)| self.row(member, up, placer.board.get(&member.node))).collect();
+        // n2 comes before n10.
+        rows.sort_by_cached_key(|row| (row.name.0.len(), row.name.clone()));
+        rows
+    }
+
+    fn stalest(&self) -> Vec<Member> {
+        let placer = self.placing.placer.borrow();
+        let heard: HashMap<_, _> = placer.board.reports().map(|(report, heard)| (&report.node, heard)).collect();
+        let mut up: Vec<Member> = self.gossip.members.borrow().up().cloned().collect();
+        up.sort_by_key(|member| heard.get(&member.node));
+        up.truncate(POLL_LIMIT);
+        up
+    }
+
+    fn row(&self, member: &Member, up: bool, report: Option<&Report>) -> NodeRow {
+        let report = report.filter(|_| up);
+        NodeRow {
+            name: member.node.clone(),
+            address: member.address,
+            state: report.map_or(if up { NodeState::Up } else { NodeState::Down }, |report| report.state),
+            slots: report.map_or(0, |report| report.slots),
+            load: report.map_or(0.0, |report| report.load),
+            guests: report.map_or(0, |report| report.guests),
+            free_memory_bytes: report.map_or(0, |report| report.free_memory_bytes),
+            this_node: member.node == *self.node(),
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! One process as placement sees it, and what it teaches about its kind.
+
+use std::time::Duration;
+
+use super::Reason;
+use super::kinds::{KindId, Kinds};
+use crate::Pid;
+use crate::local::Destination;
+use crate::placement::{BUSY, next_load};
+
+/// A process that computes for this long without forking is a worker. A move costs about a tenth of it.
+const WORK: Duration = Duration::from_millis(30);
+/// One that has forked within this time, and is no worker, is a launcher.
+const LAUNCHING: Duration = Duration::from_millis(500);
+const RATE_SMOOTHING: Duration = Duration::from_millis(200);
+/// A process that spends this part of its CPU time in the kernel, and does not grow, looks as if it is polling.
+const POLLING_FRACTION: f32 = 0.1;
+const POLLING_WINDOW: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    /// Its own CPU time since its birth, wherever it ran, and the part of that spent in the kernel.
+    pub cpu: Duration,
+    pub system: Duration,
+    /// What a move would have to carry.
+    pub memory_bytes: u64,
+    pub runnable: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum State {
+    Running,
+    Held { since: Duration, reason: Reason, announced: bool },
+    Moving { to: Destination, held_for: Option<Reason> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Verdict {
+    None,
+    /// It counts among its kind's members on trial.
+    OnTrial,
+    Short,
+    Long,
+}
+
+pub(super) struct Process {
+    pub pid: Pid,
+    pub parent: Option<Pid>,
+    pub kind: KindId,
+    pub place: Destination,
+    pub state: State,
+    /// It has computed for long, or its siblings say that it will.
+    pub worker: bool,
+    /// It started others of its own kind, so its size says nothing of theirs.
+    pub master: bool,
+    /// It has been stopped for load once, and then had to go on at home all the same.
+    pub spared: bool,
+    /// It cannot be away until it execs.
+    pub pinned: bool,
+    pub stays_until: Duration,
+    pub surplus_since: Option<Duration>,
+    /// Since its birth or exec.
+    pub started: Duration,
+    pub last_fork: Option<Duration>,
+    pub last: Sample,
+    /// The part of a core that it asks for, and the part that it gets.
+    pub load: f32,
+    pub rate: f32,
+    pub growing: bool,
+    pub polling: bool,
+    verdict: Verdict,
+    sampled: Duration,
+    /// Its CPU time when it last forked or exec'd. `None` until the next sample after a fork.
+    work_began: Option<Duration>,
+    window_began: Sample,
+}
+
+impl Process {
+    pub fn new(
+        now: Duration,
+        pid: Pid,
+        parent: Option<Pid>,
+        kind: KindId,
+        place: Destination,
+        last: Sample,
+    ) -> Process {
+        Process {
+            pid,
+            parent,
+            kind,
+            place,
+            state: State::Running,
+            worker: false,
+            master: false,
+            spared: false,
+            pinned: false,
+            stays_until: now,
+            surplus_since: None,
+            started: now,
+            last_fork: None,
+            last,
+            load: 1.0,
+            rate: 1.0,
+            growing: false,
+            polling: false,
+            verdict: Verdict::None,
+            sampled: now,
+            work_began: Some(last.cpu),
+            window_began: last,
+        }
+    }
+
+    pub fn is_home(&self) -> bool {
+        self.place == Destination::Home
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.state == State::Running
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_running() && self.load >= BUSY
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.verdict == Verdict::OnTrial
+    }
+
+    pub fn is_launcher(&self, now: Duration) -> bool {
+        !self.worker && self.last_fork.is_some_and(|forked| now < forked + LAUNCHING)
+    }
+
+    pub fn held_for(&self) -> Option<Reason> {
+        if let State::Held { reason, .. } = self.state { Some(reason) } else { None }
+    }
+
+    /// What it is expected to grow to.
+    pub fn expected_bytes(&self, kinds: &Kinds) -> u64 {
+        self.last.memory_bytes.max(if self.master { 0 } else { kinds[self.kind].expected_bytes })
+    }
+
+    pub fn growth_bytes(&self, kinds: &Kinds) -> u64 {
+        self.expected_bytes(kinds) - self.last.memory_bytes
+    }
+
+    /// Until it is sampled again, it is taken to fill a core.
+    pub fn run(&mut self, now: Duration) {
+        (self.state, self.sampled, self.surplus_since) = (State::Running, now, None);
+        (self.load, self.rate, self.growing) = (1.0, 1.0, false);
+    }
+
+    pub fn begin_trial(&mut self, now: Duration, kinds: &mut Kinds) {
+        self.run(now);
+        (self.verdict, self.started) = (Verdict::OnTrial, now);
+        kinds.begin_trial(self.kind);
+    }
+
+    /// It stops running before a verdict, so another may take its place.
+    pub fn end_trial(&mut self, kinds: &mut Kinds) {
+        if self.is_on_trial() {
+            self.verdict = Verdict::None;
+            kinds.end_trial(self.kind);
+        }
+    }
+
+    pub fn forked(&mut self, now: Duration, kinds: &mut Kinds) {
+        (self.worker, self.work_began, self.last_fork) = (false, None, Some(now));
+        self.conclude(Verdict::Short, kinds);
+    }
+
+    /// It has ended or exec'd, having used `cpu`.
+    pub fn leave_kind(&mut self, cpu: Duration, kinds: &mut Kinds) {
+        let long = self.last_fork.is_none() && self.work_began.is_some_and(|began| cpu >= began + WORK);
+        self.conclude(if long { Verdict::Long } else { Verdict::Short }, kinds);
+        if self.worker && !self.master {
+            // One giant must not count for ever. The living raise it again at their next sample.
+            let expected_bytes = &mut kinds[self.kind].expected_bytes;
+            *expected_bytes = self.last.memory_bytes.max(*expected_bytes / 20 * 19);
+        }
+    }
+
+    pub fn observe(&mut self, now: Duration, sample: Sample, kinds: &mut Kinds) {
+        let interval = now.saturating_sub(self.sampled);
+        if self.is_running() && !interval.is_zero() {
+            let rate = sample.cpu.saturating_sub(self.last.cpu).div_duration_f32(interval);
+            let weight = if self.is_on_trial() { 1.0 } else { interval.div_duration_f32(RATE_SMOOTHING).min(1.0) };
+            self.rate += (rate - self.rate) * weight;
+            self.load = next_load(self.load, rate.max(f32::from(sample.runnable)));
+            self.growing = sample.memory_bytes > self.last.memory_bytes;
+            if sample.cpu >= *self.work_began.get_or_insert(sample.cpu) + WORK {
+                self.worker = true;
+                self.conclude(Verdict::Long, kinds);
+            } else if !sample.runnable && self.is_on_trial() {
+                self.load = rate.min(self.load);
+                self.conclude(Verdict::Short, kinds);
+            }
+        }
+        let window = sample.cpu.saturating_sub(self.window_began.cpu);
+        if window >= POLLING_WINDOW {
+            let in_kernel = sample.system.saturating_sub(self.window_began.system).div_duration_f32(window);
+            self.polling = in_kernel >= POLLING_FRACTION && sample.memory_bytes <= self.window_began.memory_bytes;
+            self.window_began = sample;
+        }
+        if self.worker && !self.master {
+            kinds[self.kind].expected_bytes = kinds[self.kind].expected_bytes.max(sample.memory_bytes);
+        }
+        (self.last, self.sampled) = (sample, now);
+    }
+
+    /// A process that waits or forks first, and computes later, gives both verdicts.
+    fn conclude(&mut self, verdict: Verdict, kinds: &mut Kinds) {
+        self.end_trial(kinds);
+        if self.verdict != Verdict::Long && self.verdict != verdict {
+            self.verdict = verdict;
+            kinds[self.kind].record(verdict == Verdict::Long);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Placement's promises, each under several seeds and with a tenth of all datagrams lost.
+
+use roam_sim::{Behaviour, Cluster, Workload, World};
+
+const PROMISE_SECONDS: f64 = 30.0;
+
+fn clusters(nodes: usize) -> impl Iterator<Item = Cluster> {
+    let step = std::time::Duration::from_millis(5);
+    (1..=3).map(move |seed| Cluster { loss: 0.1, step, ..Cluster::of(nodes, seed) })
+}
+
+fn worlds(nodes: usize) -> impl Iterator<Item = World> {
+    clusters(nodes).map(World::new)
+}
+
+#[test]
+fn a_sweep_is_nearly_as_fast_as_on_one_large_machine_and_leaves_young() {
+    for mut world in worlds(8) {
+        world.start(0, "ada", Workload::sweep(200, 1.0));
+        let efficiency = world.jobs[0].native_seconds / world.finish(100.0).unwrap();
+        assert!(efficiency > 0.9, "{efficiency}");
+        assert!(world.counts.moves <= 200 && world.counts.bytes_moved < 300 << 20, "{:?}", world.counts);
+    }
+}
+
+#[test]
+fn a_job_that_fits_at_home_stays_there() {
+    for mut world in clusters(3).map(|cluster| World::new(Cluster { cores: 4, ..cluster })) {
+        world.start(0, "ada", Workload::sweep(4, 5.0));
+        world.finish(100.0).unwrap();
+        assert_eq!(world.counts.moves, 0);
+    }
+}
+
+#[test]
+fn no_node_runs_out_of_memory() {
+    for behaviour in [Behaviour::Compute, Behaviour::ComputeThenSleep, Behaviour::SleepThenCompute] {
+        for mut world in clusters(3).map(|cluster| World::new(Cluster { memory_bytes: 2 << 30, cores: 2, ..cluster })) {
+            world.start(0, "ada", Workload { memory_bytes: 200 << 20, behaviour, ..Workload::sweep(150, 0.3) });
+            assert!(world.finish(300.0).is_some() && world.counts.fullest < 1.0, "{behaviour:?}: {:?}", world.counts);
+        }
+    }
+}
+
+#[test]
+fn every_kind_of_barrier_is_passed_also_on_a_lone_node() {
+    for behaviour in [Behaviour::SleepingBarrier, Behaviour::PollingBarrier, Behaviour::SpinningBarrier] {
+        for mut world in worlds(4).chain(worlds(1)) {
+            world.start(0, "ada", Workload { memory_bytes: 1 << 20, behaviour, ..Workload::sweep(20, 0.1) });
+            assert!(world.finish(300.0).is_some(), "{behaviour:?} on {} nodes", world.nodes.len());
+        }
+    }
+}
+
+#[test]
+fn a_node_that_falls_idle_gets_work_and_then_nothing_moves() {
+    for mut world in worlds(4) {
+        world.nodes[3].owner_threads = 1;
+        world.run_for(5.0);
+        world.start(0, "ada", Workload::endless(4));
+        world.run_for(10.0);
+        assert_eq!(world.jobs[0].running_on(3), 0);
+        world.nodes[3].owner_threads = 0;
+        world.run_until(5.0, |world| (0..4).all(|node| world.jobs[0].running_on(node) == 1)).unwrap();
+        let moves = world.counts.moves;
+        world.run_for(120.0);
+        assert_eq!(world.counts.moves, moves);
+    }
+}
+
+#[test]
+fn a_newcomer_gets_its_share_and_gives_it_back() {
+    for mut world in clusters(6).map(|cluster| World::new(Cluster { cores: 4, ..cluster })) {
+        world.start(0, "ada", Workload::endless(100));
+        world.run_for(5.0);
+        world.start(1, "bo", Workload { sigma: 0.0, ..Workload::sweep(50, 10.0) });
+        world.run_for(PROMISE_SECONDS / 2.0);
+        let cores = world.measure_cores(5.0);
+        assert!(cores.iter().all(|cores| (10.5..13.5).contains(cores)), "{cores:?}");
+        world.run_until(100.0, |world| world.jobs[1].ended.is_some()).unwrap();
+        world.run_for(5.0);
+        assert!(world.measure_cores(2.0)[0] > 23.5);
+    }
+}
+
+#[test]
+fn more_jobs_do_not_give_a_researcher_more_cores() {
+    for mut world in worlds(12) {
+        for home in 0..3 {
+            world.start(home, "ada", Workload::endless(20));
+        }
+        world.run_for(5.0);
+        world.start(3, "bo", Workload::endless(20));
+        world.run_for(PROMISE_SECONDS - 5.0);
+        let cores = world.measure_cores(5.0);
+        assert!((5.0..7.0).contains(&cores[3]), "{cores:?}");
+    }
+}
+
+#[test]
+fn guests_leave_an_owner_or_a_draining_node_for_other_hosts() {
+    for drain in [false, true] {
+        for mut world in worlds(5) {
+            world.start(0, "ada", Workload::endless(3));
+            world.run_for(10.0);
+            let host = (1..5).find(|&node| world.jobs[0].running_on(node) == 1).unwrap();
+            world.nodes[host].owner_threads = u32::from(!drain);
+            world.nodes[host].placer.ledger.set_draining(drain);
+            world.run_for(5.0);
+            assert_eq!([host, 0].map(|node| world.jobs[0].running_on(node)), [0, 1]);
+            assert!(world.measure_cores(1.0)[0] > 2.99);
+        }
+    }
+}
