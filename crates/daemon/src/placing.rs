@@ -72,7 +72,10 @@ impl Daemon {
         if ticks.is_multiple_of(u64::from(placer.ledger.guest_count()) / GUESTS_PER_TICK + 1) {
             for (key, guest) in runners.iter().flat_map(|runner| runner.guests.iter().map(|guest| (runner.key, guest)))
             {
-                if let Some(sample) = machine.sample_body(now, guest.host_pid) {
+                if let Some(mut sample) = machine.sample_body(now, guest.host_pid) {
+                    if guest.arriving_under.is_some() {
+                        sample.runnable = 1.0;
+                    }
                     placer.ledger.observe_guest(key, guest.pid, sample);
                 }
             }
@@ -106,6 +109,10 @@ impl Daemon {
     }
 
     pub fn set_guests(&self, key: JobKey, home: &NodeId, guests: &[Guest]) {
+        guests
+            .iter()
+            .filter_map(|guest| guest.arriving_under)
+            .for_each(|reservation| self.settle(home, key, reservation));
         self.placing.tell(|placer| placer.set_guests(self.now(), key, home, guests.iter().map(|guest| guest.pid)));
     }
 

@@ -115,13 +115,9 @@ impl Daemon {
         };
         let listening = async {
             loop {
-                match reader.recv(MESSAGE_LIMIT_BYTES).await?.0 {
-                    FromRunner::Claimed { reservation } => self.settle(&spec.home, key, reservation),
-                    FromRunner::Guests(guests) => {
-                        self.set_guests(key, &spec.home, &guests);
-                        self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.guests = guests);
-                    }
-                }
+                let (FromRunner::Guests(guests), _) = reader.recv(MESSAGE_LIMIT_BYTES).await?;
+                self.set_guests(key, &spec.home, &guests);
+                self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.guests = guests);
             }
         };
         let ended: io::Result<()> = tokio::select! {

@@ -17,6 +17,7 @@ use roam_protocol::local::Grant;
 use roam_protocol::{Epoch, NodeId, Peer};
 use tokio::sync::watch;
 
+use crate::balancing;
 use crate::job::Job;
 use crate::record::{Mail, Record};
 
@@ -193,9 +194,12 @@ impl Recipient for Link {
             }
             ToHome::Reports(reports) => {
                 for (epoch, report) in reports {
-                    let Some(mut facts) = tenants.get(&epoch).map(|record| record.facts.borrow_mut()) else { continue };
-                    if let Some(stay) = facts.stay.as_mut().filter(|stay| stay.epoch == epoch) {
+                    let Some(record) = tenants.get(&epoch) else { continue };
+                    if let Some(stay) = record.facts.borrow_mut().stay.as_mut().filter(|stay| stay.epoch == epoch) {
                         stay.report = report;
+                    }
+                    if record.host().is_some() {
+                        balancing::sample(&self.job, record);
                     }
                 }
             }

@@ -15,6 +15,7 @@ use roam_protocol::local::{FromKeeper, Grant, KeeperSpec};
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::{Notify, oneshot};
 
+use crate::balancing::Balancer;
 use crate::files::Files;
 use crate::hosts::{Hosts, Seat};
 use crate::mailbox::PostOffice;
@@ -36,6 +37,7 @@ pub struct Job {
     pub post: PostOffice,
     pub stamper: Stamper,
     pub placing: JobPlacing,
+    pub balancer: Balancer,
     pub processes: RefCell<BTreeMap<Pid, Rc<Record>>>,
     /// Its times and local calls cover the processes that have ended; `row` adds the living.
     pub totals: RefCell<JobRow>,
@@ -56,6 +58,7 @@ impl Job {
             post: PostOffice::new(spec.uid),
             stamper: Stamper::new(),
             placing: JobPlacing::default(),
+            balancer: Balancer::new(&spec),
             processes: RefCell::default(),
             totals: RefCell::new(JobRow { job, user, command, running: true, ..JobRow::default() }),
             reservations: RefCell::default(),

@@ -4,6 +4,7 @@
 //! Everything runs on one thread, since only the thread that seized a tracee may make requests of it. Each process of
 //! the job has a task (see `process`), and each link to a host has one.
 
+mod balancing;
 mod desk;
 mod files;
 mod hosts;
@@ -48,6 +49,7 @@ pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
 
 async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> {
     tokio::task::spawn_local(questions::answer(job.clone(), daemon));
+    tokio::task::spawn_local(balancing::balance(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
     tokio::select! {
         outcome = job.tracer.run() => outcome.context("waiting for the job's processes")?,

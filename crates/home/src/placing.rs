@@ -1,4 +1,5 @@
-//! Where a process should be. This decides; `process::moving` carries it out.
+//! Where a process should be. This decides for a job with `--on` or `--shuffle`, and for any other passes everything on to
+//! the policy in `balancing`. `process::moving` carries it out.
 //!
 //! Its process tells it what happens and wakes it when `due`. It asks for a seat in the background, and the answer comes
 //! back through the process's inbox as a `MoveOrder`.
@@ -8,12 +9,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use roam_protocol::NodeId;
+use roam_protocol::local::Destination;
+use roam_protocol::placement::Arrival;
 use tokio::time::Instant;
 
 use crate::hosts::Seat;
 use crate::job::Job;
-use crate::obstacles;
 use crate::record::{Mail, MoveOrder, Record};
+use crate::{balancing, obstacles};
 
 const FIRST_RETRY: Duration = Duration::from_millis(4);
 const LAST_RETRY: Duration = Duration::from_secs(1);
@@ -40,16 +43,67 @@ pub struct Placing {
     arrived: Instant,
     /// Grows while attempts to be away keep coming to nothing.
     patience: Duration,
+    job_stopped: bool,
 }
 
 impl Placing {
     pub fn new(job: &Rc<Job>, record: &Rc<Record>) -> Self {
         let (job, record, arrived) = (job.clone(), record.clone(), Instant::now());
-        Self { job, record, due: None, seeking: false, placed_by_user: false, arrived, patience: Duration::ZERO }
+        Self {
+            job,
+            record,
+            due: None,
+            seeking: false,
+            placed_by_user: false,
+            arrived,
+            patience: Duration::ZERO,
+            job_stopped: false,
+        }
+    }
+
+    pub fn born(&mut self) {
+        let Record { pid, parent, .. } = *self.record;
+        self.job.balancer.tell(|policy, now| policy.born(now, pid, parent, self.place()));
+        self.fresh();
+    }
+
+    pub fn began_program(&mut self) {
+        let Record { pid, parent, .. } = *self.record;
+        self.job.balancer.tell(|policy, now| {
+            let program = std::fs::read_link(format!("/proc/{pid}/exe")).unwrap_or_default();
+            policy.exec(now, pid, parent, &program.to_string_lossy(), self.cpu(self.record.cpu_ns_at_home()));
+        });
+        self.fresh();
+    }
+
+    pub fn ended(&self, cpu_ns_at_home: u64) {
+        self.job.balancer.tell(|policy, _| policy.ended(self.record.pid, self.cpu(cpu_ns_at_home)));
+    }
+
+    pub fn set_job_stopped(&mut self, stopped: bool) {
+        if std::mem::replace(&mut self.job_stopped, stopped) != stopped {
+            self.job.balancer.tell(|policy, _| policy.set_stopped(self.record.pid, stopped));
+        }
+    }
+
+    /// It has a signal to handle, which should not have to wait for a core.
+    pub fn wake(&self) {
+        self.record.facts.borrow_mut().held = false;
+        self.job.balancer.tell(|policy, now| policy.woken(now, self.record.pid));
+        self.follow_policy();
+    }
+
+    /// Brings the facts into line with whether the policy holds it.
+    pub fn follow_policy(&self) {
+        if let Some(held) = self.job.balancer.consult(|policy, _| policy.is_held(self.record.pid)) {
+            let mut facts = self.record.facts.borrow_mut();
+            (facts.held, facts.held_away) = (held && facts.stay.is_none(), held && facts.stay.is_some());
+        }
     }
 
     /// It was just born or has just exec'd, and has not run since.
-    pub fn fresh(&mut self) {
+    fn fresh(&mut self) {
+        self.follow_policy();
         (self.placed_by_user, self.patience, self.arrived) = (false, Duration::ZERO, Instant::now());
         self.plan();
         if self.is_wanted_away() && self.record.host().is_none() {
@@ -60,6 +114,15 @@ impl Placing {
 
     /// `forced`: it came home because it had to.
     pub fn moved(&mut self, by_user: bool, forced: bool) {
+        let arrival = match (by_user, forced) {
+            (true, _) => Arrival::Chosen,
+            (_, true) => Arrival::Recalled,
+            _ => Arrival::Ordered,
+        };
+        // While the policy still has it in its old place, to which the time since the last sample belongs.
+        balancing::sample(&self.job, &self.record);
+        self.job.balancer.tell(|policy, now| policy.moved(now, self.record.pid, self.place(), arrival));
+        self.follow_policy();
         self.placed_by_user |= by_user;
         if forced && self.arrived.elapsed() < WORTHWHILE {
             self.lose_patience();
@@ -71,6 +134,8 @@ impl Placing {
     }
 
     pub fn refused(&mut self) {
+        self.job.balancer.tell(|policy, now| policy.move_failed(now, self.record.pid));
+        self.follow_policy();
         self.lose_patience();
         self.due = self.is_wanted_away().then(|| Instant::now() + self.patience);
     }
@@ -112,6 +177,14 @@ impl Placing {
     pub fn postpone(&mut self) {
         self.record.facts.borrow_mut().held &= self.seeking;
         self.refused();
+    }
+
+    fn place(&self) -> Destination {
+        self.record.host().map_or(Destination::Home, Destination::Node)
+    }
+
+    fn cpu(&self, ns_at_home: u64) -> Duration {
+        Duration::from_nanos(ns_at_home.saturating_add(self.record.facts.borrow().away().cpu_ns))
     }
 
     fn plan(&mut self) {

@@ -16,7 +16,8 @@ pub type Receiver = LineReceiver<ToKeeper>;
 pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
     loop {
         match daemon.recv().await {
-            Incoming::Connected => {}
+            Incoming::Connected => _ = job.balancer.tell(|policy, _| policy.reconnected()),
+            Incoming::Message(ToKeeper::Advice(advice), _) => job.balancer.advise(advice),
             Incoming::Message(ToKeeper::Reserved { id, grant }, _) => job.reserved(id, grant),
             Incoming::Message(ToKeeper::Ask { id, question }, _) => {
                 let job = job.clone();
@@ -43,12 +44,19 @@ async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
 
 fn why(job: &Job, record: &Record) -> String {
     let (pid, why) = (record.pid, record.facts.borrow().why.clone());
-    let Some(host) = record.host() else {
-        let obstacle = obstacles::at_a_glance(pid).err().map(|obstacle| obstacle.to_string());
-        let why = obstacle.or(why).unwrap_or_else(|| "it has had no reason to leave".to_owned());
-        return format!("Process {pid} is at home, on {}, because {why}.", job.home());
+    let waiting = job.balancer.consult(|policy, now| policy.why_waiting(now, pid)).flatten();
+    let (place, why) = match record.host() {
+        Some(host) => (format!("on {host}"), why.or_else(|| Some("it was born there".to_owned()))),
+        None => {
+            let obstacle = obstacles::at_a_glance(pid).err().map(|obstacle| obstacle.to_string());
+            (format!("at home, on {},", job.home()), obstacle.or(why))
+        }
     };
-    format!("Process {pid} is on {host} because {}.", why.as_deref().unwrap_or("it was born there"))
+    match (why, waiting) {
+        (Some(why), Some(waiting)) => format!("Process {pid} is {place} because {why}; {waiting}."),
+        (Some(why), None) | (None, Some(why)) => format!("Process {pid} is {place} because {why}."),
+        (None, None) => format!("Process {pid} is {place} because it has had no reason to leave."),
+    }
 }
 
 async fn move_now(job: &Rc<Job>, record: &Record, destination: Destination) -> Result<MoveRow, String> {

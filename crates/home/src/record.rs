@@ -2,12 +2,14 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use roam_os::clock::{self, Cpu};
 use roam_os::procfs::{self, Stat};
 use roam_os::tracee::Bell;
 use roam_protocol::link::{News, Report};
 use roam_protocol::listing::{JobRow, MoveRow, ProcessRow, ProcessState};
+use roam_protocol::placement::Sample;
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::oneshot;
@@ -30,6 +32,8 @@ pub struct Record {
 pub enum Mail {
     News(Epoch, News),
     Move(MoveOrder),
+    /// The job's policy has changed its mind on whether the process is held.
+    Holding,
 }
 
 pub struct MoveOrder {
@@ -46,6 +50,8 @@ pub struct Facts {
     pub moving: bool,
     /// Runnable, but kept from running until there is room.
     pub held: bool,
+    /// The same for a body, which its runner keeps parked.
+    pub held_away: bool,
     pub moves: u64,
     /// Why it is where it is, as a clause.
     pub why: Option<String>,
@@ -126,6 +132,26 @@ impl Record {
         }
     }
 
+    pub fn sample(&self, job: &Job) -> Sample {
+        let (facts, time) = (self.facts.borrow(), Duration::from_nanos);
+        if let Some(Stay { report: Report { usage, resident_bytes, runnable }, .. }) = facts.stay {
+            return Sample {
+                cpu: time(usage.cpu_ns),
+                system: time(usage.system_ns),
+                memory_bytes: resident_bytes,
+                runnable,
+            };
+        }
+        let (away, stat) = (facts.away(), Stat::of_process(self.pid.0).ok());
+        Sample {
+            cpu: time(self.cpu_ns_at_home().saturating_add(away.cpu_ns)),
+            system: time(stat.as_ref().map_or(0, Stat::system_ns).saturating_add(away.system_ns)),
+            memory_bytes: stat.as_ref().map_or(0, Stat::resident_bytes),
+            runnable: stat.is_some_and(|stat| matches!(stat.state, 'R' | 't'))
+                && !job.tracer.is_job_stopped(self.pid.0),
+        }
+    }
+
     pub fn count_into(&self, totals: &mut JobRow, cpu_ns_at_home: u64) {
         let away = self.facts.borrow().away();
         totals.cpu_seconds += cpu_ns_at_home.saturating_add(away.cpu_ns) as f64 / NS_PER_S;
@@ -142,7 +168,7 @@ impl Record {
         let state = match () {
             () if facts.moving => ProcessState::Moving,
             () if job_stopped => ProcessState::Stopped,
-            () if facts.held && facts.stay.is_none() => ProcessState::Held,
+            () if facts.held_away || (facts.held && facts.stay.is_none()) => ProcessState::Held,
             () if runnable => ProcessState::Running,
             () => ProcessState::Sleeping,
         };

@@ -1,6 +1,6 @@
 //! A body's place in its session: where its orders wait, and what is reported of it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Deref;
 use std::rc::Rc;
@@ -17,6 +17,8 @@ pub struct Slot {
     pub epoch: Epoch,
     pub bell: Bell,
     pub meter: RefCell<Option<Meter>>,
+    /// The reservation, until the body first runs.
+    pub arriving_under: Cell<Option<u64>>,
     /// A reply that tells of a forked child brings the child's berth.
     orders: RefCell<VecDeque<(Order, Option<Berth>)>>,
 }
@@ -36,7 +38,7 @@ impl Slot {
     }
 
     pub fn guest(&self) -> Option<Guest> {
-        self.meter.borrow().as_ref().map(Meter::guest)
+        self.meter.borrow().as_ref().map(|meter| meter.guest(self.arriving_under.get()))
     }
 }
 
@@ -49,8 +51,8 @@ pub struct Berth {
 
 impl Berth {
     pub fn open(session: &Rc<Session>, epoch: Epoch) -> Self {
-        let slot =
-            Rc::new(Slot { epoch, bell: Bell::default(), meter: RefCell::default(), orders: RefCell::default() });
+        let (bell, meter, arriving_under, orders) = Default::default();
+        let slot = Rc::new(Slot { epoch, bell, meter, arriving_under, orders });
         let displaced = session.slots.borrow_mut().insert(epoch, slot.clone());
         drop(displaced);
         Self { session: session.clone(), last_word: None, slot }

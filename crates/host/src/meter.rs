@@ -26,8 +26,8 @@ impl Meter {
         Self { pid, leader, tally: Tally::new(before), reported_cpu_ns: 0 }
     }
 
-    pub fn guest(&self) -> Guest {
-        Guest { pid: self.pid, host_pid: self.leader.tid() }
+    pub fn guest(&self, arriving_under: Option<u64>) -> Guest {
+        Guest { pid: self.pid, host_pid: self.leader.tid(), arriving_under }
     }
 
     pub fn count_local_call(&mut self) {

@@ -142,8 +142,9 @@ impl Recipient for Inbox {
             }
             ToHost::FilePiece { file, offset, bytes } => session.cache.arrived(file, offset, bytes),
             ToHost::Order(epoch, Order::Build { image, limits, reservation, source }) => {
-                body::build(Berth::open(session, epoch), *image, limits, source);
-                session.runner.daemon.send(FromRunner::Claimed { reservation });
+                let berth = Berth::open(session, epoch);
+                berth.arriving_under.set(Some(reservation));
+                body::build(berth, *image, limits, source);
             }
             ToHost::Order(epoch, order) => {
                 // Orders for a forked child may follow at once, before its parent's task has got to it.

@@ -130,6 +130,8 @@ pub enum FromKeeper {
     Finished(JobRow),
     /// Gives back room that no body will claim.
     Release(Grant),
+    /// The job could not link to this host, though its daemon answered.
+    Avoid(NodeId),
     Need(Need),
 }
 
@@ -168,8 +170,6 @@ pub enum Answer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromRunner {
-    /// A body has taken the room.
-    Claimed { reservation: u64 },
     /// Every body that the runner has now. Sent when that changes, and on reconnecting.
     Guests(Vec<Guest>),
 }
@@ -179,6 +179,8 @@ pub struct Guest {
     pub pid: Pid,
     /// The body's PID as the host's daemon sees it.
     pub host_pid: i32,
+    /// The reservation that it has claimed, until it first runs.
+    pub arriving_under: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roam_protocol::local::Destination;
-use roam_protocol::placement::{Order, Policy, Sample};
+use roam_protocol::placement::{Arrival, Order, Policy, Sample};
 use roam_protocol::{JobKey, Pid};
 
 use crate::daemons::{Message, index_of, name_of};
@@ -46,7 +46,7 @@ impl Job {
         // A generator of its own, so that every variant of the policy gets the same job.
         let unborn = workload.draw(&mut fastrand::Rng::with_seed(world.cluster.seed << 20 | number));
         let mut policy = Policy::new(now, LAUNCHER, world.nodes[home].placer.first_room(), true);
-        policy.exec(now, LAUNCHER, "sh", Duration::ZERO);
+        policy.exec(now, LAUNCHER, None, "sh", Duration::ZERO);
         Job {
             home,
             cpu_seconds: 0.0,
@@ -85,8 +85,8 @@ impl Job {
         {
             let pid = Pid(2 + self.unborn.len() as i32);
             let program = if variant == Variant::NoSiblings { format!("program {pid}") } else { "program".to_owned() };
-            self.policy.born(now, pid, LAUNCHER, false);
-            let held = self.policy.exec(now, pid, &program, Duration::ZERO);
+            self.policy.exec(now, pid, Some(LAUNCHER), &program, Duration::ZERO);
+            let held = self.policy.is_held(pid);
             self.processes.insert(pid, Process { held, ..Process::new(self.home, length) });
             self.stirred = true;
         }
@@ -104,7 +104,9 @@ impl Job {
             None => Sample { cpu: seconds(self.launcher_cpu), runnable: self.is_launching(), ..Sample::default() },
         };
         self.policy.sampled(now, pid, sample);
-        self.policy.set_pinned(pid, variant == Variant::AtBirthOnly && sample.memory_bytes > FRESH_BYTES);
+        if variant == Variant::AtBirthOnly && sample.memory_bytes > FRESH_BYTES {
+            self.policy.must_stay(now, pid);
+        }
         self.stirred = true;
     }
 }
@@ -169,7 +171,7 @@ impl World {
         let from = std::mem::replace(&mut process.node, to);
         (process.held, job.stirred) = (false, true);
         let place = if to == job.home { Destination::Home } else { Destination::Node(name_of(to)) };
-        job.policy.moved(self.now, pid, place, false);
+        job.policy.moved(self.now, pid, place, Arrival::Ordered);
         if let Some(grant) = grant {
             self.nodes[to].stir().ledger.settle(job.key, grant.reservation);
         }

@@ -73,7 +73,7 @@ impl Process {
             _ => 0,
         };
         if let Some(mut process) = self.adopt(tid, child, flags)? {
-            process.placing.fresh();
+            process.placing.born();
             process.spawn();
         }
         self.proceed(tid, 0)
@@ -123,7 +123,7 @@ impl Process {
         self.reply(tid, sequence, Outcome::Born { tid: child, epoch: Some(body.epoch) }, Vec::new());
         process.record.facts.borrow_mut().stay = Some(stay);
         (process.custody, process.deputy) = (Custody::new(Some(body)), self.deputy.clone());
-        process.placing.fresh();
+        process.placing.born();
         process.cpu_watch.look_again();
         if let Err(error) = process.enlist_newborn(child, mask).await {
             process.stumble(&error);
@@ -174,7 +174,7 @@ impl Process {
         (self.deputy, self.pinned, self.recall) = (None, None, None);
         self.record.facts.borrow_mut().why = None;
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
-        self.placing.fresh();
+        self.placing.began_program();
         self.proceed(self.pid, 0)
     }
 

@@ -109,6 +109,7 @@ impl Process {
             return self.take_back_memory(tid).await;
         }
         self.end_body().await;
+        self.placing.ended(cpu_ns);
         self.record.count_into(&mut self.job.totals.borrow_mut(), cpu_ns);
         let mut facts = self.record.facts.borrow_mut();
         let away = facts.away() + facts.children_away();

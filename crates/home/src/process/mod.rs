@@ -142,6 +142,7 @@ impl Process {
             match mail {
                 Mail::News(epoch, news) => self.on_news(epoch, news).await,
                 Mail::Move(order) => self.obey(order).await,
+                Mail::Holding => self.hold_or_release().await,
             }
         } else if self.placing.due.is_some_and(|due| due <= Instant::now()) {
             self.consider_moving().await

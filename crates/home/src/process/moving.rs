@@ -320,7 +320,7 @@ impl Process {
             .position(|mail| matches!(mail, Mail::News(epoch, news) if epochs.contains(epoch) && is_answer(news)))?;
         match inbox.remove(at)? {
             Mail::News(epoch, news) => Some((epoch, news)),
-            Mail::Move(_) => None,
+            Mail::Move(_) | Mail::Holding => None,
         }
     }
 

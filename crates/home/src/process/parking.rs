@@ -116,10 +116,26 @@ impl Process {
         Ok(thread.tracee.resume(0)?)
     }
 
-    /// A body thread stops and continues with its deputy thread.
+    /// Stops the process or lets it go on, wherever it is, as the job's policy now wants.
+    pub(super) async fn hold_or_release(&mut self) -> anyhow::Result<()> {
+        self.placing.follow_policy();
+        self.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?;
+        if !self.is_held() {
+            return self.release_all().await;
+        }
+        for thread in self.threads.values().filter(|thread| !thread.parked && thread.resting.is_none()) {
+            // One that has just died has a status to say so.
+            let _ = thread.tracee.interrupt();
+        }
+        Ok(())
+    }
+
+    /// A body thread stops and continues with its deputy thread, and stops while its process is held.
     pub(super) fn tell_job_control(&mut self, tid: Pid) -> io::Result<()> {
+        let job_stopped = self.thread(tid)?.tracee.is_job_stopped();
+        self.placing.set_job_stopped(job_stopped);
+        let stopped = job_stopped || self.record.facts.borrow().held_away;
         let thread = self.thread(tid)?;
-        let stopped = thread.tracee.is_job_stopped();
         if thread.desk.as_mut().is_some_and(|desk| std::mem::replace(&mut desk.told_stopped, stopped) != stopped) {
             self.order(Order::JobStopped { tid, stopped });
         }

@@ -20,6 +20,7 @@ use super::deaths::Doom;
 use super::moving::Recall;
 use super::{Process, stops};
 use crate::desk::{Desk, Progress};
+use crate::record::Mail;
 
 /// Handlers that are nested in one go. More simply come in the next.
 const MOST_AT_ONCE: usize = 64;
@@ -54,6 +55,10 @@ impl Process {
                 Some(Recall { reason: "it gets signals faster than its link carries them".to_owned(), errand: None });
         }
         self.thread(tid)?.parked = true;
+        if self.record.facts.borrow().held_away {
+            self.placing.wake();
+            self.record.post(Mail::Holding);
+        }
         match result {
             Some(result) => self.finish(tid, result, signals).await?,
             None => self.send_signals(tid, signals)?,

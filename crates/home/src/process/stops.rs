@@ -44,8 +44,7 @@ impl Process {
             tracee.interrupt()?;
         }
         if is_held && Fields::of(tid.0, "status")?.number("SigCgt", 16) & roam_abi::cpu::signal_bit(signal) != 0 {
-            // A handler should not have to wait for a core.
-            self.record.facts.borrow_mut().held = false;
+            self.placing.wake();
         }
         self.proceed(tid, signal)
     }

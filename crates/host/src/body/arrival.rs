@@ -112,6 +112,9 @@ impl Body {
             }
         }
         self.session.runner.ports.close(self.berth.epoch);
+        if self.berth.arriving_under.take().is_some() {
+            self.session.list_guests();
+        }
         self.release_all().await
     }
 }

@@ -13,7 +13,7 @@ mod job;
 mod messages;
 mod node;
 
-pub use job::{Order, Policy, Reason, Sample};
+pub use job::{Arrival, Order, Policy, Reason, Sample};
 pub use messages::{Allowance, Ask, Claim, Demand, Need, Offer, Pressure, Refusal, Report, Room};
 pub use node::{Board, GuestSample, Ledger, Limits, NodeSample, Placer, Step};
 

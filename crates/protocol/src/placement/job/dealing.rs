@@ -137,7 +137,7 @@ impl Policy {
         } else {
             links.add(process);
             process.end_trial(&mut self.kinds);
-            process.state = State::Moving { to, held_for: process.held_for() };
+            process.state = State::Moving { to, grant: grant.clone(), held_for: process.held_for() };
             self.orders.push(Order::Move(process.pid, grant, waiting.reason));
         }
     }

@@ -26,26 +26,13 @@ const HOME_MARGIN_DIVISOR: u64 = 4;
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(200);
 
 impl Policy {
-    /// Starts a process that has just been born or has exec'd on trial, or holds it. Returns whether it is held.
-    pub(super) fn admit(&mut self, now: Duration, process: &mut Process) -> bool {
-        if !self.automatic {
-            return false;
-        }
-        let held = !self.may_try(process);
-        if held {
-            process.state = State::Held { since: now, reason: Reason::Newborn, announced: false };
-        } else {
+    /// Starts a process that has just been born or has exec'd on trial, or holds it.
+    pub(super) fn admit(&mut self, now: Duration, process: &mut Process) {
+        if self.automatic && self.may_try(process) {
             process.begin_trial(now, &mut self.kinds);
+        } else if self.automatic {
+            process.state = State::Held { since: now, reason: Reason::Newborn, announced: false };
         }
-        held
-    }
-
-    /// A process has ended or exec'd.
-    pub(super) fn leave_kind(&mut self, process: &mut Process, cpu: Duration) {
-        if self.awaited == Some(process.pid) && !process.worker {
-            self.next_awaited_trial = Duration::ZERO;
-        }
-        process.leave_kind(cpu, &mut self.kinds);
     }
 
     pub(super) fn start_trials(&mut self, now: Duration) {

@@ -26,10 +26,9 @@ const TICK: Duration = Duration::from_millis(100);
 const TRIAL_TICK: Duration = Duration::from_millis(15);
 /// A host repeats an allowance several times within this.
 const ALLOWANCE_LIFE: Duration = Duration::from_millis(1200);
-/// How long a process stays where it is after a move, after a user's move, and after a move that failed.
+/// How long a process stays where it is after a move, and after a user's move.
 const STAY: Duration = Duration::from_secs(2);
 const CHOSEN_STAY: Duration = Duration::from_secs(20);
-const RETRY: Duration = Duration::from_secs(1);
 /// How many sleepers at home are sampled at each tick.
 const SLEEPERS_PER_TICK: usize = 64;
 
@@ -46,6 +45,16 @@ pub enum Order {
     Return(Grant),
     /// Pass this to the daemon.
     Tell(Need),
+}
+
+/// How a process came to be in a new place.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Arrival {
+    Ordered,
+    /// Its user put it there.
+    Chosen,
+    /// It had to come home.
+    Recalled,
 }
 
 pub struct Policy {
@@ -76,12 +85,12 @@ pub struct Policy {
 
 impl Policy {
     pub fn new(now: Duration, root: Pid, room: Room, automatic: bool) -> Policy {
-        let first = Process::new(now, root, None, KindId::UNKNOWN, Destination::Home, Sample::default());
+        let first = Process::new(now, root, KindId::UNKNOWN, Destination::Home, Sample::default());
         Policy {
             automatic,
             processes: BTreeMap::from([(0, first)]),
             births: HashMap::from([(root, 0)]),
-            next_birth: 1,
+            next_birth: 0,
             kinds: Kinds::new(),
             room,
             allowances: BTreeMap::new(),
@@ -99,51 +108,38 @@ impl Policy {
         }
     }
 
-    /// A process has forked, wherever it is. Returns whether to hold the child, which is only done if `may_hold`.
-    pub fn born(&mut self, now: Duration, pid: Pid, parent: Pid, may_hold: bool) -> bool {
-        let mut child = Process::new(now, pid, Some(parent), KindId::UNKNOWN, Destination::Home, Sample::default());
-        if let Some(parent) = self.births.get(&parent).and_then(|birth| self.processes.get_mut(birth)) {
-            parent.forked(now, &mut self.kinds);
-            (child.kind, child.place) = (parent.kind.forked(), parent.place.clone());
-            child.last.memory_bytes = parent.last.memory_bytes;
-        }
-        let held = may_hold && self.admit(now, &mut child);
-        self.births.insert(pid, self.next_birth);
-        self.processes.insert(self.next_birth, child);
-        self.next_birth += 1;
-        held
+    /// A process has forked. The child may be held from the start.
+    pub fn born(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, place: Destination) {
+        let (kind, memory_bytes) = self.forked(now, parent);
+        let child = Process::new(now, pid, kind.forked(), place, Sample { memory_bytes, ..Sample::default() });
+        self.enrol(now, None, child);
     }
 
-    /// A process that had used `cpu` has exec'd, which it does at home. Returns whether to hold it.
-    pub fn exec(&mut self, now: Duration, pid: Pid, program: &str, cpu: Duration) -> bool {
-        let Some((birth, mut old)) = self.births.get(&pid).and_then(|birth| self.processes.remove_entry(birth)) else {
-            return false;
-        };
-        self.leave_kind(&mut old, cpu);
+    /// A process that had used `cpu` has exec'd, which it does at home, and may be held. A vfork child is new here.
+    pub fn exec(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, program: &str, cpu: Duration) {
+        let birth = self.births.get(&pid).copied();
+        match birth {
+            Some(_) => self.remove(pid, cpu),
+            None => _ = self.forked(now, parent),
+        }
         let kind = self.kinds.of_program(program);
         if let Some(parent) =
-            old.parent.and_then(|pid| self.get_mut(pid)).filter(|parent| parent.kind == kind && !parent.master)
+            parent.and_then(|pid| self.get_mut(pid)).filter(|parent| parent.kind == kind && !parent.master)
         {
             parent.master = true;
             self.kinds[kind].expected_bytes = 0;
         }
-        let mut new = Process::new(now, pid, old.parent, kind, Destination::Home, Sample { cpu, ..Sample::default() });
-        let held = self.admit(now, &mut new);
-        self.processes.insert(birth, new);
-        held
+        self.enrol(now, birth, Process::new(now, pid, kind, Destination::Home, Sample { cpu, ..Sample::default() }));
     }
 
     pub fn ended(&mut self, pid: Pid, cpu: Duration) {
-        let Some(mut process) = self.births.remove(&pid).and_then(|birth| self.processes.remove(&birth)) else {
-            return;
-        };
-        self.leave_kind(&mut process, cpu);
-        if process.worker {
-            self.stall.note_lifetime(process.last.cpu);
-            if process.is_home() {
-                self.home_cpu += cpu.saturating_sub(process.last.cpu).min(TICK);
-            }
+        if let Some(process) = self.get(pid).filter(|process| process.worker) {
+            let unseen =
+                if process.is_home() { cpu.saturating_sub(process.last.cpu).min(TICK) } else { Duration::ZERO };
+            self.home_cpu += unseen;
+            self.stall.note_lifetime(cpu);
         }
+        self.remove(pid, cpu);
     }
 
     pub fn sampled(&mut self, now: Duration, pid: Pid, sample: Sample) {
@@ -155,30 +151,57 @@ impl Policy {
         process.observe(now, sample, &mut self.kinds);
     }
 
-    /// A process is running in a new place, on an order or not. With `chosen`, its user put it there.
-    pub fn moved(&mut self, now: Duration, pid: Pid, place: Destination, chosen: bool) {
-        if let Some(process) = self.get_mut(pid) {
-            process.run(now);
-            (process.place, process.stays_until) = (place, now + if chosen { CHOSEN_STAY } else { STAY });
+    /// A process is running in a new place.
+    pub fn moved(&mut self, now: Duration, pid: Pid, place: Destination, arrival: Arrival) {
+        let Some(process) = self.births.get(&pid).and_then(|birth| self.processes.get_mut(birth)) else { return };
+        process.end_trial(&mut self.kinds);
+        process.run(now);
+        match arrival {
+            Arrival::Ordered => process.stays_until = now + STAY,
+            Arrival::Chosen => process.stays_until = now + CHOSEN_STAY,
+            Arrival::Recalled => process.recalled(now),
         }
+        (process.place, process.arrived) = (place, now);
     }
 
     /// A move that was ordered did not happen.
     pub fn move_failed(&mut self, now: Duration, pid: Pid) {
         if let Some(process) = self.get_mut(pid)
-            && let State::Moving { held_for, .. } = process.state
+            && let State::Moving { held_for, grant, .. } = process.state.clone()
         {
             process.state =
                 held_for.map_or(State::Running, |reason| State::Held { since: now, reason, announced: true });
-            process.stays_until = now + RETRY;
+            process.back_off(now);
+            self.orders.extend(grant.map(Order::Return));
         }
     }
 
-    /// Whether the process must be at home. An exec ends that by itself.
-    pub fn set_pinned(&mut self, pid: Pid, pinned: bool) {
+    /// Something keeps the process at home. That may pass, so it is tried again from time to time.
+    pub fn must_stay(&mut self, now: Duration, pid: Pid) {
         if let Some(process) = self.get_mut(pid) {
-            process.pinned = pinned;
+            process.pin(now);
         }
+    }
+
+    /// A held process runs again without an order. It may be held anew.
+    pub fn woken(&mut self, now: Duration, pid: Pid) {
+        if let Some(process) = self.get_mut(pid).filter(|process| process.held_for().is_some()) {
+            process.run(now);
+        }
+    }
+
+    /// Whether a signal has stopped the process, so that a core is of no use to it.
+    pub fn set_stopped(&mut self, pid: Pid, stopped: bool) {
+        if let Some(process) = self.get_mut(pid) {
+            process.stopped = stopped;
+        }
+    }
+
+    /// One that is ordered to move is held until it has.
+    pub fn is_held(&self, pid: Pid) -> bool {
+        self.get(pid).is_some_and(|process| {
+            matches!(process.state, State::Held { .. } | State::Moving { held_for: Some(_), .. })
+        })
     }
 
     pub fn set_room(&mut self, room: Room) {
@@ -223,6 +246,7 @@ impl Policy {
     /// What is to be done after all that has been passed in.
     pub fn poll(&mut self, now: Duration) -> Vec<Order> {
         self.allowances.retain(|_, (_, until)| now < *until);
+        self.processes.values_mut().for_each(|process| process.pinned &= now < process.stays_until);
         let returned = self.lingering.extract_if(.., |(due, _)| now >= *due);
         self.orders.extend(returned.map(|(_, grant)| Order::Return(grant)));
         if self.automatic {
@@ -246,6 +270,36 @@ impl Policy {
         {
             self.told = Some((need.clone(), now));
             self.orders.push(Order::Tell(need));
+        }
+    }
+
+    /// Notes that a process has had a child, and returns its kind and size.
+    fn forked(&mut self, now: Duration, parent: Option<Pid>) -> (KindId, u64) {
+        let parent = parent.and_then(|pid| self.processes.get_mut(self.births.get(&pid)?));
+        parent.map_or((KindId::UNKNOWN, 0), |parent| {
+            parent.forked(now, &mut self.kinds);
+            (parent.kind, parent.last.memory_bytes)
+        })
+    }
+
+    fn enrol(&mut self, now: Duration, birth: Option<u64>, mut process: Process) {
+        self.admit(now, &mut process);
+        self.next_birth += 1;
+        self.births.insert(process.pid, birth.unwrap_or(self.next_birth));
+        self.processes.insert(birth.unwrap_or(self.next_birth), process);
+    }
+
+    /// A process has ended or exec'd.
+    fn remove(&mut self, pid: Pid, cpu: Duration) {
+        let Some(mut process) = self.births.remove(&pid).and_then(|birth| self.processes.remove(&birth)) else {
+            return;
+        };
+        if self.awaited == Some(pid) && !process.worker {
+            self.next_awaited_trial = Duration::ZERO;
+        }
+        process.leave_kind(cpu, &mut self.kinds);
+        if let State::Moving { grant: Some(grant), .. } = process.state {
+            self.orders.push(Order::Return(grant));
         }
     }
 

@@ -5,13 +5,18 @@ use std::time::Duration;
 use super::Reason;
 use super::kinds::{KindId, Kinds};
 use crate::Pid;
-use crate::local::Destination;
+use crate::local::{Destination, Grant};
 use crate::placement::{BUSY, next_load};
 
 /// A process that computes for this long without forking is a worker. A move costs about a tenth of it.
 const WORK: Duration = Duration::from_millis(30);
 /// One that has forked within this time, and is no worker, is a launcher.
 const LAUNCHING: Duration = Duration::from_millis(500);
+/// Attempts to be away that come to nothing are repeated after four times as long each, from the first of these to the
+/// last. From the second on, the process counts as pinned meanwhile.
+const RETRIES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(500), Duration::from_secs(15)];
+/// A stay of this length was worth its moves.
+const WORTHWHILE: Duration = Duration::from_millis(500);
 const RATE_SMOOTHING: Duration = Duration::from_millis(200);
 /// A process that spends this part of its CPU time in the kernel, and does not grow, looks as if it is polling.
 const POLLING_FRACTION: f32 = 0.1;
@@ -31,7 +36,7 @@ pub struct Sample {
 pub(super) enum State {
     Running,
     Held { since: Duration, reason: Reason, announced: bool },
-    Moving { to: Destination, held_for: Option<Reason> },
+    Moving { to: Destination, grant: Option<Grant>, held_for: Option<Reason> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,7 +50,6 @@ enum Verdict {
 
 pub(super) struct Process {
     pub pid: Pid,
-    pub parent: Option<Pid>,
     pub kind: KindId,
     pub place: Destination,
     pub state: State,
@@ -55,8 +59,10 @@ pub(super) struct Process {
     pub master: bool,
     /// It has been stopped for load once, and then had to go on at home all the same.
     pub spared: bool,
-    /// It cannot be away until it execs.
+    /// Something keeps it at home, at least for as long as it `stays_until`.
     pub pinned: bool,
+    pub stopped: bool,
+    pub arrived: Duration,
     pub stays_until: Duration,
     pub surplus_since: Option<Duration>,
     /// Since its birth or exec.
@@ -69,6 +75,8 @@ pub(super) struct Process {
     pub growing: bool,
     pub polling: bool,
     verdict: Verdict,
+    /// How long it last had to wait after an attempt to be away came to nothing.
+    retry: Duration,
     sampled: Duration,
     /// Its CPU time when it last forked or exec'd. `None` until the next sample after a fork.
     work_began: Option<Duration>,
@@ -76,17 +84,9 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(
-        now: Duration,
-        pid: Pid,
-        parent: Option<Pid>,
-        kind: KindId,
-        place: Destination,
-        last: Sample,
-    ) -> Process {
+    pub fn new(now: Duration, pid: Pid, kind: KindId, place: Destination, last: Sample) -> Process {
         Process {
             pid,
-            parent,
             kind,
             place,
             state: State::Running,
@@ -94,7 +94,10 @@ impl Process {
             master: false,
             spared: false,
             pinned: false,
+            stopped: false,
+            arrived: now,
             stays_until: now,
+            retry: Duration::ZERO,
             surplus_since: None,
             started: now,
             last_fork: None,
@@ -147,6 +150,24 @@ impl Process {
     pub fn run(&mut self, now: Duration) {
         (self.state, self.sampled, self.surplus_since) = (State::Running, now, None);
         (self.load, self.rate, self.growing) = (1.0, 1.0, false);
+    }
+
+    pub fn back_off(&mut self, now: Duration) {
+        self.retry = (self.retry * 4).clamp(RETRIES[0], RETRIES[2]);
+        (self.stays_until, self.pinned) = (now + self.retry, self.retry >= RETRIES[1] && self.is_home());
+    }
+
+    pub fn pin(&mut self, now: Duration) {
+        self.retry = self.retry.max(RETRIES[1]);
+        (self.stays_until, self.pinned) = (now + self.retry, true);
+    }
+
+    pub fn recalled(&mut self, now: Duration) {
+        if now >= self.arrived + WORTHWHILE {
+            self.retry = Duration::ZERO;
+        }
+        self.place = Destination::Home;
+        self.back_off(now);
     }
 
     pub fn begin_trial(&mut self, now: Duration, kinds: &mut Kinds) {

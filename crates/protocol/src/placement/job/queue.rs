@@ -54,6 +54,7 @@ impl Policy {
             match (&process.state, self.eviction(process)) {
                 (State::Moving { .. }, _) => {}
                 (_, Some(reason)) => queue.push(Waiting { birth, reason }),
+                _ if process.stopped => {}
                 // A newborn of a kind that is not known to be long is waiting for a verdict, unless for memory.
                 (State::Held { reason: Reason::Newborn, .. }, _) if self.awaits_verdict(process) => {}
                 (State::Held { reason, .. }, _) => held.push(Waiting { birth, reason: *reason }),

@@ -30,7 +30,7 @@ impl From<Pressure> for Reason {
 impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Reason::Newborn => "it was new, and needed a core of its own",
+            Reason::Newborn => "as a newborn it needed a core of its own",
             Reason::Load => "its node had more to run than cores",
             Reason::Share => "its core was due to another job",
             Reason::Memory => "its node was short of memory",

@@ -194,6 +194,11 @@ impl Placer {
         self.seeker.rest(now, host);
     }
 
+    /// A job could not use `host` at all.
+    pub fn avoid(&mut self, now: Duration, host: &NodeId) {
+        self.seeker.avoid(now, host);
+    }
+
     fn refresh_shares(&mut self, now: Duration) {
         if now >= self.shares_due {
             self.shares = self.board.shares(now);

@@ -77,7 +77,7 @@ impl Seeker {
         }
         match (outcome, ask.claim) {
             (Ok(()), _) | (Err(Refusal::Busy), Claim::Spare) => {}
-            (Err(Refusal::Failed(_)), _) => drop(self.resting.insert(host.clone(), now + LONG_REST)),
+            (Err(Refusal::Failed(_)), _) => self.avoid(now, host),
             (Err(_), Claim::Spare) => self.rest(now, host),
             (Err(_), _) => drop(self.unyielding.insert(host.clone(), now + LONG_REST)),
         }
@@ -93,6 +93,10 @@ impl Seeker {
 
     pub fn rest(&mut self, now: Duration, host: &NodeId) {
         self.resting.entry(host.clone()).or_insert(now + SHORT_REST);
+    }
+
+    pub fn avoid(&mut self, now: Duration, host: &NodeId) {
+        self.resting.insert(host.clone(), now + LONG_REST);
     }
 
     fn ask_idle_hosts(&mut self, now: Duration, key: JobKey, job: &mut Job, board: &Board, defers: bool) {

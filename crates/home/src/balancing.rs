@@ -1,0 +1,101 @@
+//! The job's placement [`Policy`], and the task that samples for it and carries out its orders.
+//!
+//! The policy is the truth about who is held. A process is only told that there is news, and then looks it up.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_protocol::Pid;
+use roam_protocol::listing::EventKind;
+use roam_protocol::local::{Advice, FromKeeper, Grant, KeeperSpec};
+use roam_protocol::placement::{Order, Policy, Reason};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use crate::job::Job;
+use crate::obstacles;
+use crate::record::{Mail, MoveOrder, Record};
+
+pub struct Balancer {
+    /// A job that says where its processes should be has none.
+    policy: Option<RefCell<Policy>>,
+    started: Instant,
+    stirred: Notify,
+}
+
+impl Balancer {
+    pub fn new(spec: &KeeperSpec) -> Self {
+        let is_free = spec.options.on.is_none() && spec.options.shuffle_ms.is_none();
+        let policy = is_free.then(|| RefCell::new(Policy::new(Duration::ZERO, spec.root, spec.room, spec.automatic)));
+        Self { policy, started: Instant::now(), stirred: Notify::new() }
+    }
+
+    /// Tells the policy something, if there is one. Its orders follow once the keeper has dealt with what else is ready.
+    pub fn tell<T>(&self, news: impl FnOnce(&mut Policy, Duration) -> T) -> Option<T> {
+        self.stirred.notify_one();
+        self.consult(news)
+    }
+
+    pub fn consult<T>(&self, question: impl FnOnce(&mut Policy, Duration) -> T) -> Option<T> {
+        Some(question(&mut self.policy.as_ref()?.borrow_mut(), self.started.elapsed()))
+    }
+
+    pub fn advise(&self, advice: Advice) {
+        self.tell(|policy, now| match advice {
+            Advice::Offer(offer) => policy.offered(offer),
+            Advice::Room(room) => policy.set_room(room),
+            Advice::Allowance(host, allowance) => policy.allowed(now, host, allowance),
+        });
+    }
+}
+
+pub async fn balance(job: Rc<Job>) {
+    let (balancer, mut last_tick) = (&job.balancer, Instant::now());
+    while let Some(period) = balancer.consult(|policy, _| policy.tick_period()) {
+        tokio::select! {
+            biased;
+            () = sleep_until(last_tick + period) => {
+                let pids = balancer.consult(|policy, _| policy.to_sample()).unwrap_or_default();
+                pids.into_iter().filter_map(|pid| job.record(pid)).for_each(|record| sample(&job, &record));
+                last_tick = Instant::now();
+            }
+            () = balancer.stirred.notified() => {}
+        }
+        for order in balancer.consult(Policy::poll).unwrap_or_default() {
+            carry_out(&job, order);
+        }
+    }
+}
+
+pub fn sample(job: &Job, record: &Record) {
+    job.balancer.consult(|policy, now| policy.sampled(now, record.pid, record.sample(job)));
+}
+
+fn carry_out(job: &Rc<Job>, order: Order) {
+    tracing::trace!(?order);
+    match order {
+        Order::Hold(pid) | Order::Release(pid) => job.record(pid).iter().for_each(|record| record.post(Mail::Holding)),
+        Order::Announce(pid, reason) => {
+            let place = job.record(pid).and_then(|record| record.host()).unwrap_or_else(|| job.home().clone());
+            job.announce(EventKind::Held, pid, Some(place), None, reason.to_string());
+        }
+        Order::Move(pid, grant, reason) => drop(tokio::task::spawn_local(send_off(job.clone(), pid, grant, reason))),
+        Order::Return(grant) => job.daemon.send(FromKeeper::Release(grant)),
+        Order::Tell(need) => job.daemon.send(FromKeeper::Need(need)),
+    }
+}
+
+async fn send_off(job: Rc<Job>, pid: Pid, grant: Option<Grant>, reason: Reason) {
+    let Some(record) = job.record(pid) else { return };
+    let seat = async {
+        let Some(grant) = grant else { return Ok(None) };
+        if record.host().is_none() {
+            obstacles::at_a_glance(pid)
+                .inspect_err(|_| _ = job.balancer.tell(|policy, now| policy.must_stay(now, pid)))?;
+        }
+        let host = grant.host.node.clone();
+        job.hosts.seat(&job, grant).await.map(Some).inspect_err(|_| job.daemon.send(FromKeeper::Avoid(host)))
+    };
+    record.post(Mail::Move(MoveOrder { seat: seat.await, reason: reason.to_string(), asker: None }));
+}
