@@ -46,14 +46,15 @@ macro_rules! programs {
 
 programs! {
     cpu: floating_point, general_registers, restartable_sequences, segment_bases, vector_registers;
-    memory: bad_pointers, libraries, memory_advice, partial_buffers ["only a part", "readv"],
-        private_file_mappings ["past the end", "/dev/zero"], program_break, protections, remapping, sparse_memory ["mincore"],
-        stack_growth;
-    files: appends, descriptors, directories, file_io, file_locks, large_transfers ["pread64"], pipes, readiness,
-        terminal;
-    signals: alternate_stack, fatal_signals, handled_faults ["breakpoint"], handler_flags, handlers, ignored_signals,
-        pending_signals, restarts, signal_stream, signals_from_writes, stop_and_continue, waiting_for_signals;
-    time: causal_time, clocks, cpu_limit ["limit on its CPU time"], cpu_timers ["on a CPU clock"], cpu_usage, sleeps,
+    memory: bad_pointers, changing_files ["has changed"], libraries, memory_advice,
+        partial_buffers ["only a part", "readv"], private_file_mappings ["past the end", "/dev/zero"], program_break,
+        protections, remapping, sparse_memory, stack_growth;
+    files: appends, descriptors, directories, file_io, file_locks ["has changed"], large_transfers ["pread64"],
+        pipes, readiness, terminal;
+    signals: alternate_stack, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"], handler_flags,
+        handlers, ignored_signals, pending_signals, restarts, signal_stream, signals_from_writes, stop_and_continue,
+        waiting_for_signals;
+    time: causal_time, clocks, cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage, sleeps,
         time_stamp_counter, vsyscall, wall_timers;
     processes: executing, forking, identity, orphans, proc_self ["reading /proc"],
         rare_calls ["unknown system call", "lock", "io_"], resource_limits, small_state ["prctl", "personality"],

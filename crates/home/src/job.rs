@@ -22,6 +22,7 @@ use crate::mailbox::PostOffice;
 use crate::placing::JobPlacing;
 use crate::record::Record;
 use crate::stamp::Stamper;
+use crate::watches::Watches;
 
 /// The daemon gives up on a silent node well before this; it only matters if the daemon itself is gone.
 const DAEMON_PATIENCE: Duration = Duration::from_secs(15);
@@ -34,6 +35,7 @@ pub struct Job {
     pub carrier: Carrier,
     pub hosts: Hosts,
     pub files: Files,
+    pub watches: Watches,
     pub post: PostOffice,
     pub stamper: Stamper,
     pub placing: JobPlacing,
@@ -55,6 +57,7 @@ impl Job {
             carrier: Carrier::new(identity.clone(), spec.key),
             hosts: Hosts::default(),
             files: Files::default(),
+            watches: Watches::default(),
             post: PostOffice::new(spec.uid),
             stamper: Stamper::new(),
             placing: JobPlacing::default(),

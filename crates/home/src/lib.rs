@@ -17,6 +17,7 @@ mod process;
 mod questions;
 mod record;
 mod stamp;
+mod watches;
 
 use std::io;
 use std::rc::Rc;

@@ -23,7 +23,7 @@ fn check(result: i64) -> std::io::Result<i64> {
 }
 
 /// Has the runtime watch a descriptor for input.
-fn watch(descriptor: std::os::fd::OwnedFd) -> std::io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
+pub fn watch(descriptor: std::os::fd::OwnedFd) -> std::io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
     // SAFETY: an `OwnedFd` stays the same open descriptor until it is dropped.
     Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(descriptor, tokio::io::Interest::READABLE) }?)
 }

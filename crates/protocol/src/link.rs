@@ -47,6 +47,8 @@ pub enum Order {
     },
     /// Starts a new body, or thaws one whose move was given up.
     Run,
+    /// Keeps the body from running another instruction, whatever it is told next. A `Freeze` will follow.
+    Pause,
     /// For the move that has this epoch. Answered by `Frozen`. Calls that have no reply by now never happened.
     Freeze(Epoch),
     SendPages {

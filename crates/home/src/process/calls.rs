@@ -127,7 +127,7 @@ impl Process {
             _ if is_error(result) => {}
             libc::SYS_mmap => {
                 let region = Index::open(tid.0)?.at(result as u64).context("a mapping that is not there")?;
-                match self.job.files.identify(tid.0, &region).await {
+                match self.copy_of(tid, &region).await {
                     Ok(file) => outcome = Outcome::Mapped(file),
                     Err(obstacle) => {
                         // The deputy's mapping goes with the rest of what the body does not have.
@@ -151,6 +151,7 @@ impl Process {
     }
 
     pub(super) fn reply(&mut self, tid: Pid, sequence: u64, outcome: Outcome, signals: Vec<Signal>) {
+        self.check_copies();
         self.order(Order::Reply { tid, sequence, outcome, signals });
         if !self.halting && self.threads.values().all(|thread| thread.group == self.pid) {
             self.placing.call_answered();

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::rc::Rc;
 
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::{PAGE, signal_bit};
@@ -23,6 +24,7 @@ use super::{Process, accounting};
 use crate::desk::Desk;
 use crate::obstacles;
 use crate::owed::{Owed, Remainder};
+use crate::watches::Watch;
 
 const SHM_EXEC: u64 = 0o100000;
 /// Far more than a vDSO function takes, even if the clock ticks in its middle.
@@ -36,6 +38,8 @@ pub(super) struct Deputy {
     vdso: Range<u64>,
     /// What `ps` shows, which stays at home.
     arguments: Range<u64>,
+    /// One for each file of which the body has a copy, with its inode.
+    pub watches: Vec<(u64, Rc<Watch>)>,
 }
 
 impl Process {
@@ -52,7 +56,8 @@ impl Process {
         }
         let segment = self.job.post.segment_id().context("making mailboxes")?;
         script::call_at(&leader, site, libc::SYS_shmat, [segment as u64, CODE, SHM_EXEC, 0, 0, 0]).await?;
-        let deputy = self.deputy.insert(Deputy { site, vdso: vdso.range.clone(), arguments: 0..0 });
+        let deputy =
+            self.deputy.insert(Deputy { site, vdso: vdso.range.clone(), arguments: 0..0, watches: Vec::new() });
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
         let args = [SCRIPT.start, SCRIPT.end - SCRIPT.start, protection as u64, flags as u64, u64::MAX, 0];
@@ -208,12 +213,12 @@ impl Process {
         }
     }
 
-    async fn describe(&self, region: &Region) -> anyhow::Result<Mapping> {
+    async fn describe(&mut self, region: &Region) -> anyhow::Result<Mapping> {
         obstacles::mapping(region)?;
         if region.inode == 0 {
             return Ok(memory::describe(region, Backing::Anonymous));
         }
-        let file = self.job.files.identify(self.pid.0, region).await?;
+        let file = self.copy_of(self.pid, region).await?;
         Ok(memory::describe(region, Backing::File { file, offset: region.offset, shared: region.shared }))
     }
 

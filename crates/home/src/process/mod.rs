@@ -7,6 +7,7 @@ mod accounting;
 mod alarms;
 mod births;
 mod calls;
+mod copies;
 mod deaths;
 mod deputy;
 mod moving;
@@ -130,6 +131,7 @@ impl Process {
     }
 
     async fn turn(&mut self) -> anyhow::Result<()> {
+        self.recall_if_copies_are_stale();
         if let Some((tid, status)) = self.next_status() {
             self.on_status(tid, status).await
         } else if let Some(doom) = self.doom.take() {

@@ -24,12 +24,16 @@ use crate::record::Mail;
 
 /// Handlers that are nested in one go. More simply come in the next.
 const MOST_AT_ONCE: usize = 64;
+const CORE: &str = "it is about to dump core";
 /// After this many deliveries in a row that let the program get nowhere, its signals are faster than its link.
 const STORM: u32 = 500;
 
 impl Process {
     pub(super) async fn on_deputy_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
+        if self.custody.live().is_some() && dumps_core(&tracee, signal)? {
+            return self.take_signal_home(tid, signal).await;
+        }
         let (registers, desk) = (tracee.registers()?, self.desk(tid)?);
         let progress = desk.progress(&registers);
         let Some(first) = deliver(&tracee, desk, signal).await? else {
@@ -66,6 +70,19 @@ impl Process {
         self.release(tid).await
     }
 
+    /// A deputy's core would be of no use. The signal goes back into its queue, and is taken once the process is home.
+    async fn take_signal_home(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let mask = tracee.mask()?;
+        tracee.set_mask(u64::MAX)?;
+        tracee.resume_to_trap(signal)?;
+        tracee.stop().await?;
+        tracee.set_mask(mask)?;
+        self.order(Order::Pause);
+        (self.halting, self.recall) = (true, Some(Recall { reason: CORE.to_owned(), errand: None }));
+        Ok(self.park(tid)?)
+    }
+
     /// An instruction of the body's has raised a signal. The thread is parked.
     pub(super) async fn on_fault(&mut self, tid: Pid, info: SignalInfo) -> anyhow::Result<()> {
         let (thread, signal) = (self.thread(tid)?, info.signal());
@@ -82,7 +99,7 @@ impl Process {
         } else if procfs::limits(tid.0, [libc::RLIMIT_CORE])?[0].soft == 0 {
             self.doom = Some(Doom(group, signal));
         } else {
-            self.recall = Some(Recall { reason: "it is about to dump core".to_owned(), errand: None });
+            self.recall = Some(Recall { reason: CORE.to_owned(), errand: None });
         }
         Ok(())
     }
@@ -92,9 +109,20 @@ impl Process {
         let desk = self.desk(tid)?;
         (desk.in_hand, desk.waiting) = (None, None);
         desk.turnstile.withdraw();
+        self.check_copies();
         self.order(Order::Signals { tid, signals });
         Ok(())
     }
+}
+
+fn dumps_core(thread: &Tracee, signal: i32) -> io::Result<bool> {
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
+    if ![SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ].contains(&signal) {
+        return Ok(false);
+    }
+    let status = Fields::of(thread.live_tid()?, "status")?;
+    let is_default = (status.number("SigCgt", 16) | status.number("SigIgn", 16)) & signal_bit(signal) == 0;
+    Ok(is_default && procfs::limits(thread.tid(), [libc::RLIMIT_CORE])?[0].soft != 0)
 }
 
 /// Takes a thread from a signal's stop to a trap. Returns the signal if a handler is to run.

@@ -21,9 +21,13 @@ pub(super) struct Departure {
 }
 
 impl Body {
-    pub(super) async fn freeze(&mut self, epoch: Epoch) -> anyhow::Result<()> {
+    pub(super) async fn pause(&mut self) -> anyhow::Result<()> {
         self.phase = Phase::Frozen(None);
-        self.park_all().await?;
+        self.park_all().await
+    }
+
+    pub(super) async fn freeze(&mut self, epoch: Epoch) -> anyhow::Result<()> {
+        self.pause().await?;
         for tid in self.tids() {
             self.withdraw(tid).await?;
         }

@@ -158,6 +158,7 @@ impl Body {
         match order {
             Order::Build { .. } => bail!("a body was ordered twice"),
             Order::Run => self.run().await,
+            Order::Pause => self.pause().await,
             Order::Freeze(epoch) => self.freeze(epoch).await,
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),
             Order::End(pid) if pid == self.pid => {
