@@ -32,6 +32,11 @@ impl Process {
             Request::GoHome { reason, is_call } => {
                 self.recall = Some(Recall { reason, errand: is_call.then_some(tid) })
             }
+            Request::Packet(packet)
+                if !is_held && !thread.parked && desk.remainder.is_none() && packet.size() <= desk.buffer_bytes =>
+            {
+                self.post(tid, call.sequence, packet)?
+            }
             _ => {
                 desk.waiting = Some(call);
                 if thread.parked {
@@ -70,15 +75,7 @@ impl Process {
             self.recall = Some(Recall { reason, errand: Some(tid) });
             return Ok(());
         }
-        if ![libc::SYS_write, libc::SYS_fcntl].contains(&(packet.nr() as i64)) || desk.remainder.is_some() {
-            return self.post(tid, sequence, packet);
-        }
-        let args =
-            packet.lay_out(desk.buffers(), &Window { thread: &tracee, regions: None }).context("a malformed call")?;
-        let result = roam_image::script::Script::one(&tracee, packet.nr() as i64, &args).await?;
-        desk.in_hand = Some(InHand { sequence, packet });
-        self.job.totals.borrow_mut().calls_forwarded += 1;
-        self.finish(tid, result, Vec::new()).await
+        self.post(tid, sequence, packet)
     }
 
     fn post(&mut self, tid: Pid, sequence: u64, packet: Packet) -> anyhow::Result<()> {
