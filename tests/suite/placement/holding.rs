@@ -1,0 +1,68 @@
+//! Jobs with more processes than there are cores or memory.
+
+use roam_tests::{Lab, PATIENCE, SIGTERM, program, seconds, wait_until};
+
+use super::{spinners, start_spinners, total};
+
+/// `arguments` are those of `grow` after its name.
+fn all_grow_without_a_kill(count: usize, arguments: &str) {
+    let lab = Lab::builder(4).memory("1G").node_memory(0, "4G").automatic().up();
+    let home = lab.node(0);
+    home.install(&program("grow"));
+    let script = format!("for i in $(seq {count}); do grow $i {arguments} & done; wait");
+    let output = home.command(&["roam", "run", "bash", "-c", &script]).limit(seconds(540)).finish().ok();
+    let mut finished: Vec<usize> = output.lines().map(|line| line.parse().expect("a number")).collect();
+    finished.sort_unstable();
+    assert!(finished.iter().copied().eq(1..=count), "{} of {count} finished", finished.len());
+    assert_eq!(lab.nodes().map(|node| node.status()["out_of_memory_kills"].clone()).collect::<Vec<_>>(), [0; 4]);
+    assert!(total(home, "cpu_seconds_away") > total(home, "cpu_seconds") / 4.0, "{:?}", home.jobs());
+}
+
+#[test]
+fn two_thousand_processes_of_200_mb_finish_on_a_cluster_with_7_gb() {
+    all_grow_without_a_kill(2000, "200 20");
+}
+
+#[test]
+fn processes_that_sleep_on_their_memory_do_not_fill_a_node() {
+    all_grow_without_a_kill(200, "200 1000");
+}
+
+#[test]
+fn processes_that_sleep_first_and_then_all_grow_do_not_fill_their_home() {
+    all_grow_without_a_kill(300, "200 20 1000");
+}
+
+fn a_hundred_pass_the_barrier(kind: &str) {
+    let lab = Lab::builder(4).automatic().up();
+    let home = lab.node(0);
+    home.install(&program("barrier"));
+    assert_eq!(home.run("", &format!("barrier 100 {kind}")).wait().ok(), "100 passed");
+    assert!(total(home, "cpu_seconds_away") > 1.0, "{:?}", home.jobs());
+}
+
+#[test]
+fn a_hundred_processes_meet_through_a_pipe() {
+    a_hundred_pass_the_barrier("pipe");
+}
+
+#[test]
+fn a_hundred_processes_meet_by_polling_a_file() {
+    a_hundred_pass_the_barrier("poll");
+}
+
+#[test]
+fn a_hundred_processes_meet_by_polling_a_file_without_a_pause() {
+    a_hundred_pass_the_barrier("spin");
+}
+
+#[test]
+fn held_processes_are_listed_and_signalled_as_usual() {
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    let job = start_spinners(home, 0, 40);
+    wait_until("most to be held", PATIENCE, || spinners(home, "held").len() >= 30);
+    wait_until("all to be listed", PATIENCE, || home.shell("ps -C spin -o pid= | wc -l").ok() == "40");
+    home.shell(&format!("kill -{SIGTERM} $(ps -C spin -o pid=)")).ok();
+    job.wait().ok();
+}

@@ -1,0 +1,90 @@
+//! Work finds idle cores, and stays put when there are none.
+
+use roam_tests::{Job, Lab, Node, PATIENCE, SIGKILL, program, wait_until};
+
+use super::{PROMISED, spinners, start_spinners, text, total};
+
+/// Three jobs of one process each. None is ever held, so only a move of a running process can help them.
+fn crowd_two_nodes(home: Node) -> Vec<(Job, i32)> {
+    let jobs = (0..3).map(|_| home.start_program("", "spin")).collect();
+    wait_until("one of them to leave", PROMISED, || spinners(home, "running") == ["n0", "n0", "n1"]);
+    jobs
+}
+
+/// Lets the jobs compute for ten CPU seconds, which takes far longer than any of placement's delays.
+#[track_caller]
+fn assert_nothing_moves(home: Node) {
+    let (moves, cpu_seconds) = (total(home, "moves"), total(home, "cpu_seconds"));
+    wait_until("the jobs to compute", PATIENCE, || total(home, "cpu_seconds") > cpu_seconds + 10.0);
+    assert_eq!(total(home, "moves"), moves, "{:#?}", home.events());
+}
+
+#[test]
+fn a_job_fills_every_core_and_holds_the_rest_of_its_processes() {
+    let lab = Lab::builder(3).node_cpus(2, 2).automatic().up();
+    let home = lab.node(0);
+    let _job = start_spinners(home, 0, 30);
+    wait_until("every host's cores to be full", PROMISED, || {
+        spinners(home, "running").ends_with(&["n1", "n2", "n2"].map(String::from))
+    });
+    wait_until("the rest to be held", PATIENCE, || spinners(home, "held").len() >= 20);
+    let held = home.ps().into_iter().rfind(|row| row["state"] == "held").expect("a held process");
+    let why = home.exec(&["roam", "why", &held["pid"].to_string()]).ok();
+    assert!(why.contains("held") && why.contains("idle core"), "{why}");
+    wait_until("a record of it", PATIENCE, || home.events().iter().any(|event| event["kind"] == "held"));
+    assert_nothing_moves(home);
+}
+
+#[test]
+fn a_node_that_joins_gets_a_running_process_and_then_nothing_moves() {
+    let lab = Lab::builder(3).automatic().up();
+    let home = lab.node(0);
+    lab.node(2).crash();
+    let _jobs = crowd_two_nodes(home);
+    assert_nothing_moves(home);
+    lab.node(2).restart();
+    wait_until("n2 to get work", PROMISED, || spinners(home, "running") == ["n0", "n1", "n2"]);
+    assert_nothing_moves(home);
+    assert_eq!(total(home, "moves"), 2.0);
+}
+
+#[test]
+fn a_node_that_falls_idle_gets_a_running_process() {
+    let lab = Lab::builder(3).automatic().up();
+    let (home, busy) = (lab.node(0), lab.node(2));
+    let owner = busy.spawn("while :; do :; done");
+    wait_until("n2's owner to be noticed", PATIENCE, || home.nodes()[2]["state"] == "owner-active");
+    let _jobs = crowd_two_nodes(home);
+    owner.kill(SIGKILL);
+    wait_until("n2 to get work", PROMISED, || spinners(home, "running") == ["n0", "n1", "n2"]);
+}
+
+#[test]
+fn helpers_are_neither_moved_nor_kept_waiting_by_a_full_cluster() {
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    home.install(&program("spin"));
+    let script = "for i in $(seq 20); do spin >/dev/null & done; read; for i in $(seq 200); do x=$(date | cat); done; echo done; wait";
+    let job = home.command(&["roam", "run", "bash", "-c", script]).spawn();
+    wait_until("the cluster to be full", PATIENCE, || spinners(home, "running").contains(&"n1".into()));
+    job.send("\n");
+    assert_eq!(job.next_line(), "done");
+    let spinning: Vec<_> =
+        home.ps().into_iter().filter(|row| row["command"] == "spin").map(|row| row["pid"].clone()).collect();
+    let others: Vec<_> = home.events().into_iter().filter(|event| !spinning.contains(&event["pid"])).collect();
+    assert!(others.is_empty(), "{others:#?}");
+}
+
+#[test]
+fn placement_goes_on_after_both_daemons_have_restarted() {
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    let _job = start_spinners(home, 0, 10);
+    let guest = || home.ps().into_iter().find(|row| text(&row["node"]) == "n1" && row["state"] == "running");
+    let first = roam_tests::wait_for("a guest", PROMISED, guest)["pid"].clone();
+    lab.nodes().for_each(crate::membership::restart_daemon);
+    wait_until("the guest to be counted again", PATIENCE, || home.nodes().get(1).is_some_and(|row| row["guests"] == 1));
+    home.shell(&format!("kill {first}")).ok();
+    wait_until("the next guest", PROMISED, || guest().is_some_and(|row| row["pid"] != first));
+    assert_eq!(total(home, "lost"), 0.0);
+}
