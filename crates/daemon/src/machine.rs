@@ -110,7 +110,7 @@ impl Machine {
         let unbroken = if current.sleeps == earlier.sleeps { current.runnable_now } else { 0 };
         let threads = current.runnable_now.max(earlier.runnable_now).max(1) as f32;
         let runnable = busy.div_duration_f32(now - then).clamp(unbroken as f32, threads);
-        Some(GuestSample { runnable, memory_bytes: current.memory_bytes })
+        Some(GuestSample { runnable, starting: false, memory_bytes: current.memory_bytes })
     }
 
     /// Forgets the bodies that were not sampled at `now`.

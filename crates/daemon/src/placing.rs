@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result};
 use roam_protocol::local::{Advice, Grant, Guest, KeeperSpec};
-use roam_protocol::placement::{Ask, Need, Offer, Placer, Refusal, Report, Step};
+use roam_protocol::placement::{Ask, GuestSample, Need, Offer, Placer, Refusal, Report, Step};
 use roam_protocol::{JobKey, NodeId};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -70,13 +70,12 @@ impl Daemon {
         let (now, runners) = (self.now(), self.runners.borrow());
         let (mut machine, mut placer) = (self.placing.machine.borrow_mut(), self.placing.placer.borrow_mut());
         if ticks.is_multiple_of(u64::from(placer.ledger.guest_count()) / GUESTS_PER_TICK + 1) {
-            for (key, guest) in runners.iter().flat_map(|runner| runner.guests.iter().map(|guest| (runner.key, guest)))
+            for (runner, guest) in
+                runners.iter().flat_map(|runner| runner.guests.iter().map(move |guest| (runner, guest)))
             {
-                if let Some(mut sample) = machine.sample_body(now, guest.host_pid) {
-                    if guest.arriving_under.is_some() {
-                        sample.runnable = 1.0;
-                    }
-                    placer.ledger.observe_guest(key, guest.pid, sample);
+                if let Some(sample) = machine.sample_body(now, guest.host_pid) {
+                    let starting = runner.fetching || guest.arriving_under.is_some();
+                    placer.ledger.observe_guest(runner.key, guest.pid, GuestSample { starting, ..sample });
                 }
             }
             machine.forget_gone_bodies(now);

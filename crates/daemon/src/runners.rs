@@ -32,6 +32,7 @@ pub struct Runner {
     pub key: JobKey,
     pub pid: i32,
     pub guests: Vec<Guest>,
+    pub fetching: bool,
     home: NodeId,
     door: mpsc::Sender<OwnedFd>,
 }
@@ -103,7 +104,7 @@ impl Daemon {
     ) -> io::Result<()> {
         let (key, tag) = (spec.key, JobTag::from(spec.key));
         let (door, mut arrivals) = mpsc::channel(DOOR_LIMIT);
-        let runner = Runner { key, pid, guests: Vec::new(), home: spec.home.clone(), door };
+        let runner = Runner { key, pid, guests: Vec::new(), fetching: false, home: spec.home.clone(), door };
         self.runners.borrow_mut().connected.insert(tag, runner);
         self.runners.borrow_mut().starting.remove(&tag);
 
@@ -115,9 +116,14 @@ impl Daemon {
         };
         let listening = async {
             loop {
-                let (FromRunner::Guests(guests), _) = reader.recv(MESSAGE_LIMIT_BYTES).await?;
-                self.set_guests(key, &spec.home, &guests);
-                self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.guests = guests);
+                let (message, _) = reader.recv(MESSAGE_LIMIT_BYTES).await?;
+                if let FromRunner::Guests(guests) = &message {
+                    self.set_guests(key, &spec.home, guests);
+                }
+                self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| match message {
+                    FromRunner::Guests(guests) => runner.guests = guests,
+                    FromRunner::Fetching(fetching) => runner.fetching = fetching,
+                });
             }
         };
         let ended: io::Result<()> = tokio::select! {

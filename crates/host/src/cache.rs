@@ -12,8 +12,10 @@ use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, ensure};
 use roam_net::channel::Outbox;
+use roam_net::local::LineSender;
 use roam_protocol::image::FileId;
 use roam_protocol::link::{FILE_PIECE_BYTES, ToHome};
+use roam_protocol::local::FromRunner;
 use serde_bytes::ByteBuf;
 use tokio::sync::mpsc;
 
@@ -28,13 +30,14 @@ type Piece = (u64, Result<ByteBuf, String>);
 pub struct Cache {
     folder: PathBuf,
     outbox: Outbox<ToHome>,
+    daemon: LineSender<FromRunner>,
     /// `None` once the link is gone.
     fetches: RefCell<Option<HashMap<FileId, mpsc::Sender<Piece>>>>,
 }
 
 impl Cache {
-    pub fn new(folder: PathBuf, outbox: Outbox<ToHome>) -> Self {
-        Self { folder, outbox, fetches: RefCell::new(Some(HashMap::new())) }
+    pub fn new(folder: PathBuf, outbox: Outbox<ToHome>, daemon: LineSender<FromRunner>) -> Self {
+        Self { folder, outbox, daemon, fetches: RefCell::new(Some(HashMap::new())) }
     }
 
     /// Opens the file for reading, from home if need be. One caller at a time for each file.
@@ -48,12 +51,14 @@ impl Cache {
         fs::create_dir_all(&self.folder)?;
         make_room(&self.folder, id.len);
         let draft = path.with_extension(std::process::id().to_string());
+        self.daemon.send(FromRunner::Fetching(true));
         let fetched = self.fetch(id, &draft).await.and_then(|()| {
             let file = File::open(&draft)?;
             fs::rename(&draft, &path)?;
             Ok(file)
         });
         self.fetches.borrow_mut().as_mut().map(|fetches| fetches.remove(&id));
+        self.daemon.send(FromRunner::Fetching(self.fetches.borrow().iter().any(|fetches| !fetches.is_empty())));
         fetched.inspect_err(|_| drop(fs::remove_file(&draft))).context("fetching a file that it maps")
     }
 

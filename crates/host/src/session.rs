@@ -66,7 +66,7 @@ impl Session {
         let sandbox = Sandbox::start(runner, page).await.with_context(|| format!("making a sandbox on {node}"))?;
         let outbox = Outbox::default();
         Ok(Rc::new(Self {
-            cache: Cache::new(runner.spec.cache.clone(), outbox.clone()),
+            cache: Cache::new(runner.spec.cache.clone(), outbox.clone(), runner.daemon.clone()),
             runner: runner.clone(),
             outbox,
             sandbox,

@@ -172,6 +172,8 @@ pub enum Answer {
 pub enum FromRunner {
     /// Every body that the runner has now. Sent when that changes, and on reconnecting.
     Guests(Vec<Guest>),
+    /// Whether any file is on its way from home. A body that waits for one is about to need its core.
+    Fetching(bool),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -81,8 +81,11 @@ impl World {
             for (job, pid) in node.guests.iter().flat_map(|(job, pids)| pids.iter().map(|pid| (&self.jobs[*job], pid)))
             {
                 let process = &job.processes[pid];
-                let sample =
-                    GuestSample { runnable: process.is_runnable(now).into(), memory_bytes: process.memory_bytes };
+                let sample = GuestSample {
+                    runnable: process.is_runnable(now).into(),
+                    starting: false,
+                    memory_bytes: process.memory_bytes,
+                };
                 node.placer.ledger.observe_guest(job.key, *pid, sample);
             }
             let own_load = (std::mem::take(&mut node.own_cpu) / interval.as_secs_f64()) as f32;

@@ -86,7 +86,11 @@ impl Policy {
         queue: &mut Vec<Waiting>,
         links: &mut Links,
     ) -> Option<(Claim, Vec<NodeId>)> {
-        let is_stuck = |process: &Process| process.held_for().is_some() && links.has_room_for(process);
+        let is_starved = |process: &Process| {
+            matches!(self.eviction(process), Some(Reason::Load | Reason::Owner)) && process.is_busy()
+        };
+        let is_stuck =
+            |process: &Process| (process.held_for().is_some() || is_starved(process)) && links.has_room_for(process);
         let Some(index) = self.find(queue, is_stuck) else {
             self.stall.end(now);
             return None;

@@ -127,11 +127,16 @@ impl Policy {
         !self.kinds[process.kind].is_long() && self.kinds[process.kind].has_trials()
     }
 
-    fn eviction(&self, process: &Process) -> Option<Reason> {
+    /// Why its host has no core at all for the process.
+    pub(super) fn eviction(&self, process: &Process) -> Option<Reason> {
         let Destination::Node(host) = &process.place else { return None };
-        let (allowance, _) = self.allowances.get(host)?;
-        let heeded = allowance.pressure == Pressure::Drain || (self.automatic && allowance.pressure != Pressure::Load);
-        (heeded && allowance.cores == 0).then(|| allowance.pressure.into())
+        let (allowance, _) = self.allowances.get(host).filter(|(allowance, _)| allowance.cores == 0)?;
+        match allowance.pressure {
+            Pressure::Drain => Some(Reason::Drain),
+            // One that has made way for another job is held, and waits its turn with the others.
+            Pressure::Load => (self.automatic && !allowance.firm && process.is_busy()).then_some(Reason::Load),
+            pressure => self.automatic.then(|| pressure.into()),
+        }
     }
 
     /// Running processes beyond the cores of their place, once their move is worth its cost. The most starved come first.

@@ -11,6 +11,8 @@ use crate::{JobKey, NodeId, Pid};
 
 const RESERVATION_LIFE: Duration = Duration::from_secs(10);
 const RESERVATION_LIMIT: usize = 4096;
+/// A program that is starting mostly waits for home, which says nothing of how it will go on.
+const GRACE_SAMPLES: u32 = 3;
 /// The part of the guests' limit that is never granted, for processes that grow more than was expected.
 const MARGIN_DIVISOR: u64 = 10;
 
@@ -45,6 +47,8 @@ pub struct NodeSample {
 pub struct GuestSample {
     /// The threads that were running or waiting to, on average since the last sample.
     pub runnable: f32,
+    /// It may be waiting for its image or its libraries.
+    pub starting: bool,
     pub memory_bytes: u64,
 }
 
@@ -52,6 +56,7 @@ pub struct Ledger {
     limits: Limits,
     draining: bool,
     sample: NodeSample,
+    is_home: bool,
     owner: Owner,
     tenants: BTreeMap<JobKey, Tenant>,
     reservations: BTreeMap<u64, Reservation>,
@@ -68,6 +73,8 @@ struct Tenant {
 
 struct Guest {
     load: f32,
+    /// For this many more samples its load does not fall.
+    grace: u32,
     memory_bytes: u64,
     expected_bytes: u64,
 }
@@ -85,6 +92,7 @@ impl Ledger {
             limits,
             draining: false,
             sample: NodeSample::default(),
+            is_home: false,
             owner: Owner::default(),
             tenants: BTreeMap::new(),
             reservations: BTreeMap::new(),
@@ -100,7 +108,7 @@ impl Ledger {
     pub(super) fn observe(&mut self, now: Duration, sample: NodeSample, is_home: bool) {
         let weight = sample.interval.div_duration_f32(SMOOTHING).min(1.0);
         let own_load = self.sample.own_load + (sample.own_load - self.sample.own_load) * weight;
-        self.sample = NodeSample { own_load, ..sample };
+        (self.sample, self.is_home) = (NodeSample { own_load, ..sample }, is_home);
         self.owner.observe(now, if is_home { 0.0 } else { own_load });
         self.reservations.retain(|_, reservation| now < reservation.expires);
         let reserved = |key: &JobKey| self.reservations.values().any(|reservation| reservation.key == *key);
@@ -109,7 +117,12 @@ impl Ledger {
 
     pub fn observe_guest(&mut self, key: JobKey, pid: Pid, sample: GuestSample) {
         if let Some(guest) = self.tenants.get_mut(&key).and_then(|tenant| tenant.guests.get_mut(&pid)) {
-            guest.load = next_load(guest.load, sample.runnable);
+            guest.grace = match sample {
+                GuestSample { starting: true, .. } => GRACE_SAMPLES,
+                GuestSample { runnable: BUSY.., .. } => 0,
+                _ => guest.grace.saturating_sub(1),
+            };
+            guest.load = next_load(guest.load, sample.runnable).max(if guest.grace > 0 { guest.load } else { 0.0 });
             guest.memory_bytes = sample.memory_bytes;
         }
     }
@@ -119,7 +132,7 @@ impl Ledger {
         let tenant = self.tenant(key, home);
         let mut before = std::mem::take(&mut tenant.guests);
         let expected_bytes = tenant.expected_bytes;
-        let newcomer = || Guest { load: 1.0, memory_bytes: 0, expected_bytes };
+        let newcomer = || Guest { load: 1.0, grace: GRACE_SAMPLES, memory_bytes: 0, expected_bytes };
         tenant.guests = pids.map(|pid| (pid, before.remove(&pid).unwrap_or_else(newcomer))).collect();
     }
 
@@ -217,12 +230,14 @@ impl Ledger {
             return self.divide(1, true, Pressure::Memory, shares);
         }
         let guest_load = self.tenants.values().map(Tenant::load).sum::<f32>();
-        if self.sample.own_load + guest_load < self.limits.slots as f32 + OVERLOAD {
+        // An owner's load sends nobody away until it has lasted.
+        let own_load = if self.is_home { self.sample.own_load } else { 0.0 };
+        if own_load + guest_load < self.limits.slots as f32 + OVERLOAD {
             return Vec::new();
         }
         // A job that crowds only itself may do so. Stopping its processes could stop the very ones that others await.
         let shared = present().filter(|(_, tenant)| tenant.load() >= BUSY).count() > 1;
-        let cores = (self.limits.slots as f32 - self.sample.own_load).round() as u32;
+        let cores = (self.limits.slots as f32 - own_load).round() as u32;
         self.divide(cores, shared && cores > 0, Pressure::Load, shares)
     }
 
