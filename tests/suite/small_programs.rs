@@ -61,6 +61,6 @@ programs! {
         spawning, static_binary, vforking, waiting;
     threads: blocked_threads, condition_variables, mutexes, robust_and_inheriting_locks, thread_churn,
         thread_fates ["first thread"], thread_signals, thread_state;
-    ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings ["share"],
-        shared_memory ["share", "shm"], unix_sockets;
+    ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings, shared_futexes, shared_instructions,
+        shared_memory ["shmat"], shared_oddities ["shared memory", "mremap", "madvise"], unix_sockets;
 }

@@ -22,6 +22,9 @@ const STACK_BYTES: u64 = 16 << 10;
 /// Buffers up to this size need no mapping of their own. It is touched only as far as it is used.
 const USUAL_BUFFER_BYTES: u64 = (1 << 20) + (64 << 10);
 
+/// The zero flag, after a `cmpxchg`.
+const EXCHANGED: u64 = 1 << 6;
+
 pub struct Desk {
     pub mailbox: Mailbox,
     /// Which of the process's scratch areas this is.
@@ -118,6 +121,7 @@ impl Desk {
         let result = registers.result();
         match self.mailbox.result() {
             Some(result) => Progress::Done(result),
+            None if registers.rip == code::changed() && registers.eflags & EXCHANGED != 0 => Progress::Done(result),
             None if !(code::served()..code::delivered()).contains(&registers.rip) => Progress::NotBegun,
             None if registers.call().is_some() && (is_restart(result) || result == EINTR) => {
                 Progress::Interrupted(result)

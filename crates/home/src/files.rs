@@ -9,7 +9,7 @@ use std::path::Path;
 use std::rc::Rc;
 use std::time::SystemTime;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use roam_os::maps::Region;
 use roam_protocol::image::FileId;
 use roam_protocol::link::FILE_PIECE_BYTES;
@@ -41,9 +41,6 @@ impl Files {
         let name = || fs::read_link(&path).unwrap_or_default();
         ensure!(status.is_file(), "it maps {}, which is not a plain file", name().display());
         ensure!(status.len() <= LARGEST_BYTES, "it maps {}, which is too large to copy", name().display());
-        if region.shared && !is_constant(&name(), &status) {
-            bail!("it shares memory with other processes ({})", name().display());
-        }
         self.make_room();
         let version = (status.dev(), status.ino(), status.len(), status.ctime(), status.ctime_nsec());
         let id = match is_settled(&status) {
@@ -102,6 +99,6 @@ fn is_settled(status: &Metadata) -> bool {
 }
 
 /// Whether a shared mapping of the file can be a copy. Installed files are replaced by renaming, never rewritten.
-fn is_constant(path: &Path, status: &Metadata) -> bool {
+pub fn is_constant(path: &Path, status: &Metadata) -> bool {
     path.starts_with("/usr") && status.uid() == 0 && status.mode() & 0o022 == 0 && is_settled(status)
 }

@@ -16,6 +16,7 @@ mod placing;
 mod process;
 mod questions;
 mod record;
+mod sharing;
 mod stamp;
 mod watches;
 

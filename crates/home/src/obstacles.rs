@@ -27,8 +27,7 @@ const SELF_VIEWS: [&str; 13] = [
     "status",
 ];
 
-const MAPPING_FLAGS: [(&str, &str); 9] = [
-    ("sh", "it shares writable memory with other processes"),
+const MAPPING_FLAGS: [(&str, &str); 8] = [
     ("io", "it maps a device"),
     ("pf", "it maps a device"),
     ("ht", "it maps reserved huge pages"),
@@ -46,8 +45,6 @@ pub fn at_a_glance(Pid(pid): Pid) -> anyhow::Result<()> {
         !regions.iter().any(|region| overlaps(&region.range, &ZONE) && region.range.start < ZONE.start),
         ZONE_TAKEN
     );
-    let is_shared = |region: &Region| region.shared && region.protection & libc::PROT_WRITE != 0;
-    ensure!(!regions.iter().any(|region| is_shared(region) && !ZONE.contains(&region.range.start)), MAPPING_FLAGS[0].1);
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
     for kind in ["pid", "pid_for_children", "ipc", "time", "user"] {
         let namespace = |process: &str| fs::read_link(format!("/proc/{process}/ns/{kind}")).ok();

@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -21,9 +22,10 @@ use roam_os::maps::Region;
 use roam_os::seccomp::{Listener, Notice};
 use roam_os::tracee::{Bell, Status, Tracee};
 use roam_protocol::Pid;
-use roam_protocol::image::FileId;
+use roam_protocol::image::{FileId, Rights};
 use roam_stub::layout::CLOCKS;
 use roam_stub::{code, elf};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use rustix::net::{
     AddressFamily, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType, socketpair,
 };
@@ -54,6 +56,14 @@ pub struct Sandbox {
     open: RefCell<HashMap<FileId, Rc<OnceCell<i32>>>>,
     /// Every file that a body may have mapped, by its name in the cache.
     names: RefCell<HashMap<String, FileId>>,
+    stand_in: OnceCell<StandIn>,
+}
+
+/// The file that bodies map in place of shared memory. It is sealed, and so empty for good.
+struct StandIn {
+    inode: u64,
+    read_only: i32,
+    writable: i32,
 }
 
 /// Where a thread's call waits for its body's task.
@@ -84,8 +94,8 @@ impl Sandbox {
             &runner.spec.cgroups,
         )?;
         let listener = furnish(&nursery).await.inspect_err(|_| drop(nursery.signal_process(libc::SIGKILL)))?;
-        let (turn, callers, open, names) = Default::default();
-        Ok(Self { runner: runner.clone(), nursery, turn, listener, socket, callers, open, names })
+        let (turn, callers, open, names, stand_in) = Default::default();
+        Ok(Self { runner: runner.clone(), nursery, turn, listener, socket, callers, open, names, stand_in })
     }
 
     /// The kernel kills the whole PID namespace with its first process.
@@ -145,6 +155,29 @@ impl Sandbox {
         lent.0.get_or_try_init(async || self.pass_in(cache.open(id).await?).await).await?;
         self.names.borrow_mut().insert(id.to_string(), id);
         Ok(lent)
+    }
+
+    /// A descriptor from which `mprotect` can get as much as it could at home.
+    pub async fn stand_in(&self, rights: Rights) -> anyhow::Result<i32> {
+        let make = async || {
+            let file = File::from(memfd_create("shared", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+            fcntl_add_seals(&file, SealFlags::GROW | SealFlags::SEAL)?;
+            let (inode, read_only) =
+                (file.metadata()?.ino(), File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?);
+            anyhow::Ok(StandIn {
+                inode,
+                read_only: self.pass_in(read_only).await?,
+                writable: self.pass_in(file).await?,
+            })
+        };
+        let stand_in = self.stand_in.get_or_try_init(make).await?;
+        Ok(if rights.may_write { stand_in.writable } else { stand_in.read_only })
+    }
+
+    pub fn is_stand_in(&self, region: &Region) -> bool {
+        // The cache's files are on another device, but nothing sensible is mapped from this far into one.
+        const FAR: u64 = 1 << 40;
+        region.shared && self.stand_in.get().is_some_and(|own| own.inode == region.inode) && region.offset >= FAR
     }
 
     pub fn file_of(&self, region: &Region) -> Option<FileId> {

@@ -46,7 +46,7 @@ pub fn describe(region: &Region, backing: Backing) -> Mapping {
 pub fn own_pages(thread: &Tracee, regions: &[Region]) -> io::Result<Memory> {
     let tid = thread.live_tid()?;
     let (pagemap, mut ranges) = (File::open(format!("/proc/{tid}/pagemap"))?, Vec::new());
-    for region in regions.iter().filter(|region| region.has_own_pages) {
+    for region in regions.iter().filter(|region| region.has_own_pages && !region.shared) {
         ranges.extend(maps::own_pages(&pagemap, region.range.clone())?);
     }
     Ok(Memory { file: File::open(format!("/proc/{tid}/mem"))?, ranges })
@@ -54,8 +54,10 @@ pub fn own_pages(thread: &Tracee, regions: &[Region]) -> io::Result<Memory> {
 
 /// Where the image's pages may land.
 pub fn room_for_pages(thread: &Tracee, image: &Image) -> io::Result<Memory> {
-    let private =
-        image.mappings.iter().filter(|mapping| !matches!(mapping.backing, Backing::File { shared: true, .. }));
+    let private = image
+        .mappings
+        .iter()
+        .filter(|mapping| !matches!(mapping.backing, Backing::File { shared: true, .. } | Backing::Shared(_)));
     let ranges = private.map(|mapping| mapping.range.clone()).filter(|range| !overlaps(range, &image.vdso.range));
     let file = File::options().write(true).open(format!("/proc/{}/mem", thread.live_tid()?))?;
     Ok(Memory { file, ranges: ranges.collect() })
@@ -83,6 +85,7 @@ pub fn map(script: &mut Script, mapping: &Mapping, descriptor: i32) {
         Backing::Anonymous => (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, 0),
         Backing::File { offset, shared: false, .. } => (libc::MAP_PRIVATE, offset),
         Backing::File { offset, shared: true, .. } => (libc::MAP_SHARED, offset),
+        Backing::Shared(rights) => (libc::MAP_SHARED, rights.offset(mapping.range.start)),
     };
     let flags = traits_of(mapping).fold(kind | libc::MAP_FIXED, |flags, (flag, _)| flags | flag);
     let [start, len] = span(&mapping.range);

@@ -75,3 +75,14 @@ pub fn unregister_rseq(script: &mut Script, [area, len, signature]: [u64; 3]) {
 pub fn suspend_rseq(thread: &Tracee, [area, ..]: [u64; 3]) -> io::Result<()> {
     thread.write(area.wrapping_add(RSEQ_CPU_ID), &u32::MAX.to_le_bytes())
 }
+
+/// The robust lock that the thread is taking or giving up, and those that it holds. The kernel frees them if it dies.
+pub fn robust_locks(thread: &Tracee, head: u64) -> impl Iterator<Item = u64> {
+    /// As many as the kernel looks at.
+    const MOST: usize = 2048;
+    let [first, offset, pending] = thread.read_words(head).unwrap_or_default();
+    // The lowest bit of a link says whether the lock inherits priority.
+    let entry = move |link: u64| Some(link & !1).filter(|entry| ![0, head].contains(entry));
+    let held = std::iter::successors(entry(first), move |last| entry(thread.read_words::<1>(*last).ok()?[0]));
+    entry(pending).into_iter().chain(held.take(MOST)).map(move |entry| entry.wrapping_add(offset))
+}

@@ -54,6 +54,14 @@ impl Tracee {
         self.write(address, &bytes_of(words))
     }
 
+    /// Where the thread has told the kernel that its list of robust locks begins.
+    pub fn robust_list(&self) -> io::Result<u64> {
+        let (mut head, mut len) = (0u64, 0u64);
+        // SAFETY: the kernel writes one word to each.
+        crate::check(unsafe { libc::syscall(libc::SYS_get_robust_list, self.live_tid()?, &mut head, &mut len) })?;
+        Ok(head)
+    }
+
     /// Grows the stack down to `address` as the thread's own access would, and says whether that is now mapped.
     pub fn grow_stack_to(&self, address: u64) -> bool {
         let Ok(tid) = self.live_tid() else { return false };

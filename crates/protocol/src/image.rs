@@ -57,6 +57,30 @@ pub enum Backing {
         offset: u64,
         shared: bool,
     },
+    /// Others can see it or change it, so it stays with the deputy and the body gets a stand-in.
+    Shared(Rights),
+}
+
+/// What the deputy's mapping of shared memory allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rights {
+    pub protection: i32,
+    /// Whether `mprotect` could make it writable.
+    pub may_write: bool,
+}
+
+impl Rights {
+    const SHIFT: u32 = 48;
+
+    /// Where in its empty file the stand-in at `address` lies. The host's kernel then keeps track of the rights, through
+    /// every split, merge and fork.
+    pub fn offset(self, address: u64) -> u64 {
+        (1 << 4 | u64::from(self.may_write) << 3 | self.protection as u64 & 7) << Self::SHIFT | address
+    }
+
+    pub fn of_offset(offset: u64) -> Self {
+        Self { protection: (offset >> Self::SHIFT) as i32 & 7, may_write: offset >> Self::SHIFT & 8 != 0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Messages and decisions. No I/O: time is passed in.
 
+pub mod access;
 pub mod clock;
 pub mod handoff;
 pub mod ids;

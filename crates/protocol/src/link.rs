@@ -4,7 +4,8 @@ use roam_abi::cpu::SignalInfo;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::image::{FileId, Image, Limits};
+use crate::access::Access;
+use crate::image::{FileId, Image, Limits, Rights};
 use crate::marshal::{Outputs, Packet};
 use crate::usage::Usage;
 use crate::{Epoch, NodeId, Peer, Pid};
@@ -114,6 +115,10 @@ pub enum Request {
     Clone {
         flags: u64,
     },
+    /// An instruction touches shared memory.
+    Access(Access),
+    /// It does so in a way that works only at home, for this reason, and is likely to again.
+    CannotShare(String),
     /// An instruction raised this signal.
     Fault(SignalInfo),
     /// The next instruction, a call if `is_call`, cannot be carried out exactly on a host.
@@ -131,6 +136,8 @@ pub enum Outcome {
     },
     /// The deputy has mapped a file with these contents.
     Mapped(FileId),
+    /// The deputy has mapped memory that stays at home.
+    Shared(Rights),
     /// The deputy has a new child or thread. A child with memory of its own is a new body, with an epoch.
     Born {
         tid: Pid,

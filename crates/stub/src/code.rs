@@ -1,6 +1,7 @@
 //! The stub's machine code, and the addresses in it that tracers need to know.
 
 use roam_abi::filter::{HALT_CALL, Sites};
+use roam_protocol::access;
 use roam_protocol::clock::DRIFT_SHIFT;
 
 use crate::layout::{self, CODE, mailbox, segment};
@@ -17,6 +18,8 @@ std::arch::global_asm!(
     result = const mailbox::RESULT,
     posted = const mailbox::POSTED,
     done = const mailbox::DONE,
+    change_call = const access::CHANGE_CALL,
+    exchange_call = const access::EXCHANGE_CALL,
     halt_call = const HALT_CALL,
     futex = const libc::SYS_futex,
     futex_wait = const libc::FUTEX_WAIT,
@@ -50,6 +53,7 @@ macro_rules! sites {
 }
 
 sites!(script call called halt halted serve serving served delivered end);
+sites!(access changed access_end redirected);
 sites!(clock_gettime gettimeofday time clock_getres getcpu getrandom);
 sites!(clock_gettime_tail gettimeofday_tail functions_end);
 

@@ -168,6 +168,8 @@ site serve
     jmp roam_stub_serve
 .Lposted:
     load_call rbx + {call}
+    cmp eax, {change_call}
+    jae roam_stub_access
 site serving
     syscall
 site served
@@ -182,6 +184,37 @@ site delivered
     mov edx, 1
     syscall
     jmp roam_stub_serve
+
+# Applies an access::Change to a word of shared memory, and leaves what the word held in rax. Only the exchange has an
+# effect, so a thread that is stopped anywhere else can be taken out as if it had not begun.
+site access
+    xor r11d, r11d
+    cmp eax, {exchange_call}
+    cmove r11, rsi
+    mov rax, [rdi]
+    test rsi, rsi
+    jz roam_stub_served
+.Lchange:
+    mov rcx, rax
+    xor rcx, r9
+    test rcx, r11
+    jnz roam_stub_served
+    mov rcx, rax
+    and rcx, rdx
+    xor rcx, r10
+    add rcx, r8
+    xor rcx, rax
+    and rcx, rsi
+    xor rcx, rax
+    lock cmpxchg [rdi], rcx
+site changed
+    jz roam_stub_served
+    jmp .Lchange
+site access_end
+
+# In a body: room for one instruction of the program's, which the runner has pointed at a copy of its operand.
+site redirected
+    .skip 16, 0xcc
 
 site end
 .purgem site

@@ -38,7 +38,8 @@ static void share(Shared *shared) {
     add(shared);
     OK(sem_wait(&shared->finished));
     CHECK(shared->guarded == 2 * STEPS && shared->atomic == 2 * STEPS);
-    CHECK(is_filled(shared->block, sizeof shared->block, 1));
+    char block[sizeof shared->block];
+    CHECK(is_filled(memcpy(block, shared->block, sizeof block), sizeof block, 1));
     TEXT_EQ(shared->word, "word");
     reap(child);
     OK(munmap(shared, PAGE));

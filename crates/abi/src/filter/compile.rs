@@ -28,10 +28,10 @@ impl Instruction {
 }
 
 // Offsets in `seccomp_data`.
-const NR: u32 = 0;
+pub(super) const NR: u32 = 0;
 const ARCH: u32 = 4;
-const IP: u32 = 8;
-const ARGS: u32 = 16;
+pub(super) const IP: u32 = 8;
+pub(super) const ARGS: u32 = 16;
 
 pub(super) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 pub(super) const X32_BIT: u32 = 1 << 30;

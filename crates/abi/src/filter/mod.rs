@@ -4,6 +4,7 @@
 mod compile;
 #[cfg(test)]
 mod tests;
+mod watch;
 
 use std::ops::Range;
 
@@ -13,6 +14,7 @@ use linux_raw_sys::prctl::{PR_GET_TID_ADDRESS, PR_SET_MM, PR_SET_NAME, PR_SET_TH
 
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
+pub use self::watch::{WATCHED_CALLS, watch};
 use crate::rule::null;
 use crate::table::{self, Duty, Route};
 use crate::waits::{self, Form, Timeout};
@@ -61,7 +63,7 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
         });
         let stub = match nr {
             _ if GATE_CALLS.contains(&nr) => ALLOW,
-            _ if nr == __NR_clone3 => TRACE,
+            _ if nr == __NR_clone3 || nr == __NR_seccomp => TRACE,
             _ if nr == __NR_prctl => Decision::when(
                 is!(0: PR_SET_MM, PR_GET_TID_ADDRESS, PR_SET_NAME, PR_SET_TSC, PR_SET_THP_DISABLE),
                 ALLOW,

@@ -172,6 +172,7 @@ impl Process {
         tracee.report_to(&self.record.bell);
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.pinned, self.recall) = (None, None, None);
+        self.sharing = Default::default();
         self.record.facts.borrow_mut().why = None;
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();

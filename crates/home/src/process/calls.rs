@@ -21,6 +21,7 @@ use crate::obstacles;
 impl Process {
     pub(super) async fn on_call(&mut self, call: Call) -> anyhow::Result<()> {
         let (tid, is_held) = (call.tid, self.is_held());
+        let call = self.consider_access(call);
         // The thread may have been killed while its call was on the way.
         let Some(thread) = self.threads.get_mut(&tid) else { return Ok(()) };
         let desk = thread.desk.as_mut().context("a call for a thread that is not away")?;
@@ -32,6 +33,7 @@ impl Process {
             Request::GoHome { reason, is_call } => {
                 self.recall = Some(Recall { reason, errand: is_call.then_some(tid) })
             }
+            Request::CannotShare(reason) => self.stop_sharing(reason),
             Request::Packet(packet)
                 if !is_held && !thread.parked && desk.remainder.is_none() && packet.size() <= desk.buffer_bytes =>
             {
@@ -127,8 +129,8 @@ impl Process {
             _ if is_error(result) => {}
             libc::SYS_mmap => {
                 let region = Index::open(tid.0)?.at(result as u64).context("a mapping that is not there")?;
-                match self.copy_of(tid, &region).await {
-                    Ok(file) => outcome = Outcome::Mapped(file),
+                match self.outcome_of_map(tid, &region).await {
+                    Ok(mapped) => outcome = mapped,
                     Err(obstacle) => {
                         // The deputy's mapping goes with the rest of what the body does not have.
                         self.recall =

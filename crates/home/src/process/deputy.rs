@@ -22,9 +22,9 @@ use roam_stub::vdso;
 
 use super::{Process, accounting};
 use crate::desk::Desk;
-use crate::obstacles;
 use crate::owed::{Owed, Remainder};
 use crate::watches::Watch;
+use crate::{obstacles, sharing};
 
 const SHM_EXEC: u64 = 0o100000;
 /// Far more than a vDSO function takes, even if the clock ticks in its middle.
@@ -80,6 +80,7 @@ impl Process {
             let wait = self.wait_to_carry(tid)?;
             let thread = self.thread(tid)?;
             let captured = thread::capture(&thread.tracee, tid).await?;
+            sharing::check_thread(&thread.tracee, &captured, &image.mappings)?;
             let [own, whole] = accounting::at_home(&thread.tracee).await?;
             image
                 .threads
@@ -200,12 +201,15 @@ impl Process {
         Ok(())
     }
 
-    /// An interrupted futex wait goes on in the body. Any other interrupted call goes on in the deputy.
+    /// An interrupted wait on a private futex goes on in the body. Any other interrupted call goes on in the deputy.
     fn wait_to_carry(&mut self, tid: Pid) -> anyhow::Result<Option<Wait>> {
         let thread = self.thread(tid)?;
         let (Some(owed), registers) = (thread.owed, thread.tracee.registers()?) else { return Ok(None) };
         match table::route(registers.rax, &registers.args()) {
             Route::Deputy(_) => Ok(None),
+            _ if registers.rax == libc::SYS_futex as u64 && sharing::is_shared(&thread.tracee, registers.rdi)? => {
+                Ok(None)
+            }
             Route::Body | Route::Runner(Duty::Futex) if registers.rax == libc::SYS_futex as u64 => {
                 Ok(Some(Wait { deadline_ns: owed.deadline_ns }))
             }
@@ -215,7 +219,9 @@ impl Process {
 
     async fn describe(&mut self, region: &Region) -> anyhow::Result<Mapping> {
         obstacles::mapping(region)?;
-        if region.inode == 0 {
+        if let Some(rights) = sharing::rights(self.pid.0, region)? {
+            return Ok(memory::describe(region, Backing::Shared(rights)));
+        } else if region.inode == 0 {
             return Ok(memory::describe(region, Backing::Anonymous));
         }
         let file = self.copy_of(self.pid, region).await?;

@@ -12,6 +12,7 @@ mod deaths;
 mod deputy;
 mod moving;
 mod parking;
+mod sharing;
 mod signals;
 mod stops;
 
@@ -37,6 +38,7 @@ use crate::job::Job;
 use crate::owed::{Entry, Owed, Resumed};
 use crate::placing::Placing;
 use crate::record::{Mail, Record};
+use crate::sharing::Sharing;
 
 struct Process {
     job: Rc<Job>,
@@ -54,6 +56,7 @@ struct Process {
     recall: Option<Recall>,
     doom: Option<Doom>,
     placing: Placing,
+    sharing: Sharing,
     cpu_watch: CpuWatch,
 }
 
@@ -114,6 +117,7 @@ impl Process {
             pinned: None,
             recall: None,
             doom: None,
+            sharing: Sharing::default(),
             cpu_watch: CpuWatch::default(),
         }
     }

@@ -54,7 +54,7 @@ impl Process {
             any(|thread, _| thread.has_errand).then(|| "it is making a call that works only at home".to_owned());
         let lends = any(|thread, pid| thread.group != pid).then(|| "it is in the middle of a vfork".to_owned());
         let is_lost = (self.deputy.is_some() && self.custody.live().is_none()).then(|| "it is ending".to_owned());
-        self.pinned.clone().or(has_errand).or(lends).or(is_lost)
+        self.pinned.clone().or(self.sharing.bond(Instant::now())).or(has_errand).or(lends).or(is_lost)
     }
 
     pub(super) async fn obey(&mut self, order: MoveOrder) -> anyhow::Result<()> {

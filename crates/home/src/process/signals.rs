@@ -36,6 +36,9 @@ impl Process {
         }
         let (registers, desk) = (tracee.registers()?, self.desk(tid)?);
         let progress = desk.progress(&registers);
+        if (code::access()..code::access_end()).contains(&registers.rip) && tracee.signal_info()?.is_fault() {
+            return self.on_access_fault(tid);
+        }
         let Some(first) = deliver(&tracee, desk, signal).await? else {
             tracee.set_registers(registers)?;
             self.park(tid)?;

@@ -59,9 +59,11 @@ impl Body {
             let descriptor = match mapping.backing {
                 Backing::File { file, .. } => files[&file].descriptor(),
                 Backing::Anonymous => -1,
+                Backing::Shared(_) => continue,
             };
             memory::map(&mut script, mapping, descriptor);
         }
+        self.map_stand_ins(&mut script, &image.mappings).await?;
         process::restore(&mut script, &image.state);
         for captured in &image.threads {
             if captured.tid != self.pid {

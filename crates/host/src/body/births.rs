@@ -74,6 +74,12 @@ impl Body {
     pub(super) fn on_clone(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         let is_borrower = self.threads[&tid].group != self.pid;
         match Birth::read(&self.tracee(tid)?, nr, args) {
+            Some(birth)
+                if birth.flags & TID_WORDS != 0
+                    && (self.is_shared(birth.child_tid) || self.is_shared(birth.parent_tid)) =>
+            {
+                self.refuse(tid, nr, super::sharing::AWKWARD)
+            }
             Some(birth) if !is_borrower => self.ask(tid, Request::Clone { flags: birth.flags }, Then::Bear(birth)),
             _ => self.refuse(tid, nr, "makes an unusual kind of child"),
         }
@@ -113,6 +119,7 @@ impl Body {
             let mut body = Body::new(berth, born, child, self.vdso.clone(), Usage::default())?;
             body.phase = Phase::Running;
             body.lapsed = self.lapsed;
+            body.watched = self.watched.clone();
             body.release(born).await?;
             tokio::task::spawn_local(body.live());
         } else {

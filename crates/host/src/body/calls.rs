@@ -8,10 +8,12 @@ use roam_image::window::Window;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, News, Outcome, Request, Signal};
-use roam_protocol::marshal::{self, Packet, Receipt};
+use roam_protocol::marshal::{Packet, Receipt};
 
+use super::accesses::Pending;
 use super::births::Birth;
 use super::mappings::FileMapping;
+use super::sharing::AWKWARD;
 use super::{Body, Posture};
 use crate::berth::Berth;
 use crate::meter::Meter;
@@ -28,11 +30,14 @@ pub(super) struct Outstanding {
 pub(super) enum Then {
     /// No reply is expected: a signal, a freeze or the end will come instead.
     Nothing,
+    /// The call has no outputs.
+    Result,
     Unpack(Receipt),
     /// `times`, whose own half is the runner's to fill in at this address.
     Times(Receipt, u64),
     Map(FileMapping),
     Unmap(Range<u64>),
+    Access(Box<Pending>),
     Bear(Birth),
     Exit,
     ReturnFromSignal,
@@ -57,14 +62,16 @@ impl Body {
         };
         match duty {
             Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, nr, args)? {
+                Some(EFAULT) if args[..2].iter().any(|arg| self.is_shared(*arg)) => self.refuse(tid, nr, AWKWARD),
                 Some(result) => self.answer_here(tid, result).await,
                 None => self.forward(tid, nr, args, Then::Unpack),
             },
+            Duty::Times if self.is_shared(args[0]) => self.refuse(tid, nr, AWKWARD),
             Duty::Times => self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0])),
             Duty::MapFile => self.on_map(tid, args).await,
             Duty::Unmap => self.on_unmap(tid, args),
             Duty::Remap => self.on_remap(tid, args),
-            Duty::Sync => self.allow(tid),
+            Duty::Sync => self.on_sync(tid, args),
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
             Duty::Exec | Duty::SetLimit => self.forward(tid, nr, args, Then::Unpack),
@@ -78,7 +85,7 @@ impl Body {
     fn forward(&mut self, tid: Pid, nr: u64, args: [u64; 6], then: impl FnOnce(Receipt) -> Then) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
         let memory = Window { thread: &tracee, regions: Some(&self.regions) };
-        match marshal::pack(nr, &args, table::shape(nr, &args).unwrap_or_default(), &memory) {
+        match self.pack(nr, &args, memory) {
             // The memory of a body that is being killed reads as faults, and those must not become a call.
             Ok(_) if tracee.has_final_status() => bail!("it has died"),
             Ok((packet, receipt)) => self.ask(tid, Request::Packet(packet), then(receipt)),
@@ -141,6 +148,9 @@ impl Body {
             }
             (Then::Map(mapping), outcome) => self.finish_map(tid, mapping, outcome, signals.is_empty()).await?,
             (Then::Unmap(range), Outcome::Done { result: 0, .. }) => Some(self.finish_unmap(tid, range).await?),
+            (Then::Access(pending), Outcome::Done { result, outputs }) => {
+                self.finish_access(tid, &pending, (result, outputs.bytes()), signals.is_empty()).await.map(|()| None)?
+            }
             (Then::Bear(birth), Outcome::Born { tid: born, .. }) => {
                 Some(self.finish_clone(tid, birth, born, child).await?)
             }

@@ -81,7 +81,9 @@ impl Body {
     }
 
     fn describe(&self, region: &Region) -> anyhow::Result<Mapping> {
-        if region.inode == 0 {
+        if let Some(rights) = self.rights(region) {
+            return Ok(memory::describe(region, Backing::Shared(rights)));
+        } else if region.inode == 0 {
             return Ok(memory::describe(region, Backing::Anonymous));
         }
         let file = self

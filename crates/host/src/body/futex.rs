@@ -32,7 +32,7 @@ pub(super) struct Waiting {
     deadline: Option<(i32, u64)>,
 }
 
-fn command(args: &[u64; 6]) -> i32 {
+pub(super) fn command(args: &[u64; 6]) -> i32 {
     args[1] as i32 & FUTEX_CMD_MASK
 }
 
@@ -68,7 +68,9 @@ impl Waiting {
 
 impl Body {
     pub(super) async fn on_futex(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
-        if !is_wait(libc::SYS_futex as u64, &args) || args[TIMEOUT] == 0 {
+        if self.forward_futex(tid, args)? {
+            return Ok(());
+        } else if !is_wait(libc::SYS_futex as u64, &args) || args[TIMEOUT] == 0 {
             return self.allow(tid);
         }
         self.park(tid).await?;

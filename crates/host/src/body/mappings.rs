@@ -20,7 +20,7 @@ const PLACING: u64 = (libc::MAP_FIXED_NOREPLACE | libc::MAP_32BIT) as u64;
 /// Those that are only advice.
 const HINTS: u64 =
     (libc::MAP_POPULATE | libc::MAP_NONBLOCK | libc::MAP_DENYWRITE | libc::MAP_EXECUTABLE | libc::MAP_STACK) as u64;
-const KEPT: u64 = (libc::MAP_SHARED | libc::MAP_PRIVATE | libc::MAP_NORESERVE) as u64;
+const KEPT: u64 = (libc::MAP_SHARED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE) as u64;
 
 pub(super) struct FileMapping {
     /// With the address chosen, and `MAP_FIXED`.
@@ -32,9 +32,7 @@ pub(super) struct FileMapping {
 impl Body {
     pub(super) async fn on_map(&mut self, tid: Pid, mut args: [u64; 6]) -> anyhow::Result<()> {
         let [address, len, _, flags, ..] = args;
-        if flags & libc::MAP_ANONYMOUS as u64 != 0 {
-            return self.refuse(tid, MMAP, "makes memory that other processes can share");
-        } else if flags as u32 as u64 & !(FIXED | PLACING | HINTS | KEPT) != 0 {
+        if flags as u32 as u64 & !(FIXED | PLACING | HINTS | KEPT) != 0 {
             return self.refuse(tid, MMAP, "has flags that a copy of the file cannot follow");
         }
         let is_reserved = flags & FIXED == 0 || flags & libc::MAP_FIXED_NOREPLACE as u64 != 0;
@@ -65,6 +63,12 @@ impl Body {
         let (tracee, session) = (self.tracee(tid)?, self.session.clone());
         let mapped = match outcome {
             Outcome::Mapped(file) => session.sandbox.lend(&session.cache, file).await,
+            Outcome::Shared(rights) => {
+                match self.map_stand_in(tid, pages(mapping.args[0], mapping.args[1]), rights).await? {
+                    true => return Ok(Some(mapping.args[0] as i64)),
+                    false => Err(anyhow::anyhow!("no stand-in")),
+                }
+            }
             Outcome::Done { result, .. } => return self.cancel_map(tid, &mapping).await.map(|()| Some(result)),
             Outcome::Born { .. } => anyhow::bail!("home's answer does not fit the call"),
         };

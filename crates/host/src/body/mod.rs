@@ -3,6 +3,7 @@
 //! A body is registers and memory and nothing else. Its kernel state has no handler, mask or descriptor of the program's,
 //! so the faults with which the runner catches instructions disturb nothing.
 
+mod accesses;
 mod arrival;
 mod births;
 mod calls;
@@ -10,11 +11,13 @@ mod departure;
 mod futex;
 mod mappings;
 mod parking;
+mod sharing;
 mod signals;
 mod time;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::{Context, bail};
@@ -43,6 +46,8 @@ struct Body {
     threads: BTreeMap<Pid, Thread>,
     vdso: Vdso,
     regions: Index,
+    /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
+    watched: Vec<Range<u64>>,
     phase: Phase,
     /// Its threads are parked because the lease has lapsed.
     lapsed: bool,
@@ -118,7 +123,17 @@ impl Body {
         let regions = Index::open(leader.tracee().live_tid()?)?;
         berth.occupy(Meter::new(pid, leader.tracee().clone(), usage));
         let (session, threads) = (berth.session.clone(), BTreeMap::from([(pid, leader)]));
-        Ok(Self { berth, session, pid, threads, vdso, regions, phase: Phase::Arriving, lapsed: false })
+        Ok(Self {
+            berth,
+            session,
+            pid,
+            threads,
+            vdso,
+            regions,
+            watched: Vec::new(),
+            phase: Phase::Arriving,
+            lapsed: false,
+        })
     }
 
     async fn live(mut self) {

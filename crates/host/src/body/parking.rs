@@ -3,6 +3,7 @@
 use anyhow::bail;
 use roam_abi::cpu::SignalInfo;
 use roam_abi::errno::ERESTARTNOINTR;
+use roam_abi::filter::WATCHED_CALLS;
 use roam_image::interrupted::is_restart;
 use roam_os::tracee::{Status, gone};
 use roam_protocol::Pid;
@@ -11,15 +12,23 @@ use roam_protocol::link::News;
 
 use super::{Body, Phase, Posture, futex};
 
-/// Why a thread stopped by itself. Either happens again if the thread is simply let go.
+/// Why a thread stopped by itself. Each happens again if the thread is simply let go.
 enum Cause {
     Fault(SignalInfo),
     SignalReturn,
+    WatchedCall,
 }
 
 impl Body {
     pub(super) async fn on_stop(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
+        if status == Status::Seccomp && self.is_false_alarm(tid)? {
+            return Ok(self.tracee(tid)?.resume(0)?);
+        }
         match self.settle(tid, status)? {
+            Some(Cause::Fault(info)) if info.signal() == libc::SIGBUS && self.is_shared(info.address()) => {
+                self.on_access(tid).await?
+            }
+            Some(Cause::WatchedCall) => self.on_watched_call(tid)?,
             Some(Cause::Fault(info)) => self.on_fault(tid, info)?,
             Some(Cause::SignalReturn) => self.on_signal_return(tid)?,
             None => {}
@@ -83,10 +92,11 @@ impl Body {
         registers = match (thread.waiting.take(), registers.call()) {
             (Some(waiting), _) => waiting.conclude(&registers, &session.clock, &mut thread.owed),
             (None, Some(nr)) if status == Status::Seccomp => {
-                if nr != libc::SYS_rt_sigreturn as u64 {
-                    bail!("it ran into roam's own code");
-                }
-                cause = Some(Cause::SignalReturn);
+                cause = Some(match nr {
+                    _ if nr == libc::SYS_rt_sigreturn as u64 => Cause::SignalReturn,
+                    _ if WATCHED_CALLS.contains(&nr) => Cause::WatchedCall,
+                    _ => bail!("it ran into roam's own code"),
+                });
                 registers.before_call(nr)
             }
             (None, Some(nr)) if is_restart(registers.result()) => {

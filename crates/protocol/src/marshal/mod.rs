@@ -7,6 +7,7 @@
 //! Marshalling never judges a call. A bad pointer stays bad, so that the home kernel gives its own error in its own
 //! order, and whatever cannot be carried exactly is a reason to go home.
 
+mod access;
 mod pack;
 mod packet;
 mod pieces;

@@ -1,0 +1,68 @@
+//! Accesses to shared memory as packets, so that a deputy thread takes them exactly as it takes calls.
+//!
+//! For more than a word it copies within its own memory by a system call, which no signal cuts short and which reports a
+//! missing page by its result.
+
+use std::ops::Range;
+
+use roam_abi::cpu::bytes_of;
+use roam_abi::shape::Filled;
+
+use super::packet::Watch;
+use super::pieces::Span;
+use super::{Outputs, Packet};
+use crate::Pid;
+use crate::access::{Access, BULK_BYTES, CHANGE_CALL, Change, EXCHANGE_CALL};
+
+const PROCESS_VM_READV: u64 = 310;
+const PROCESS_VM_WRITEV: u64 = 311;
+const VECTOR_BYTES: usize = 16;
+
+impl Packet {
+    /// The packet with which the deputy thread `tid` carries out the access.
+    pub fn of_access(access: &Access, tid: Pid) -> Packet {
+        match access {
+            &Access::Word(Change { address, bits, keep, flip, add, expected }) => {
+                let nr = if expected.is_some() { EXCHANGE_CALL } else { CHANGE_CALL };
+                Packet::plain(nr, [address, bits, keep, flip, add, expected.unwrap_or(0)])
+            }
+            Access::Read(from) => {
+                let room = Span { offset: 2 * VECTOR_BYTES as u32, len: len(from).min(BULK_BYTES) as u32 };
+                let near = room.offset.into()..room.end();
+                let mut packet = transfer(PROCESS_VM_READV, tid, near, std::slice::from_ref(from), &[]);
+                packet.relative_words.push(0);
+                packet.watches.push(Watch::Filled(room, Filled::Bytes));
+                Packet { size: room.end() as u32, ..packet }
+            }
+            Access::Write(places, bytes) => {
+                let start = ((1 + places.len()) * VECTOR_BYTES) as u64;
+                let mut packet = transfer(PROCESS_VM_WRITEV, tid, start..start + bytes.len() as u64, places, bytes);
+                packet.relative_words.push(0);
+                packet
+            }
+            Access::Copy { from, to } => {
+                let to = *to..to.saturating_add(len(from));
+                transfer(PROCESS_VM_WRITEV, tid, from.clone(), &[to], &[])
+            }
+        }
+    }
+}
+
+impl Outputs {
+    /// What an [`Access::Read`] has read.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0.bytes
+    }
+}
+
+/// Scratch memory holds the vector for `near`, those for `far`, and `bytes`.
+fn transfer(nr: u64, tid: Pid, near: Range<u64>, far: &[Range<u64>], bytes: &[u8]) -> Packet {
+    let vectors: Vec<_> = std::iter::once(&near).chain(far).flat_map(|range| [range.start, len(range)]).collect();
+    let args = [tid.0 as u64, 0, 1, VECTOR_BYTES as u64, far.len() as u64, 0];
+    let packet = Packet::with_input(nr, args, 1, &[&bytes_of(&vectors), bytes].concat());
+    Packet { relative_args: packet.relative_args | 1 << 3, ..packet }
+}
+
+fn len(range: &Range<u64>) -> u64 {
+    range.end.saturating_sub(range.start)
+}
