@@ -10,13 +10,17 @@ ONLY ?=
 BENCH ?=
 
 .NOTPARALLEL:
-.PHONY: build test bench demo lint packages tools
+.PHONY: build faulty test bench demo lint packages tools
 
 build:
 	@scripts/install-missing build
 	cargo build --release --locked
 
-test: packages tools lint build
+# The same program with fault points and planted bugs. It shares the compiled libraries of `make build`.
+faulty:
+	cargo build --release --locked --features roam-cli/faults --target-dir target/faulty --config 'build.build-dir="target"'
+
+test: packages tools lint build faulty
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) $(ONLY)
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.

@@ -22,12 +22,19 @@ pub fn roam_binary() -> PathBuf {
     path.canonicalize().unwrap_or_else(|error| panic!("{}: {error}; run `make build`", path.display()))
 }
 
+/// What `make faulty` leaves.
+pub fn faulty_binary() -> PathBuf {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../target/faulty/release/roam");
+    path.canonicalize().unwrap_or_else(|error| panic!("{}: {error}; run `make faulty`", path.display()))
+}
+
 /// The options of `roam lab up`. Moves are manual unless [`LabBuilder::automatic`] is called.
 #[must_use]
 pub struct LabBuilder {
     nodes: usize,
     manual: bool,
     options: Vec<String>,
+    faulty: bool,
 }
 
 impl LabBuilder {
@@ -60,9 +67,16 @@ impl LabBuilder {
         self
     }
 
+    /// Runs the binary of `make faulty`, whose fault points are files in each node's `/home`.
+    pub fn faulty(mut self) -> Self {
+        self.faulty = true;
+        self
+    }
+
     #[track_caller]
     pub fn up(self) -> Lab {
-        let lab = Lab::not_up(self.nodes);
+        let mut lab = Lab::not_up(self.nodes);
+        lab.faulty = self.faulty;
         let count = self.nodes.to_string();
         let mut words = vec!["up", "--nodes", &count];
         words.extend(self.manual.then_some("--manual"));
@@ -81,6 +95,7 @@ impl LabBuilder {
 pub struct Lab {
     folder: TempDir,
     nodes: usize,
+    faulty: bool,
     /// Takes the lab down when its input ends, which happens even if the test is killed.
     janitor: Child,
 }
@@ -93,7 +108,7 @@ impl Lab {
     }
 
     pub fn builder(nodes: usize) -> LabBuilder {
-        LabBuilder { nodes, manual: true, options: Vec::new() }
+        LabBuilder { nodes, manual: true, options: Vec::new(), faulty: false }
     }
 
     /// Only the folder, for tests of `roam lab up` itself.
@@ -102,7 +117,7 @@ impl Lab {
         let mut janitor = on_machine(folder.path(), "sh");
         janitor.args(["-c", r#"read _; "$ROAM_BIN" lab down && rm -rf "$ROAM_LAB""#]).process_group(0);
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
-        Lab { folder, nodes, janitor: janitor.spawn().expect("start sh") }
+        Lab { folder, nodes, faulty: false, janitor: janitor.spawn().expect("start sh") }
     }
 
     /// `$ROAM_LAB`.
@@ -121,7 +136,8 @@ impl Lab {
 
     /// `roam lab WORDS...`.
     pub fn command(&self, words: &[&str]) -> Launch {
-        let mut command = on_machine(self.folder(), roam_binary());
+        let mut command = on_machine(self.folder(), if self.faulty { faulty_binary() } else { roam_binary() });
+        command.envs(self.faulty.then_some(("ROAM_FAULT_POINTS", "/home")));
         command.arg("lab").args(words);
         Launch::new(command)
     }
@@ -179,7 +195,10 @@ impl Drop for Lab {
 
 fn on_machine(folder: &Path, program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
-    command.env_clear().envs(ENVIRONMENT).envs(env::vars_os().filter(|(name, _)| name == "ROAM_LOG"));
+    command
+        .env_clear()
+        .envs(ENVIRONMENT)
+        .envs(env::vars_os().filter(|(name, _)| name == "ROAM_LOG" || name == "ROAM_PLANTED_BUG"));
     command.env("ROAM_LAB", folder).env("ROAM_BIN", roam_binary());
     command
 }

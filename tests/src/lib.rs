@@ -17,7 +17,7 @@ mod travel;
 mod wait;
 
 pub use job::{Job, Launch, Outcome};
-pub use lab::{Lab, LabBuilder, roam_binary};
+pub use lab::{Lab, LabBuilder, faulty_binary, roam_binary};
 pub use libc::{SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGPWR, SIGSTOP, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2};
 pub use node::{Node, Process};
 pub use programs::program;

@@ -6,6 +6,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use roam_faults::Bug;
 use roam_protocol::Pid;
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::{Advice, FromKeeper, Grant, KeeperSpec};
@@ -27,7 +28,8 @@ pub struct Balancer {
 impl Balancer {
     pub fn new(spec: &KeeperSpec) -> Self {
         let is_free = spec.options.on.is_none() && spec.options.shuffle_ms.is_none();
-        let policy = is_free.then(|| RefCell::new(Policy::new(Duration::ZERO, spec.root, spec.room, spec.automatic)));
+        let automatic = spec.automatic && !Bug::NeverSpread.is_planted();
+        let policy = is_free.then(|| RefCell::new(Policy::new(Duration::ZERO, spec.root, spec.room, automatic)));
         Self { policy, started: Instant::now(), stirred: Notify::new() }
     }
 

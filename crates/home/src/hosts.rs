@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use roam_faults::Bug;
 use roam_net::channel::{self, Outbox, Recipient};
 use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
@@ -152,7 +153,7 @@ impl Link {
                 used_ns = now_ns;
             }
             let backlog = self.host.tenants.borrow().values().map(|record| record.inbox.borrow().len()).max();
-            if self.host.vigil.borrow_mut().is_lost(now_ns) {
+            if self.host.vigil.borrow_mut().is_lost(now_ns) && !Bug::NeverLost.is_planted() {
                 return anyhow!("{node} has been silent for {:?}", Duration::from_nanos(LOST_AFTER_NS));
             } else if self.host.outbox.len().max(backlog.unwrap_or(0)) > BACKLOG_LIMIT {
                 return anyhow!("{node} flooded its link");

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::Release;
 
 use roam_abi::cpu::PAGE;
+use roam_faults::Bug;
 use roam_os::clock::now_ns;
 use roam_os::shared::SharedWords;
 use roam_protocol::clock::{HomeClock, Stamp};
@@ -25,6 +26,9 @@ impl Clock {
     /// Each word is a valid bound by itself, so readers need no lock.
     pub fn observe(&self, stamp: &Stamp) {
         let mut home = self.home.borrow_mut();
+        if Bug::NoClockFloor.is_planted() {
+            *home = HomeClock::default();
+        }
         home.observe(stamp, host_ns());
         for (clock, line) in home.lines() {
             self.page.word(clock as u64 * LINE).store(line.offset_ns as u64, Release);

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
+use roam_faults::point;
 use roam_image::script::{Script, is_error};
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
@@ -97,6 +98,7 @@ impl Process {
 
     /// The body wants a child. The deputy has one first, so that its PID and descriptors are real.
     pub(super) async fn clone_deputy(&mut self, tid: Pid, sequence: u64, flags: u64) -> anyhow::Result<()> {
+        point("fork-asked", self.pid).await;
         let (tracee, mut script) = (self.thread(tid)?.tracee.clone(), Script::default());
         let asked = if flags & CLEAR_SIGHAND == 0 {
             script.attempt(libc::SYS_clone, &[flags & DEPUTY_FLAGS])
@@ -116,6 +118,7 @@ impl Process {
             self.thread(tid)?.lent_to = (flags & THREAD == 0).then_some(child);
             return self.enlist_newborn(child, mask).await;
         };
+        point("deputy-forked", self.pid).await;
         let host = self.custody.live().context("a deputy without a body")?.host.clone();
         let body = host.admit(&process.record, self.job.next_epoch());
         let report = Report { resident_bytes: self.record.resident_bytes(), runnable: true, ..Report::default() };
@@ -133,6 +136,7 @@ impl Process {
     }
 
     pub(super) async fn on_exec(&mut self, tid: Pid) -> anyhow::Result<()> {
+        point("exec-done", self.pid).await;
         let tracee = self.thread(tid)?.tracee.clone();
         let former = Pid(tracee.event_tid()?);
         if former != tid {

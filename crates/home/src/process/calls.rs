@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::Context;
 use roam_abi::cpu::Registers;
 use roam_abi::table;
+use roam_faults::point;
 use roam_image::script::is_error;
 use roam_image::window::Window;
 use roam_os::maps::Index;
@@ -20,6 +21,9 @@ use crate::obstacles;
 
 impl Process {
     pub(super) async fn on_call(&mut self, call: Call) -> anyhow::Result<()> {
+        if matches!(&call.request, Request::Packet(packet) if packet.nr() == libc::SYS_execve as u64) {
+            point("exec-asked", self.pid).await;
+        }
         let (tid, is_held) = (call.tid, self.is_held());
         let call = self.consider_access(call);
         // The thread may have been killed while its call was on the way.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use roam_faults::{Bug, point};
 use roam_image::script::Script;
 use roam_net::pages::Memory;
 use roam_protocol::image::Image;
@@ -135,6 +136,7 @@ impl Process {
             }
         };
         check(self)?;
+        point("seated", self.pid).await;
         self.halt().await?;
         // It may have exec'd, or pinned itself, on the way to the halt.
         let from = check(self)?;
@@ -153,6 +155,7 @@ impl Process {
 
     async fn hand_off(&mut self, seat: Option<Seat>) -> anyhow::Result<u64> {
         self.settle_calls().await?;
+        point("halted", self.pid).await;
         // A call that has just been answered may have left it something that only home can serve.
         let seat = seat.filter(|_| self.recall.is_none());
         let (epoch, reservation) = (self.job.next_epoch(), seat.as_ref().map_or(0, |seat| seat.reservation));
@@ -164,13 +167,16 @@ impl Process {
                 return Err(error);
             }
         };
-        if let Some(old) = self.custody.commit() {
+        let old = self.custody.commit();
+        point("committed", self.pid).await;
+        if let Some(old) = old {
             old.order(Order::End(self.pid));
         }
         if let Err(error) = self.take_effect(&image).await {
             self.stumble(&error);
             return Err(error);
         }
+        point("moved", self.pid).await;
         Ok(bytes)
     }
 
@@ -186,6 +192,7 @@ impl Process {
             desk.reset(&thread.tracee)?;
             desk.waiting = None;
             match progress {
+                Progress::Done(_) if Bug::RepeatedCall.is_planted() => desk.in_hand = None,
                 Progress::Done(result) if desk.in_hand.is_some() => self.finish(tid, result, Vec::new()).await?,
                 _ => desk.in_hand = None,
             }
@@ -200,10 +207,12 @@ impl Process {
             Some(_) => (self.freeze(epoch).await?, None),
         };
         self.custody.frozen();
+        point("frozen", self.pid).await;
         let bytes = match self.custody.next() {
             Some(_) => self.copy_to_host(&image, pages, reservation).await?,
             None => self.copy_home(epoch, &image).await?,
         };
+        point("ready", self.pid).await;
         self.custody.ready();
         Ok((image, bytes))
     }
@@ -222,6 +231,7 @@ impl Process {
         let limits = deputy::limits(&self.any_thread()?)?;
         next.order(Order::Build { image: Box::new(image.clone()), limits, reservation, source });
         ensure!(matches!(self.step(next.epoch).await?, Step::Built), "{} answered out of turn", next.node());
+        point("built", self.pid).await;
         let (to, epoch) = (next.host.peer.clone(), next.epoch);
         let sent = async {
             match pages {
@@ -239,6 +249,7 @@ impl Process {
     async fn copy_home(&mut self, epoch: Epoch, image: &Image) -> anyhow::Result<u64> {
         let fetched = async {
             let room = Arc::new(self.make_room(image).await?);
+            point("built", self.pid).await;
             let body = self.custody.live().context("no body")?;
             tokio::select! {
                 bytes = self.job.carrier.carry(body.host.peer.clone(), Transfer::Get(body.epoch), room) => Ok(bytes?),

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 
+use roam_faults::point;
 use roam_image::script::Script;
 use roam_image::{memory, process, thread};
 use roam_os::sandbox::set_soft_limit;
@@ -31,6 +32,7 @@ pub fn build(berth: Berth, image: Image, limits: Limits, source: NodeId) {
         let failed =
             |error| Some(News::Step(epoch, Step::Failed(format!("on {}: {error:#}", session.runner.spec.node.node))));
         let leader = async {
+            point("building", image.pid).await;
             memory::check(&image)?;
             session.sandbox.hatch(image.pid, &berth.bell).await
         };
@@ -81,11 +83,13 @@ impl Body {
         set_limits(&leader, limits)?;
         self.session.clock.observe(&image.last_readings);
 
-        let (epoch, session) = (self.berth.epoch, self.session.clone());
+        point("furnished", self.pid).await;
+        let (epoch, session, pid) = (self.berth.epoch, self.session.clone(), self.pid);
         let filled = session.runner.ports.expect(epoch, source, memory::room_for_pages(&leader, image)?);
         self.berth.tell(News::Step(epoch, Step::Built));
         tokio::task::spawn_local(async move {
             if let Ok(bytes) = filled.await {
+                point("filled", pid).await;
                 session.tell(epoch, News::Step(epoch, Step::Ready { bytes }));
             }
         });
@@ -108,6 +112,7 @@ impl Body {
 
     /// Home has committed the move that brought the body, or given up the one that was to take it.
     pub(super) async fn run(&mut self) -> anyhow::Result<()> {
+        point("starting", self.pid).await;
         if matches!(std::mem::replace(&mut self.phase, Phase::Running), Phase::Arriving) {
             for arrived in self.threads.values() {
                 arrived.rseq.map_or(Ok(()), |rseq| thread::suspend_rseq(arrived.tracee(), rseq))?;

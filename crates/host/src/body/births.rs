@@ -2,6 +2,7 @@
 
 use anyhow::Context;
 use roam_abi::cpu::{Registers, words_of};
+use roam_faults::point;
 use roam_image::thread;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
@@ -92,6 +93,7 @@ impl Body {
         born: Pid,
         berth: Option<Berth>,
     ) -> anyhow::Result<i64> {
+        point("forking", self.pid).await;
         self.park(tid).await?;
         let (parent, session, pid) = (self.tracee(tid)?, self.session.clone(), self.pid);
         // Every body is a child of the nursery, and shares its descriptors.
@@ -114,6 +116,7 @@ impl Body {
         registers.fs_base = if birth.flags & SET_TLS != 0 { birth.tls } else { registers.fs_base };
         child.tracee().set_registers(registers)?;
 
+        point("body-forked", self.pid).await;
         if let Some(berth) = berth {
             child.rseq = self.thread(tid)?.rseq;
             let mut body = Body::new(berth, born, child, self.vdso.clone(), Usage::default())?;

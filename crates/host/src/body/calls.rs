@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::bail;
 use roam_abi::table::{self, Duty, Route};
+use roam_faults::{Bug, point};
 use roam_image::window::Window;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
@@ -41,6 +42,8 @@ pub(super) enum Then {
     Bear(Birth),
     Exit,
     ReturnFromSignal,
+    /// Only with [`Bug::EarlyWrite`].
+    AnsweredEarly,
 }
 
 impl Body {
@@ -55,6 +58,10 @@ impl Body {
             return self.go_home(tid, "it makes 32-bit system calls".to_owned(), true);
         }
         let duty = match table::route(nr, &args) {
+            Route::Deputy(_) if Bug::EarlyWrite.is_planted() && nr == libc::SYS_write as u64 => {
+                self.forward(tid, nr, args, |_| Then::AnsweredEarly)?;
+                return self.finish(tid, Some(args[2] as i64), Vec::new()).await;
+            }
             Route::Body => return self.allow(tid),
             Route::Deputy(_) => return self.forward(tid, nr, args, Then::Unpack),
             Route::Home(reason) | Route::Pin(reason) => return self.refuse(tid, nr, reason),
@@ -74,7 +81,11 @@ impl Body {
             Duty::Sync => self.on_sync(tid, args),
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
-            Duty::Exec | Duty::SetLimit => self.forward(tid, nr, args, Then::Unpack),
+            Duty::Exec => {
+                point("exec-called", self.pid).await;
+                self.forward(tid, nr, args, Then::Unpack)
+            }
+            Duty::SetLimit => self.forward(tid, nr, args, Then::Unpack),
             Duty::Exit => self.on_exit(tid, args),
             Duty::ExitGroup => self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Nothing),
             Duty::SigReturn => bail!("rt_sigreturn came as a notice"),
@@ -154,6 +165,7 @@ impl Body {
             (Then::Bear(birth), Outcome::Born { tid: born, .. }) => {
                 Some(self.finish_clone(tid, birth, born, child).await?)
             }
+            (Then::AnsweredEarly, _) => None,
             (Then::Exit, _) => return self.finish_exit(tid).await,
             (Then::ReturnFromSignal, _) => self.finish_signal_return(tid).await.map(|()| None)?,
             (_, Outcome::Done { result, .. }) => Some(result),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
+use roam_faults::point;
 use roam_image::{memory, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::Region;
@@ -22,6 +23,7 @@ pub(super) struct Departure {
 
 impl Body {
     pub(super) async fn pause(&mut self) -> anyhow::Result<()> {
+        point("freezing", self.pid).await;
         self.phase = Phase::Frozen(None);
         self.park_all().await
     }
@@ -40,6 +42,7 @@ impl Body {
             }
             Err(error) => Step::Failed(format!("on {}: {error:#}", self.session.runner.spec.node.node)),
         };
+        point("captured", self.pid).await;
         self.berth.tell(News::Step(epoch, step));
         Ok(())
     }
@@ -48,8 +51,9 @@ impl Body {
         let Phase::Frozen(Some(departure)) = &mut self.phase else {
             bail!("home asked for the pages of a running body")
         };
-        let (session, own, pages) = (self.session.clone(), self.berth.epoch, departure.pages.clone());
+        let (session, own, pid, pages) = (self.session.clone(), self.berth.epoch, self.pid, departure.pages.clone());
         departure.sending.spawn_local(async move {
+            point("sending", pid).await;
             let node = to.node.clone();
             if let Err(error) = session.runner.carrier.carry(to, Transfer::Put(epoch), pages).await {
                 session.tell(own, News::Step(epoch, Step::Failed(format!("sending to {node}: {error}"))));

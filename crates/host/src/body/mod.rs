@@ -21,6 +21,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::{Context, bail};
+use roam_faults::{Bug, point};
 use roam_os::maps::Index;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::{Status, Tracee};
@@ -176,7 +177,11 @@ impl Body {
             Order::Pause => self.pause().await,
             Order::Freeze(epoch) => self.freeze(epoch).await,
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),
+            Order::End(_) if Bug::OldCopyRuns.is_planted() && matches!(self.phase, Phase::Frozen(_)) => {
+                self.run().await
+            }
             Order::End(pid) if pid == self.pid => {
+                point("ending", pid).await;
                 self.berth.last_word = Some(News::Ended(self.meter(Meter::all)));
                 Ok(())
             }
@@ -202,7 +207,8 @@ impl Body {
     }
 
     fn next_notice(&self) -> Option<(Pid, Notice)> {
-        self.threads.iter().find_map(|(tid, thread)| Some((*tid, thread.caller.notice.take()?)))
+        let mut free = self.threads.iter().filter(|(_, thread)| thread.call.is_none());
+        free.find_map(|(tid, thread)| Some((*tid, thread.caller.notice.take()?)))
     }
 
     fn thread(&mut self, tid: Pid) -> anyhow::Result<&mut Thread> {

@@ -1,0 +1,54 @@
+//! Named points at which a test can hold a keeper or a runner, and bugs that it can plant to see them caught.
+//!
+//! Both exist only with the feature `armed`, which `make faulty` turns on. Without it they compile to nothing.
+
+use std::path::PathBuf;
+use std::sync::LazyLock;
+use std::time::Duration;
+use std::{env, fs};
+
+use roam_protocol::Pid;
+
+const ARMED: bool = cfg!(feature = "armed");
+const POLL: Duration = Duration::from_millis(20);
+
+/// Holds the calling task, if a test has asked for that. Leases and other processes are served meanwhile.
+///
+/// The test makes a file `NAME.PID` in the folder `$ROAM_FAULT_POINTS`. The task renames it to `NAME.PID.held`, and goes
+/// on when that is gone.
+pub async fn point(name: &str, pid: Pid) {
+    static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| env::var_os("ROAM_FAULT_POINTS").map(PathBuf::from));
+    if ARMED && let Some(folder) = &*FOLDER {
+        let held = folder.join(format!("{name}.{pid}.held"));
+        if fs::rename(held.with_extension(""), &held).is_ok() {
+            while held.exists() {
+                tokio::time::sleep(POLL).await;
+            }
+        }
+    }
+}
+
+/// Each breaks one promise. `$ROAM_PLANTED_BUG` names the one that is planted.
+#[derive(Clone, Copy, Debug)]
+pub enum Bug {
+    /// A body that has been replaced is thawed instead of destroyed.
+    OldCopyRuns,
+    /// A move forgets the calls that the deputy has just finished, so they are made again.
+    RepeatedCall,
+    /// A write returns as soon as it has been sent home.
+    EarlyWrite,
+    /// A host's clock follows the latest stamp, even backward.
+    NoClockFloor,
+    /// Home waits for a silent host for ever.
+    NeverLost,
+    /// No process moves unless its user says so.
+    NeverSpread,
+}
+
+impl Bug {
+    #[inline]
+    pub fn is_planted(self) -> bool {
+        static PLANTED: LazyLock<Option<String>> = LazyLock::new(|| env::var("ROAM_PLANTED_BUG").ok());
+        ARMED && PLANTED.as_ref().is_some_and(|name| *name == format!("{self:?}"))
+    }
+}
