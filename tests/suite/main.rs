@@ -10,6 +10,7 @@ mod moves;
 mod placement;
 mod real_programs;
 mod sandbox;
+mod self_views;
 mod shared_memory;
 mod small_programs;
 mod split;

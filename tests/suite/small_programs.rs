@@ -56,7 +56,8 @@ programs! {
         waiting_for_signals;
     time: causal_time, clocks, cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage, sleeps,
         time_stamp_counter, vsyscall, wall_timers;
-    processes: executing, forking, identity, orphans, proc_self ["reading /proc"],
+    processes: executing, forking, identity, orphans, other_processes ["process_vm_", "by another process"],
+        proc_reading ["copying /proc"], proc_self,
         rare_calls ["unknown system call", "lock", "io_"], resource_limits, small_state ["prctl", "personality"],
         spawning, static_binary, vforking, waiting;
     threads: blocked_threads, condition_variables, mutexes, robust_and_inheriting_locks, thread_churn,

@@ -46,6 +46,8 @@ pub struct Desk {
 pub struct InHand {
     pub sequence: u64,
     pub packet: Packet,
+    /// As the deputy has them.
+    pub args: [u64; 6],
 }
 
 /// How far a stopped thread had come with its call.

@@ -1,6 +1,6 @@
 //! The job's links: one to each host on which it has, or is about to have, a body.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,8 +15,9 @@ use roam_protocol::handoff;
 use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, Vigil};
 use roam_protocol::link::{News, Order, Purpose, ToHome, ToHost};
 use roam_protocol::local::Grant;
-use roam_protocol::{Epoch, NodeId, Peer};
-use tokio::sync::watch;
+use roam_protocol::views::{Sight, View};
+use roam_protocol::{Epoch, NodeId, Peer, Pid};
+use tokio::sync::{oneshot, watch};
 
 use crate::balancing;
 use crate::job::Job;
@@ -26,6 +27,7 @@ use crate::record::{Mail, Record};
 const IDLE_NS: u64 = 20_000_000_000;
 /// No honest runner lets this many messages pile up in either direction: each thread has one call at a time.
 const BACKLOG_LIMIT: usize = 1 << 16;
+const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 const WELCOME_LIMIT_BYTES: usize = 1024;
 
 #[derive(Default)]
@@ -37,6 +39,9 @@ pub struct Host {
     state: watch::Sender<State>,
     vigil: RefCell<Vigil>,
     tenants: RefCell<HashMap<Epoch, Rc<Record>>>,
+    /// Those who wait for a sight of a body, by the number of their question.
+    lookers: RefCell<HashMap<u64, (Epoch, oneshot::Sender<Sight>)>>,
+    looks: Cell<u64>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -67,12 +72,24 @@ impl Hosts {
             _ => Ok(Seat { host, reservation }),
         }
     }
+
+    pub async fn look(&self, node: &NodeId, epoch: Epoch, tid: Pid, view: View) -> Option<Sight> {
+        let (host, (looker, sight)) = (self.0.borrow().get(node)?.clone(), oneshot::channel());
+        host.tenants.borrow().get(&epoch)?;
+        let id = host.looks.replace(host.looks.get() + 1);
+        host.lookers.borrow_mut().insert(id, (epoch, looker));
+        host.outbox.send(ToHost::Order(epoch, Order::Look { id, tid, view }));
+        let sight = tokio::time::timeout(LOOK_PATIENCE, sight).await;
+        host.lookers.borrow_mut().remove(&id);
+        sight.ok()?.ok()
+    }
 }
 
 impl Host {
     fn link(job: &Rc<Job>, peer: Peer) -> Rc<Self> {
         let (state, vigil) = (watch::Sender::new(State::Dialling), RefCell::new(Vigil::new(monotonic_ns())));
-        let host = Rc::new(Self { peer, outbox: Outbox::default(), state, vigil, tenants: RefCell::default() });
+        let (outbox, tenants, lookers, looks) = Default::default();
+        let host = Rc::new(Self { peer, outbox, state, vigil, tenants, lookers, looks });
         let link = Link { job: job.clone(), host: host.clone() };
         tokio::task::spawn_local(async move {
             let error = tokio::select! {
@@ -112,6 +129,7 @@ impl handoff::Body for Tenancy {
 impl Drop for Tenancy {
     fn drop(&mut self) {
         self.host.tenants.borrow_mut().remove(&self.epoch);
+        self.host.lookers.borrow_mut().retain(|_, (epoch, _)| *epoch != self.epoch);
     }
 }
 
@@ -186,6 +204,11 @@ impl Recipient for Link {
             ToHome::Renew { asked_ns } => outbox.send_urgently(ToHost::Renewed { asked_ns }),
             ToHome::Fetch { file, offset } => {
                 outbox.send(ToHost::FilePiece { file, offset, bytes: self.job.files.piece(file, offset) })
+            }
+            ToHome::Seen { id, sight } => {
+                if let (Some((_, looker)), Some(sight)) = (self.host.lookers.borrow_mut().remove(&id), sight) {
+                    let _ = looker.send(*sight);
+                }
             }
             // A host is heard only about the bodies that it has been given.
             ToHome::News(epoch, news) => {

@@ -18,6 +18,7 @@ mod questions;
 mod record;
 mod sharing;
 mod stamp;
+mod views;
 mod watches;
 
 use std::io;

@@ -10,22 +10,7 @@ use roam_os::procfs::{Fields, Stat};
 use roam_protocol::Pid;
 use roam_stub::layout::ZONE;
 
-/// Files under /proc/PID whose contents are about the memory or the running of the process.
-const SELF_VIEWS: [&str; 13] = [
-    "clear_refs",
-    "map_files",
-    "maps",
-    "mem",
-    "numa_maps",
-    "pagemap",
-    "sched",
-    "schedstat",
-    "smaps",
-    "smaps_rollup",
-    "stat",
-    "statm",
-    "status",
-];
+use crate::views::ProcFile;
 
 const MAPPING_FLAGS: [(&str, &str); 8] = [
     ("io", "it maps a device"),
@@ -63,8 +48,7 @@ pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
 /// `link` is an entry of the process's /proc/PID/fd.
 pub fn descriptor(pid: Pid, link: &Path) -> anyhow::Result<()> {
     let target = fs::read_link(link).unwrap_or_default();
-    let is_view = target.file_name().is_some_and(|name| SELF_VIEWS.iter().any(|view| name == *view));
-    if is_view && target.starts_with(format!("/proc/{pid}")) {
+    if ProcFile::at(target.clone()).is_some_and(|file| file.pid == pid && file.view.is_none()) {
         bail!("it is reading {}", target.display());
     }
     let kind = target.to_str().and_then(|target| target.strip_prefix("anon_inode:"));

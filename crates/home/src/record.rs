@@ -1,7 +1,7 @@
 //! The part of a process that the rest of the keeper can see and write to: its facts, and its inbox.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use roam_os::clock::{self, Cpu};
@@ -32,6 +32,8 @@ pub struct Record {
 pub enum Mail {
     News(Epoch, News),
     Move(MoveOrder),
+    /// Another process has changed its resource limits.
+    Limited,
     /// The job's policy has changed its mind on whether the process is held.
     Holding,
 }
@@ -55,6 +57,12 @@ pub struct Facts {
     pub moves: u64,
     /// Why it is where it is, as a clause.
     pub why: Option<String>,
+    /// Why another process needs it at home until its next exec.
+    pub summoned: Option<String>,
+    /// All that it had used at its latest move.
+    pub at_move: Usage,
+    /// For each thread at that move, what it had used away and in all.
+    pub threads_at_move: HashMap<Pid, (Usage, Usage)>,
     /// Used by bodies that are over.
     pub used_away: Usage,
     /// Used away by descendants that it has reaped.

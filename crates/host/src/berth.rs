@@ -37,6 +37,12 @@ impl Slot {
         Some((self.epoch, self.meter.borrow_mut().as_mut()?.report()))
     }
 
+    pub fn tell_title(&self, session: &Session) {
+        if let Some(news) = self.meter.borrow_mut().as_mut().and_then(Meter::new_title) {
+            session.tell(self.epoch, news);
+        }
+    }
+
     pub fn guest(&self) -> Option<Guest> {
         self.meter.borrow().as_ref().map(|meter| meter.guest(self.arriving_under.get()))
     }

@@ -13,6 +13,7 @@ mod instruction;
 mod meter;
 mod sandbox;
 mod session;
+mod title;
 
 use std::cell::RefCell;
 use std::os::fd::OwnedFd;

@@ -4,15 +4,19 @@ use roam_os::clock::{Cpu, process_cpu_ns};
 use roam_os::procfs::{self, Fields, Stat};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::link::Report;
+use roam_protocol::link::{News, Report};
 use roam_protocol::local::Guest;
 use roam_protocol::usage::Usage;
+
+use crate::title::Title;
 
 pub struct Meter {
     pid: Pid,
     leader: Tracee,
     tally: Tally,
     reported_cpu_ns: u64,
+    /// `None` until the body has its memory.
+    title: Option<Title>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -23,11 +27,19 @@ pub struct Tally {
 
 impl Meter {
     pub fn new(pid: Pid, leader: Tracee, before: Usage) -> Self {
-        Self { pid, leader, tally: Tally::new(before), reported_cpu_ns: 0 }
+        Self { pid, leader, tally: Tally::new(before), reported_cpu_ns: 0, title: None }
     }
 
     pub fn guest(&self, arriving_under: Option<u64>) -> Guest {
         Guest { pid: self.pid, host_pid: self.leader.tid(), arriving_under }
+    }
+
+    pub fn watch_title(&mut self) {
+        self.title.get_or_insert_default();
+    }
+
+    pub fn new_title(&mut self) -> Option<News> {
+        self.title.as_mut()?.change(&self.leader)
     }
 
     pub fn count_local_call(&mut self) {

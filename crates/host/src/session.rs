@@ -103,6 +103,7 @@ impl Session {
             let reports: Vec<_> = self.slots.borrow().values().filter_map(|slot| slot.report()).collect();
             if !reports.is_empty() && !self.is_lapsed() {
                 self.outbox.send(ToHome::Reports(reports));
+                self.slots.borrow().values().for_each(|slot| slot.tell_title(self));
             }
             tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
         }

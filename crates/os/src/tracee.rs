@@ -240,6 +240,12 @@ impl Tracee {
         Ok((kind >> 32) as u32 == crate::seccomp::NATIVE_ARCHITECTURE && nr & X32_BIT == 0)
     }
 
+    /// At a `Syscall` stop: whether the call is yet to be made.
+    pub fn is_entering_call(&self) -> io::Result<bool> {
+        // SAFETY: the kernel writes at most as many bytes as it is told: one.
+        Ok(unsafe { self.get::<u8>(libc::PTRACE_GET_SYSCALL_INFO, 1) }? == libc::PTRACE_SYSCALL_INFO_ENTRY)
+    }
+
     /// The new thread's ID at a `Birth`; the thread's former ID at an `Exec`.
     pub fn event_tid(&self) -> io::Result<i32> {
         // SAFETY: the message is one word.

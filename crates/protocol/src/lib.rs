@@ -12,5 +12,6 @@ pub mod local;
 pub mod marshal;
 pub mod placement;
 pub mod usage;
+pub mod views;
 
 pub use ids::{Epoch, JobKey, NodeId, Peer, Pid};

@@ -8,6 +8,7 @@ use crate::access::Access;
 use crate::image::{FileId, Image, Limits, Rights};
 use crate::marshal::{Outputs, Packet};
 use crate::usage::Usage;
+use crate::views::{Sight, View};
 use crate::{Epoch, NodeId, Peer, Pid};
 
 pub const FILE_PIECE_BYTES: u64 = 256 << 10;
@@ -35,6 +36,7 @@ pub enum ToHome {
     News(Epoch, News),
     Reports(Vec<(Epoch, Report)>),
     Fetch { file: FileId, offset: u64 },
+    Seen { id: u64, sight: Option<Box<Sight>> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,6 +76,12 @@ pub enum Order {
         stopped: bool,
     },
     Limits(Limits),
+    /// Answered by `Seen`.
+    Look {
+        id: u64,
+        tid: Pid,
+        view: View,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -81,6 +89,11 @@ pub enum News {
     Call(Call),
     /// A CPU timer has expired.
     Raise(i32),
+    /// The start of its arguments, which it may have rewritten.
+    Title {
+        address: u64,
+        title: ByteBuf,
+    },
     /// Of the move that has this epoch, which home may since have given up.
     Step(Epoch, Step),
     Ended(Usage),

@@ -76,7 +76,7 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, those that report CPU time, and those whose timeout the kernel does not count down in the caller's memory.
+/// that pin, report CPU time or reach into another process, and those whose timeout the kernel does not count down in the caller's memory.
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
         let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
@@ -85,6 +85,9 @@ pub fn home(halt: u64) -> Vec<Instruction> {
         });
         let decision = match nr {
             _ if nr == __NR_getrusage => TRACE,
+            _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
+            _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),
+            _ if nr == __NR_prlimit64 => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_wait4 => Decision::when(null(3, "no usage"), ALLOW, TRACE),
             _ if nr == __NR_waitid => Decision::when(null(4, "no usage"), ALLOW, TRACE),
             _ => Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {

@@ -124,7 +124,8 @@ fn home_stops_only_what_the_keeper_must_see() {
         let timeout = waits::timeout(call.nr.into(), &call.args);
         let stops = match Sysno::new(call.nr as usize) {
             Some(getppid) => call.ip == HALT,
-            Some(getrusage | times) => true,
+            Some(getrusage | times | process_vm_readv | process_vm_writev | process_madvise) => true,
+            Some(get_robust_list | prlimit64) => call.args[0] as i32 != 0,
             Some(clock_gettime) => matches!(call.args[0] as i32, ..0 | 2 | 3),
             Some(wait4) => call.args[3] != 0,
             Some(waitid) => call.args[4] != 0,

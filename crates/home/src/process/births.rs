@@ -92,7 +92,7 @@ impl Process {
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.bell), child));
-        process.pinned = self.pinned.clone();
+        (process.pinned, process.views) = (self.pinned.clone(), self.views.clone());
         Ok(Some(process))
     }
 
@@ -178,6 +178,7 @@ impl Process {
         (self.deputy, self.pinned, self.recall) = (None, None, None);
         self.sharing = Default::default();
         self.record.facts.borrow_mut().why = None;
+        (self.record.facts.borrow_mut().summoned, self.views) = Default::default();
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();
         self.proceed(self.pid, 0)

@@ -26,6 +26,10 @@ impl Process {
         }
         let (tid, is_held) = (call.tid, self.is_held());
         let call = self.consider_access(call);
+        let copies_view = match &call.request {
+            Request::Packet(packet) => self.check_copy(tid, packet.nr(), packet.args()),
+            _ => Ok(()),
+        };
         // The thread may have been killed while its call was on the way.
         let Some(thread) = self.threads.get_mut(&tid) else { return Ok(()) };
         let desk = thread.desk.as_mut().context("a call for a thread that is not away")?;
@@ -33,6 +37,10 @@ impl Process {
             return Ok(());
         }
         anyhow::ensure!(desk.in_hand.is_none() && desk.waiting.is_none(), "a thread made two calls at once");
+        if let Err(obstacle) = copies_view {
+            self.recall = Some(Recall { reason: obstacle.to_string(), errand: Some(tid) });
+            return Ok(());
+        }
         match call.request {
             Request::GoHome { reason, is_call } => {
                 self.recall = Some(Recall { reason, errand: is_call.then_some(tid) })
@@ -91,7 +99,7 @@ impl Process {
         let (nr, args) = (packet.nr(), packet.lay_out(desk.buffers(), &scratch).context("a malformed call")?);
         tracing::trace!(%tid, call = table::name(nr), ?args);
         desk.mailbox.post(nr, args);
-        desk.in_hand = Some(InHand { sequence, packet });
+        desk.in_hand = Some(InHand { sequence, packet, args });
         let is_resumed = desk.remainder.is_some();
         if is_resumed {
             let mut registers = Registers { rax: nr, rip: code::serving(), ..desk.idle(thread.tracee.registers()?) };
@@ -123,9 +131,14 @@ impl Process {
     /// Answers the call in hand. Its signals arrive with the answer, as they do natively.
     pub(super) async fn finish(&mut self, tid: Pid, result: i64, signals: Vec<Signal>) -> anyhow::Result<()> {
         let (tracee, desk) = (self.thread(tid)?.tracee.clone(), self.desk(tid)?);
-        let InHand { sequence, packet } = desk.in_hand.take().context("no call in hand")?;
+        let InHand { sequence, packet, args } = desk.in_hand.take().context("no call in hand")?;
         tracing::trace!(%tid, call = table::name(packet.nr()), result);
-        let outputs = packet.gather(desk.buffers(), result, &Window { thread: &tracee, regions: None });
+        let buffers = desk.buffers();
+        let result = match self.amend_call(tid, packet.nr(), args, result).await {
+            Ok(result) => result,
+            Err(obstacle) => return self.redo_at_home(tid, &obstacle, signals),
+        };
+        let outputs = packet.gather(buffers, result, &Window { thread: &tracee, regions: None });
         // What was gathered from a dying deputy may be incomplete, and the body must not act on it.
         tracee.live_tid()?;
         let mut outcome = Outcome::Done { result, outputs };
@@ -135,21 +148,14 @@ impl Process {
                 let region = Index::open(tid.0)?.at(result as u64).context("a mapping that is not there")?;
                 match self.outcome_of_map(tid, &region).await {
                     Ok(mapped) => outcome = mapped,
-                    Err(obstacle) => {
-                        // The deputy's mapping goes with the rest of what the body does not have.
-                        self.recall =
-                            Some(Recall { reason: format!("{obstacle:#}"), errand: signals.is_empty().then_some(tid) });
-                        return Ok(self.send_signals(tid, signals)?);
-                    }
+                    // The deputy's mapping goes with the rest of what the body does not have.
+                    Err(obstacle) => return self.redo_at_home(tid, &obstacle, signals),
                 }
             }
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
                 self.recall_for(obstacles::descriptor(self.pid, Path::new(&format!("/proc/{tid}/fd/{result}"))));
             }
-            libc::SYS_setrlimit | libc::SYS_prlimit64 if self.threads[&tid].group == self.pid => {
-                self.order(Order::Limits(deputy::limits(&tracee)?));
-                self.cpu_watch.look_again();
-            }
+            libc::SYS_setrlimit | libc::SYS_prlimit64 if self.threads[&tid].group == self.pid => self.heed_limits()?,
             _ => {}
         }
         self.reply(tid, sequence, outcome, signals);
@@ -162,6 +168,18 @@ impl Process {
         if !self.halting && self.threads.values().all(|thread| thread.group == self.pid) {
             self.placing.call_answered();
         }
+    }
+
+    /// Withdraws the call in hand, of which nothing remains.
+    fn redo_at_home(&mut self, tid: Pid, obstacle: &anyhow::Error, signals: Vec<Signal>) -> anyhow::Result<()> {
+        self.recall = Some(Recall { reason: format!("{obstacle:#}"), errand: signals.is_empty().then_some(tid) });
+        Ok(self.send_signals(tid, signals)?)
+    }
+
+    pub(super) fn heed_limits(&mut self) -> anyhow::Result<()> {
+        self.order(Order::Limits(deputy::limits(&self.any_thread()?)?));
+        self.cpu_watch.look_again();
+        Ok(())
     }
 
     fn recall_for(&mut self, check: anyhow::Result<()>) {

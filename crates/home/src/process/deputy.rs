@@ -37,7 +37,7 @@ pub(super) struct Deputy {
     /// The kernel's own pages.
     vdso: Range<u64>,
     /// What `ps` shows, which stays at home.
-    arguments: Range<u64>,
+    pub arguments: Range<u64>,
     /// One for each file of which the body has a copy, with its inode.
     pub watches: Vec<(u64, Rc<Watch>)>,
 }
@@ -47,6 +47,7 @@ impl Process {
     pub(super) async fn attach(&mut self) -> anyhow::Result<(Image, Memory)> {
         ensure!(self.threads.values().all(|thread| thread.group == self.pid), "it is in the middle of a vfork");
         obstacles::at_a_glance(self.pid)?;
+        self.views.take_over(self.pid)?;
         let leader = self.thread(self.pid)?.tracee.clone();
         let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;
         for tid in self.tids() {

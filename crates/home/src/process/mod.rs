@@ -10,6 +10,7 @@ mod calls;
 mod copies;
 mod deaths;
 mod deputy;
+mod looking;
 mod moving;
 mod parking;
 mod sharing;
@@ -31,6 +32,7 @@ use self::alarms::CpuWatch;
 pub use self::births::{adopt_strays, seize_root};
 use self::deaths::Doom;
 use self::deputy::Deputy;
+use self::looking::Allowance;
 use self::moving::Recall;
 use crate::desk::Desk;
 use crate::hosts::Tenancy;
@@ -39,6 +41,7 @@ use crate::owed::{Entry, Owed, Resumed};
 use crate::placing::Placing;
 use crate::record::{Mail, Record};
 use crate::sharing::Sharing;
+use crate::views::Views;
 
 struct Process {
     job: Rc<Job>,
@@ -57,6 +60,8 @@ struct Process {
     doom: Option<Doom>,
     placing: Placing,
     sharing: Sharing,
+    views: Views,
+    allowance: Allowance,
     cpu_watch: CpuWatch,
 }
 
@@ -71,6 +76,8 @@ struct Thread {
     entry: Entry,
     /// Its call asks for CPU time, so the answer needs correcting.
     asks_usage: bool,
+    /// Its call changes limits that a host may have to hear of.
+    sets_limit: bool,
     /// It came home to make its next call.
     has_errand: bool,
     /// Stays parked until this vfork child is done with the memory.
@@ -91,6 +98,7 @@ impl Thread {
             resumed: None,
             entry: Entry::default(),
             asks_usage: false,
+            sets_limit: false,
             has_errand: false,
             lent_to: None,
             resting: None,
@@ -118,6 +126,8 @@ impl Process {
             recall: None,
             doom: None,
             sharing: Sharing::default(),
+            views: Views::default(),
+            allowance: Allowance::new(),
             cpu_watch: CpuWatch::default(),
         }
     }
@@ -148,6 +158,7 @@ impl Process {
             match mail {
                 Mail::News(epoch, news) => self.on_news(epoch, news).await,
                 Mail::Move(order) => self.obey(order).await,
+                Mail::Limited => self.heed_limits(),
                 Mail::Holding => self.hold_or_release().await,
             }
         } else if self.placing.due.is_some_and(|due| due <= Instant::now()) {
@@ -163,6 +174,7 @@ impl Process {
         match news {
             News::Call(call) if self.custody.admits(epoch) => return self.on_call(call).await,
             News::Raise(signal @ (libc::SIGVTALRM | libc::SIGPROF)) => self.any_thread()?.signal_process(signal)?,
+            News::Title { address, title } if self.custody.is_live(epoch) => self.retitle(address, &title)?,
             News::Died(reason) if self.custody.is_live(epoch) => self.lose(reason),
             _ => {}
         }

@@ -3,6 +3,7 @@
 //! Home, host and host to host differ only in who is frozen and who receives. Until the commit, every failure ends with
 //! the process running where it was.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,7 +56,8 @@ impl Process {
             any(|thread, _| thread.has_errand).then(|| "it is making a call that works only at home".to_owned());
         let lends = any(|thread, pid| thread.group != pid).then(|| "it is in the middle of a vfork".to_owned());
         let is_lost = (self.deputy.is_some() && self.custody.live().is_none()).then(|| "it is ending".to_owned());
-        self.pinned.clone().or(self.sharing.bond(Instant::now())).or(has_errand).or(lends).or(is_lost)
+        let pinned = self.pinned.clone().or(self.record.facts.borrow().summoned.clone());
+        pinned.or(self.sharing.bond(Instant::now())).or(has_errand).or(lends).or(is_lost)
     }
 
     pub(super) async fn obey(&mut self, order: MoveOrder) -> anyhow::Result<()> {
@@ -286,6 +288,7 @@ impl Process {
         self.record.facts.borrow_mut().end_stay(Some(image.usage));
         self.recall = None;
         self.cpu_watch.look_again();
+        let mut threads_at_move = HashMap::new();
         for captured in &image.threads {
             let Some(thread) = self.threads.get_mut(&captured.tid) else { continue };
             let desk = thread.desk.as_mut().context("no desk")?;
@@ -293,8 +296,11 @@ impl Process {
                 thread.used_away += captured.usage - desk.usage_on_arrival;
             }
             (desk.usage_on_arrival, desk.turnstile, desk.told_stopped) = (captured.usage, Default::default(), false);
+            threads_at_move.insert(captured.tid, (thread.used_away, captured.usage));
             self.tell_job_control(captured.tid)?;
         }
+        self.record.facts.borrow_mut().threads_at_move = threads_at_move;
+        self.record.facts.borrow_mut().at_move = image.usage;
         let Some(body) = self.custody.live() else { return self.become_process(image).await };
         body.order(Order::Run);
         let report = Report { usage: image.usage, resident_bytes, runnable: true };
@@ -325,13 +331,13 @@ impl Process {
     /// Takes from the inbox the first news of these bodies that is not of their own making.
     pub(super) fn take_answer(&self, epochs: &[Epoch]) -> Option<(Epoch, News)> {
         let mut inbox = self.record.inbox.borrow_mut();
-        let is_answer = |news: &News| !matches!(news, News::Call(_) | News::Raise(_));
+        let is_answer = |news: &News| !matches!(news, News::Call(_) | News::Raise(_) | News::Title { .. });
         let at = inbox
             .iter()
             .position(|mail| matches!(mail, Mail::News(epoch, news) if epochs.contains(epoch) && is_answer(news)))?;
         match inbox.remove(at)? {
             Mail::News(epoch, news) => Some((epoch, news)),
-            Mail::Move(_) | Mail::Holding => None,
+            _ => None,
         }
     }
 

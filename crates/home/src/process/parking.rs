@@ -113,7 +113,7 @@ impl Process {
             let registers = *thread.resting.insert(thread.tracee.registers()?);
             thread.tracee.set_registers(Registers { rax: libc::SYS_pause as u64, ..registers.at(site) })?;
         }
-        Ok(thread.tracee.resume(0)?)
+        self.resume(tid, 0)
     }
 
     /// Stops the process or lets it go on, wherever it is, as the job's policy now wants.

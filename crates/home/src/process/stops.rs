@@ -26,8 +26,12 @@ impl Process {
             }
             Status::Signal(signal) if thread.desk.is_some() => self.on_deputy_signal(tid, signal).await,
             Status::Signal(signal) => self.on_signal(tid, signal),
-            Status::Seccomp => self.on_watched_call(tid),
-            Status::Syscall => self.on_call_exit(tid),
+            Status::Seccomp => self.on_watched_call(tid).await,
+            Status::Syscall if thread.tracee.is_entering_call()? => {
+                self.allowance.spent_calls += 1;
+                self.proceed(tid, 0)
+            }
+            Status::Syscall => self.on_call_exit(tid).await,
             Status::Birth => self.on_birth(tid),
             Status::Exec => self.on_exec(tid).await,
             Status::Exiting => self.on_exiting(tid).await,
@@ -50,7 +54,7 @@ impl Process {
     }
 
     /// The thread is entering one of the few calls that the job's filter shows.
-    fn on_watched_call(&mut self, tid: Pid) -> anyhow::Result<()> {
+    async fn on_watched_call(&mut self, tid: Pid) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         let registers = thread.tracee.registers()?;
         let (nr, args) = (registers.orig_rax, registers.args());
@@ -60,18 +64,22 @@ impl Process {
             self.pinned = Some(format!("it called {}, which {reason}", table::name(nr)));
         } else if accounting::asks_usage(nr, &args) {
             thread.asks_usage = true;
+        } else if nr == libc::SYS_prlimit64 as u64 {
+            thread.sets_limit = true;
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         } else if thread.resumed.is_none() {
             thread.entry.deadline_ns = owed::deadline_ns(&thread.tracee, nr, &args);
         }
+        self.before_reach(tid, nr, &args).await;
         self.proceed(tid, 0)
     }
 
-    fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
+    async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
-        thread.has_errand = false;
+        (thread.has_errand, thread.sets_limit) = (false, false);
         let resumed = thread.resumed.take();
+        let was_native = resumed.is_none();
         let is_expired = resumed.as_ref().is_some_and(|resumed| resumed.is_expired);
         if resumed.map_or(Ok(false), |resumed| resumed.leave(&thread.tracee))? || is_expired {
             thread.tracee.interrupt()?;
@@ -80,11 +88,14 @@ impl Process {
         if std::mem::take(&mut thread.asks_usage) {
             self.correct_usage(tid)?;
         }
+        if self.deputy.is_none() {
+            self.amend_native_call(tid).await?;
+        }
         if Owed::of(&tracee, &tracee.registers()?, Entry::default()).is_none() {
             self.thread(tid)?.entry.began_ns = None;
-        } else if !self.halting {
+        } else if !(self.halting || was_native && self.is_held()) {
             // A trap would come before the signal that cut the call short, and the signal would never be taken.
-            return Ok(tracee.resume(0)?);
+            return self.resume(tid, 0);
         }
         self.proceed(tid, 0)
     }
@@ -98,7 +109,13 @@ impl Process {
         if halting || has_business {
             thread.tracee.interrupt()?;
         }
-        if thread.resumed.is_some() || thread.asks_usage {
+        self.resume(tid, signal)
+    }
+
+    /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
+    pub(super) fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let (is_followed, thread) = (self.is_followed(), self.thread(tid)?);
+        if thread.resumed.is_some() || thread.asks_usage || thread.sets_limit || is_followed {
             return Ok(thread.tracee.resume_to_call(signal)?);
         }
         Ok(thread.tracee.resume(signal)?)

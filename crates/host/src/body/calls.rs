@@ -110,6 +110,8 @@ impl Body {
         thread.sequence += 1;
         let (sequence, withdrawals) = (thread.sequence, thread.withdrawals);
         thread.call = Some(Outstanding { sequence, then });
+        // Before the call, through which another process may learn that it should look.
+        self.berth.tell_title(&self.session);
         self.berth.tell(News::Call(Call { tid, sequence, withdrawals, request }));
         Ok(())
     }

@@ -14,6 +14,7 @@ mod parking;
 mod sharing;
 mod signals;
 mod time;
+mod views;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,7 +28,7 @@ use roam_os::seccomp::Notice;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::image::{Vdso, Wait};
-use roam_protocol::link::{News, Order};
+use roam_protocol::link::{News, Order, ToHome};
 use roam_protocol::usage::Usage;
 
 pub use self::arrival::build;
@@ -197,6 +198,11 @@ impl Body {
             Order::JobStopped { tid, stopped } => {
                 self.thread(tid)?.job_stopped = stopped;
                 if stopped { self.park(tid).await } else { self.release(tid).await }
+            }
+            Order::Look { id, tid, view } => {
+                let sight = self.sight(tid, view).map(Box::new);
+                self.session.outbox.send(ToHome::Seen { id, sight });
+                Ok(())
             }
             Order::Limits(limits) => Ok(arrival::set_limits(&self.tracee(self.pid)?, limits)?),
         }

@@ -11,6 +11,7 @@ use roam_protocol::image::Wait;
 use roam_protocol::link::News;
 
 use super::{Body, Phase, Posture, futex};
+use crate::meter::Meter;
 
 /// Why a thread stopped by itself. Each happens again if the thread is simply let go.
 enum Cause {
@@ -153,6 +154,7 @@ impl Body {
         if thread.call.is_none() {
             thread.posture = Posture::Running;
             thread.tracee().resume(0)?;
+            self.meter(Meter::watch_title);
         }
         Ok(())
     }

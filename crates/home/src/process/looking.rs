@@ -1,0 +1,201 @@
+//! What a process learns of itself, and of the job's other processes, through /proc and the calls that reach into one.
+//!
+//! The keeper sees every call of a deputy. At home it sees opens and reads only while it *follows* a process, stopping
+//! it at each call. That is dear, so it follows only those that have computed away, and only within an allowance.
+
+use std::fs;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use roam_abi::cpu::Registers;
+use roam_os::procfs::TICK_NS;
+use roam_protocol::Pid;
+use roam_protocol::usage::Usage;
+use roam_protocol::views::{Amendment, Counts, Sight, View};
+use roam_stub::layout::ZONE;
+use tokio::sync::oneshot;
+
+use super::Process;
+use crate::record::{Mail, MoveOrder, Record};
+use crate::views::{self, ProcFile, Read};
+
+/// A followed call costs about a fiftieth of this.
+const LIFE_FOR_EACH_CALL: Duration = Duration::from_millis(5);
+/// These cost about as much as the move that earns them.
+const CALLS_FOR_EACH_MOVE: u64 = 100;
+
+pub(super) struct Allowance {
+    since: Instant,
+    pub spent_calls: u64,
+}
+
+impl Allowance {
+    pub fn new() -> Self {
+        Self { since: Instant::now(), spent_calls: 0 }
+    }
+}
+
+impl Process {
+    pub(super) fn is_followed(&self) -> bool {
+        let facts = self.record.facts.borrow();
+        let earned = || self.allowance.since.elapsed().div_duration_f32(LIFE_FOR_EACH_CALL) as u64;
+        self.deputy.is_none()
+            && !facts.held
+            && (facts.used_away.cpu_ns >= TICK_NS || self.views.has_bookmarks())
+            && self.allowance.spent_calls < CALLS_FOR_EACH_MOVE * facts.moves + earned()
+    }
+
+    /// For a native thread that is leaving a call.
+    pub(super) async fn amend_native_call(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let registers = tracee.registers()?;
+        let Some(nr) = registers.call() else { return Ok(()) };
+        // The kernel's own answer is the best that is left.
+        let amended = self.amend_call(tid, nr, registers.args(), registers.result()).await;
+        match amended.ok().filter(|result| *result != registers.result()) {
+            Some(result) => Ok(tracee.set_registers(Registers { rax: result as u64, ..registers })?),
+            None => Ok(()),
+        }
+    }
+
+    /// The result that a finished call would have had natively. After an error, it must be made again at home.
+    pub(super) async fn amend_call(&mut self, tid: Pid, nr: u64, args: [u64; 6], result: i64) -> anyhow::Result<i64> {
+        let may_read = self.views.is_reader || self.deputy.is_none();
+        match nr as i64 {
+            _ if result < 0 => {}
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => match ProcFile::behind(tid, result as i32) {
+                Some(ProcFile { view: Some(_), .. }) => self.views.is_reader = true,
+                Some(ProcFile { pid, .. }) => self.summon(pid).await,
+                None => {}
+            },
+            libc::SYS_prlimit64 if args[0] as i32 != 0 && args[2] != 0 => {
+                let target = views::process_of(Pid(args[0] as i32)).and_then(|pid| self.job.record(pid));
+                target.inspect(|target| target.post(Mail::Limited));
+            }
+            _ if may_read && views::is_read(nr) => {
+                if let Some(file) = ProcFile::behind(tid, args[0] as i32) {
+                    return Ok(self.amend_read(tid, file, nr, args, result as u64).await?.unwrap_or(result));
+                }
+            }
+            _ => {}
+        }
+        Ok(result)
+    }
+
+    /// Says why a deputy may not make this call, if it would copy a view without reading it.
+    pub(super) fn check_copy(&self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
+        let source = match nr as i64 {
+            libc::SYS_sendfile if self.views.is_reader => args[1],
+            libc::SYS_splice if self.views.is_reader => args[0],
+            _ => return Ok(()),
+        };
+        match ProcFile::behind(tid, source as i32).filter(|file| file.pid == self.pid) {
+            Some(file) => bail!("it is copying {}", file.path.display()),
+            None => Ok(()),
+        }
+    }
+
+    /// For a native thread that is entering a call, which may reach into another process's memory.
+    pub(super) async fn before_reach(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
+        let target = match nr as i64 {
+            libc::SYS_process_vm_readv | libc::SYS_process_vm_writev | libc::SYS_get_robust_list => args[0] as i32,
+            libc::SYS_process_madvise => roam_os::procfs::Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32))
+                .map_or(0, |info| info.number("Pid", 10) as i32),
+            _ => return,
+        };
+        if let Some(pid) = views::process_of(Pid(target)) {
+            self.summon(pid).await;
+        }
+    }
+
+    /// Brings another process of the job home until its next exec.
+    async fn summon(&mut self, pid: Pid) {
+        let Some(record) = self.job.record(pid).filter(|_| pid != self.pid) else { return };
+        let reason = "it has its memory read or written by another process".to_owned();
+        let is_elsewhere = {
+            let mut facts = record.facts.borrow_mut();
+            facts.summoned = Some(reason.clone());
+            facts.stay.is_some() || facts.moving
+        };
+        if !is_elsewhere {
+            return;
+        }
+        let (asker, arrived) = oneshot::channel();
+        record.post(Mail::Move(MoveOrder { seat: Ok(None), reason, asker: Some(asker) }));
+        // Two processes must not wait for each other. The one that was summoned first goes on.
+        if self.record.facts.borrow().summoned.is_none() || self.deputy.is_none() {
+            let _ = arrived.await;
+        }
+    }
+
+    async fn amend_read(
+        &mut self,
+        tid: Pid,
+        file: ProcFile,
+        nr: u64,
+        args: [u64; 6],
+        len: u64,
+    ) -> anyhow::Result<Option<i64>> {
+        let is_own = self.threads.contains_key(&file.tid);
+        let subject = if is_own { Some(self.record.clone()) } else { self.job.record(file.pid) };
+        let (Some(view), Some(subject)) = (file.view, subject) else { return Ok(None) };
+        let thread = self.thread(tid)?;
+        let (reader, group) = (thread.tracee.clone(), thread.group);
+        let Ok(read) = Read::of(&reader, group, nr, args, len) else { return Ok(None) };
+        let rest = match self.views.resume(read.descriptor, &file.path, read.position) {
+            Some(rest) => rest,
+            // The kernel has the right text, or the rest of one that it began.
+            None if subject.host().is_none() && (!view.has_counters() || read.position > 0) => return Ok(None),
+            None => match self.compose(tid, &subject, &file, view).await {
+                Ok(text) => text.into_iter().skip(read.position as usize).collect(),
+                Err(error) if is_own && self.deputy.is_some() => {
+                    read.seek(0)?;
+                    return Err(error.context(format!("it is reading {}", file.path.display())));
+                }
+                Err(_) => return Ok(None),
+            },
+        };
+        Ok(Some(read.redo(&reader, file.path, rest, &mut self.views)?))
+    }
+
+    async fn compose(&self, reader: Pid, subject: &Rc<Record>, file: &ProcFile, view: View) -> anyhow::Result<Vec<u8>> {
+        let sight = self.look(subject, file.tid, view).await?;
+        let mut facts = subject.facts.borrow_mut();
+        let (away, at_least) = facts.threads_at_move.get(&file.tid).copied().unwrap_or_default();
+        let (process, thread) = match &sight {
+            Some(sight) => (Counts::Told(sight.process), Counts::Told(sight.thread)),
+            None => (Counts::Added { away: facts.away(), at_least: facts.at_move }, Counts::Added { away, at_least }),
+        };
+        let is_vfork_child = file.pid != subject.pid;
+        let amendment = Amendment {
+            own: if file.is_of_thread || is_vfork_child { thread } else { process },
+            thread,
+            children_away: if is_vfork_child { Usage::default() } else { facts.children_away() },
+            is_reading: file.tid == reader,
+            is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
+        };
+        Ok(view.compose(fs::read(&file.path)?, sight.as_ref(), &amendment, &ZONE))
+    }
+
+    /// `None` if the process is at home.
+    async fn look(&self, subject: &Record, tid: Pid, view: View) -> anyhow::Result<Option<Sight>> {
+        let body = || subject.facts.borrow().stay.as_ref().map(|stay| (stay.node.clone(), stay.epoch));
+        while let Some((node, epoch)) = body() {
+            let sight = self.job.hosts.look(&node, epoch, tid, view).await;
+            // Another process may have moved meanwhile.
+            if body() == Some((node, epoch)) {
+                return sight.map(Some).context("its host could not show it");
+            }
+        }
+        Ok(None)
+    }
+
+    /// Keeps what `ps` shows of the deputy up to date.
+    pub(super) fn retitle(&self, address: u64, title: &[u8]) -> std::io::Result<()> {
+        if self.deputy.as_ref().is_some_and(|deputy| deputy.arguments.contains(&address)) {
+            self.any_thread()?.write_some(address, title);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! Shows home what this node's kernel says of a body.
+
+use std::fs::File;
+use std::io::Read;
+
+use roam_protocol::Pid;
+use roam_protocol::views::{LIMIT_BYTES, Sight, Stub, View};
+use roam_stub::layout::ZONE;
+
+use super::Body;
+use crate::meter::Meter;
+
+impl Body {
+    pub(super) fn sight(&mut self, tid: Pid, view: View) -> Option<Sight> {
+        let thread = self.threads.get_mut(&tid)?;
+        let (path, mut text) = (format!("/proc/{}/{}", thread.tracee().live_tid().ok()?, view.name()), Vec::new());
+        File::open(path)
+            .ok()?
+            .take(LIMIT_BYTES)
+            .read_to_end(&mut text)
+            .ok()
+            .filter(|len| *len < LIMIT_BYTES as usize)?;
+        let thread = thread.tally.of_thread(&thread.caller.tracee);
+        let mut stub = Stub::default();
+        for region in self.regions.overlapping(ZONE) {
+            let bytes = region.range.end - region.range.start;
+            stub.bytes += bytes;
+            if region.protection & libc::PROT_WRITE != 0 {
+                stub.data_bytes += bytes;
+            } else if region.protection & libc::PROT_EXEC != 0 {
+                stub.code_bytes += bytes;
+            }
+        }
+        Some(Sight { text, process: self.meter(Meter::all), thread, stub })
+    }
+}

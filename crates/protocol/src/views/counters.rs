@@ -1,0 +1,173 @@
+//! `stat`, `status` and their kin: identity from home, memory from the body, and counters that cover both.
+
+use roam_abi::cpu::PAGE;
+
+use super::Sight;
+use crate::usage::Usage;
+
+const TICK_NS: u64 = 10_000_000;
+
+/// Fields of `stat`, by their numbers in proc(5).
+const STATE: usize = 3;
+const FAULTS_AND_TIMES: usize = 10;
+const VIRTUAL_SIZE: usize = 23;
+const RESIDENT: usize = 24;
+
+/// What the home kernel's text has wrong.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Amendment {
+    /// Of the process, or of the thread if the file is under `task`.
+    pub own: Counts,
+    pub thread: Counts,
+    pub children_away: Usage,
+    /// The thread is the one that reads the file.
+    pub is_reading: bool,
+    pub is_job_stopped: bool,
+}
+
+/// How to get from the home kernel's counters to those of a native run.
+#[derive(Clone, Copy, Debug)]
+pub enum Counts {
+    /// It is away, and has been told these.
+    Told(Usage),
+    /// Rounding must not make a sum fall below what it may have been told before it came home.
+    Added { away: Usage, at_least: Usage },
+}
+
+impl Default for Counts {
+    fn default() -> Self {
+        Self::Added { away: Usage::default(), at_least: Usage::default() }
+    }
+}
+
+type Counter = fn(&Usage) -> u64;
+
+impl Counts {
+    fn amend(&self, at_home: u64, counter: Counter) -> u64 {
+        match self {
+            Self::Told(usage) => counter(usage),
+            Self::Added { away, at_least } => at_home.saturating_add(counter(away)).max(counter(at_least)),
+        }
+    }
+}
+
+impl Amendment {
+    pub(super) fn stat(&self, home: &[u8], sight: Option<&Sight>) -> Vec<u8> {
+        let (name, mut fields) = split_stat(home);
+        let body = sight.map(|sight| split_stat(&sight.text).1).unwrap_or_default();
+        let of_body = |field: usize| body.get(field - STATE).map_or("", String::as_str);
+        let mut amend = |field: usize, amended: &dyn Fn(&str) -> String| {
+            fields.get_mut(field - STATE).into_iter().for_each(|word| *word = amended(word));
+        };
+        amend(STATE, &|word| self.state(word, sight.map(|_| of_body(STATE))).unwrap_or(word)[..1].to_owned());
+
+        let children = Counts::Added { away: self.children_away, at_least: Usage::default() };
+        let [minor, major]: [Counter; 2] = [|usage| usage.minor_faults, |usage| usage.major_faults];
+        let [user, system]: [Counter; 2] = [|usage| usage.user_ns / TICK_NS, |usage| usage.system_ns / TICK_NS];
+        let own = self.own;
+        let faults = [(own, minor), (children, minor), (own, major), (children, major)];
+        let times = [(own, user), (own, system), (children, user), (children, system)];
+        for (field, (counts, counter)) in (FAULTS_AND_TIMES..).zip(faults.into_iter().chain(times)) {
+            amend(field, &|word| counts.amend(number(word), counter).to_string());
+        }
+        if let Some(sight) = sight {
+            amend(VIRTUAL_SIZE, &|_| number(of_body(VIRTUAL_SIZE)).saturating_sub(sight.stub.bytes).to_string());
+            amend(RESIDENT, &|_| number(of_body(RESIDENT)).to_string());
+        }
+        [name, b" ", fields.join(" ").as_bytes(), b"\n"].concat()
+    }
+
+    pub(super) fn status(&self, home: &[u8], sight: Option<&Sight>) -> Vec<u8> {
+        let body = sight.map(|sight| String::from_utf8_lossy(&sight.text)).unwrap_or_default();
+        let of_body = |key: &str| body.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(":\t"));
+        let body_kib = |key: &str| {
+            let stub_bytes = match key {
+                "VmSize" | "VmPeak" => sight?.stub.bytes,
+                "VmData" => sight?.stub.data_bytes,
+                "VmLib" => sight?.stub.code_bytes,
+                _ => 0,
+            };
+            Some(number(of_body(key)?).saturating_sub(stub_bytes / 1024))
+        };
+        let (Counts::Told(usage) | Counts::Added { away: usage, .. }) = self.own;
+        let amended = |line: &[u8]| {
+            let (key, value) = str::from_utf8(line).ok()?.split_once(":\t")?;
+            let kib = |kib: u64| format!("{kib:8} kB");
+            let value = match key {
+                "State" => self.state(value, of_body(key))?.to_owned(),
+                "TracerPid" => "0".to_owned(),
+                "voluntary_ctxt_switches" => self.thread.amend(number(value), |usage| usage.waits).to_string(),
+                "nonvoluntary_ctxt_switches" => self.thread.amend(number(value), |usage| usage.preemptions).to_string(),
+                "VmPeak" => kib(number(value).max(body_kib(key)?)),
+                "VmHWM" => kib(number(value).max(usage.peak_resident_kib).max(body_kib(key).unwrap_or(0))),
+                _ if key.starts_with("Vm") || key.starts_with("Rss") => kib(body_kib(key)?),
+                _ => return None,
+            };
+            Some(format!("{key}:\t{value}\n").into_bytes())
+        };
+        let lines = home.split_inclusive(|byte| *byte == b'\n');
+        lines.flat_map(|line| amended(line).unwrap_or_else(|| line.to_vec())).collect()
+    }
+
+    pub(super) fn schedstat(&self, home: &[u8]) -> Vec<u8> {
+        let home = String::from_utf8_lossy(home);
+        let (cpu_ns, rest) = home.split_once(' ').unwrap_or_default();
+        format!("{} {rest}", self.thread.amend(number(cpu_ns), |usage| usage.cpu_ns)).into_bytes()
+    }
+
+    /// A deputy sleeps while its body runs, and a traced thread's stops all look alike.
+    fn state(&self, home: &str, body: Option<&str>) -> Option<&'static str> {
+        match (home.starts_with('t'), body.map(|body| body.starts_with('R'))) {
+            _ if self.is_reading => Some("R (running)"),
+            _ if self.is_job_stopped => Some("T (stopped)"),
+            (_, Some(true)) | (true, None) => Some("R (running)"),
+            (true, Some(false)) => Some("S (sleeping)"),
+            (false, _) => None,
+        }
+    }
+}
+
+pub(super) fn statm(sight: &Sight) -> Vec<u8> {
+    let stub_bytes = [sight.stub.bytes, 0, 0, 0, 0, sight.stub.data_bytes, 0];
+    let text = String::from_utf8_lossy(&sight.text);
+    let fields = text.split_ascii_whitespace().zip(stub_bytes);
+    let pages: Vec<_> = fields.map(|(pages, bytes)| number(pages).saturating_sub(bytes / PAGE).to_string()).collect();
+    (pages.join(" ") + "\n").into_bytes()
+}
+
+/// The PID with the name, which may hold any byte, and the fields that follow.
+fn split_stat(text: &[u8]) -> (&[u8], Vec<String>) {
+    let (name, fields) = text.split_at(text.iter().rposition(|byte| *byte == b')').map_or(0, |end| end + 1));
+    (name, String::from_utf8_lossy(fields).split_ascii_whitespace().map(str::to_owned).collect())
+}
+
+fn number(text: &str) -> u64 {
+    text.split_ascii_whitespace().next().and_then(|word| word.parse().ok()).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::views::Stub;
+
+    const HOME: &[u8] = b"7 (a) \xff) t 1 7 7 0 -1 0 10 20 0 0 3 1 5 0 20 0 1 0 99 4096 1 0\n";
+
+    fn ticks(user: u64) -> Usage {
+        Usage { user_ns: user * TICK_NS, ..Usage::default() }
+    }
+
+    #[test]
+    fn at_home_the_time_away_is_added_and_never_falls() {
+        let own = Counts::Added { away: ticks(100), at_least: Usage { system_ns: 2 * TICK_NS, ..ticks(50) } };
+        let amended = Amendment { own, children_away: ticks(10), ..Amendment::default() }.stat(HOME, None);
+        assert_eq!(amended, b"7 (a) \xff) R 1 7 7 0 -1 0 10 20 0 0 103 2 15 0 20 0 1 0 99 4096 1 0\n");
+    }
+
+    #[test]
+    fn a_hosts_nonsense_changes_only_what_is_the_hosts_to_say() {
+        let (text, usage) = (b"\xff) \xc3 1".to_vec(), ticks(8));
+        let sight = Sight { text, process: usage, thread: usage, stub: Stub { bytes: u64::MAX, ..Stub::default() } };
+        let amended = Amendment { own: Counts::Told(usage), ..Amendment::default() }.stat(HOME, Some(&sight));
+        assert_eq!(amended, b"7 (a) \xff) S 1 7 7 0 -1 0 0 20 0 0 8 0 5 0 20 0 1 0 99 0 0 0\n");
+    }
+}
