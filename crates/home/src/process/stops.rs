@@ -19,7 +19,11 @@ impl Process {
         if let Some(registers) = was_resting.filter(|_| !status.is_final()) {
             thread.tracee.set_registers(registers)?;
         }
+        let is_leaving = thread.desk.is_none() && self.halting;
+        let thread = &self.threads[&tid];
         match status {
+            // Natively no instruction comes before the signal, but a body's would. The signal's own stop will do.
+            Status::Trap if is_leaving && self.has_signal_to_take(tid) => self.resume(tid, 0),
             Status::Trap | Status::GroupStop => {
                 self.park(tid)?;
                 self.release(tid).await
@@ -37,6 +41,13 @@ impl Process {
             Status::Exiting => self.on_exiting(tid).await,
             Status::Ended { cpu_ns } => self.on_ended(tid, cpu_ns).await,
         }
+    }
+
+    fn has_signal_to_take(&self, tid: Pid) -> bool {
+        let Ok(status) = Fields::of(tid.0, "status") else { return false };
+        // Another thread might take one of the process's first, and this one would then not stop again.
+        let shared = if self.threads.len() == 1 { status.number("ShdPnd", 16) } else { 0 };
+        (status.number("SigPnd", 16) | shared) & !status.number("SigBlk", 16) != 0
     }
 
     fn on_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
