@@ -30,22 +30,11 @@ pub fn measure(workload: Workload, size: &Size) -> Result<Score> {
         format!("{processes} x {seconds} s x {megabytes} MB; lab, {} {cpus}-core nodes, {link} links", cluster.nodes);
     println!("{workload}: {label}");
 
-    let memory = format!("{}M", machine::free_megabytes());
-    let one_machine = Lab::builder(1).cpus(cluster.cores()).memory(&memory).up();
-    let native = one_machine.node(0);
-    machine::install_workloads(native);
-    let plan = Plan { processes, ..Plan::calibrate(native, workload, *megabytes, *seconds)? };
-    Results::take(native);
-    let fits = processes * megabytes < machine::free_megabytes() / 2;
-
+    let plan = Plan { processes, ..Plan::calibrate(cluster.one_machine().node(0), workload, *megabytes, *seconds)? };
     let mut scores = Vec::new();
     for run in 1..=size.runs {
         let plan = Plan { seed: RandomState::new().hash_one(run) as u32 >> 1, ..plan };
-        let at_once = if fits { cluster.at_once(&plan) } else { cluster.cores() };
-        let ideal = timed::seconds_for(native, &plan.command("", at_once))?;
-        let expected = Results::take(native);
-        ensure!(expected.processes() == processes, "the native run gave {} results", expected.processes());
-
+        let (ideal, expected) = cluster.run_natively(&plan)?;
         let outcome = cluster.run(&plan, ideal, &expected);
         timed::check_interrupt()?;
         let (score, story) = match outcome {
@@ -68,6 +57,23 @@ impl Cluster<'_> {
         if plan.workload == Workload::Pool { self.cores() } else { plan.processes }
     }
 
+    /// Never up at the same time as the cluster, so that each has the machine's cores to itself.
+    fn one_machine(&self) -> Lab {
+        let lab = Lab::builder(1).cpus(self.cores()).memory(&format!("{}M", machine::free_megabytes())).up();
+        machine::install_workloads(lab.node(0));
+        lab
+    }
+
+    /// Where the job's memory would not fit, it starts one process for each core at a time.
+    fn run_natively(&self, plan: &Plan) -> Result<(f64, Results)> {
+        let fits = plan.processes * plan.megabytes < machine::free_megabytes() / 2;
+        let (lab, at_once) = (self.one_machine(), if fits { self.at_once(plan) } else { self.cores() });
+        let turnaround = timed::seconds_for(lab.node(0), &plan.command("", at_once))?;
+        let results = Results::read(lab.node(0));
+        ensure!(results.processes() == plan.processes, "the native run gave {} results", results.processes());
+        Ok((turnaround, results))
+    }
+
     /// The turnaround under roam, and a few words on how the job spread.
     fn run(&self, plan: &Plan, ideal: f64, expected: &Results) -> Result<(f64, String)> {
         let lab = Lab::builder(self.nodes).cpus(self.size.cpus).automatic();
@@ -78,7 +84,7 @@ impl Cluster<'_> {
         // Longer than home would need on its own.
         let hang = Duration::from_secs_f64(60.0 + 1.5 * ideal * self.nodes as f64);
         let turnaround = timed::watch(home, &plan.command("roam run", self.at_once(plan)), hang, || {})?;
-        ensure!(Results::take(home) == *expected, "the results differ from the native run's");
+        ensure!(Results::read(home) == *expected, "the results differ from the native run's");
         let travel = home.last_travel();
         let away = 100.0 * travel.cpu_seconds_away / travel.cpu_seconds;
         let (moves, calls) = (travel.moves, travel.calls_forwarded);

@@ -87,14 +87,12 @@ impl Plan {
 pub struct Results(BTreeMap<String, String>);
 
 impl Results {
-    /// Reads the node's file `results` and empties it.
-    pub fn take(node: Node) -> Results {
+    pub fn read(node: Node) -> Results {
         let mut by_process = BTreeMap::<String, String>::new();
         for line in node.read("results").split_inclusive('\n') {
             let (process, rest) = line.split_once(' ').unwrap_or((line, ""));
             by_process.entry(process.into()).or_default().push_str(rest);
         }
-        node.write("results", "");
         Results(by_process)
     }
 

@@ -18,8 +18,7 @@ typedef struct {
 } Worker;
 
 static void append(Worker *worker) {
-    if (dprintf(worker->log, "%ld %ld %016lx\n", worker->index, worker->appended++, worker->state ^ worker->sum) < 0)
-        err(1, "append to the log");
+    report(worker->log, worker->index, worker->appended++, worker->state ^ worker->sum);
 }
 
 static void read_clock(Worker *worker) {

@@ -72,8 +72,11 @@ static inline int open_results(void) {
     return results;
 }
 
+// Exactly one call, where dprintf would make three.
 static inline void report(int results, long index, double total, uint64_t sum) {
-    if (dprintf(results, "%ld %a %016lx\n", index, total, sum) < 0) err(1, "append a result");
+    char line[64];
+    int length = snprintf(line, sizeof line, "%ld %a %016lx\n", index, total, sum);
+    if (write(results, line, length) != length) err(1, "append a result");
 }
 
 static inline void reap(void) {

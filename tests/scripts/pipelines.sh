@@ -4,7 +4,7 @@ set -eu
 cd "$(mktemp -d)"
 trap 'rm -r "$PWD"' EXIT
 
-seq 200000 | rev | sort | uniq | tee sorted | cut -c1-2 | uniq -c | sort -k1,1nr -k2 | head -3
+seq 200000 | tr 0-9 3790148265 | sort | uniq | tee sorted | cut -c1-2 | uniq -c | sort -k1,1nr -k2 | head -3
 yes | head -c 3000000 | tr y n | sha256sum
 mkdir -p tree/deep
 split -l 50000 sorted tree/deep/part.

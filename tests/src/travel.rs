@@ -7,8 +7,8 @@ use serde_json::Value;
 use crate::{Launch, Node, PATIENCE, Process, wait_for};
 
 /// A move may find a process in one of these states, and then only waits a moment.
-const PASSING_STATES: [&str; 5] =
-    ["is making a call", "middle of a vfork", "reading the clock", "it has ended", "it is ending"];
+const PASSING_STATES: [&str; 6] =
+    ["is making a call", "middle of a vfork", "reading the clock", "it has ended", "it is ending", " already"];
 
 /// The account of one finished job, from `roam jobs` and `roam events`.
 #[derive(Debug)]
