@@ -71,3 +71,9 @@ pub(crate) fn rule(nr: u64) -> &'static Rule<Option<Timeout>> {
 pub fn timeout(nr: u64, args: &[u64; 6]) -> Option<Timeout> {
     *rule(nr).decide(args)
 }
+
+/// Where a sleep puts the time that is left when it is interrupted, and only then.
+pub fn time_left(nr: u64, args: &[u64; 6]) -> Option<u64> {
+    let is_sleep = nr == u64::from(__NR_nanosleep) || nr == u64::from(__NR_clock_nanosleep);
+    timeout(nr, args).filter(|_| is_sleep).map(|timeout| args[timeout.arg + 1]).filter(|address| *address != 0)
+}

@@ -40,6 +40,25 @@ pub struct Entry {
     pub deadline_ns: Option<u64>,
     /// Of the present call. For one made natively, this is only when it was first interrupted.
     pub began_ns: Option<u64>,
+    /// What the latest sleep found where it is to put the time left.
+    time_left: [u8; 16],
+}
+
+impl Entry {
+    /// For a thread that is entering a call.
+    pub fn note(&mut self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
+        self.deadline_ns = deadline_ns(thread, nr, args);
+        if let Some(address) = waits::time_left(nr, args) {
+            thread.read_some(address, &mut self.time_left);
+        }
+    }
+
+    /// A sleep that runs its course writes nothing, and programs that pass one structure twice rely on it.
+    pub fn unwrite_time_left(&self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
+        if let Some(address) = waits::time_left(nr, args) {
+            thread.write_some(address, &self.time_left);
+        }
+    }
 }
 
 /// A call that is running with changed arguments.
@@ -54,7 +73,7 @@ pub struct Resumed {
 }
 
 /// When the relative timeout of the call that a thread is entering ends.
-pub fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
+fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
     let timeout = waits::timeout(nr, args)?;
     let span_ns = match (timeout.form, args[timeout.arg]) {
         (Form::Millis, ms) => u64::from(ms as u32) * NS_PER_MS,
@@ -77,8 +96,11 @@ impl Owed {
                 rest_of_transfer(thread, nr, args, result as u64).is_some() && waits_for_all(thread, nr, &args);
             return is_short.then(|| Self { deadline_ns: None, done: result as u64, expiry_ns: expiry_ns() });
         }
-        let is_interrupted =
-            is_restart(result) && result != -ERESTARTNOINTR || result == EINTR && nr != libc::SYS_close as u64;
+        // Only an interruption makes a sleep find out that it has nowhere to put the time left.
+        let is_sleep_cut = || waits::time_left(nr, &args).is_some() && deadline_ns(thread, nr, &args).is_some();
+        let is_interrupted = is_restart(result) && result != -ERESTARTNOINTR
+            || result == EINTR && nr != libc::SYS_close as u64
+            || result == -i64::from(libc::EFAULT) && is_sleep_cut();
         is_interrupted.then(|| {
             let deadline_ns = waits::timeout(nr, &args).and_then(|timeout| match timeout.form {
                 Form::Millis | Form::Timespec => entry.deadline_ns,

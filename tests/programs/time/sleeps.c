@@ -12,6 +12,11 @@ int main(void) {
         BETWEEN(now(clocks[i]) - start, 120 * MS, 10 * SECOND);
         move_point();
     }
+    // A sleep that runs its course has no time left to report, wherever that was to go.
+    struct timespec twice = timespec_of(60 * MS);
+    OK(nanosleep(&twice, &twice));
+    EQ(ns_of_timespec(twice), 60 * MS);
+    OK(nanosleep(&twice, (struct timespec *)PAGE));
     FAILS(nanosleep(&(struct timespec){0, SECOND}, NULL), EINVAL);
 
     handle(SIGUSR1, count_signal, SA_RESTART);

@@ -139,7 +139,7 @@ impl Process {
         };
         check(self)?;
         point("seated", self.pid).await;
-        self.halt().await?;
+        self.halt_for_move().await?;
         // It may have exec'd, or pinned itself, on the way to the halt.
         let from = check(self)?;
         self.record.facts.borrow_mut().moving = true;

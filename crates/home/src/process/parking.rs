@@ -7,13 +7,15 @@ use anyhow::{Context, ensure};
 use roam_abi::cpu::Registers;
 use roam_image::interrupted::is_restart;
 use roam_os::clock::monotonic_ns;
+use roam_os::procfs::Fields;
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::link::Order;
 use roam_stub::code;
 use tokio::time::Instant;
 
-use super::{Process, deputy};
+use super::signals::MOST_AT_ONCE;
+use super::{Process, Thread, deputy};
 use crate::owed::Owed;
 
 /// A thread that does not stop within this is waiting for a disk or a network file system.
@@ -28,6 +30,9 @@ impl Process {
             let is_idling = thread.desk.is_some() && registers.rip != code::served();
             thread.entry.began_ns.get_or_insert_with(monotonic_ns);
             let owed = Owed::of(&thread.tracee, &registers, thread.entry).filter(|_| !is_idling);
+            if owed.is_some() {
+                thread.entry.unwrite_time_left(&thread.tracee, nr, &registers.args());
+            }
             let is_undone = owed.is_some() || is_restart(registers.result());
             thread.tracee.set_registers(if is_undone {
                 registers.before_call(nr)
@@ -50,6 +55,10 @@ impl Process {
             // One that has just died has a status to say so.
             let _ = thread.tracee.interrupt();
         }
+        self.await_halt().await
+    }
+
+    async fn await_halt(&mut self) -> anyhow::Result<()> {
         let deadline = Instant::now() + HALT_PATIENCE;
         loop {
             if let Some((tid, status)) = self.next_status() {
@@ -63,6 +72,23 @@ impl Process {
                 ensure!(self.wait_for_bell(Some(deadline)).await, "it is in a call that cannot be interrupted");
             }
         }
+    }
+
+    /// Halts, with no thread left between a signal's arrival and its handler. A body would run on without the signal,
+    /// and `raise` would return too soon.
+    pub(super) async fn halt_for_move(&mut self) -> anyhow::Result<()> {
+        self.halt().await?;
+        for _ in 0..MOST_AT_ONCE {
+            let Some(thread) = self.threads.values_mut().find(|thread| is_due_a_signal(thread)) else { break };
+            // No other thread can take the signal, so this one stops for it before its next instruction.
+            thread.parked = false;
+            thread.tracee.resume(0)?;
+            self.await_halt().await?;
+            if self.recall.is_some() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn release_all(&mut self) -> anyhow::Result<()> {
@@ -164,11 +190,20 @@ impl Process {
         }
         tracee.set_mask(mask)?;
         let owed = thread.owed.take().unwrap_or_default();
-        thread.entry.deadline_ns = owed.deadline_ns.or_else(|| {
-            let registers = tracee.registers().ok()?;
-            crate::owed::deadline_ns(&tracee, registers.orig_rax, &registers.args())
-        });
+        let registers = tracee.registers()?;
+        thread.entry.note(&tracee, registers.orig_rax, &registers.args());
+        thread.entry.deadline_ns = owed.deadline_ns.or(thread.entry.deadline_ns);
         thread.resumed = Some(owed.enter(&tracee)?);
         Ok(tracee.resume_to_call(0)?)
     }
+}
+
+/// A thread that is to go back into a call takes its signals there.
+fn is_due_a_signal(thread: &Thread) -> bool {
+    let is_in_call = thread.owed.is_some() || thread.desk.as_ref().is_some_and(|desk| desk.remainder.is_some());
+    let has_one = |status: Fields| {
+        (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !status.number("SigBlk", 16) != 0
+    };
+    let can_run = !is_in_call && thread.lent_to.is_none() && !thread.tracee.is_job_stopped();
+    can_run && Fields::of(thread.tracee.tid(), "status").is_ok_and(has_one)
 }

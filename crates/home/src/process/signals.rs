@@ -23,7 +23,7 @@ use crate::desk::{Desk, Progress};
 use crate::record::Mail;
 
 /// Handlers that are nested in one go. More simply come in the next.
-const MOST_AT_ONCE: usize = 64;
+pub(super) const MOST_AT_ONCE: usize = 64;
 const CORE: &str = "it is about to dump core";
 /// After this many deliveries in a row that let the program get nowhere, its signals are faster than its link.
 const STORM: u32 = 500;

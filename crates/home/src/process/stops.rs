@@ -8,7 +8,7 @@ use roam_protocol::Pid;
 use roam_stub::code;
 
 use super::{Process, accounting};
-use crate::owed::{self, Entry, Owed};
+use crate::owed::{Entry, Owed};
 
 impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
@@ -80,7 +80,7 @@ impl Process {
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         } else if thread.resumed.is_none() {
-            thread.entry.deadline_ns = owed::deadline_ns(&thread.tracee, nr, &args);
+            thread.entry.note(&thread.tracee, nr, &args);
         }
         self.before_reach(tid, nr, &args).await;
         self.proceed(tid, 0)
