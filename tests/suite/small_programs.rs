@@ -4,7 +4,8 @@
 use roam_tests::{Lab, program};
 
 fn passes_everywhere(name: &str, reasons_for_home: &[&str]) {
-    let lab = Lab::with_nodes(3);
+    // On one core a program and its keeper take turns, which hides their races.
+    let lab = Lab::builder(3).cpus(2).up();
     let home = lab.node(0);
     home.install(&program(name));
     let path = format!("/home/{name}");
@@ -52,7 +53,8 @@ programs! {
     files: appends, descriptors, directories, file_io, file_locks ["has changed"], large_transfers ["pread64"],
         pipes, readiness, terminal;
     signals: alternate_stack, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"], handler_flags,
-        handlers, ignored_signals, pending_signals, restarts, signal_stream, signals_from_writes, stop_and_continue,
+        handlers, ignored_signals, pending_signals, restarts, signal_stream, signals_from_writes, signals_to_self,
+        stop_and_continue,
         waiting_for_signals;
     time: causal_time, clocks, cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage, sleeps,
         time_stamp_counter, vsyscall, wall_timers;
