@@ -8,9 +8,12 @@ TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))
 ONLY ?=
 # Passed to the benchmark: `make bench BENCH="sweep --nodes 8 --runs 1"`. See `make bench BENCH=--help`.
 BENCH ?=
+# For `make check-promises`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
+SEEDS ?= 1 2 3 4
+JOBS ?= 1
 
 .NOTPARALLEL:
-.PHONY: build faulty test bench demo lint packages tools
+.PHONY: build faulty test check-promises check-saturation bench demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -22,6 +25,12 @@ faulty:
 
 test: packages tools lint build faulty
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) $(ONLY)
+
+check-promises: packages build
+	scripts/check-promises $(JOBS) $(SEEDS)
+
+check-saturation: packages build
+	target/release/roam-check run saturation --nodes $$(($$(nproc) < 3 ? 3 : $$(nproc))) --seconds 600
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
 bench: packages build

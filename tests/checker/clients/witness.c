@@ -1,0 +1,204 @@
+// An ordinary job that writes down all that it does and sees. It knows nothing of roam.
+//
+//   witness TOKEN WORKERS PAGES mixed|steady     the job's first process, which keeps WORKERS children going
+//   witness TOKEN STEP PAGES END again           a worker, after an exec
+#include "entry.h"
+
+#include <pthread.h>
+#include <sys/mman.h>
+
+enum { MAX_THREADS = 3, PAGE_WORDS = 512 };
+enum role { PLAIN, THREADED, EXECUTING, PIPING, CHATTY, SPINNING };
+
+// The card, at a fixed address, shows an onlooker how far each thread of this copy has come. src/watch.rs reads it.
+struct slot {
+    u64 token, pid, step, monotonic, returned, seal, beats, unused;
+};
+static volatile struct slot *const card = (void *)0x200000000000;
+
+struct stream {
+    u64 thread, step, first_step, *memory;
+    int file;
+};
+
+static u64 token, pages, end_time, first_parent;
+static enum role role;
+
+static void show(const struct stream *stream, u64 monotonic, u64 returned) {
+    u64 words[6] = {token, getpid(), stream->step, monotonic, returned};
+    words[5] = seal(words, 5);
+    for (int i = 0; i < 6; i++) ((volatile u64 *)&card[stream->thread])[i] = words[i];
+}
+
+static struct notice read_notice(void) {
+    struct notice notice;
+    do EXPECT(token, pread(NOTICE, &notice, sizeof notice, 0) == sizeof notice);
+    while (notice.seal != seal(&notice.monotonic, 3));
+    return notice;
+}
+
+static struct entry observe_after(struct notice notice, enum kind kind) {
+    struct entry entry = observe(kind, token);
+    entry.told_monotonic = notice.monotonic;
+    entry.told_wall = notice.wall;
+    return entry;
+}
+
+static void note_signal(int signal, siginfo_t *info, void *context) {
+    (void)signal, (void)context;
+    int error = errno;
+    struct entry entry = observe(GOT, token);
+    entry.step = (u64)info->si_value.sival_ptr;
+    entry.subject = info->si_pid;
+    put(LOG, &entry);
+    errno = error;
+}
+
+static sigset_t mask_signal(int how) {
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, SIGRTMIN);
+    pthread_sigmask(how, &set, NULL);
+    return set;
+}
+
+static struct stream open_stream(u64 thread, u64 step, int file) {
+    u64 *memory = calloc(pages, PAGE_WORDS * sizeof(u64));
+    EXPECT(token, memory);
+    for (u64 i = 0; i < pages * PAGE_WORDS; i++) memory[i] = mix(token + i);
+    return (struct stream){thread, step, step, memory, file};
+}
+
+// Each step marks one page, and looks for the marks of the last steps: a move must not lose a late change.
+static void mark_memory(const struct stream *stream) {
+    for (u64 back = 1; back < pages && back <= 64 && stream->step > stream->first_step + back; back++) {
+        u64 earlier = stream->step - back;
+        EXPECT(token, stream->memory[earlier % pages * PAGE_WORDS] == mix(token ^ earlier));
+    }
+    stream->memory[stream->step % pages * PAGE_WORDS] = mix(token ^ stream->step);
+}
+
+// Returns whether to go on. The clock reading makes the step unique: a second copy would take a different one.
+static int take_step(struct stream *stream) {
+    stream->step++;
+    mark_memory(stream);
+    struct notice notice = read_notice();
+    struct entry entry = observe_after(notice, STEP);
+    entry.thread = stream->thread;
+    entry.step = stream->step;
+    show(stream, entry.monotonic, stream->step - 1);
+    put(stream->file, &entry);
+    show(stream, entry.monotonic, stream->step);
+    return !notice.stop && notice.monotonic < end_time && entry.parent == first_parent;
+}
+
+static void compute(const struct stream *stream, int beats) {
+    for (u64 x = stream->step; beats > 0; beats--) {
+        for (int i = 0; i < 20000; i++) x = mix(x);
+        card[stream->thread].beats += 1 + (x == 0);
+    }
+}
+
+static void execute_again(u64 step) {
+    char words[4][24];
+    u64 numbers[4] = {token, step, pages, end_time};
+    for (int i = 0; i < 4; i++) sprintf(words[i], "%lu", numbers[i]);
+    mask_signal(SIG_BLOCK);
+    execlp("witness", "witness", words[0], words[1], words[2], words[3], "again", NULL);
+    complain(token, __LINE__);
+}
+
+static void *work(void *argument) {
+    struct stream *stream = argument;
+    while (take_step(stream)) {
+        u64 chance = mix(token + stream->step * MAX_THREADS + stream->thread);
+        compute(stream, role == SPINNING ? 1000 : 3);
+        if (role == EXECUTING && chance % 24 == 0) execute_again(stream->step);
+        if (role == SPINNING || (role == CHATTY && chance % 8)) continue;
+        struct timespec rest = {0, (chance >> 32) % 300 * 1000000};
+        while (nanosleep(&rest, &rest) < 0) EXPECT(token, errno == EINTR);
+    }
+    return NULL;
+}
+
+// Every signal that was sent before the notice was written has now been noted.
+static _Noreturn void leave(u64 steps) {
+    struct notice notice = read_notice();
+    sigset_t set = mask_signal(SIG_BLOCK);
+    siginfo_t info;
+    while (sigtimedwait(&set, &info, &(struct timespec){0}) > 0) note_signal(0, &info, NULL);
+    struct entry entry = observe_after(notice, GOODBYE);
+    entry.step = steps;
+    entry.value = token % 100;
+    put(LOG, &entry);
+    exit(entry.value);
+}
+
+static void say_hello(void) {
+    struct entry entry = observe(HELLO, token);
+    put(LOG, &entry);
+    put(PIPE, &entry);
+}
+
+static _Noreturn void be_worker(u64 steps) {
+    struct stream streams[MAX_THREADS];
+    pthread_t threads[MAX_THREADS];
+    int count = role == THREADED ? MAX_THREADS : 1;
+    for (int i = 0; i < count; i++) streams[i] = open_stream(i, steps, role == PIPING || i == 2 ? PIPE : LOG);
+    // Only the first thread takes signals, so that they are noted in order.
+    mask_signal(SIG_BLOCK);
+    for (int i = 1; i < count; i++) EXPECT(token, !pthread_create(&threads[i], NULL, work, &streams[i]));
+    mask_signal(SIG_UNBLOCK);
+    work(&streams[0]);
+    steps = streams[0].step;
+    for (int i = 1; i < count; i++) {
+        EXPECT(token, !pthread_join(threads[i], NULL));
+        steps += streams[i].step;
+    }
+    leave(steps);
+}
+
+static void start_worker(u64 number, int steady) {
+    static const enum role ROLES[16] = {SPINNING, CHATTY, CHATTY,    THREADED,  THREADED, THREADED,
+                                        PIPING,   PIPING, EXECUTING, EXECUTING, EXECUTING};
+    u64 child_token = mix(token + number) >> 16, parent = getpid();
+    role = steady ? SPINNING : ROLES[mix(child_token) % 16];
+    pid_t child = fork();
+    EXPECT(token, child >= 0);
+    if (child) {
+        note_birth(token, child_token, child, role == SPINNING);
+        return;
+    }
+    token = child_token;
+    first_parent = parent;
+    // Steady workers outlast the 30 s of the promise, so that waiting for their end is no way to keep it.
+    end_time = read_notice().monotonic + ((steady ? 35 : 2) + token % 30) * 1000000000;
+    say_hello();
+    be_worker(0);
+}
+
+static _Noreturn void be_parent(u64 workers, int steady) {
+    end_time = UINT64_MAX;
+    say_hello();
+    mask_signal(SIG_UNBLOCK);
+    struct stream stream = open_stream(0, 0, LOG);
+    pid_t child;
+    for (u64 started = 0; take_step(&stream); start_worker(++started, steady))
+        if (started >= workers) EXPECT(token, wait_for_child(token, 0, &child) == 1);
+    while (wait_for_child(token, 0, &child) == 1) {}
+    leave(stream.step);
+}
+
+int main(int count, char **words) {
+    if (count < 5) return 122;
+    token = strtoull(words[1], NULL, 10);
+    pages = strtoull(words[3], NULL, 10);
+    first_parent = getppid();
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
+    EXPECT(token, mmap((void *)card, 4096, PROT_READ | PROT_WRITE, flags, -1, 0) == card);
+    sigaction(SIGRTMIN, &(struct sigaction){.sa_sigaction = note_signal, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
+    if (count == 5) be_parent(strtoull(words[2], NULL, 10), !strcmp(words[4], "steady"));
+    role = EXECUTING;
+    end_time = strtoull(words[4], NULL, 10);
+    be_worker(strtoull(words[2], NULL, 10));
+}

@@ -1,0 +1,179 @@
+//! What a run does: its cluster, its jobs and its schedule of faults, all fixed by a scenario and a seed.
+
+use clap::{Args, ValueEnum};
+use fastrand::Rng;
+
+use crate::record::{Fault, Node, Part};
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Scenario {
+    /// Every kind of fault, close together, while processes of every kind keep moving
+    Storm,
+    /// A few more computing processes than cores, placed by roam, while faults keep emptying nodes
+    Balance,
+    /// The home is paused for 60 s
+    HomePause,
+    /// The home crashes, and is back after 15 s
+    HomeCrash,
+    /// Daemons are killed, over and over
+    DaemonRestarts,
+    /// No faults, but every core and link is full
+    Saturation,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct Options {
+    pub scenario: Scenario,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(3..))]
+    pub nodes: u16,
+    /// How many of the nodes start jobs
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub homes: u16,
+    /// The children of each job. A home has four jobs at a time
+    #[arg(long, default_value_t = 4)]
+    pub workers: usize,
+    /// For how long new faults begin
+    #[arg(long, default_value_t = 40.0)]
+    pub seconds: f64,
+    /// The share of a core that each node has for programs
+    #[arg(long, default_value_t = 0.25)]
+    pub cpus: f64,
+    /// Let roam move processes by itself too, and drain nodes
+    #[arg(long)]
+    pub automatic: bool,
+}
+
+pub struct JobPlan {
+    pub home: Node,
+    /// For `roam run`.
+    pub options: Vec<String>,
+    pub workers: usize,
+    /// The memory of each thread.
+    pub pages: usize,
+    /// Whether its workers only compute.
+    pub steady: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Planned {
+    pub at: f64,
+    pub lasts: f64,
+    pub fault: Fault,
+}
+
+/// Between one fault's end on a node and the next one's start, so that two short pauses are not one long one.
+pub const REST_SECONDS: f64 = 1.5;
+
+impl Options {
+    pub fn is_automatic(&self) -> bool {
+        self.automatic || self.scenario == Scenario::Balance
+    }
+
+    pub fn jobs(&self) -> Vec<JobPlan> {
+        let (nodes, homes) = (usize::from(self.nodes), usize::from(self.homes));
+        let mut jobs = Vec::new();
+        for home in 0..homes {
+            let mut add = |options: &str, workers, pages, steady| {
+                let options = options.split_whitespace().map(String::from).collect();
+                jobs.push(JobPlan { home, options, workers, pages, steady });
+            };
+            let on = format!("--on n{}", nodes - 1 - home % (nodes - 1));
+            if self.scenario == Scenario::Balance {
+                add("", nodes / homes + 1, 256, true);
+                if home == 0 {
+                    add(&on, 2, 256, true);
+                }
+                continue;
+            }
+            add("--shuffle 700", self.workers, 32, false);
+            add("--shuffle 2500", self.workers, 512, false);
+            add(&on, self.workers, 32, false);
+            // This one's parent stays at home, and `roam move` sends its children around.
+            add("", self.workers, 1024, false);
+        }
+        jobs
+    }
+
+    /// In order of time.
+    pub fn faults(&self) -> Vec<Planned> {
+        let nodes = usize::from(self.nodes);
+        match self.scenario {
+            Scenario::Storm => self.draw((14.0 / nodes as f64).max(0.3)),
+            Scenario::Balance => self.draw(5.0),
+            Scenario::HomePause => vec![Planned { at: 5.0, lasts: 60.0, fault: Fault::Pause(0) }],
+            Scenario::HomeCrash => vec![Planned { at: 5.0, lasts: 15.0, fault: Fault::Crash { node: 0, wipe: false } }],
+            Scenario::DaemonRestarts => {
+                let kill = |turn| Fault::Kill(turn % nodes, Part::Daemon);
+                let turns = 0..self.seconds as usize;
+                turns.map(|turn| Planned { at: 3.0 + turn as f64, lasts: 0.0, fault: kill(turn) }).collect()
+            }
+            Scenario::Saturation => Vec::new(),
+        }
+    }
+
+    /// Deals from a shuffled deck, so that even a short run has every kind of fault.
+    fn draw(&self, mean_gap: f64) -> Vec<Planned> {
+        let mut rng = Rng::with_seed(self.seed);
+        let nodes = usize::from(self.nodes);
+        // The last place is the switch's: `heal` ends all partitions, so there is one at a time.
+        let mut free_at = vec![0.0; nodes + 1];
+        let (mut faults, mut deck, mut at) = (Vec::new(), Vec::new(), 3.0);
+        while at < self.seconds {
+            if deck.is_empty() {
+                deck = self.deck(&mut rng);
+            }
+            let place = |fault: &Fault| fault.node().unwrap_or(nodes);
+            match deck.iter().position(|(fault, _)| free_at[place(fault)] <= at) {
+                Some(index) => {
+                    let (fault, lasts) = deck.remove(index);
+                    free_at[place(&fault)] = at + lasts + REST_SECONDS;
+                    faults.push(Planned { at, lasts, fault });
+                }
+                None => deck.extend(self.deck(&mut rng)),
+            }
+            at += mean_gap * (0.2 + 1.6 * rng.f64());
+        }
+        faults
+    }
+
+    /// Long faults outlast the 10 s of the promise; middling ones end about when a lease does.
+    fn deck(&self, rng: &mut Rng) -> Vec<(Fault, f64)> {
+        let (nodes, homes) = (usize::from(self.nodes), usize::from(self.homes));
+        let mut dice = rng.fork();
+        let mut lasting = |least: f64, most: f64| least + (most - least) * dice.f64();
+        let host = |rng: &mut Rng| rng.usize(homes.min(nodes - 1)..nodes);
+        let partition = |rng: &mut Rng, one_way| {
+            let mut from: Vec<Node> = (0..nodes).collect();
+            rng.shuffle(&mut from);
+            let few = rng.usize(1..=nodes.div_ceil(4));
+            let to = from.split_off(if rng.bool() { few } else { nodes - few });
+            Fault::Partition { from, to, one_way }
+        };
+        let one_way = rng.bool();
+        let mut deck = vec![
+            (Fault::Crash { node: host(rng), wipe: false }, lasting(0.0, 1.0)),
+            (Fault::Crash { node: host(rng), wipe: true }, lasting(0.0, 12.0)),
+            (Fault::Pause(host(rng)), lasting(0.2, 2.5)),
+            (Fault::Pause(host(rng)), lasting(4.0, 14.0)),
+            (partition(rng, one_way), lasting(0.5, 14.0)),
+            (Fault::Kill(rng.usize(..nodes), Part::Daemon), 0.0),
+            (Fault::Kill(rng.usize(..homes), Part::Daemon), 0.0),
+            (Fault::Kill(rng.usize(..nodes), Part::Runner), 0.0),
+            (Fault::Kill(host(rng), Part::Runner), 0.0),
+            (Fault::Kill(rng.usize(..homes), Part::Keeper), 0.0),
+            (Fault::FillDisks(rng.usize(..nodes)), lasting(1.0, 5.0)),
+        ];
+        let home = rng.usize(..homes);
+        deck.push(match rng.bool() {
+            true => (Fault::Crash { node: home, wipe: rng.bool() }, lasting(0.0, 12.0)),
+            false => (Fault::Pause(home), lasting(0.5, 12.0)),
+        });
+        if self.is_automatic() {
+            deck.push((Fault::Drain(host(rng)), lasting(1.0, 6.0)));
+        }
+        rng.shuffle(&mut deck);
+        deck
+    }
+}

@@ -1,0 +1,86 @@
+//! Work does not wait for 30 s beside an idle node. The run is judged second by second; every node has one slot.
+//!
+//! Exemptions are read from the schedule and the jobs' options, not from `roam why`. The clients never have to be at
+//! home, and are too small and too quiet to fill a link or saturate a home, so those three are never granted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Rule, Verdict};
+use crate::entry::Token;
+use crate::history::{History, Process};
+use crate::record::{Fault, Node, Time};
+
+const LIMIT_SECONDS: Time = 30.0;
+/// CPU time in a second, in hundredths, that still leaves a node idle.
+const IDLE_TICKS: u64 = 2;
+
+/// What one node did in one second.
+#[derive(Clone, Default)]
+struct Use {
+    /// The processes that never sleep and that advanced here.
+    spinners: BTreeSet<Token>,
+    ticks: u64,
+}
+
+fn is_spinner(process: &Process) -> bool {
+    process.born.is_some_and(|born| born.step == 1)
+}
+
+pub fn judge(history: &History, verdict: &mut Verdict) {
+    let run = &history.record.run;
+    let nodes = run.boots.iter().map(|boot| boot.node + 1).max().unwrap_or(0);
+    let mut seconds = vec![vec![Use::default(); nodes]; (run.stopped - run.began) as usize];
+    for process in history.processes.values() {
+        for copy in &process.copies {
+            for advance in copy.advances() {
+                let Some(second) = seconds.get_mut((advance.to - run.began) as usize) else { continue };
+                second[copy.boot.node].ticks += advance.ticks;
+                second[copy.boot.node].spinners.extend(is_spinner(process).then_some(process.token));
+            }
+        }
+    }
+
+    let spinners = history.processes.values().filter(|process| is_spinner(process));
+    let lives: Vec<_> = spinners.map(|process| (process, process.began(), process.last_alive())).collect();
+    let mut places: BTreeMap<Token, Node> = BTreeMap::new();
+    let mut waits = vec![0.0; nodes];
+    for (index, uses) in seconds.iter().enumerate() {
+        let (from, to) = (run.began + index as f64, run.began + index as f64 + 1.0);
+        places
+            .extend(uses.iter().enumerate().flat_map(|(node, it)| it.spinners.iter().map(move |token| (*token, node))));
+        let has_a_core = |token| uses.iter().any(|it| it.spinners.len() == 1 && it.spinners.contains(token));
+        let alive = lives.iter().filter(|(_, began, ended)| *began < from && to < *ended);
+        let waiting: Vec<&Process> = alive.map(|life| life.0).filter(|process| !has_a_core(&process.token)).collect();
+        let faults: Vec<&Fault> =
+            history.blows().filter(|blow| blow.begun < to && from < blow.mended).map(|blow| &blow.fault).collect();
+        let apart = |one, other| faults.iter().any(|fault| fault.separates(one, other));
+        let (mut unreachable, mut pinned) = (false, false);
+        for (node, wait) in waits.iter_mut().enumerate() {
+            let is_open = !apart(node, node) && !faults.contains(&&Fault::Drain(node));
+            let is_idle = is_open && uses[node].spinners.is_empty() && uses[node].ticks <= IDLE_TICKS;
+            let can_come = |process: &Process| {
+                let home = process.lane.home.node;
+                let place = places.get(&process.token).copied().unwrap_or(home);
+                !apart(home, node) && !apart(place, node) && !apart(home, place)
+            };
+            let Some(process) = waiting.iter().find(|process| is_idle && !process.lane.pinned && can_come(process))
+            else {
+                unreachable |= is_idle && waiting.iter().any(|process| !process.lane.pinned);
+                pinned |= is_idle && waiting.iter().any(|process| process.lane.pinned);
+                *wait = 0.0;
+                continue;
+            };
+            *wait += 1.0;
+            verdict.longest_wait_seconds = verdict.longest_wait_seconds.max(*wait);
+            if *wait == LIMIT_SECONDS + 1.0 {
+                let evidence = format!(
+                    "lacked a core at {}; n{node} had been idle beside waiting work for {wait} s",
+                    history.clock(to)
+                );
+                verdict.accuse(Rule::NoIdleWaiting, process, Some(evidence));
+            }
+        }
+        verdict.unreachable_seconds += f64::from(unreachable);
+        verdict.pinned_seconds += f64::from(pinned);
+    }
+}

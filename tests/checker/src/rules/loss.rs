@@ -1,0 +1,157 @@
+//! A process whose host dies ends by SIGPWR within 10 s. No other process does, and none hangs.
+
+use super::{Rule, Verdict};
+use crate::entry::OVERSEER;
+use crate::history::{History, Instance, Process};
+use crate::record::{Blow, Fault, Part, Time};
+
+pub const LIMIT_SECONDS: Time = 10.0;
+/// "A pause of 3 s ends nothing."
+const HARMLESS_SECONDS: Time = 3.0;
+/// How far the clock of a parent that is away may be behind home's.
+const LAG_SECONDS: Time = 0.1;
+pub const LOST: u64 = 128 + libc::SIGPWR as u64;
+pub const KILLED: u64 = 128 + libc::SIGKILL as u64;
+
+pub fn never_hangs(history: &History, process: &Process) -> Option<String> {
+    let hangs = process.waited.is_none() && history.crash_of(process.lane.home).is_none();
+    let last = process.entries.last().map_or(process.began(), |(_, entry)| process.time_of(entry));
+    hangs.then(|| format!("was never seen to end; it was last heard of at {}", history.clock(last)))
+}
+
+pub fn judge(history: &History, process: &Process, verdict: &mut Verdict) {
+    verdict.accuse(Rule::LossSeenInTime, process, outlives_its_host(history, process));
+    let was_sent_kill = process.signals_sent.iter().any(|sent| 128 + sent.value == KILLED);
+    let causes: Vec<&Blow> = match process.status() {
+        Some(LOST) => causes_of_loss(history, process),
+        Some(KILLED) if !was_sent_kill => history.blows().filter(|blow| killed_its_keeper(process, blow)).collect(),
+        _ => return,
+    };
+    let (home, alive, seen) = (process.lane.home.node, process.last_alive(), end_seen(history, process));
+    // A fault that passes need not end the process, so its 10 s start when it is over.
+    let start = |blow: &Blow| if is_final(blow) { blow.struck } else { blow.mended };
+    let is_recent = |blow: &&Blow| seen <= history.deadline(home, start(blow), LIMIT_SECONDS);
+    if let Some(cause) = causes.iter().copied().find(is_recent) {
+        let was_awake = history.deadline(home, cause.begun, seen - cause.begun) <= seen + 1e-6;
+        if was_awake && process.status() == Some(LOST) && is_final(cause) {
+            // A fault may be slow to set in, and cannot have done so while the process still wrote.
+            let wrote = process.entries.last().map_or(0.0, |(_, entry)| process.time_of(entry));
+            verdict.loss_seconds.push(seen - wrote.clamp(cause.begun, cause.struck));
+        }
+    } else if let Some(cause) = causes.iter().find(|blow| is_final(blow)) {
+        let (seen, cause) = (history.clock(seen), history.describe(cause));
+        verdict.accuse(Rule::LossSeenInTime, process, Some(format!("was not seen to end until {seen}, after {cause}")));
+    } else {
+        let (status, time) = (process.status().unwrap_or_default(), history.clock(alive));
+        let evidence = format!("ended with {status} after {time}, and no fault accounts for that");
+        verdict.accuse(Rule::NoFalseDeath, process, Some(evidence));
+    }
+}
+
+/// Whether a body that it strikes is certainly lost.
+fn is_final(blow: &Blow) -> bool {
+    matches!(blow.fault, Fault::Crash { .. } | Fault::Kill(..)) || blow.mending - blow.struck > LIMIT_SECONDS
+}
+
+/// When its parent's `wait` returned. A parent that was away may have had troubles of its own, or have died and left
+/// it to the overseer; what counts then is when home's kernel had the end ready.
+fn end_seen(history: &History, process: &Process) -> Time {
+    let Some((_, waited)) = process.waited else { return Time::INFINITY };
+    let is_own_parent = process.born.is_some_and(|born| born.token == waited.token);
+    let never_left = |parent: &Process| !parent.lane.pinned && parent.bodies().next().is_none();
+    let stayed_home = waited.token == OVERSEER || history.processes.get(&waited.token).is_some_and(never_left);
+    if is_own_parent && stayed_home { process.time_of(waited) } else { process.last_alive() }
+}
+
+/// The faults that may have taken the process, the latest first: one for each body that was seen to be struck,
+/// and then those that may have struck a body unseen.
+fn causes_of_loss<'r>(history: &History<'r>, process: &Process) -> Vec<&'r Blow> {
+    let end = process.waited_at().unwrap_or(Time::INFINITY);
+    let earlier = || history.blows().filter(|blow| blow.begun < end + LAG_SECONDS && !was_survived(process, blow));
+    let worst = |body| {
+        let mut blows = earlier().filter(|blow| strikes(history, process, body, blow));
+        blows.clone().find(|blow| is_final(blow)).or(blows.next_back())
+    };
+    let mut causes: Vec<&Blow> = process.bodies().chain(&process.shadows).filter_map(worst).collect();
+    causes.sort_by(|one, other| other.begun.total_cmp(&one.begun));
+    let doomed = causes.iter().find(|blow| is_final(blow)).map_or(Time::INFINITY, |blow| blow.begun);
+    let unseen =
+        earlier().rev().filter(|blow| blow.begun < doomed + HARMLESS_SECONDS && may_strike_unseen(process, blow));
+    causes.into_iter().chain(unseen).collect()
+}
+
+/// From when on the fault keeps no one else from running.
+fn over(blow: &Blow) -> Time {
+    if matches!(blow.fault, Fault::Crash { .. } | Fault::Kill(..)) { blow.struck } else { blow.mended }
+}
+
+/// A lease may still run out just after a short fault has passed.
+fn was_survived(process: &Process, blow: &Blow) -> bool {
+    let safe = over(blow) + if is_final(blow) { 0.0 } else { HARMLESS_SECONDS };
+    process.entries.last().is_some_and(|(_, entry)| process.time_of(entry) > safe)
+}
+
+fn can_end(blow: &Blow) -> bool {
+    match blow.fault {
+        Fault::Crash { .. } | Fault::Partition { .. } | Fault::Kill(_, Part::Runner) => true,
+        Fault::Pause(_) => blow.mended - blow.begun > HARMLESS_SECONDS,
+        _ => false,
+    }
+}
+
+/// A paused home does not blame its hosts, so only what happens to the host or the path counts.
+fn strikes(history: &History, process: &Process, body: &Instance, blow: &Blow) -> bool {
+    let host = body.boot.node;
+    let reaches = match blow.fault {
+        Fault::Crash { .. } => history.crash_of(body.boot).is_some_and(|crash| std::ptr::eq(crash, blow)),
+        Fault::Kill(node, _) => node == host && body.sightings.iter().any(|(_, card)| Some(card.tracer) == blow.victim),
+        Fault::Partition { .. } => blow.fault.separates(process.lane.home.node, host),
+        _ => blow.fault.node() == Some(host),
+    };
+    let outlasted = history.crash_of(body.boot).is_some_and(|crash| crash.struck < blow.begun);
+    can_end(blow) && reaches && !outlasted && body.first_seen() < blow.mended && blow.begun < body.gone
+}
+
+/// Scans can miss a body that arrives just before its host dies, and one that has not yet put up its card after a
+/// fork or an exec. Either way the process was last seen at about the time of the fault.
+fn may_strike_unseen(process: &Process, blow: &Blow) -> bool {
+    let home = process.lane.home.node;
+    let reaches = match &blow.fault {
+        Fault::Partition { from, to, .. } => from.contains(&home) || to.contains(&home),
+        fault => fault.node() != Some(home),
+    };
+    let times = process.copies.iter().chain(&process.shadows).map(|copy| copy.gone).filter(|gone| gone.is_finite());
+    let vanished = times.fold(process.began(), Time::max);
+    let ran_later = process.copies.iter().flat_map(Instance::runs).any(|run| run.from > over(blow));
+    can_end(blow)
+        && reaches
+        && !ran_later
+        && process.began() < over(blow) + HARMLESS_SECONDS
+        && blow.begun < vanished + HARMLESS_SECONDS
+}
+
+/// A dead keeper takes its job with it.
+fn killed_its_keeper(process: &Process, blow: &Blow) -> bool {
+    let end = process.waited_at().unwrap_or(Time::INFINITY);
+    let mut tracers = process.listings(process.began(), blow.begun).filter_map(|(_, listed)| Some(listed?.tracer));
+    blow.fault == Fault::Kill(process.lane.home.node, Part::Keeper)
+        && blow.begun < end
+        && tracers.all(|tracer| tracer == 0 || Some(tracer) == blow.victim)
+}
+
+/// A body that was silent for over 10 s, while its home was awake, has been given up and cannot write again.
+fn outlives_its_host(history: &History, process: &Process) -> Option<String> {
+    let home = process.lane.home.node;
+    let long = history.blows().filter(|blow| history.deadline(home, blow.struck, LIMIT_SECONDS) < blow.mending);
+    long.filter(|blow| matches!(blow.fault, Fault::Pause(_) | Fault::Partition { .. })).find_map(|blow| {
+        let sat_it_out = |body: &&Instance| {
+            let later = body.sightings.iter().filter(|(scan, _)| scan.from > blow.mended);
+            let mut returned = later.map(|(_, card)| card.slots[0].returned);
+            // One reply may have been under way all along.
+            let wrote_again = returned.next().is_some_and(|first| returned.any(|step| step > first + 1));
+            wrote_again && body.advances().any(|advance| advance.to < blow.begun)
+        };
+        let body = process.bodies().filter(|body| strikes(history, process, body, blow)).find(sat_it_out)?;
+        Some(format!("was neither lost nor reachable on n{} during {}", body.boot.node, history.describe(blow)))
+    })
+}

@@ -1,0 +1,129 @@
+//! The rules that weigh a record against the faults of its run.
+
+use super::sample::{PID, Sample, TOKEN, by_overseer};
+use crate::entry::{Entry, Kind};
+use crate::record::{Fault, Node, Part};
+use crate::rules::Rule::*;
+use crate::rules::loss::{KILLED, LOST};
+
+fn crash(node: Node) -> Fault {
+    Fault::Crash { node, wipe: false }
+}
+
+fn cut(one: Node, other: Node) -> Fault {
+    Fault::Partition { from: vec![one], to: vec![other], one_way: true }
+}
+
+/// Its body stops at 20.6 s.
+fn lost_at(time: f64) -> Sample {
+    Sample::ending(20.6, time, LOST)
+}
+
+#[test]
+fn a_loss_reported_after_10_s_is_caught() {
+    for fault in [crash(1), Fault::Pause(1), cut(1, 0), Fault::Kill(1, Part::Runner)] {
+        let timely = lost_at(30.0).strike(fault.clone(), 20.6, 40.0);
+        timely.breaks(&[]);
+        assert!((timely.verdict().loss_seconds[0] - 9.4).abs() < 0.01);
+        lost_at(30.7).strike(fault, 20.6, 40.0).breaks(&[LossSeenInTime]);
+    }
+}
+
+#[test]
+fn a_later_crash_elsewhere_does_not_excuse_a_late_report() {
+    lost_at(35.0)
+        .strike(crash(1), 20.6, 40.0)
+        .strike(crash(2), 22.0, 23.0)
+        .strike(crash(2), 30.0, 31.0)
+        .breaks(&[LossSeenInTime]);
+}
+
+#[test]
+fn the_10_s_start_afresh_when_a_paused_home_wakes() {
+    let paused = |time| lost_at(time).strike(crash(1), 20.6, 40.0).strike(Fault::Pause(0), 25.0, 35.0);
+    paused(44.0).breaks(&[]);
+    paused(46.0).breaks(&[LossSeenInTime]);
+}
+
+#[test]
+fn a_process_that_sits_out_a_long_cut_is_caught() {
+    Sample::new().strike(cut(0, 1), 20.6, 25.0).breaks(&[]);
+    Sample::new().strike(cut(0, 1), 20.6, 35.0).breaks(&[LossSeenInTime]);
+}
+
+#[test]
+fn a_death_that_no_fault_accounts_for_is_caught() {
+    lost_at(25.0).breaks(&[NoFalseDeath]);
+    lost_at(25.0).strike(Fault::Pause(1), 20.6, 23.0).breaks(&[NoFalseDeath]);
+    lost_at(35.0).strike(Fault::Pause(0), 20.6, 34.0).breaks(&[NoFalseDeath]);
+    lost_at(25.0).strike(Fault::Kill(1, Part::Daemon), 20.6, 20.6).breaks(&[NoFalseDeath]);
+    lost_at(25.0).strike(Fault::FillDisks(1), 20.6, 30.0).breaks(&[NoFalseDeath]);
+    lost_at(25.0).strike(crash(2), 17.0, 30.0).breaks(&[NoFalseDeath]);
+    lost_at(25.0).strike(cut(1, 2), 20.6, 30.0).breaks(&[NoFalseDeath]);
+    lost_at(25.0).strike(Fault::Pause(1), 20.6, 26.0).breaks(&[]);
+}
+
+#[test]
+fn only_a_dead_keeper_or_the_user_may_kill() {
+    Sample::ending(20.6, 21.0, KILLED).breaks(&[NoFalseDeath]);
+    Sample::ending(20.6, 21.0, KILLED).strike(crash(1), 20.6, 30.0).breaks(&[NoFalseDeath]);
+    Sample::ending(20.6, 21.0, KILLED).strike(Fault::Kill(0, Part::Keeper), 20.6, 20.6).breaks(&[]);
+}
+
+#[test]
+fn a_lost_body_that_runs_on_is_caught() {
+    let running_until = |scan| {
+        let mut sample = lost_at(27.0).strike(cut(0, 1), 20.6, 40.0);
+        sample.compute(1, 30, 21..scan);
+        sample
+    };
+    running_until(27).breaks(&[]);
+    running_until(29).breaks(&[StillAfterItsEnd]);
+}
+
+#[test]
+fn a_body_that_outlives_its_home_by_10_s_is_caught() {
+    let running_until = |scan| {
+        let mut sample = lost_at(27.0).strike(crash(0), 20.6, 40.0);
+        sample.remove(|entry| entry.kind == Kind::Waited);
+        sample.compute(1, 30, 21..scan);
+        sample
+    };
+    running_until(30).breaks(&[]);
+    running_until(33).breaks(&[StillAfterHomesCrash]);
+}
+
+#[test]
+fn a_returned_write_that_a_crash_takes_with_it_is_caught() {
+    let mut sample = lost_at(27.0).strike(crash(1), 20.6, 40.0);
+    sample.remove(|entry| entry.step == 19);
+    sample.breaks(&[ReturnedIsWritten]);
+}
+
+/// A second process that never sleeps is held at home from 2 s to `end`, while n2 is idle.
+fn held_until(end: f64) -> Sample {
+    let mut sample = Sample::new();
+    sample.0.run.automatic = true;
+    sample.insert(Entry { step: 1, ..by_overseer(Kind::Born, 2.0, TOKEN + 1, PID + 1) });
+    sample.insert(by_overseer(Kind::Waited, end, PID + 1, 125));
+    for scan in sample.scans(0).iter_mut().filter(|scan| scan.to < end) {
+        scan.listed.push(crate::record::Listed { pid: PID + 1, ..Default::default() });
+    }
+    sample
+}
+
+#[test]
+fn work_that_waits_30_s_beside_an_idle_node_is_caught_unless_it_is_exempt() {
+    held_until(30.0).breaks(&[]);
+    assert_eq!(held_until(30.0).verdict().longest_wait_seconds, 26.0);
+    held_until(40.0).breaks(&[NoIdleWaiting]);
+
+    let mut pinned = held_until(40.0);
+    pinned.0.run.lanes[0].pinned = true;
+    pinned.breaks(&[]);
+    assert_eq!(pinned.verdict().pinned_seconds, 36.0);
+
+    let cut_off = held_until(40.0).strike(cut(2, 0), 0.0, 20.0).strike(Fault::Drain(0), 0.0, 20.0);
+    cut_off.breaks(&[]);
+    assert_eq!(cut_off.verdict().unreachable_seconds, 18.0);
+}
