@@ -18,7 +18,7 @@ use process::{Process, State};
 pub use reason::Reason;
 use stall::Stall;
 
-use super::{Allowance, Need, Offer, Room};
+use super::{Allowance, Need, Offer, Pressure, Room};
 use crate::local::{Destination, Grant};
 use crate::{NodeId, Pid};
 
@@ -209,6 +209,12 @@ impl Policy {
     }
 
     pub fn allowed(&mut self, now: Duration, host: NodeId, allowance: Allowance) {
+        if allowance.pressure != Pressure::Load {
+            // The host's needs outrank the wish of the user who put a process there.
+            let place = Destination::Node(host.clone());
+            let guests = self.processes.values_mut().filter(|process| process.place == place);
+            guests.for_each(|process| process.stays_until = process.stays_until.min(now + STAY));
+        }
         self.allowances.insert(host, (allowance, now + ALLOWANCE_LIFE));
     }
 
