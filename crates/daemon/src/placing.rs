@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use roam_protocol::local::{Advice, Grant, Guest, KeeperSpec};
 use roam_protocol::placement::{Ask, GuestSample, Need, Offer, Placer, Refusal, Report, Step};
 use roam_protocol::{JobKey, NodeId};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until};
 
@@ -20,6 +20,8 @@ const GUESTS_PER_TICK: u64 = 24;
 
 pub struct Placing {
     pub placer: RefCell<Placer>,
+    /// See `ToRunner::Gentle`.
+    pub gentle: watch::Sender<bool>,
     machine: RefCell<Machine>,
     /// The placer has been told something, and may have steps to take.
     stirred: Notify,
@@ -33,7 +35,12 @@ impl Placing {
         let seed = u64::from_le_bytes(roam_net::random_bytes());
         let mut placer = Placer::new(node.clone(), machine.limits, generation, seed);
         placer.ledger.set_draining(draining);
-        Ok(Placing { placer: placer.into(), machine: machine.into(), stirred: Notify::new() })
+        Ok(Placing {
+            placer: placer.into(),
+            gentle: watch::Sender::new(false),
+            machine: machine.into(),
+            stirred: Notify::new(),
+        })
     }
 
     pub fn guest_cgroup_files(&self) -> Vec<PathBuf> {
@@ -81,6 +88,8 @@ impl Daemon {
             machine.forget_gone_bodies(now);
         }
         placer.tick(now, machine.sample(now, runners.iter().map(|runner| runner.pid)));
+        let gentle = placer.ledger.owner_needs_every_core();
+        self.placing.gentle.send_if_modified(|was| std::mem::replace(was, gentle) != gentle);
     }
 
     pub fn own_report(&self) -> Report {

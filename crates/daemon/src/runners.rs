@@ -109,10 +109,15 @@ impl Daemon {
         self.runners.borrow_mut().starting.remove(&tag);
 
         let handing = async {
-            while let Some(socket) = arrivals.recv().await {
-                writer.send(&ToRunner::Connection, Some(socket.as_fd())).await?;
+            let mut gentle = self.placing.gentle.subscribe();
+            gentle.mark_changed();
+            loop {
+                let (message, socket): (_, Option<OwnedFd>) = tokio::select! {
+                    Some(socket) = arrivals.recv() => (ToRunner::Connection, Some(socket)),
+                    _ = gentle.changed() => (ToRunner::Gentle(*gentle.borrow()), None),
+                };
+                writer.send(&message, socket.as_ref().map(AsFd::as_fd)).await?;
             }
-            Ok(())
         };
         let listening = async {
             loop {

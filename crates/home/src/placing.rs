@@ -140,6 +140,12 @@ impl Placing {
         self.due = self.is_wanted_away().then(|| Instant::now() + self.patience);
     }
 
+    /// The policy gave this order before something happened that it did not know of.
+    pub fn is_stale(&self, order: &MoveOrder) -> bool {
+        order.asker.is_none()
+            && self.job.balancer.consult(|policy, _| policy.is_to_move(self.record.pid)) == Some(false)
+    }
+
     /// An order has come, and the process need wait for it no longer.
     pub fn answered(&mut self, order: &MoveOrder) {
         self.seeking &= order.asker.is_some();

@@ -71,6 +71,7 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
                     Ok(Incoming::Message(ToRunner::Connection, Some(socket))) => {
                         tokio::task::spawn_local(runner.clone().greet(socket));
                     }
+                    Ok(Incoming::Message(ToRunner::Gentle(gentle), _)) => runner.carrier.set_gentle(gentle),
                     _ => {}
                 }
             }

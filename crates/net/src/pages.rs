@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,10 @@ const STALL: Duration = Duration::from_secs(8);
 const KEEP: Duration = Duration::from_secs(10);
 const KEPT_FOR_EACH_PEER: usize = 2;
 const HEADING_LIMIT_BYTES: usize = 64;
+/// Sending at 1 Gbit/s takes a tenth of a core. A gentle sender rests this many times as long as it works, which
+/// still gets 800 MB away within a minute.
+const REST_PER_WORK: u32 = 55;
+const LONGEST_REST: Duration = Duration::from_millis(200);
 
 /// A process's memory (its `/proc/PID/mem`), and the parts of it to send or to allow writes to.
 pub struct Memory {
@@ -58,12 +63,18 @@ struct Shared {
     identity: Identity,
     key: JobKey,
     thread: OnceLock<Handle>,
+    gentle: AtomicBool,
     kept: Mutex<HashMap<NodeId, Vec<(Instant, Stream)>>>,
 }
 
 impl Carrier {
     pub fn new(identity: Identity, key: JobKey) -> Self {
-        Self(Arc::new(Shared { identity, key, thread: OnceLock::new(), kept: Mutex::default() }))
+        Self(Arc::new(Shared { identity, key, thread: OnceLock::new(), gentle: false.into(), kept: Mutex::default() }))
+    }
+
+    /// While this is set, sending takes under 2% of a core, since the node's owner needs all of them.
+    pub fn set_gentle(&self, gentle: bool) {
+        self.0.gentle.store(gentle, Ordering::Relaxed);
     }
 
     /// Returns the bytes carried. Dropping the future ends the transfer, though a piece may still be landing.
@@ -75,12 +86,13 @@ impl Carrier {
 
     /// Answers a peer's transfers until it hangs up.
     pub fn serve(&self, mut stream: Stream, peer: NodeId, depot: Arc<impl Depot>) {
+        let shared = self.0.clone();
         self.thread().spawn(async move {
             let next = async |stream: &mut Stream| {
                 let transfer = tokio::time::timeout(2 * KEEP, frame::read(stream, HEADING_LIMIT_BYTES)).await??;
                 let memory = depot.memory(&transfer, &peer).ok_or(io::ErrorKind::NotFound)?;
                 match transfer {
-                    Transfer::Get(_) => send(stream, &memory).await.map(drop),
+                    Transfer::Get(_) => send(stream, &memory, &shared.gentle).await.map(drop),
                     Transfer::Put(epoch) => {
                         depot.filled(epoch, receive(stream, &memory).await?);
                         frame::write(stream, &()).await
@@ -109,7 +121,7 @@ impl Carrier {
         let bytes = match transfer {
             Transfer::Get(_) => receive(&mut stream, memory).await?,
             Transfer::Put(_) => {
-                let bytes = send(&mut stream, memory).await?;
+                let bytes = send(&mut stream, memory, &self.0.gentle).await?;
                 in_time(frame::read::<()>(&mut stream, 0)).await?;
                 bytes
             }
@@ -142,8 +154,8 @@ fn pieces(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
     std::iter::successors(piece(range.start), move |last| piece(last.end))
 }
 
-async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory) -> io::Result<u64> {
-    let (mut wire, mut total_bytes) = (Vec::new(), 0);
+async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle: &AtomicBool) -> io::Result<u64> {
+    let (mut wire, mut total_bytes, mut worked) = (Vec::new(), 0, thread_time());
     for piece in memory.ranges.iter().flat_map(pieces).collect::<Vec<_>>() {
         let len = piece.end - piece.start;
         wire.extend(frame::encode(&Piece::Bytes { address: piece.start, len })?);
@@ -156,12 +168,20 @@ async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory) -> io::Res
             in_time(to.write_all(&wire)).await?;
             wire.clear();
             tokio::task::yield_now().await;
+            if gentle.load(Ordering::Relaxed) {
+                let before = std::mem::replace(&mut worked, thread_time());
+                tokio::time::sleep(((worked - before) * REST_PER_WORK).min(LONGEST_REST)).await;
+            }
         }
     }
     wire.extend(frame::encode(&Piece::End { total_bytes })?);
     in_time(to.write_all(&wire)).await?;
     in_time(to.flush()).await?;
     Ok(total_bytes)
+}
+
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) -> io::Result<u64> {
@@ -210,7 +230,7 @@ mod tests {
     async fn only_a_whole_image_within_its_mappings_is_accepted() {
         let (bytes, range) = ((0..600_000u32).map(|at| (at % 251) as u8).collect::<Vec<_>>(), 4096..600_000);
         let mut wire = Vec::new();
-        send(&mut wire, &memory(&bytes, range.clone())).await.unwrap();
+        send(&mut wire, &memory(&bytes, range.clone()), &false.into()).await.unwrap();
 
         let sink = memory(&[], range.clone());
         assert_eq!(receive(&mut &wire[..], &sink).await.unwrap(), 600_000 - 4096);

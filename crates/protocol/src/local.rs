@@ -189,4 +189,6 @@ pub struct Guest {
 pub enum ToRunner {
     /// Comes with the descriptor of a TCP connection that asked for this job and has not begun TLS yet.
     Connection,
+    /// Whether the node's owner is using every core, so that even sending guests away must take little.
+    Gentle(bool),
 }

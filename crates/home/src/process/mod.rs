@@ -157,6 +157,7 @@ impl Process {
         } else if let Some(mail) = self.next_mail() {
             match mail {
                 Mail::News(epoch, news) => self.on_news(epoch, news).await,
+                Mail::Move(order) if self.placing.is_stale(&order) => Ok(()),
                 Mail::Move(order) => self.obey(order).await,
                 Mail::Limited => self.heed_limits(),
                 Mail::Holding => self.hold_or_release().await,

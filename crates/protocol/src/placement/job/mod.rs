@@ -154,6 +154,11 @@ impl Policy {
     /// A process is running in a new place.
     pub fn moved(&mut self, now: Duration, pid: Pid, place: Destination, arrival: Arrival) {
         let Some(process) = self.births.get(&pid).and_then(|birth| self.processes.get_mut(birth)) else { return };
+        if let State::Moving { grant: Some(grant), .. } = &process.state
+            && arrival != Arrival::Ordered
+        {
+            self.orders.push(Order::Return(grant.clone()));
+        }
         process.end_trial(&mut self.kinds);
         process.run(now);
         match arrival {
@@ -195,6 +200,11 @@ impl Policy {
         if let Some(process) = self.get_mut(pid) {
             process.stopped = stopped;
         }
+    }
+
+    /// Whether an order to move still stands. It does not once the process has exec'd, or moved for another reason.
+    pub fn is_to_move(&self, pid: Pid) -> bool {
+        self.get(pid).is_some_and(|process| matches!(process.state, State::Moving { .. }))
     }
 
     /// One that is ordered to move is held until it has.

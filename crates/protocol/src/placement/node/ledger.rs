@@ -189,6 +189,13 @@ impl Ledger {
         }
     }
 
+    /// Unless the guests are also in the way of the owner's memory, which is more urgent.
+    pub fn owner_needs_every_core(&self) -> bool {
+        self.owner.is_active()
+            && self.sample.own_load + OVERLOAD > self.limits.slots as f32
+            && self.headroom_bytes() >= self.margin_bytes() / 4
+    }
+
     pub fn limits(&self) -> Limits {
         self.limits
     }

@@ -86,7 +86,8 @@ impl Placer {
 
     /// How long until the next [`Placer::tick`].
     pub fn tick_period(&self) -> Duration {
-        if self.home.is_empty() && self.ledger.tenants().next().is_none() { IDLE_TICK } else { BUSY_TICK }
+        let guests_run = self.ledger.tenants().next().is_some() && !self.ledger.owner_needs_every_core();
+        if guests_run || !self.home.is_empty() { BUSY_TICK } else { IDLE_TICK }
     }
 
     /// Takes new measurements. Those of guests go to the ledger first.
