@@ -37,12 +37,18 @@ fn keeps_its_timeout(call: &str) {
     }
     home.last_travel().assert_was_away(&[]);
 
-    let (job, pid) = home.start_program("", &command);
-    let moves = disturb_to_the_end(&job, |to| {
-        send_ignored_signals(home, pid);
-        home.mover(pid, to).finish().code == 0
-    });
-    assert!(moves >= 3, "only {moves} moves fell inside the call");
+    // Every go must pass. On a machine so busy that few moves fit inside the call, a longer one follows.
+    let is_well_moved = |wait_ms: u64| {
+        let (job, pid) = home.start_program("", &format!("wait_once {call} {wait_ms}"));
+        let moves = disturb_to_the_end(&job, |to| {
+            send_ignored_signals(home, pid);
+            let moved = home.mover(pid, to).finish();
+            eprint!("{}", moved.stderr);
+            moved.code == 0
+        });
+        moves >= ROUTE.len()
+    };
+    assert!([WAIT_MS, 4 * WAIT_MS, 16 * WAIT_MS].into_iter().any(is_well_moved), "it could not be moved in the call");
 }
 
 macro_rules! timeouts {

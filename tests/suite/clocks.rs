@@ -41,9 +41,19 @@ fn no_clock_runs_backward_in_a_process_that_is_moved_while_it_reads() {
     let home = lab.node(0);
     home.install(&program("read_clocks"));
     let reader = start(home, "roam run");
-    let pid = reader.pid();
     // It compares each reading with the one before, and does nothing else for these ten minutes.
     reader.send("600000\n");
+    finds_no_fault_through_moves(home, &reader);
+}
+
+#[test]
+fn user_and_system_time_never_run_backward() {
+    let lab = Lab::with_nodes(3);
+    finds_no_fault_through_moves(lab.node(0), &lab.node(0).start_program("", "read_usage").0);
+}
+
+fn finds_no_fault_through_moves(home: Node, reader: &Job) {
+    let pid = reader.pid();
     for to in ["n1", "n2", "n0", "n2", "n1", "n0"].into_iter().cycle().take(60) {
         let moved = home.mover(pid, to).finish();
         assert_eq!(reader.stderr(), "");

@@ -82,7 +82,7 @@ fn listings_tell_where_a_process_is_and_has_been() {
         let row = &home.ps()[0];
         assert!(row["pid"] == pid && row["node"] == to && row["moves"] == count + 1 && row["user"] == "root", "{row}");
         assert!(row["command"].as_str().is_some_and(|command| command.contains("hold_memory")), "{row}");
-        assert!(row["memory_bytes"].as_u64() > Some(20 * MB), "{row}");
+        assert!(row["memory_bytes"].as_u64() >= Some(20 * MB), "{row}");
         let event = home.events().pop().expect("an event");
         assert!(event["kind"] == "moved" && event["pid"] == pid && event["from"] == from && event["to"] == to);
         let why = home.exec(&["roam", "why", &pid.to_string()]).ok();

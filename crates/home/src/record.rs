@@ -65,6 +65,8 @@ pub struct Facts {
     pub threads_at_move: HashMap<Pid, (Usage, Usage)>,
     /// Used by bodies that are over.
     pub used_away: Usage,
+    /// All that it had used anywhere, as its last body counted it.
+    pub last_body_total: Usage,
     /// Used away by descendants that it has reaped.
     reaped_away: Usage,
     /// The same for dead children that it may not have reaped yet.
@@ -88,7 +90,7 @@ impl Facts {
 
     pub fn end_stay(&mut self, final_usage: Option<Usage>) {
         if let (Some(stay), Some(usage)) = (&mut self.stay, final_usage) {
-            stay.report.usage = usage;
+            (stay.report.usage, self.last_body_total) = (usage, usage);
         }
         self.used_away = self.away();
         self.stay = None;

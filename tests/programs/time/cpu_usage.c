@@ -3,8 +3,8 @@
 #include <sys/times.h>
 
 #define WORK (150 * MS)
-// times() counts in hundredths of a second, user and system apart.
-#define ROUNDING (20 * MS)
+// times() counts in hundredths of a second, and rounds user and system time down, at home and away apart.
+#define ROUNDING (40 * MS)
 
 static long total(struct rusage usage) { return ns_of_timeval(usage.ru_utime) + ns_of_timeval(usage.ru_stime); }
 

@@ -63,9 +63,14 @@ impl Process {
                 .read_words::<3>(args[2])
                 .and_then(|info| add_rusage(args[4], self.child_away(Pid(info[2] as i32)))),
             libc::SYS_times => tracee.read_words::<4>(args[0]).and_then(|ticks| {
-                let (own, children) = (self.process_away(self.threads[&tid].group), children());
+                let group = self.threads[&tid].group;
+                let (own, children) = (self.process_away(group), children());
                 let away = [own.user_ns, own.system_ns, children.user_ns, children.system_ns];
-                tracee.write_words(args[0], &[0, 1, 2, 3].map(|at| ticks[at] + away[at] / TICK_NS))
+                // A body rounds the sum, which can give one tick more than rounding its two parts does.
+                let seen = self.job.record(group).map(|own| own.facts.borrow().last_body_total).unwrap_or_default();
+                let least = [seen.user_ns, seen.system_ns, 0, 0];
+                let sums = [0, 1, 2, 3].map(|at| (ticks[at] + away[at] / TICK_NS).max(least[at] / TICK_NS));
+                tracee.write_words(args[0], &sums)
             }),
             libc::SYS_clock_gettime => tracee.read_words(args[1]).and_then(|[seconds, ns]| {
                 let ns = ns.saturating_add(self.clock_away_ns(tid, args[0] as i32));
