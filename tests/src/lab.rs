@@ -56,6 +56,16 @@ impl LabBuilder {
         self.option("--memory", format!("n{node}={size}"))
     }
 
+    /// Has one node report fewer CPU features: `"x86-64-v3"`.
+    pub fn node_cpu_features(self, node: usize, features: &str) -> Self {
+        self.option("--cpu-features", format!("n{node}={features}"))
+    }
+
+    /// The CPU features that every job is shown.
+    pub fn baseline(self, features: &str) -> Self {
+        self.option("--baseline", features.into())
+    }
+
     /// For every link, each way: `"1gbit"`.
     pub fn link(self, rate: &str) -> Self {
         self.option("--link", rate.into())

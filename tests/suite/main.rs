@@ -6,6 +6,7 @@ mod clocks;
 mod host_loss;
 mod lab;
 mod membership;
+mod mixed_cpus;
 mod moves;
 mod placement;
 mod real_programs;

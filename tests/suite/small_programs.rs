@@ -46,7 +46,7 @@ macro_rules! programs {
 }
 
 programs! {
-    cpu: floating_point, general_registers, restartable_sequences, segment_bases, vector_registers;
+    cpu: cpu_identity, floating_point, general_registers, restartable_sequences, segment_bases, vector_registers;
     memory: bad_pointers, changing_files ["has changed"], libraries, memory_advice,
         partial_buffers ["only a part", "readv"], private_file_mappings ["past the end", "/dev/zero"], program_break,
         protections, remapping, sparse_memory, stack_growth;

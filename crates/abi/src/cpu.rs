@@ -157,6 +157,7 @@ pub mod frame {
     pub const CONTEXT: u64 = 8;
     pub const RAX: u64 = CONTEXT + 40 + 13 * 8;
     pub const OLD_MASK: u64 = CONTEXT + 40 + 21 * 8;
+    pub const VECTOR_STATE: u64 = CONTEXT + 40 + 23 * 8;
     pub const MASK: u64 = CONTEXT + 296;
     pub const INFO: u64 = MASK + 8;
 }

@@ -43,7 +43,7 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         Reply::Moved(row) => line(out, &row),
         Reply::Why(reason) => line(out, &serde_json::json!({ "reason": reason })),
         Reply::Events(events) => events.iter().try_for_each(|event| line(out, event)),
-        Reply::Seized | Reply::InJob | Reply::Done => Ok(()),
+        Reply::Seized { .. } | Reply::InJob | Reply::Done => Ok(()),
     }
 }
 
@@ -64,7 +64,7 @@ fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
             let zone = TimeZone::system();
             events.iter().try_for_each(|one| event(out, one, &zone))
         }
-        Reply::Seized | Reply::InJob | Reply::Done => Ok(()),
+        Reply::Seized { .. } | Reply::InJob | Reply::Done => Ok(()),
     }
 }
 

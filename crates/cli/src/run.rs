@@ -51,8 +51,8 @@ impl Run {
         let options = RunOptions { on: self.on.clone().map(NodeId), shuffle_ms: self.shuffle };
         let reply = Client::ask(Request::Run { command, options })?.reply()?;
         match reply {
-            Reply::InJob => Ok(()),
-            _ => roam_home::enter_job().context("entering the job"),
+            Reply::Seized { shows_baseline } => roam_home::enter_job(shows_baseline).context("entering the job"),
+            _ => Ok(()),
         }
     }
 }

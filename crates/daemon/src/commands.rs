@@ -75,7 +75,9 @@ impl Daemon {
             Some(node) => drop(self.find_member(node).await?),
             None => {}
         }
-        self.start_job(caller, command, options).await.map(|()| Reply::Seized)
+        self.start_job(caller, command, options)
+            .await
+            .map(|()| Reply::Seized { shows_baseline: self.spec.shown.faults })
     }
 
     async fn processes(&self) -> Reply {

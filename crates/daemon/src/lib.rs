@@ -75,8 +75,15 @@ async fn serve(settings: Settings) -> Result<()> {
     let state = state::State::open(&settings.state())?;
     let listeners = server::Listeners::bind(&settings).await?;
     let generation = state.next_generation()?;
+    let (cpu, shown) = settings.cpus();
     let daemon = Rc::new(Daemon {
-        spec: NodeSpec { node: node.clone(), daemon_socket: settings.socket(), identity: settings.identity() },
+        spec: NodeSpec {
+            node: node.clone(),
+            daemon_socket: settings.socket(),
+            identity: settings.identity(),
+            cpu,
+            shown,
+        },
         identity,
         started: Instant::now(),
         gossip: gossip::Gossip::bind(&settings, &node, generation).await?,
@@ -91,6 +98,7 @@ async fn serve(settings: Settings) -> Result<()> {
     tracing::info!(%node, address = %daemon.gossip.members.borrow().own().address, "the daemon is up");
 
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    daemon.placing.tell(|placer| placer.set_cpu(daemon.spec.cpu.class().tag()));
     daemon.measure(0);
     spawn_local(daemon.clone().place());
     spawn_local(daemon.clone().gossip());

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
+use roam_protocol::cpu::Class;
 use roam_protocol::placement::{Ask, Refusal, Report};
 use roam_protocol::{JobKey, NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -25,8 +26,8 @@ const IDLE_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// With the home's report, so that the host judges by the job's present share.
-    Reserve(Ask, Report),
+    /// With the home's report, so that the host judges by the job's present share, and the CPU that it is shown.
+    Reserve(Ask, Report, Class),
     Release(JobKey, u64),
     Members,
 }
@@ -94,9 +95,9 @@ impl Daemon {
     pub async fn serve_peer(self: Rc<Self>, node: NodeId, mut stream: Stream) -> io::Result<()> {
         loop {
             let response = match timeout(2 * IDLE_LIFE, frame::read(&mut stream, REQUEST_LIMIT_BYTES)).await?? {
-                Request::Reserve(ask, report) => {
+                Request::Reserve(ask, report, cpu) => {
                     self.hear_reports(vec![report]);
-                    Response::Reserved(self.grant(&node, ask).await, self.own_report())
+                    Response::Reserved(self.grant(&node, ask, cpu).await, self.own_report())
                 }
                 Request::Release(key, reservation) => {
                     self.settle(&node, key, reservation);

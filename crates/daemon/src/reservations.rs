@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use roam_protocol::cpu::Class;
 use roam_protocol::local::Grant;
 use roam_protocol::placement::{Ask, Claim, Refusal};
 use roam_protocol::{JobKey, NodeId, Peer};
@@ -35,6 +36,8 @@ impl Daemon {
                 let others = members.up().filter(|member| Some(&member.node) != avoid.as_ref());
                 let mut hosts: Vec<Peer> = others.map(|member| member.peer()).collect();
                 hosts.shuffle(&mut self.gossip.random.borrow_mut());
+                let board = &self.placing.placer.borrow().board;
+                hosts.sort_by_key(|host| board.get(&host.node).is_some_and(|report| !board.may_fit(report)));
                 hosts
             }
         };
@@ -50,9 +53,12 @@ impl Daemon {
 
     pub async fn ask_host(&self, host: &Peer, ask: Ask) -> Result<u64, Refusal> {
         let up = self.gossip.members.borrow().get(&host.node).is_some_and(|known| known.up);
-        let request = Request::Reserve(ask, self.own_report());
+        let request = Request::Reserve(ask, self.own_report(), self.spec.shown.class());
         match self.ask_peer(host, &request, if up { PATIENCE } else { PATIENCE_IF_DOWN }).await {
             Ok(Response::Reserved(outcome, report)) => {
+                if matches!(outcome, Err(Refusal::OtherCpu(_))) {
+                    self.placing.tell(|placer| placer.board.rule_out(report.cpu));
+                }
                 self.hear_reports(vec![report]);
                 outcome
             }
@@ -69,7 +75,8 @@ impl Daemon {
     }
 
     /// Sets room aside here, and answers once the job has a runner to use it.
-    pub async fn grant(self: &Rc<Self>, home: &NodeId, ask: Ask) -> Result<u64, Refusal> {
+    pub async fn grant(self: &Rc<Self>, home: &NodeId, ask: Ask, cpu: Class) -> Result<u64, Refusal> {
+        cpu.fits(&self.spec.cpu.class()).map_err(Refusal::OtherCpu)?;
         let reservation = self.placing.tell(|placer| placer.reserve(self.now(), home, ask))?;
         let ready = self.ensure_runner(ask.key, home).await;
         ready.inspect_err(|_| self.settle(home, ask.key, reservation)).map(|()| reservation).map_err(Refusal::Failed)

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
+use roam_protocol::cpu::{Cpu, Features};
 use serde::Deserialize;
 
 const DEFAULT_FILE: &str = "/etc/roam/roam.toml";
@@ -39,6 +40,13 @@ pub struct Settings {
     /// The memory that is kept free for the owner [default: an eighth]
     #[arg(long, value_name = "SIZE")]
     pub reserve: Option<Size>,
+    /// The CPU features that this home's jobs are shown, so that they can run on weaker and stronger CPUs: a level and
+    /// changes to it, like x86-64-v3,+aes [default: all that it has]
+    #[arg(long, value_name = "FEATURES")]
+    pub baseline: Option<CpuFeatures>,
+    /// Behave as if the CPU had only these features, written like the baseline
+    #[arg(long, value_name = "FEATURES")]
+    pub cpu_features: Option<CpuFeatures>,
     /// Move this home's processes only when a user asks
     #[arg(long)]
     pub manual: bool,
@@ -77,6 +85,8 @@ impl Settings {
             slots: self.slots.or(file.slots),
             memory: self.memory.or(file.memory),
             reserve: self.reserve.or(file.reserve),
+            baseline: self.baseline.or(file.baseline),
+            cpu_features: self.cpu_features.or(file.cpu_features),
             manual: self.manual || file.manual,
             guests_cgroup: self.guests_cgroup.or(file.guests_cgroup),
             identity: self.identity.or(file.identity),
@@ -84,6 +94,19 @@ impl Settings {
             cache: self.cache.or(file.cache),
             socket: self.socket.or(file.socket),
         })
+    }
+
+    /// The CPU that this node offers to guests, and the one that its own jobs are shown.
+    pub(crate) fn cpus(&self) -> (Cpu, Cpu) {
+        use roam_os::cpu::{XSAVE, can_fault_cpuid, cpuid};
+        let mut cpu = Cpu::survey(cpuid, XSAVE.0 as u32, can_fault_cpuid());
+        let baseline = self.baseline.or(self.cpu_features).map(|features| features.0);
+        if baseline.is_some() && !cpu.faults {
+            tracing::warn!("this CPU or kernel cannot make CPUID fault, so no features can be hidden");
+        } else if let Some(CpuFeatures(features)) = self.cpu_features {
+            cpu = cpu.with_only(features);
+        }
+        (cpu.clone(), cpu.shown(baseline))
     }
 
     pub(crate) fn port(&self) -> u16 {
@@ -114,6 +137,27 @@ impl Settings {
 /// Keepers and runners get these paths, and work in another directory.
 fn absolute(path: &Option<PathBuf>, default: &str) -> PathBuf {
     path.as_ref().map_or_else(|| default.into(), |path| std::path::absolute(path).unwrap_or_else(|_| path.clone()))
+}
+
+/// A set of features in its written form.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct CpuFeatures(pub Features);
+
+impl FromStr for CpuFeatures {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.parse().map(Self)
+    }
+}
+
+impl TryFrom<String> for CpuFeatures {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
 }
 
 /// A number of bytes, which may be written like `512M`.

@@ -11,6 +11,7 @@ use roam_net::channel::{self, Outbox, Recipient};
 use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
 use roam_os::clock::monotonic_ns;
+use roam_protocol::cpu::Class;
 use roam_protocol::handoff;
 use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, Vigil};
 use roam_protocol::link::{News, Order, Purpose, ToHome, ToHost};
@@ -28,13 +29,15 @@ const IDLE_NS: u64 = 20_000_000_000;
 /// No honest runner lets this many messages pile up in either direction: each thread has one call at a time.
 const BACKLOG_LIMIT: usize = 1 << 16;
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
-const WELCOME_LIMIT_BYTES: usize = 1024;
+const WELCOME_LIMIT_BYTES: usize = 4096;
 
 #[derive(Default)]
 pub struct Hosts(RefCell<HashMap<NodeId, Rc<Host>>>);
 
 pub struct Host {
     pub peer: Peer,
+    /// Its CPU lacks features that home has, and that the job has not been shown.
+    pub is_weaker: Cell<bool>,
     outbox: Outbox<ToHost>,
     state: watch::Sender<State>,
     vigil: RefCell<Vigil>,
@@ -88,8 +91,8 @@ impl Hosts {
 impl Host {
     fn link(job: &Rc<Job>, peer: Peer) -> Rc<Self> {
         let (state, vigil) = (watch::Sender::new(State::Dialling), RefCell::new(Vigil::new(monotonic_ns())));
-        let (outbox, tenants, lookers, looks) = Default::default();
-        let host = Rc::new(Self { peer, outbox, state, vigil, tenants, lookers, looks });
+        let (is_weaker, outbox, tenants, lookers, looks) = Default::default();
+        let host = Rc::new(Self { peer, is_weaker, outbox, state, vigil, tenants, lookers, looks });
         let link = Link { job: job.clone(), host: host.clone() };
         tokio::task::spawn_local(async move {
             let error = tokio::select! {
@@ -155,8 +158,10 @@ impl Link {
 
     async fn dial(&self) -> anyhow::Result<Stream> {
         let mut stream = link::dial(&self.job.identity, &self.host.peer, Door::Runner(self.job.spec.key)).await?;
-        frame::write(&mut stream, &Purpose::Link { cpu: roam_os::cpu::features() }).await?;
-        frame::read::<Result<(), String>>(&mut stream, WELCOME_LIMIT_BYTES).await?.map_err(|reason| anyhow!(reason))?;
+        frame::write(&mut stream, &Purpose::Link { cpu: self.job.spec.node.shown.clone() }).await?;
+        let welcome = frame::read::<Result<Class, String>>(&mut stream, WELCOME_LIMIT_BYTES).await?;
+        let features = welcome.map_err(|reason| anyhow!(reason))?.features;
+        self.host.is_weaker.set(!features.includes(self.job.spec.node.cpu.class().features));
         Ok(stream)
     }
 

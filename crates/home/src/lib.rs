@@ -63,6 +63,9 @@ async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> 
 }
 
 /// To be called by `roam run` once it is seized: shows the keeper the few calls that it has to know of.
-pub fn enter_job() -> io::Result<()> {
+pub fn enter_job(shows_baseline: bool) -> io::Result<()> {
+    if shows_baseline {
+        roam_os::seccomp::wear(&roam_abi::filter::baseline())?;
+    }
     roam_os::seccomp::wear(&roam_abi::filter::home(roam_stub::code::halted()))
 }

@@ -37,7 +37,7 @@ use crate::session::Session;
 /// A runner that has had no link for this long exits.
 const LINGER: Duration = Duration::from_secs(30);
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
-const GREETING_LIMIT_BYTES: usize = 256;
+const GREETING_LIMIT_BYTES: usize = 32 << 10;
 
 struct Runner {
     spec: RunnerSpec,

@@ -22,6 +22,7 @@ use roam_os::maps::Region;
 use roam_os::seccomp::{Listener, Notice};
 use roam_os::tracee::{Bell, Status, Tracee};
 use roam_protocol::Pid;
+use roam_protocol::cpu::Cpu;
 use roam_protocol::image::{FileId, Rights};
 use roam_stub::layout::CLOCKS;
 use roam_stub::{code, elf};
@@ -82,7 +83,7 @@ impl Lent {
 }
 
 impl Sandbox {
-    pub async fn start(runner: &Rc<Runner>, clock_page: OwnedFd) -> anyhow::Result<Self> {
+    pub async fn start(runner: &Rc<Runner>, clock_page: OwnedFd, shown: &Cpu) -> anyhow::Result<Self> {
         // The pair belongs to the host's network, so it must be of a kind that can never be given another address.
         let (socket, inner) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let descriptors = [inner.as_fd(), clock_page.as_fd()];
@@ -93,7 +94,9 @@ impl Sandbox {
             descriptors,
             &runner.spec.cgroups,
         )?;
-        let listener = furnish(&nursery).await.inspect_err(|_| drop(nursery.signal_process(libc::SIGKILL)))?;
+        let listener = furnish(&nursery, shown.must_fault_on(&runner.spec.node.cpu))
+            .await
+            .inspect_err(|_| drop(nursery.signal_process(libc::SIGKILL)))?;
         let (turn, callers, open, names, stand_in) = Default::default();
         Ok(Self { runner: runner.clone(), nursery, turn, listener, socket, callers, open, names, stand_in })
     }
@@ -209,7 +212,7 @@ impl Sandbox {
 }
 
 /// Takes the nursery from its exec to an address space with only the stub, and puts the filter on it.
-async fn furnish(nursery: &Tracee) -> anyhow::Result<Listener> {
+async fn furnish(nursery: &Tracee, faults_cpuid: bool) -> anyhow::Result<Listener> {
     const SA_RESTORER: u64 = 0x0400_0000;
     const LISTEN_AND_WAIT_KILLABLE: u64 = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | 1 << 5;
     while nursery.stop().await.is_ok() {
@@ -222,6 +225,10 @@ async fn furnish(nursery: &Tracee) -> anyhow::Result<Listener> {
     nursery.resume_to_trap(0)?;
     nursery.stop().await?;
 
+    if faults_cpuid {
+        let args = [roam_os::cpu::ARCH_SET_CPUID, 0, 0, 0, 0, 0];
+        script::call_at(nursery, code::call(), libc::SYS_arch_prctl, args).await?;
+    }
     // Without the filter a script could not stop, so the filter goes on by a single call.
     let program: Vec<u64> = filter::body(code::filter_sites()).iter().map(filter::Instruction::word).collect();
     let start = roam_stub::layout::SCRIPT_DATA;

@@ -5,13 +5,14 @@ use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail};
 use roam_net::channel::{self, Outbox, Recipient};
 use roam_net::frame;
 use roam_net::link::Stream;
 use roam_os::clock::now_ns;
 use roam_protocol::Epoch;
 use roam_protocol::clock::Stamp;
+use roam_protocol::cpu::Cpu;
 use roam_protocol::lease::{Lease, RENEWAL_NS};
 use roam_protocol::link::{News, Order, Outcome, ToHome, ToHost};
 use roam_protocol::local::FromRunner;
@@ -29,6 +30,8 @@ pub struct Session {
     pub sandbox: Sandbox,
     pub cache: Cache,
     pub clock: Clock,
+    /// The one that the job is shown.
+    pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
     lease: Cell<Lease>,
     lapsed: Cell<bool>,
@@ -37,11 +40,15 @@ pub struct Session {
 
 impl Session {
     /// Returns when the link is over, and with it every body.
-    pub async fn serve(runner: &Rc<Runner>, mut stream: Stream, cpu: [u32; 8]) -> anyhow::Result<()> {
+    pub async fn serve(runner: &Rc<Runner>, mut stream: Stream, cpu: Cpu) -> anyhow::Result<()> {
         // Home links anew only after it has declared everything on the old link lost.
         runner.session.take().upgrade().inspect(|old| old.replaced.notify_one());
         let session = Self::open(runner, cpu).await;
-        frame::write(&mut stream, &session.as_ref().map(drop).map_err(|error| format!("{error:#}"))).await?;
+        frame::write(
+            &mut stream,
+            &session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}")),
+        )
+        .await?;
         let session = session?;
         runner.session.replace(Rc::downgrade(&session));
         let (reader, writer) = tokio::io::split(stream);
@@ -59,11 +66,12 @@ impl Session {
         outcome
     }
 
-    async fn open(runner: &Rc<Runner>, cpu: [u32; 8]) -> anyhow::Result<Rc<Self>> {
+    async fn open(runner: &Rc<Runner>, cpu: Cpu) -> anyhow::Result<Rc<Self>> {
         let node = &runner.spec.node.node;
-        ensure!(cpu == roam_os::cpu::features(), "{node} has another kind of CPU");
+        cpu.class().fits(&runner.spec.node.cpu.class()).map_err(|misfit| anyhow!("{node} cannot take it: {misfit}"))?;
         let (clock, page) = Clock::new()?;
-        let sandbox = Sandbox::start(runner, page).await.with_context(|| format!("making a sandbox on {node}"))?;
+        let sandbox =
+            Sandbox::start(runner, page, &cpu).await.with_context(|| format!("making a sandbox on {node}"))?;
         let outbox = Outbox::default();
         Ok(Rc::new(Self {
             cache: Cache::new(runner.spec.cache.clone(), outbox.clone(), runner.daemon.clone()),
@@ -71,6 +79,7 @@ impl Session {
             outbox,
             sandbox,
             clock,
+            cpu,
             slots: RefCell::default(),
             lease: Cell::new(Lease::new(lease_now_ns())),
             lapsed: Cell::new(false),

@@ -8,4 +8,5 @@ pub mod memory;
 pub mod process;
 pub mod script;
 pub mod thread;
+pub mod vectors;
 pub mod window;

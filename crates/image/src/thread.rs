@@ -43,7 +43,7 @@ pub async fn restore(thread: &Tracee, image: &ThreadImage, mut script: Script) -
     script.call(libc::SYS_set_robust_list, &[image.robust_list, ROBUST_LIST_HEAD_LEN]);
     script.call(libc::SYS_set_tid_address, &[image.clear_tid]);
     script.run(thread).await?;
-    thread.set_vector_state(&image.vector_state)?;
+    crate::vectors::restore(thread, &image.vector_state)?;
     thread.set_registers(image.registers.outside_call())
 }
 

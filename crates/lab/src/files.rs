@@ -52,7 +52,8 @@ fn settings(node: Node, manual: bool) -> String {
     let (slots, memory) = (machine.cpus.slots(), machine.memory_bytes);
     format!(
         "name = \"{name}\"\npeers = {peers:?}\nslots = {slots}\nmemory = {memory}\nmanual = {manual}\n\
-         guests_cgroup = \"/{guests}\"\n"
+         guests_cgroup = \"/{guests}\"\n{}",
+        machine.cpu_settings
     )
 }
 

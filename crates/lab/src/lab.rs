@@ -69,6 +69,9 @@ pub struct Machine {
     /// Where its programs run.
     pub cores: Vec<usize>,
     pub memory_bytes: u64,
+    /// Lines for its roam.toml.
+    #[serde(default)]
+    pub cpu_settings: String,
 }
 
 impl Lab {

@@ -19,6 +19,12 @@ pub struct Up {
     /// Memory for each node or for the one named; repeatable [default: 8G]
     #[arg(long, value_name = "[NODE=]SIZE", value_parser = |text: &str| Setting::parse(text, parse_memory))]
     memory: Vec<Setting<u64>>,
+    /// Have each node, or the one named, report fewer CPU features, like x86-64-v3 or native,-avx512; repeatable
+    #[arg(long, value_name = "[NODE=]FEATURES", value_parser = |text: &str| Setting::parse(text, parse_features))]
+    cpu_features: Vec<Setting<Option<String>>>,
+    /// The CPU features that the jobs of each node, or of the one named, are shown; repeatable
+    #[arg(long, value_name = "[NODE=]FEATURES", value_parser = |text: &str| Setting::parse(text, parse_features))]
+    baseline: Vec<Setting<Option<String>>>,
     /// The speed of each node's link, each way, like 1gbit or 100mbit [default: unshaped]
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub(crate) link: Option<u64>,
@@ -49,6 +55,15 @@ impl Up {
         by_node(self.nodes.into(), Cpus::Whole(1), &self.cpus)
     }
 
+    /// Lines for each node's roam.toml.
+    pub(crate) fn cpu_settings_by_node(&self) -> Result<Vec<String>> {
+        let line =
+            |key: &str, value: Option<String>| value.map_or(String::new(), |value| format!("{key} = {value:?}\n"));
+        let features = by_node(self.nodes.into(), None, &self.cpu_features)?;
+        let both = features.into_iter().zip(by_node(self.nodes.into(), None, &self.baseline)?);
+        Ok(both.map(|(features, baseline)| line("cpu_features", features) + &line("baseline", baseline)).collect())
+    }
+
     pub(crate) fn memory_by_node(&self) -> Result<Vec<u64>> {
         by_node(self.nodes.into(), DEFAULT_MEMORY_BYTES, &self.memory)
     }
@@ -69,12 +84,12 @@ impl<T> Setting<T> {
 }
 
 /// A value for one node wins over one for all, in whichever order they were given.
-fn by_node<T: Copy>(count: usize, default: T, settings: &[Setting<T>]) -> Result<Vec<T>> {
+fn by_node<T: Clone>(count: usize, default: T, settings: &[Setting<T>]) -> Result<Vec<T>> {
     let for_all = settings.iter().rfind(|setting| setting.node.is_none());
-    let mut values = vec![for_all.map_or(default, |setting| setting.value); count];
+    let mut values = vec![for_all.map_or(default, |setting| setting.value.clone()); count];
     for Setting { node, value } in settings {
         if let Some(name) = node {
-            values[node_index(name, count)?] = *value;
+            values[node_index(name, count)?] = value.clone();
         }
     }
     Ok(values)
@@ -91,6 +106,11 @@ fn parse_cpus(text: &str) -> Result<Cpus> {
         Ok(count) if (1.0..=4096.0).contains(&count) && count.fract() == 0.0 => Ok(Cpus::Whole(count as usize)),
         _ => bail!("give a whole number of cores, or a fraction of one from 0.001 up"),
     }
+}
+
+fn parse_features(text: &str) -> Result<Option<String>> {
+    text.parse::<roam_protocol::cpu::Features>().map_err(anyhow::Error::msg)?;
+    Ok(Some(text.to_owned()))
 }
 
 fn parse_memory(text: &str) -> Result<u64> {

@@ -16,7 +16,8 @@ use crate::{cores, files, network, parallel, ready};
 const AGREEMENT_LIMIT: Duration = Duration::from_secs(180);
 
 pub fn up(folder: &Folder, options: &Up) -> Result<()> {
-    let (cpus, memory) = (options.cpus_by_node()?, options.memory_by_node()?);
+    let (cpus, memory, settings) =
+        (options.cpus_by_node()?, options.memory_by_node()?, options.cpu_settings_by_node()?);
     fs::create_dir_all(&folder.0).with_context(|| format!("making {}", folder.0.display()))?;
     let _lock = folder.lock()?;
     if let Some(old) = Lab::find(folder)? {
@@ -31,7 +32,7 @@ pub fn up(folder: &Folder, options: &Up) -> Result<()> {
         link_bits_per_second: options.link,
         machines: Vec::new(),
     };
-    let started = claim_machines(&mut lab, &cpus, &memory).and_then(|()| start(&lab, options.manual));
+    let started = claim_machines(&mut lab, &cpus, &memory, settings).and_then(|()| start(&lab, options.manual));
     if started.is_err() {
         // What went wrong first is what the user needs to hear.
         let _ = remove(&lab);
@@ -48,11 +49,11 @@ pub fn down(folder: &Folder) -> Result<()> {
 }
 
 /// Chooses the cores and makes the cgroups in which other labs will see that choice.
-fn claim_machines(lab: &mut Lab, cpus: &[Cpus], memory: &[u64]) -> Result<()> {
+fn claim_machines(lab: &mut Lab, cpus: &[Cpus], memory: &[u64], settings: Vec<String>) -> Result<()> {
     let _turn = take_turn(&lab.parent_cgroup)?;
     let cores = cores::assign(cpus, &cores::in_use(&lab.parent_cgroup)?, std::process::id() as usize);
-    let machine = |((&cpus, cores), &memory_bytes)| Machine { cpus, cores, memory_bytes };
-    lab.machines = cpus.iter().zip(cores).zip(memory).map(machine).collect();
+    let machine = |(((&cpus, cores), &memory_bytes), cpu_settings)| Machine { cpus, cores, memory_bytes, cpu_settings };
+    lab.machines = cpus.iter().zip(cores).zip(memory).zip(settings).map(machine).collect();
     lab.save()?;
     // One may be left from a lab whose folder was deleted while it was up.
     remove_cgroup(&lab.cgroup())?;

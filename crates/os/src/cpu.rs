@@ -1,23 +1,27 @@
 //! What this machine's CPU offers to programs.
 
-use std::arch::x86_64::__cpuid_count;
+use std::arch::x86_64::{__cpuid_count, _xgetbv};
+use std::sync::LazyLock;
 
-/// The CPUID words that programs choose their code by, and the size of the XSAVE area.
-/// Two machines on which these are equal can run each other's processes.
-pub fn features() -> [u32; 8] {
-    // Bits that tell of the machine around the CPU, not of instructions: monitor, x2apic, deadline timer and the like.
-    const BASIC: u32 = 0x7ed8_3203;
-    const STRUCTURED: [u32; 3] = [0xfdaf_0b39, 0x1a41_5f72, 0x03c0_410c];
-    const EXTENDED: u32 = 0x0021_0961;
-    let (basic, structured, xsave) = (__cpuid_count(1, 0), __cpuid_count(7, 0), __cpuid_count(0xd, 0));
-    [
-        __cpuid_count(0, 0).ebx,
-        basic.ecx & BASIC,
-        structured.ebx & STRUCTURED[0],
-        structured.ecx & STRUCTURED[1],
-        structured.edx & STRUCTURED[2],
-        __cpuid_count(7, 1).eax & 0x0080_0037,
-        __cpuid_count(0x8000_0001, 0).ecx & EXTENDED,
-        xsave.ebx,
-    ]
+/// The request of `arch_prctl` that lets CPUID run, or with 0 makes it fault until the next exec.
+pub const ARCH_SET_CPUID: u64 = 0x1012;
+
+/// The kinds of register that XSAVE stores here, and the size of its area. Asked once: a hypervisor makes CPUID slow.
+pub static XSAVE: LazyLock<(u64, usize)> = LazyLock::new(|| {
+    const OSXSAVE: u32 = 1 << 27;
+    if cpuid(1, 0)[2] & OSXSAVE == 0 {
+        return (0, 0);
+    }
+    // SAFETY: OSXSAVE says that the kernel has enabled the instruction.
+    (unsafe { _xgetbv(0) }, cpuid(0xd, 0)[1] as usize)
+});
+
+pub fn cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
+    let answer = __cpuid_count(leaf, subleaf);
+    [answer.eax, answer.ebx, answer.ecx, answer.edx]
+}
+
+pub fn can_fault_cpuid() -> bool {
+    // SAFETY: the arguments are numbers, and ask for what is so already.
+    unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0 }
 }

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod clock;
+pub mod cpu;
 pub mod handoff;
 pub mod ids;
 pub mod image;

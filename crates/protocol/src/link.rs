@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::access::Access;
+use crate::cpu::Cpu;
 use crate::image::{FileId, Image, Limits, Rights};
 use crate::marshal::{Outputs, Packet};
 use crate::usage::Usage;
@@ -16,9 +17,10 @@ pub const FILE_PIECE_BYTES: u64 = 256 << 10;
 /// The first message on a connection to a runner.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Purpose {
-    /// Answered by a `Result<(), String>`. Whatever an earlier link left on the host is destroyed.
+    /// With the CPU that the job is shown. Answered by a `Result<Class, String>`, which is the host's.
+    /// Whatever an earlier link left on the host is destroyed.
     Link {
-        cpu: [u32; 8],
+        cpu: Cpu,
     },
     Pages,
 }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cpu::Cpu;
 use crate::listing::{Event, JobRow, MoveRow, NodeRow, ProcessRow};
 use crate::placement::{Allowance, Need, Offer, Room};
 use crate::{JobKey, NodeId, Peer, Pid};
@@ -22,6 +23,9 @@ pub struct NodeSpec {
     pub daemon_socket: PathBuf,
     /// The folder with the node's certificate and key.
     pub identity: PathBuf,
+    /// What it offers to guests, and what its own jobs are shown.
+    pub cpu: Cpu,
+    pub shown: Cpu,
 }
 
 /// All that a keeper starts from.
@@ -83,7 +87,9 @@ pub enum Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Seized,
+    Seized {
+        shows_baseline: bool,
+    },
     /// The sender of `Run` is part of a job already.
     InJob,
     Processes(Vec<ProcessRow>),

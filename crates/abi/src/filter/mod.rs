@@ -99,6 +99,15 @@ pub fn home(halt: u64) -> Vec<Instruction> {
     })
 }
 
+/// Worn as well by a job that is shown a baseline: its action for SIGSEGV and its signal frames need the keeper's care.
+pub fn baseline() -> Vec<Instruction> {
+    compile(ALLOW, |nr| match nr {
+        _ if nr == __NR_rt_sigreturn => TRACE,
+        _ if nr == __NR_rt_sigaction => Decision::when(is!(0: SIGSEGV), TRACE, ALLOW),
+        _ => ALLOW,
+    })
+}
+
 fn halting(nr: u32, halt: u64, otherwise: Decision) -> Decision {
     if u64::from(nr) == HALT_CALL { Decision::called_from(halt..halt + 1, TRACE, otherwise) } else { otherwise }
 }

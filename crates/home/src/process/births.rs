@@ -92,7 +92,7 @@ impl Process {
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.bell), child));
-        (process.pinned, process.views) = (self.pinned.clone(), self.views.clone());
+        (process.pinned, process.views, process.faulting) = (self.pinned.clone(), self.views.clone(), self.faulting);
         Ok(Some(process))
     }
 
@@ -162,17 +162,17 @@ impl Process {
             if was_alone {
                 used_away += self.record.facts.borrow().used_away - before;
             }
-            return self.begin_program(tracee, used_away);
+            return self.begin_program(tracee, used_away).await;
         }
         let mut process = Process::new(&self.job, tid, Some(self.pid));
-        if let Err(error) = process.begin_program(tracee, used_away) {
+        if let Err(error) = process.begin_program(tracee, used_away).await {
             process.stumble(&error);
         }
         process.spawn();
         self.take_back_memory(tid).await
     }
 
-    fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
+    async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.bell);
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.pinned, self.recall) = (None, None, None);
@@ -181,7 +181,7 @@ impl Process {
         (self.record.facts.borrow_mut().summoned, self.views) = Default::default();
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();
-        self.proceed(self.pid, 0)
+        self.show_baseline().await
     }
 
     /// A vfork child has exec'd or died.

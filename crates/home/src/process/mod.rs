@@ -5,6 +5,7 @@
 
 mod accounting;
 mod alarms;
+mod baseline;
 mod births;
 mod calls;
 mod copies;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use roam_abi::cpu::Registers;
+use roam_image::vectors::ForeignFrame;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::handoff::Custody;
 use roam_protocol::link::{News, Order};
@@ -29,6 +31,7 @@ use roam_protocol::{Epoch, Pid};
 use tokio::time::Instant;
 
 use self::alarms::CpuWatch;
+use self::baseline::Faulting;
 pub use self::births::{adopt_strays, seize_root};
 use self::deaths::Doom;
 use self::deputy::Deputy;
@@ -61,6 +64,7 @@ struct Process {
     placing: Placing,
     sharing: Sharing,
     views: Views,
+    faulting: Option<Faulting>,
     allowance: Allowance,
     cpu_watch: CpuWatch,
 }
@@ -78,6 +82,8 @@ struct Thread {
     asks_usage: bool,
     /// Its call changes limits that a host may have to hear of.
     sets_limit: bool,
+    /// It is returning from a handler that began on another kind of CPU.
+    foreign_frame: Option<ForeignFrame>,
     /// It came home to make its next call.
     has_errand: bool,
     /// Stays parked until this vfork child is done with the memory.
@@ -99,6 +105,7 @@ impl Thread {
             entry: Entry::default(),
             asks_usage: false,
             sets_limit: false,
+            foreign_frame: None,
             has_errand: false,
             lent_to: None,
             resting: None,
@@ -127,6 +134,7 @@ impl Process {
             doom: None,
             sharing: Sharing::default(),
             views: Views::default(),
+            faulting: None,
             allowance: Allowance::new(),
             cpu_watch: CpuWatch::default(),
         }

@@ -92,7 +92,11 @@ impl Process {
         let (tracee, group) = (thread.tracee.clone(), thread.group);
         anyhow::ensure!(info.is_fault(), "a fault that is none");
         let handled = Fields::of(tid.0, "status")?.number("SigCgt", 16) & !tracee.mask()?;
-        if handled & signal_bit(signal) != 0 {
+        if let Some(body) = self.custody.live().filter(|body| signal == libc::SIGILL && body.host.is_weaker.get()) {
+            // A program that was built for its home's CPU does not ask what there is.
+            let reason = format!("it uses an instruction that {} does not have", body.node());
+            (self.pinned, self.recall) = (Some(reason.clone()), Some(Recall { reason, errand: None }));
+        } else if handled & signal_bit(signal) != 0 {
             let mut script = Script::default();
             let details = script.data(&info.0);
             script.call(libc::SYS_rt_tgsigqueueinfo, &[group.0 as u64, tid.0 as u64, signal as u64, details]);

@@ -29,6 +29,7 @@ impl Process {
                 self.release(tid).await
             }
             Status::Signal(signal) if thread.desk.is_some() => self.on_deputy_signal(tid, signal).await,
+            Status::Signal(libc::SIGSEGV) if self.is_at_cpuid(tid) => self.on_cpuid(tid).await,
             Status::Signal(signal) => self.on_signal(tid, signal),
             Status::Seccomp => self.on_watched_call(tid).await,
             Status::Syscall if thread.tracee.is_entering_call()? => {
@@ -82,11 +83,13 @@ impl Process {
         } else if thread.resumed.is_none() {
             thread.entry.note(&thread.tracee, nr, &args);
         }
+        self.note_for_baseline(tid, nr, &args);
         self.before_reach(tid, nr, &args).await;
         self.proceed(tid, 0)
     }
 
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.finish_foreign_return(tid)?;
         let thread = self.thread(tid)?;
         (thread.has_errand, thread.sets_limit) = (false, false);
         let resumed = thread.resumed.take();
@@ -126,7 +129,8 @@ impl Process {
     /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
     pub(super) fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
         let (is_followed, thread) = (self.is_followed(), self.thread(tid)?);
-        if thread.resumed.is_some() || thread.asks_usage || thread.sets_limit || is_followed {
+        let needs_finishing = thread.asks_usage || thread.sets_limit || thread.foreign_frame.is_some();
+        if thread.resumed.is_some() || needs_finishing || is_followed {
             return Ok(thread.tracee.resume_to_call(signal)?);
         }
         Ok(thread.tracee.resume(signal)?)

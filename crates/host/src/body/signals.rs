@@ -6,6 +6,7 @@
 use roam_abi::cpu::{Registers, SignalInfo, bytes_of, frame};
 use roam_image::interrupted::EINTR;
 use roam_image::script;
+use roam_image::vectors::{self, ForeignFrame};
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::link::{Request, Signal};
@@ -57,6 +58,9 @@ impl Body {
         else {
             return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "has no frame to return from");
         };
+        if ForeignFrame::of(&tracee).is_some_and(|frame| !vectors::fit(&frame.area)) {
+            return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "restores registers that its host lacks");
+        }
         let args = [libc::SIG_SETMASK as u64, 0, 0, 8, 0, 0];
         let packet = Packet::with_input(libc::SYS_rt_sigprocmask as u64, args, 1, &bytes_of(&mask));
         self.ask(tid, Request::Packet(packet), Then::ReturnFromSignal)
@@ -65,8 +69,10 @@ impl Body {
     pub(super) async fn finish_signal_return(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
         tracee.set_mask(u64::MAX)?;
+        let frame = ForeignFrame::of(&tracee).inspect(|frame| frame.hide(&tracee));
         tracee.set_registers(tracee.registers()?.at(code::call()))?;
         script::run_through_call(&tracee).await?;
+        frame.map_or(Ok(()), |frame| vectors::restore(&tracee, &frame.area))?;
         Ok(tracee.set_mask(0)?)
     }
 
@@ -78,7 +84,8 @@ impl Body {
             tracee.read_some(registers.rip, &mut code);
             let (len, rcx) = match code {
                 [0x0f, 0x31, _] => (2, registers.rcx), // rdtsc
-                [0x0f, 0x01, 0xf9] => (3, 0),          // rdtscp
+                [0x0f, 0xa2, _] => return Ok(tracee.set_registers(self.session.cpu.execute(registers))?),
+                [0x0f, 0x01, 0xf9] => (3, 0), // rdtscp
                 _ => return self.ask(tid, Request::Fault(info), Then::Nothing),
             };
             let cycles = self.session.clock.read_cycles();

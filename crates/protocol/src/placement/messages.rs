@@ -16,6 +16,8 @@ pub struct Report {
     pub version: u64,
     pub state: NodeState,
     pub slots: u32,
+    /// The same for all nodes whose CPUs are of one class.
+    pub cpu: u32,
     pub load: f32,
     pub guests: u32,
     /// How many more processes it would grant a core.
@@ -86,6 +88,8 @@ pub enum Refusal {
     #[error("it has too little memory: {} MB free for guests, {} MB needed", .free_bytes >> 20, .needed_bytes >> 20)]
     NoMemory { free_bytes: u64, needed_bytes: u64 },
     #[error("{0}")]
+    OtherCpu(String),
+    #[error("{0}")]
     Failed(String),
 }
 
@@ -144,6 +148,12 @@ pub struct Room {
     pub cores: u32,
     pub available_bytes: u64,
     pub total_bytes: u64,
-    /// Some nodes have an idle core, but not the memory that the job needs.
-    pub hosts_lack_memory: bool,
+    /// What the nodes that have an idle core lack, if none of them can take the job.
+    pub shortfall: Option<Shortfall>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortfall {
+    Memory,
+    Cpu,
 }

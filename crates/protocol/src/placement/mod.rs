@@ -14,7 +14,7 @@ mod messages;
 mod node;
 
 pub use job::{Arrival, Order, Policy, Reason, Sample};
-pub use messages::{Allowance, Ask, Claim, Demand, Need, Offer, Pressure, Refusal, Report, Room};
+pub use messages::{Allowance, Ask, Claim, Demand, Need, Offer, Pressure, Refusal, Report, Room, Shortfall};
 pub use node::{Board, GuestSample, Ledger, Limits, NodeSample, Placer, Step};
 
 /// With this much of a core idle, another process is welcome.

@@ -7,6 +7,7 @@ use super::process::{Process, State};
 use super::{Policy, Reason};
 use crate::Pid;
 use crate::local::Destination;
+use crate::placement::Shortfall;
 use crate::placement::{OVERLOAD, Pressure};
 
 /// A guess at the link's speed, to weigh a move against what it gains.
@@ -114,8 +115,10 @@ impl Policy {
             "a move is not yet worth its cost"
         } else if !self.links().has_room_for(process) {
             "its link is full of moves"
-        } else if self.room.hosts_lack_memory {
+        } else if self.room.shortfall == Some(Shortfall::Memory) {
             "no idle node has the memory for it"
+        } else if self.room.shortfall == Some(Shortfall::Cpu) {
+            "no idle node has a CPU that fits it; `roam move` says what one lacks"
         } else {
             "no reachable node has an idle core"
         };

@@ -19,6 +19,8 @@ pub struct Board {
     /// The short list: nodes that have jobs.
     homes: BTreeSet<NodeId>,
     repaired_up_to: Option<NodeId>,
+    /// Classes of CPU on which this home's jobs cannot run. One refusal speaks for a whole class.
+    misfits: BTreeSet<u32>,
 }
 
 struct Entry {
@@ -47,6 +49,15 @@ impl Board {
     pub fn forget(&mut self, node: &NodeId) {
         self.entries.remove(node);
         self.homes.remove(node);
+    }
+
+    pub fn rule_out(&mut self, cpu: u32) {
+        self.misfits.retain(|old| self.entries.values().any(|entry| entry.report.cpu == *old));
+        self.misfits.insert(cpu);
+    }
+
+    pub fn may_fit(&self, report: &Report) -> bool {
+        !self.misfits.contains(&report.cpu)
     }
 
     pub fn get(&self, node: &NodeId) -> Option<&Report> {
@@ -99,5 +110,5 @@ impl Board {
 
 /// An upper bound on the encoded size, for a machine with fewer than 16,384 cores, guests or gigabytes.
 fn most_bytes(report: &Report) -> usize {
-    report.node.0.len() + 28 + 16 * report.demands.len()
+    report.node.0.len() + 33 + 16 * report.demands.len()
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::{Limits, NodeSample, Step, coarse};
 use crate::JobKey;
-use crate::placement::{Demand, Need, Room};
+use crate::placement::{Demand, Need, Room, Shortfall};
 
 /// A report names this many jobs, and sums up the rest for as many researchers again.
 const NAMED_JOBS: usize = 6;
@@ -24,7 +24,7 @@ pub(super) struct Job {
     pub next_round: Option<Duration>,
     pub claims: u32,
     pub misses: u32,
-    pub hosts_lack_memory: bool,
+    pub shortfall: Option<Shortfall>,
     number: u64,
     user: u32,
     room: Option<Room>,
@@ -76,7 +76,7 @@ impl Home {
             next_round: None,
             claims: 0,
             misses: 0,
-            hosts_lack_memory: false,
+            shortfall: None,
             number,
             user,
             room: None,
@@ -104,7 +104,7 @@ impl Home {
 
     pub fn first_room(&self) -> Room {
         let busy: u32 = self.jobs.values().map(|job| job.need.home_load).sum();
-        self.room(self.cores().saturating_sub(busy), false)
+        self.room(self.cores().saturating_sub(busy), None)
     }
 
     /// Deals out the home's cores in turn, and tells the jobs for which something has changed.
@@ -122,7 +122,7 @@ impl Home {
             *given += 1;
             left -= 1;
         }
-        let room = |(key, job, given): (JobKey, &Job, u32)| (key, self.room(given + left, job.hosts_lack_memory));
+        let room = |(key, job, given): (JobKey, &Job, u32)| (key, self.room(given + left, job.shortfall));
         for (key, room) in parts.into_iter().map(room).collect::<Vec<_>>() {
             if self.jobs.get_mut(&key).is_some_and(|job| job.room.replace(room) != Some(room)) {
                 steps.push(Step::Room { key, room });
@@ -154,12 +154,7 @@ impl Home {
         self.limits.slots.saturating_sub(self.cores_taken)
     }
 
-    fn room(&self, cores: u32, hosts_lack_memory: bool) -> Room {
-        Room {
-            cores,
-            available_bytes: coarse(self.available_bytes),
-            total_bytes: self.limits.total_bytes,
-            hosts_lack_memory,
-        }
+    fn room(&self, cores: u32, shortfall: Option<Shortfall>) -> Room {
+        Room { cores, available_bytes: coarse(self.available_bytes), total_bytes: self.limits.total_bytes, shortfall }
     }
 }

@@ -84,6 +84,11 @@ impl Placer {
         }
     }
 
+    /// Before the first report: what stands for this node's class of CPU.
+    pub fn set_cpu(&mut self, tag: u32) {
+        self.report.cpu = tag;
+    }
+
     /// How long until the next [`Placer::tick`].
     pub fn tick_period(&self) -> Duration {
         let guests_run = self.ledger.tenants().next().is_some() && !self.ledger.owner_needs_every_core();
@@ -125,6 +130,7 @@ impl Placer {
     /// The node as it is now.
     pub fn report(&mut self, now: Duration) -> &Report {
         let mut report = describe(&self.ledger, self.report.node.clone(), self.report.version, self.home.demands());
+        report.cpu = self.report.cpu;
         if self.home.is_waiting() {
             report.spare_cores = 0;
         }
@@ -254,6 +260,7 @@ fn describe(ledger: &Ledger, node: NodeId, version: u64, demands: Vec<Demand>) -
         version,
         state: ledger.state(),
         slots: ledger.limits().slots,
+        cpu: 0,
         load: (ledger.load() * 10.0).round() / 10.0,
         guests: ledger.guest_count(),
         spare_cores: ledger.spare_cores(),

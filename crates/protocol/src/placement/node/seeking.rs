@@ -9,7 +9,7 @@ use super::home::{Home, Job};
 use super::shares::{Share, Shares};
 use super::{Board, Step};
 use crate::listing::NodeState;
-use crate::placement::{Ask, Claim, Refusal, Report};
+use crate::placement::{Ask, Claim, Refusal, Report, Shortfall};
 use crate::{JobKey, NodeId};
 
 /// News younger than this is an invitation, or as good as one.
@@ -105,8 +105,11 @@ impl Seeker {
             report.spare_cores > 0 && self.may_ask(report) && !(defers && is_fresh(*heard))
         };
         let mut hosts: Vec<_> = board.reports().filter(is_idle).collect();
-        job.hosts_lack_memory =
-            !hosts.is_empty() && hosts.iter().all(|(report, _)| memory_to_ask(job, report).is_none());
+        let any_is_idle = !hosts.is_empty();
+        hosts.retain(|(report, _)| board.may_fit(report));
+        let any_fits = hosts.iter().any(|(report, _)| memory_to_ask(job, report).is_some());
+        let shortfall = if hosts.is_empty() { Shortfall::Cpu } else { Shortfall::Memory };
+        job.shortfall = (any_is_idle && !any_fits).then_some(shortfall);
         hosts.sort_by_cached_key(|(report, heard)| {
             (held_on(job, report).is_none(), !is_fresh(*heard), self.rank(report))
         });
@@ -130,7 +133,12 @@ impl Seeker {
         let may_yield = |report: &&Report| {
             self.may_ask(report) && !self.unyielding.contains_key(&report.node) && self.open_at(&report.node) == 0
         };
-        let mut hosts: Vec<&Report> = board.reports().map(|(report, _)| report).filter(may_yield).collect();
+        let mut hosts: Vec<&Report> = board
+            .reports()
+            .map(|(report, _)| report)
+            .filter(|report| board.may_fit(report))
+            .filter(may_yield)
+            .collect();
         // Each round goes through the hosts in another order.
         let round = job.next_round.unwrap_or_default().as_millis() as u64 | 1;
         hosts.sort_by_cached_key(|report| (held_on(job, report).is_none(), self.rank(report).wrapping_mul(round)));

@@ -92,6 +92,7 @@ mod tests {
         let key = |job| JobKey([job; 16]);
         let demand = |job, user, cores, waiting| Demand { job: Demand::job_of(key(job)), user, cores, waiting };
         let home = Report {
+            cpu: 0,
             node: NodeId("n0".into()),
             version: 1,
             state: NodeState::Up,
