@@ -3,6 +3,7 @@
 mod bad_input;
 mod blocking_calls;
 mod clocks;
+mod enrolment;
 mod host_loss;
 mod lab;
 mod membership;

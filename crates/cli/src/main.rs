@@ -60,6 +60,8 @@ enum Command {
     Drain,
     /// Take guests again
     Undrain,
+    #[command(flatten)]
+    Enrolment(roam_daemon::Enrolment),
     /// Be a node of the cluster
     Daemon(Box<roam_daemon::Settings>),
     #[command(subcommand)]
@@ -113,6 +115,7 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::Slots(_) => listings::print_slots()?,
         Command::Drain => listings::print(Request::Drain(true), false)?,
         Command::Undrain => listings::print(Request::Drain(false), false)?,
+        Command::Enrolment(command) => command.run()?,
         Command::Daemon(settings) => service::daemon(*settings)?,
         Command::Lab(command) => return roam_lab::run(command),
         Command::Keeper => roam_home::keeper(service::detach(roam_daemon::KEEPER_NAME)?)?,

@@ -10,10 +10,11 @@ use anyhow::{Context, Result};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
-use roam_net::seal::{self, Seal};
+use roam_net::identity::Identity;
+use roam_net::seal::{self, Opened, Seal};
 use roam_protocol::local::Advice;
 use roam_protocol::placement::{Allowance, Report};
-use roam_protocol::{JobKey, NodeId};
+use roam_protocol::{JobKey, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
@@ -56,7 +57,7 @@ pub struct Gossip {
     pub members: RefCell<Members>,
     pub random: RefCell<SmallRng>,
     socket: UdpSocket,
-    seal: Seal,
+    seal: RefCell<Seal>,
     /// When the list of members may be fetched again.
     next_fetch: Cell<Duration>,
     /// The nodes that a listing is waiting for.
@@ -65,28 +66,32 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub async fn bind(settings: &Settings, node: &NodeId, generation: u64) -> Result<Gossip> {
+    pub async fn bind(settings: &Settings, identity: &Identity, generation: u64) -> Result<Gossip> {
         let any = SocketAddr::new(settings.address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), settings.port());
         let socket = UdpSocket::bind(any).await.with_context(|| format!("listening on UDP {any}"))?;
         socket.writable().await?;
         let routed = || settings.peers.iter().filter_map(|seed| resolve(seed)).find_map(source_towards);
         let ip = settings.address.or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into());
-        let own = Member { node: node.clone(), address: SocketAddr::new(ip, settings.port()), generation };
+        let own = Member { node: identity.node().clone(), address: SocketAddr::new(ip, settings.port()), generation };
         Ok(Gossip {
             members: RefCell::new(Members::new(own, SWIM_BYTES)),
             random: RefCell::new(SmallRng::from_seed(roam_net::random_bytes())),
             socket,
-            seal: Seal::load(&settings.identity())?,
+            seal: RefCell::new(Seal::new(identity)),
             next_fetch: Cell::default(),
             polled: RefCell::default(),
             heard: Notify::new(),
         })
     }
 
-    fn send(&self, to: SocketAddr, datagram: &Datagram) {
+    fn send(&self, now: Duration, to: SocketAddr, datagram: &Datagram) {
         let plain = postcard::to_stdvec(datagram).expect("a datagram is plain data");
+        self.send_sealed(to, &self.seal.borrow_mut().close(now, to, plain));
+    }
+
+    fn send_sealed(&self, to: SocketAddr, sealed: &[u8]) {
         // Straight to the kernel: like any other datagram, one that does not fit in the buffer is lost.
-        let _ = rustix::net::sendto(&self.socket, &self.seal.close(&plain), rustix::net::SendFlags::DONTWAIT, &to);
+        let _ = rustix::net::sendto(&self.socket, sealed, rustix::net::SendFlags::DONTWAIT, &to);
     }
 }
 
@@ -97,7 +102,7 @@ impl Daemon {
         loop {
             let due = self.gossip.members.borrow().next_timer().map_or(next_round, |due| due.min(next_round));
             tokio::select! {
-                Ok(length) = self.gossip.socket.recv(&mut buffer) => self.receive(&buffer[..length]),
+                Ok((length, from)) = self.gossip.socket.recv_from(&mut buffer) => self.unseal(from, &buffer[..length]),
                 () = sleep(due.saturating_sub(self.now())) => self.gossip.members.borrow_mut().fire_timers(self.now()),
             }
             if self.now() >= next_round {
@@ -105,6 +110,7 @@ impl Daemon {
                 round += 1;
                 next_round = self.now() + (self.now() / 4).clamp(FIRST_ROUND, ROUND);
             }
+            self.heed_own_charter();
             self.settle_members();
         }
     }
@@ -118,7 +124,7 @@ impl Daemon {
     pub fn settle_members(&self) {
         let outcome = self.gossip.members.borrow_mut().outcome(self.now());
         for (to, packet) in outcome.packets {
-            self.gossip.send(to, &Datagram::Swim(packet));
+            self.gossip.send(self.now(), to, &Datagram::Swim(packet));
         }
         outcome.went_down.iter().for_each(|node| self.member_changed(node, false));
         outcome.came_up.iter().for_each(|node| self.member_changed(node, true));
@@ -168,18 +174,37 @@ impl Daemon {
                 .reports
                 .extend(self.placing.placer.borrow_mut().board.digest(DATAGRAM_BYTES.saturating_sub(used_bytes)));
         }
-        self.gossip.send(to, &Datagram::Hints(hints));
+        self.gossip.send(self.now(), to, &Datagram::Hints(hints));
     }
 
-    fn receive(self: &Rc<Self>, sealed: &[u8]) {
-        match self.gossip.seal.open(sealed).and_then(|plain| postcard::from_bytes(&plain).ok()) {
+    /// Tells every member that its `edition` of the charter is out of date.
+    pub fn announce_charter(&self, edition: u16) {
+        let members = self.gossip.members.borrow();
+        let sealed = self.gossip.seal.borrow().announce(edition, &members.own().peer());
+        members.up().for_each(|member| self.gossip.send_sealed(member.address, &sealed));
+    }
+
+    fn unseal(self: &Rc<Self>, from: SocketAddr, sealed: &[u8]) {
+        let own = self.gossip.members.borrow().own().peer();
+        let opened = self.gossip.seal.borrow_mut().open(self.now(), from, sealed, &own);
+        match opened {
+            Opened::Contents(plain) => self.receive(&plain),
+            Opened::Answer(to, sealed) => self.gossip.send_sealed(to, &sealed),
+            // A node that has met nobody does not know its own address.
+            Opened::Outdated(peer) => drop(spawn_local(self.clone().fetch_charter(Peer { address: from, ..peer }))),
+            Opened::Nothing => tracing::debug!(%from, "a datagram was not from this cluster, or not fresh"),
+        }
+    }
+
+    fn receive(self: &Rc<Self>, plain: &[u8]) {
+        match postcard::from_bytes(plain).ok() {
             Some(Datagram::Swim(packet)) => self.gossip.members.borrow_mut().receive(&packet),
             Some(Datagram::Hints(hints)) if hints.from.node != *self.node() => self.receive_hints(hints),
             Some(Datagram::Hints(_)) => {}
             Some(Datagram::Allowance { host, key, allowance }) => {
                 self.advise(key, Advice::Allowance(host, allowance));
             }
-            None => tracing::debug!("a datagram was not from this cluster"),
+            None => tracing::debug!("a datagram was malformed"),
         }
     }
 
@@ -228,7 +253,7 @@ impl Daemon {
 
     pub fn send_allowance(&self, home: &NodeId, key: JobKey, allowance: Allowance) {
         if let Some(address) = self.address_of(home) {
-            self.gossip.send(address, &Datagram::Allowance { host: self.node().clone(), key, allowance });
+            self.gossip.send(self.now(), address, &Datagram::Allowance { host: self.node().clone(), key, allowance });
         }
     }
 

@@ -4,6 +4,7 @@
 //! introduce themselves to the next one.
 
 mod commands;
+mod enrolment;
 mod gossip;
 mod history;
 mod keepers;
@@ -18,12 +19,14 @@ mod server;
 mod settings;
 mod spawn;
 mod state;
+mod trust;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+pub use enrolment::Enrolment;
 use roam_net::identity::Identity;
 use roam_protocol::NodeId;
 use roam_protocol::local::NodeSpec;
@@ -37,6 +40,7 @@ struct Daemon {
     spec: NodeSpec,
     settings: Settings,
     identity: Identity,
+    trust: trust::Trust,
     started: Instant,
     state: state::State,
     gossip: gossip::Gossip,
@@ -67,7 +71,8 @@ pub fn run(flags: Settings) -> Result<()> {
 }
 
 async fn serve(settings: Settings) -> Result<()> {
-    let identity = Identity::load(&settings.identity()).context("this node is not a member of a cluster")?;
+    let identity = Identity::load(&settings.identity())
+        .context("this node is in no cluster; found one with `roam init`, or `roam join` one")?;
     let node = identity.node().clone();
     if let Some(name) = &settings.name {
         ensure!(*name == node.0, "this node is set to be called {name}, but its certificate is for {node}");
@@ -84,9 +89,10 @@ async fn serve(settings: Settings) -> Result<()> {
             cpu,
             shown,
         },
-        identity,
         started: Instant::now(),
-        gossip: gossip::Gossip::bind(&settings, &node, generation).await?,
+        gossip: gossip::Gossip::bind(&settings, &identity, generation).await?,
+        trust: trust::Trust::new(&identity),
+        identity,
         peers: peers::Peers::default(),
         placing: placing::Placing::new(&settings, &node, generation, state.is_draining())?,
         keepers: RefCell::default(),

@@ -123,6 +123,12 @@ impl Members {
         note(self.foca.announce(member, &mut self.runtime));
     }
 
+    /// Declares a node down without waiting for it to miss its probes.
+    pub fn expel(&mut self, node: &NodeId) {
+        let down = self.known.get(node).map(|known| foca::Member::down(known.member.clone()));
+        note(self.foca.apply_many(down.into_iter(), false, &mut self.runtime));
+    }
+
     pub fn change_address(&mut self, address: SocketAddr) {
         note(self.foca.change_identity(Member { address, ..self.own().successor() }, &mut self.runtime));
     }

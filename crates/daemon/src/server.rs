@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use roam_net::link::{self, Knock};
+use roam_net::link::{self, Knock, Tag};
 use roam_net::local;
 use roam_protocol::local::Hello;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
@@ -88,7 +88,11 @@ impl Daemon {
     async fn greet_remote(self: Rc<Self>, socket: TcpStream, permit: OwnedSemaphorePermit) -> io::Result<()> {
         match link::read_knock(socket).await? {
             (Knock::Runner(tag), socket) => self.hand_to_runner(tag, socket).await,
-            (Knock::Daemon, socket) => {
+            (Knock::Invitation(tag), socket) => self.admit(tag, socket).await,
+            (Knock::Daemon(tag), _) if tag != Tag::of_cluster(&self.identity) => {
+                Err(io::Error::other("it is not from this cluster"))
+            }
+            (Knock::Daemon(_), socket) => {
                 let (stream, node) = link::accept(&self.identity, socket).await?;
                 drop(permit);
                 self.serve_peer(node, stream).await

@@ -70,7 +70,7 @@ pub struct Settings {
 impl Settings {
     /// Takes from the file whatever these flags leave open.
     pub(crate) fn with_file(self) -> Result<Settings> {
-        let path = self.config.as_deref().unwrap_or(Path::new(DEFAULT_FILE));
+        let path = self.file();
         let text = match std::fs::read_to_string(path) {
             Err(error) if error.kind() == ErrorKind::NotFound && self.config.is_none() => String::new(),
             text => text.with_context(|| format!("reading {}", path.display()))?,
@@ -107,6 +107,10 @@ impl Settings {
             cpu = cpu.with_only(features);
         }
         (cpu.clone(), cpu.shown(baseline))
+    }
+
+    pub(crate) fn file(&self) -> &Path {
+        self.config.as_deref().unwrap_or(Path::new(DEFAULT_FILE))
     }
 
     pub(crate) fn port(&self) -> u16 {

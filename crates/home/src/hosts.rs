@@ -153,6 +153,7 @@ impl Link {
             error = self.host.outbox.write(writer, || self.job.stamper.stamp()) => error,
         };
         tracing::debug!(%node, %error, "a link broke");
+        anyhow::ensure!(error.kind() != std::io::ErrorKind::PermissionDenied, "{node} has been revoked");
         bail!("the link to {node} broke")
     }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use roam_net::PORT;
-use roam_net::identity::Authority;
+use roam_net::enrolment::Authority;
 use roam_os::cgroup::format_cores;
 use roam_os::namespaces::{DetachedMount, make_read_only};
 use roam_protocol::NodeId;
@@ -32,12 +32,20 @@ pub fn install_binary(lab: &Lab) -> Result<()> {
     Ok(())
 }
 
+/// Founds the lab's cluster on `node`, which is thus where `roam invite` and `roam revoke` work.
+pub fn found_cluster(node: Node) -> Result<Authority> {
+    remove_folder(&node.path("etc"))?;
+    Authority::found(&NodeId(node.name()), node.path("etc"))
+}
+
 /// Makes a node's folders, identity and settings. An existing `/home` is kept.
 pub fn install_node(node: Node, authority: &Authority, manual: bool) -> Result<()> {
     make_folder(&node.path("home"), 0o777)?;
     make_folder(&node.path("etc"), 0o755)?;
     wipe(node)?;
-    authority.issue(&NodeId(node.name()), node.path("etc"))?;
+    if node.index != 0 {
+        authority.issue(&NodeId(node.name()), node.path("etc"))?;
+    }
     fs::write(node.path("etc/roam.toml"), settings(node, manual))?;
     Ok(fs::write(node.path("log"), "")?)
 }

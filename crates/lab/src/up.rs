@@ -6,7 +6,6 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use roam_net::identity::Authority;
 use roam_os::cgroup::Cgroup;
 
 use crate::lab::{Folder, Lab, Machine, Node, lock};
@@ -78,7 +77,8 @@ pub fn make_cgroup(node: Node) -> Result<()> {
 }
 
 fn start(lab: &Lab, manual: bool) -> Result<()> {
-    let (nodes, authority) = (lab.nodes(), Authority::new()?);
+    let nodes = lab.nodes();
+    let authority = files::found_cluster(nodes[0])?;
     files::install_binary(lab)?;
     parallel::for_each(&nodes, |node| files::install_node(node, &authority, manual))?;
     leave_running(lab.command().arg("switch").stdin(Stdio::null())).context("starting the switch")?;

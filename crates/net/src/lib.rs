@@ -1,7 +1,10 @@
 //! How roam's processes talk: mutual TLS between nodes, sealed datagrams for gossip, and unix sockets on one node.
 
 pub mod channel;
+pub mod charter;
+pub mod enrolment;
 pub mod frame;
+pub mod guarded;
 pub mod identity;
 pub mod link;
 pub mod local;

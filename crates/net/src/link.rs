@@ -1,19 +1,22 @@
 //! Connections between nodes. A node has one port, so a connection first knocks in the clear on the door of the
 //! daemon or of a job's runner. The daemon passes the latter on before TLS begins, and such links outlive it.
+//! Each knock has a tag that only those with business there can make. Anyone else is not even shown a certificate.
 
-use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
+use std::{fmt, io};
 
 use roam_protocol::{JobKey, NodeId, Peer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::charter::Fingerprint;
+use crate::guarded::Guarded;
 use crate::identity::{self, Identity};
 
 /// An authenticated, encrypted connection. It buffers, so flush after writing.
-pub type Stream = tokio_rustls::TlsStream<TcpStream>;
+pub type Stream = tokio_rustls::TlsStream<Guarded>;
 
 /// Raised whenever a message between nodes changes.
 const VERSION: u8 = 1;
@@ -36,22 +39,42 @@ pub enum Door {
     Runner(JobKey),
 }
 
-/// Names a job to anyone listening without giving away its key.
+/// Names a secret to anyone listening without giving it away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct JobTag([u8; TAG_BYTES]);
+pub struct Tag([u8; TAG_BYTES]);
 
-impl From<JobKey> for JobTag {
-    fn from(key: JobKey) -> Self {
-        let hash = blake3::derive_key("roam job tag", &key.0);
+pub type JobTag = Tag;
+
+impl Tag {
+    pub(crate) fn derive(purpose: &str, secret: &[u8]) -> Self {
+        let hash = blake3::derive_key(purpose, secret);
         Self(std::array::from_fn(|index| hash[index]))
+    }
+
+    /// What the members of this node's cluster knock on each other's daemons with.
+    pub fn of_cluster(identity: &Identity) -> Self {
+        Self::derive("roam cluster tag", identity.register.current().first_key())
     }
 }
 
-/// A [`Door`] as the daemon reads it from the wire.
+impl From<JobKey> for Tag {
+    fn from(key: JobKey) -> Self {
+        Self::derive("roam job tag", &key.0)
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+/// What a connection asks for, as the daemon reads it from the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Knock {
-    Daemon,
+    Daemon(Tag),
     Runner(JobTag),
+    Invitation(Tag),
 }
 
 /// Connects to `peer`, which must prove that it is the node named.
@@ -75,12 +98,22 @@ async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<S
     let socket = if peer.address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     tune(&socket)?;
     let mut tcp = socket.connect(peer.address).await?;
-    let (kind, tag) = match door {
-        Door::Daemon => (0, [0; TAG_BYTES]),
-        Door::Runner(key) => (1, JobTag::from(key).0),
+    let asked = match door {
+        Door::Daemon => Knock::Daemon(Tag::of_cluster(identity)),
+        Door::Runner(key) => Knock::Runner(key.into()),
     };
-    tcp.write_all(&[&MAGIC[..], &[VERSION, kind], &tag].concat()).await?;
-    Ok(TlsConnector::from(identity.client.clone()).connect(name, tcp).await?.into())
+    knock(&mut tcp, asked).await?;
+    let socket = Guarded::new(tcp, identity.register.clone());
+    Ok(identify(TlsConnector::from(identity.client.clone()).connect(name, socket).await?.into())?.0)
+}
+
+pub(crate) async fn knock(tcp: &mut TcpStream, knock: Knock) -> io::Result<()> {
+    let (kind, Tag(tag)) = match knock {
+        Knock::Daemon(tag) => (0, tag),
+        Knock::Runner(tag) => (1, tag),
+        Knock::Invitation(tag) => (2, tag),
+    };
+    tcp.write_all(&[&MAGIC[..], &[VERSION, kind], &tag].concat()).await
 }
 
 /// Reads the preamble of a new connection, and not a byte more.
@@ -90,8 +123,9 @@ pub async fn read_knock(mut tcp: TcpStream) -> io::Result<(Knock, OwnedFd)> {
     let [m0, m1, m2, m3, version, kind, tag @ ..] = preamble;
     let refuse = |reason: String| Err(io::Error::new(io::ErrorKind::InvalidData, reason));
     let knock = match (&[m0, m1, m2, m3], version, kind) {
-        (MAGIC, VERSION, 0) => Knock::Daemon,
-        (MAGIC, VERSION, 1) => Knock::Runner(JobTag(tag)),
+        (MAGIC, VERSION, 0) => Knock::Daemon(Tag(tag)),
+        (MAGIC, VERSION, 1) => Knock::Runner(Tag(tag)),
+        (MAGIC, VERSION, 2) => Knock::Invitation(Tag(tag)),
         (MAGIC, ..) => return refuse(format!("the peer speaks version {version}, and this node {VERSION}")),
         _ => return refuse("the peer is not roam".to_owned()),
     };
@@ -100,13 +134,25 @@ pub async fn read_knock(mut tcp: TcpStream) -> io::Result<(Knock, OwnedFd)> {
 
 /// Completes a connection whose preamble has been read, and says which node is at the other end.
 pub async fn accept(identity: &Identity, socket: OwnedFd) -> io::Result<(Stream, NodeId)> {
+    let socket = Guarded::new(adopt(socket)?, identity.register.clone());
+    identify(in_time(TlsAcceptor::from(identity.server.clone()).accept(socket)).await?.into())
+}
+
+pub(crate) fn adopt(socket: OwnedFd) -> io::Result<TcpStream> {
     tune(&socket)?;
     let tcp = std::net::TcpStream::from(socket);
     tcp.set_nonblocking(true)?;
-    let stream = in_time(TlsAcceptor::from(identity.server.clone()).accept(TcpStream::from_std(tcp)?)).await?;
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let node = identity::named_in(certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?)?;
-    Ok((stream.into(), node))
+    TcpStream::from_std(tcp)
+}
+
+/// Says whom a finished handshake was with, and ties the link to that node's membership.
+fn identify(mut stream: Stream) -> io::Result<(Stream, NodeId)> {
+    let (socket, tls) = stream.get_mut();
+    let certificate = tls.peer_certificates().and_then(<[_]>::first);
+    let certificate = certificate.ok_or_else(|| io::Error::other("the peer showed no certificate"))?;
+    let node = identity::named_in(certificate)?;
+    socket.watch(Fingerprint::of(certificate))?;
+    Ok((stream, node))
 }
 
 fn tune(socket: &impl AsFd) -> io::Result<()> {
@@ -115,12 +161,12 @@ fn tune(socket: &impl AsFd) -> io::Result<()> {
     roam_os::tcp::cap_retransmit_timeout(socket.as_fd(), RETRANSMIT_CAP)
 }
 
-fn hung_up(error: &io::Error) -> bool {
+pub(crate) fn hung_up(error: &io::Error) -> bool {
     use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
 }
 
-async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+pub(crate) async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     let late = || io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {HANDSHAKE_TIMEOUT:?}"));
     tokio::time::timeout(HANDSHAKE_TIMEOUT, step).await.map_err(|_| late())?
 }

@@ -1,41 +1,192 @@
-//! Datagrams that only the cluster's members can read or make, under the key that they share.
+//! Datagrams that only the cluster's members can read or make, and that count once.
+//!
+//! Clocks may be hours apart, so freshness does not come from them. Each run of a daemon draws a random name. A datagram
+//! names the run that it is for, which rules out other nodes and later runs, and has a number, which that run accepts
+//! once. A sender that has the wrong name is told the right one, and sends again under the same number.
 
-use std::path::Path;
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+use roam_protocol::Peer;
+use serde::{Deserialize, Serialize};
 
-use crate::identity::GOSSIP_KEY_FILE;
+use crate::charter::Register;
+use crate::identity::Identity;
 
-pub const KEY_BYTES: usize = 32;
-/// Long enough to be drawn at random by every node for the life of the key.
+/// Long enough to be drawn at random by every node for the life of a key.
 const NONCE_BYTES: usize = 24;
 const TAG_BYTES: usize = 16;
+const ENVELOPE_BYTES: usize = 29;
 /// What sealing adds to a datagram.
-pub const OVERHEAD_BYTES: usize = NONCE_BYTES + TAG_BYTES;
+pub const OVERHEAD_BYTES: usize = ENVELOPE_BYTES + TAG_BYTES + NONCE_BYTES + size_of::<u16>();
+/// The datagrams that can still be sent again: so many, for so long.
+const RECENT_LIMIT: usize = 256;
+const RECENT_LIFE: Duration = Duration::from_secs(2);
+/// How many other runs are remembered.
+const RUN_LIMIT: usize = 16_384;
 
-pub struct Seal(XChaCha20Poly1305);
+type Run = [u8; 8];
+
+#[derive(Serialize, Deserialize)]
+enum Envelope<'a> {
+    Letter {
+        from: Run,
+        to: Run,
+        number: u64,
+        contents: &'a [u8],
+    },
+    /// Run `from` did not take that letter of run `to`, because it was addressed to another.
+    Returned {
+        from: Run,
+        to: Run,
+        number: u64,
+    },
+    /// This node has a later charter than the one under which the datagram is sealed.
+    Outdated(Peer),
+}
+
+/// What a datagram comes to.
+#[derive(Debug, PartialEq)]
+pub enum Opened {
+    Contents(Vec<u8>),
+    /// A datagram of the seal's own, to be sent.
+    Answer(SocketAddr, Vec<u8>),
+    /// That node claims to have a later charter.
+    Outdated(Peer),
+    /// It is forged, damaged, replayed, or from a later edition.
+    Nothing,
+}
+
+pub struct Seal {
+    register: Arc<Register>,
+    run: Run,
+    last_number: u64,
+    recent: VecDeque<Sent>,
+    runs: HashMap<SocketAddr, Run>,
+    seen: HashMap<Run, Window>,
+}
+
+struct Sent {
+    at: Duration,
+    to: SocketAddr,
+    number: u64,
+    contents: Vec<u8>,
+}
 
 impl Seal {
-    /// Reads the key from the folder of a node's identity.
-    pub fn load(folder: &Path) -> Result<Self> {
-        let path = folder.join(GOSSIP_KEY_FILE);
-        let key = std::fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
-        let cipher = XChaCha20Poly1305::new_from_slice(&key);
-        cipher.map(Self).map_err(|_| anyhow!("{} does not hold a key of {KEY_BYTES} bytes", path.display()))
+    pub fn new(identity: &Identity) -> Self {
+        let (recent, runs, seen) = Default::default();
+        Self { register: identity.register.clone(), run: crate::random_bytes(), last_number: 0, recent, runs, seen }
     }
 
-    pub fn close(&self, plain: &[u8]) -> Vec<u8> {
-        let nonce: [u8; NONCE_BYTES] = crate::random_bytes();
-        let mut sealed = self.0.encrypt(&nonce.into(), plain).expect("a datagram is far below the cipher's limit");
-        sealed.extend(nonce);
+    pub fn close(&mut self, now: Duration, to: SocketAddr, contents: Vec<u8>) -> Vec<u8> {
+        self.last_number += 1;
+        let sent = Sent { at: now, to, number: self.last_number, contents };
+        let sealed = self.letter(&sent);
+        while self.recent.len() >= RECENT_LIMIT || self.recent.front().is_some_and(|old| now > old.at + RECENT_LIFE) {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(sent);
         sealed
     }
 
-    /// The contents, unless the datagram was altered or is not from this cluster.
-    pub fn open(&self, sealed: &[u8]) -> Option<Vec<u8>> {
-        let (secret, nonce) = sealed.split_last_chunk::<NONCE_BYTES>()?;
-        self.0.decrypt(nonce.into(), secret).ok()
+    /// `own` is this node, for a sender that needs its charter.
+    pub fn open(&mut self, now: Duration, source: SocketAddr, sealed: &[u8], own: &Peer) -> Opened {
+        let Some((edition, plain)) = self.decrypt(sealed) else { return Opened::Nothing };
+        let is_current = edition == self.register.current().edition();
+        match postcard::from_bytes(&plain) {
+            // The sender is behind or revoked. It is told so, and nothing that it says counts.
+            Ok(Envelope::Letter { .. }) if !is_current => {
+                Opened::Answer(source, self.encrypt(edition, &Envelope::Outdated(own.clone())))
+            }
+            _ if !is_current => Opened::Nothing,
+            Ok(Envelope::Letter { from, to, number, .. }) if to != self.run => {
+                Opened::Answer(source, self.encrypt(edition, &Envelope::Returned { from: self.run, to: from, number }))
+            }
+            Ok(Envelope::Letter { from, number, contents, .. }) if self.is_first_sight(from, number) => {
+                self.learn(source, from);
+                Opened::Contents(contents.to_vec())
+            }
+            Ok(Envelope::Returned { from, to, number }) if to == self.run => {
+                let at = self.recent.iter().position(|sent| sent.number == number && now <= sent.at + RECENT_LIFE);
+                let Some(sent) = at.and_then(|at| self.recent.remove(at)) else { return Opened::Nothing };
+                self.learn(sent.to, from);
+                Opened::Answer(sent.to, self.letter(&sent))
+            }
+            Ok(Envelope::Outdated(peer)) => Opened::Outdated(peer),
+            _ => Opened::Nothing,
+        }
+    }
+
+    /// Tells a node that has an earlier `edition` of the charter that `own` has a later one.
+    pub fn announce(&self, edition: u16, own: &Peer) -> Vec<u8> {
+        self.encrypt(edition, &Envelope::Outdated(own.clone()))
+    }
+
+    fn letter(&self, sent: &Sent) -> Vec<u8> {
+        let to = self.runs.get(&sent.to).copied().unwrap_or_default();
+        let letter = Envelope::Letter { from: self.run, to, number: sent.number, contents: &sent.contents };
+        self.encrypt(self.register.current().edition(), &letter)
+    }
+
+    fn learn(&mut self, address: SocketAddr, run: Run) {
+        if self.runs.len() >= RUN_LIMIT {
+            self.runs.clear();
+        }
+        self.runs.insert(address, run);
+    }
+
+    fn is_first_sight(&mut self, from: Run, number: u64) -> bool {
+        if self.seen.len() >= RUN_LIMIT {
+            // Under a new name, nothing that is forgotten here can be replayed.
+            self.run = crate::random_bytes();
+            self.seen.clear();
+            return false;
+        }
+        self.seen.entry(from).or_default().admit(number)
+    }
+
+    fn encrypt(&self, edition: u16, envelope: &Envelope) -> Vec<u8> {
+        let nonce: [u8; NONCE_BYTES] = crate::random_bytes();
+        let plain = postcard::to_stdvec(envelope).expect("an envelope is plain data");
+        let cipher = self.cipher(edition).expect("the charter has the key of every edition so far");
+        let mut sealed = cipher.encrypt(&nonce.into(), &*plain).expect("a datagram is far below the cipher's limit");
+        sealed.extend(nonce.into_iter().chain(edition.to_le_bytes()));
+        sealed
+    }
+
+    fn decrypt(&self, sealed: &[u8]) -> Option<(u16, Vec<u8>)> {
+        let (rest, edition) = sealed.split_last_chunk()?;
+        let ((secret, nonce), edition) = (rest.split_last_chunk::<NONCE_BYTES>()?, u16::from_le_bytes(*edition));
+        Some((edition, self.cipher(edition)?.decrypt(nonce.into(), secret).ok()?))
+    }
+
+    fn cipher(&self, edition: u16) -> Option<XChaCha20Poly1305> {
+        self.register.current().key(edition).map(|key| XChaCha20Poly1305::new(key.into()))
+    }
+}
+
+/// Which of a sender's latest numbers have been seen. An earlier one counts as seen.
+#[derive(Default)]
+struct Window {
+    highest: u64,
+    /// Bit `n` stands for `highest - n`.
+    seen: u128,
+}
+
+impl Window {
+    fn admit(&mut self, number: u64) -> bool {
+        let distance = u32::try_from(number.abs_diff(self.highest)).unwrap_or(u32::MAX);
+        if number > self.highest {
+            (self.highest, self.seen) = (number, self.seen.unbounded_shl(distance) | 1);
+            return true;
+        }
+        let bit = 1u128.unbounded_shl(distance) & !self.seen;
+        self.seen |= bit;
+        bit != 0
     }
 }

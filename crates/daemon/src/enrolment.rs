@@ -1,0 +1,155 @@
+//! `roam init`, `invite`, `join` and `revoke`. They work on this node's files, in which the daemon finds the changes.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use roam_net::enrolment::{self, Authority, Token};
+use roam_protocol::NodeId;
+
+use crate::Settings;
+
+/// A token names this many of the machine's addresses at most.
+const ADDRESS_LIMIT: usize = 4;
+
+#[derive(clap::Subcommand)]
+pub enum Enrolment {
+    /// Found a cluster, with this machine as its first node
+    Init {
+        #[command(flatten)]
+        newcomer: Newcomer,
+    },
+    /// Print a token with which one other machine can join. Run this where `roam init` was run
+    Invite {
+        /// How long the token lasts, like 90s, 15m or 2h
+        #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+        expires: Duration,
+        /// Where the other machine can reach this one [default: this machine's addresses]
+        #[arg(long, value_name = "HOST[:PORT]")]
+        address: Option<String>,
+        #[command(flatten)]
+        files: Files,
+    },
+    /// Make this machine a node of the cluster that gave out the token
+    Join {
+        /// What `roam invite` printed, or - to read it from standard input
+        token: String,
+        #[command(flatten)]
+        newcomer: Newcomer,
+    },
+    /// Shut a node out of the cluster, at the cost of the processes on it. Run this where `roam init` was run
+    Revoke {
+        node: String,
+        #[command(flatten)]
+        files: Files,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Newcomer {
+    /// This node's name [default: the one in the settings, or the host name]
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    files: Files,
+}
+
+#[derive(clap::Args)]
+pub struct Files {
+    /// The daemon's file of settings [default: /etc/roam/roam.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The folder with this node's certificate and keys [default: /etc/roam]
+    #[arg(long, value_name = "FOLDER")]
+    identity: Option<PathBuf>,
+}
+
+impl Enrolment {
+    pub fn run(self) -> Result<()> {
+        ensure!(rustix::process::geteuid().is_root(), "only root can change who is in the cluster; use sudo");
+        match self {
+            Self::Init { newcomer } => {
+                let (node, settings) = newcomer.resolve()?;
+                Authority::found(&node, settings.identity())?;
+                println!("{node} has founded a cluster. Start `roam daemon`, then `roam invite` each other machine.");
+            }
+            Self::Invite { expires, address, files } => {
+                let settings = files.settings()?;
+                println!("{}", Authority::open(&settings.identity())?.invite(addresses(address, &settings)?, expires)?);
+                let expires = humantime::format_duration(expires);
+                eprintln!("Within {expires}, run `roam join` with this token on one other machine.");
+            }
+            Self::Join { token, newcomer } => {
+                let token = if token == "-" { std::io::read_to_string(std::io::stdin())? } else { token };
+                let (token, (node, settings)): (Token, _) = (token.parse()?, newcomer.resolve()?);
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                let seeds = runtime.block_on(enrolment::join(&token, &node, &settings.identity()))?;
+                keep_seeds(&settings, &seeds)?;
+                println!("{node} has joined the cluster. Start `roam daemon`, or restart it if it is running.");
+            }
+            Self::Revoke { node, files } => {
+                Authority::open(&files.settings()?.identity())?.revoke(&NodeId(node.clone()))?;
+                println!("{node} is revoked. This node's daemon tells the others, and they tell those that are off.");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Files {
+    fn settings(self) -> Result<Settings> {
+        let flags = Settings { config: self.config, identity: self.identity, ..Settings::default() };
+        if flags.file().exists() { flags.with_file() } else { Ok(flags) }
+    }
+}
+
+impl Newcomer {
+    fn resolve(self) -> Result<(NodeId, Settings)> {
+        let settings = self.files.settings()?;
+        if let (Some(given), Some(set)) = (&self.name, &settings.name) {
+            ensure!(
+                given == set,
+                "{} calls this node {set}; change that, or leave out --name",
+                settings.file().display()
+            );
+        }
+        let host_name = || {
+            let name = rustix::system::uname().nodename().to_string_lossy().to_lowercase();
+            name.split('.').next().unwrap_or_default().to_owned()
+        };
+        Ok((NodeId(self.name.or(settings.name.clone()).unwrap_or_else(host_name)), settings))
+    }
+}
+
+fn addresses(given: Option<String>, settings: &Settings) -> Result<Vec<String>> {
+    let with_port = |ip| SocketAddr::new(ip, settings.port()).to_string();
+    match (given, settings.address) {
+        (Some(given), _) => Ok(vec![match given.parse() {
+            Ok(ip) => with_port(ip),
+            Err(_) if given.contains(':') => given,
+            Err(_) => format!("{given}:{}", settings.port()),
+        }]),
+        (None, Some(ip)) => Ok(vec![with_port(ip)]),
+        (None, None) => {
+            let interfaces = if_addrs::get_if_addrs().context("listing this machine's addresses; give --address")?;
+            let outward = interfaces.iter().map(if_addrs::Interface::ip).filter(|ip| ip.is_ipv4() && !ip.is_loopback());
+            let outward: Vec<_> = outward.take(ADDRESS_LIMIT).map(with_port).collect();
+            Ok(if outward.is_empty() { vec![with_port(Ipv4Addr::LOCALHOST.into())] } else { outward })
+        }
+    }
+}
+
+/// An administrator's own choice of peers stays.
+fn keep_seeds(settings: &Settings, seeds: &[String]) -> Result<()> {
+    let (path, line) = (settings.file(), format!("peers = {}\n", serde_json::to_string(seeds)?));
+    let text = fs::read_to_string(path).unwrap_or_default();
+    let sets_peers = |line: &&str| line.split('=').next().is_some_and(|key| key.trim() == "peers");
+    if settings.peers.is_empty() {
+        let rest: String = text.lines().filter(|line| !sets_peers(line)).flat_map(|line| [line, "\n"]).collect();
+        let written = fs::create_dir_all(path.parent().unwrap_or(path)).and_then(|()| fs::write(path, rest + &line));
+        written.with_context(|| format!("the node has joined, but {} needs the line {line}", path.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! The socket under every link. It fails from the moment that the node at its other end is revoked, so nothing that
+//! uses a link has to think of revocation.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::charter::{Fingerprint, Register};
+
+pub struct Guarded {
+    pub tcp: TcpStream,
+    register: Arc<Register>,
+    /// Unknown until the handshake is over.
+    peer: Option<Fingerprint>,
+    /// The latest edition of the charter that was found not to bar the peer.
+    cleared: u16,
+}
+
+impl Guarded {
+    pub(crate) fn new(tcp: TcpStream, register: Arc<Register>) -> Self {
+        Self { tcp, register, peer: None, cleared: 0 }
+    }
+
+    pub(crate) fn watch(&mut self, peer: Fingerprint) -> io::Result<()> {
+        self.peer = Some(peer);
+        self.socket().map(drop)
+    }
+
+    fn socket(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if let Some(peer) = self.peer {
+            let charter = self.register.current();
+            if charter.edition() != self.cleared && charter.bars(peer) {
+                return Err(io::Error::new(io::ErrorKind::PermissionDenied, "that node has been revoked"));
+            }
+            self.cleared = charter.edition();
+        }
+        Ok(Pin::new(&mut self.tcp))
+    }
+}
+
+impl AsyncRead for Guarded {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.socket()?.poll_read(context, into)
+    }
+}
+
+impl AsyncWrite for Guarded {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.socket()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        pieces: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.socket()?.poll_write_vectored(context, pieces)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.tcp.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,77 @@
+//! Who gets a link, and for how long.
+
+use std::io::{self, ErrorKind};
+
+use roam_net::identity::Identity;
+use roam_net::link::{self, Door, JobTag, Knock, Stream};
+use roam_net::{charter::SignedCharter, frame};
+use roam_protocol::{JobKey, NodeId, Peer};
+use tokio::net::TcpListener;
+
+use crate::{Cluster, name};
+
+const KEY: JobKey = JobKey([7; 16]);
+
+/// Both ends, and whom the server takes the client for, when the client means to reach the node `wanted`.
+async fn meet(client: &Identity, server: &Identity, wanted: &str) -> io::Result<(Stream, (Stream, NodeId))> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let peer = Peer { node: name(wanted), address: listener.local_addr()? };
+    let accept = async {
+        let (knock, socket) = link::read_knock(listener.accept().await?.0).await?;
+        assert_eq!(knock, Knock::Runner(JobTag::from(KEY)));
+        link::accept(server, socket).await
+    };
+    tokio::try_join!(link::dial(client, &peer, Door::Runner(KEY)), accept)
+}
+
+#[tokio::test]
+async fn both_ends_of_a_link_must_be_who_they_say() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let (n0, n1, impostor) = (&ours.first, ours.member("n1"), theirs.member("n1"));
+    assert_eq!(meet(n0, &n1, "n1").await.unwrap().1.1, name("n0"));
+    assert!(meet(n0, &n1, "n2").await.is_err());
+    assert!(meet(n0, &impostor, "n1").await.is_err());
+    assert!(meet(&impostor, n0, "n0").await.is_err());
+}
+
+#[tokio::test]
+async fn a_revoked_node_loses_its_links_and_gets_no_more_though_its_name_is_given_to_another() {
+    let cluster = Cluster::new();
+    let (n0, revoked) = (&cluster.first, cluster.member("n1"));
+    let (mut far, (mut near, _)) = meet(&revoked, n0, "n0").await.unwrap();
+    frame::write(&mut far, &1u8).await.unwrap();
+    assert_eq!(frame::read::<u8>(&mut near, 1).await.unwrap(), 1);
+
+    cluster.revoke("n1");
+    frame::write(&mut far, &2u8).await.unwrap();
+    assert_eq!(frame::read::<u8>(&mut near, 1).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
+    assert_eq!(frame::write(&mut near, &3u8).await.unwrap_err().kind(), ErrorKind::PermissionDenied);
+
+    let successor = cluster.member("n1");
+    assert!(meet(&successor, n0, "n0").await.is_ok());
+    assert!(meet(&revoked, n0, "n0").await.is_err());
+    assert!(meet(n0, &revoked, "n1").await.is_err());
+}
+
+#[test]
+fn only_a_later_charter_of_the_clusters_own_authority_is_taken_up() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let (n1, old) = (ours.member("n1"), ours.first.register().signed());
+    for cluster in [&ours, &theirs] {
+        cluster.member("n2");
+        cluster.revoke("n2");
+    }
+    assert!(n1.register().adopt(theirs.first.register().signed()).is_err());
+    let genuine = postcard::to_stdvec(&ours.first.register().signed()).unwrap();
+    for at in 0..genuine.len() {
+        let mut altered = genuine.clone();
+        altered[at] ^= 1;
+        assert!(!postcard::from_bytes::<SignedCharter>(&altered).is_ok_and(|it| n1.register().adopt(it).is_ok()));
+    }
+    assert_eq!(n1.register().current().edition(), 0);
+
+    n1.register().adopt(ours.first.register().signed()).unwrap();
+    n1.register().adopt(old).unwrap();
+    let restarted = Identity::load(&ours.folder_of("n1")).unwrap();
+    assert_eq!([n1, restarted].map(|identity| identity.register().current().edition()), [1, 1]);
+}
