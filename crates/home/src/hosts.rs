@@ -159,7 +159,11 @@ impl Link {
 
     async fn dial(&self) -> anyhow::Result<Stream> {
         let mut stream = link::dial(&self.job.identity, &self.host.peer, Door::Runner(self.job.spec.key)).await?;
-        frame::write(&mut stream, &Purpose::Link { cpu: self.job.spec.node.shown.clone() }).await?;
+        frame::write(
+            &mut stream,
+            &Purpose::Link { number: self.job.next_number(), cpu: self.job.spec.node.shown.clone() },
+        )
+        .await?;
         let welcome = frame::read::<Result<Class, String>>(&mut stream, WELCOME_LIMIT_BYTES).await?;
         let features = welcome.map_err(|reason| anyhow!(reason))?.features;
         self.host.is_weaker.set(!features.includes(self.job.spec.node.cpu.class().features));

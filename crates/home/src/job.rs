@@ -134,7 +134,7 @@ impl Job {
         self.daemon.send(FromKeeper::Event(Event { time, kind, job: self.spec.job, pid, from, to, reason }));
     }
 
-    fn next_number(&self) -> u64 {
+    pub fn next_number(&self) -> u64 {
         self.last_number.update(|last| last + 1);
         self.last_number.get()
     }

@@ -23,16 +23,39 @@ impl Clock {
         Ok((Self { home: RefCell::default(), page }, descriptor))
     }
 
-    /// Each word is a valid bound by itself, so readers need no lock.
     pub fn observe(&self, stamp: &Stamp) {
         let mut home = self.home.borrow_mut();
         if Bug::NoClockFloor.is_planted() {
             *home = HomeClock::default();
         }
         home.observe(stamp, host_ns());
+        self.publish(&home);
+    }
+
+    pub fn not_before(&self, readings: &Stamp) {
+        self.home.borrow_mut().not_before(readings);
+        self.publish(&self.home.borrow());
+    }
+
+    /// The last stamp came with the answer to a request that was made at this time on the boot clock.
+    pub fn rein_in(&self, asked_ns: u64) {
+        let host_ns = host_ns();
+        // The request must not seem younger than it is, and the kernel may slew the boot clock by a tenth.
+        let ago_ns = now_ns(libc::CLOCK_BOOTTIME).saturating_sub(asked_ns);
+        self.home.borrow_mut().rein_in(host_ns.saturating_sub(ago_ns + ago_ns / 8), host_ns);
+        self.publish(&self.home.borrow());
+    }
+
+    pub fn set_unread(&self, is_unread: bool) {
+        self.home.borrow_mut().set_unread(is_unread, host_ns());
+    }
+
+    /// Readers need no lock. They take the time, the offset and the floor, in that order, so one that finds a lowered
+    /// offset finds its floor too.
+    fn publish(&self, home: &HomeClock) {
         for (clock, line) in home.lines() {
-            self.page.word(clock as u64 * LINE).store(line.offset_ns as u64, Release);
             self.page.word(clock as u64 * LINE + 8).store(line.floor_ns, Release);
+            self.page.word(clock as u64 * LINE).store(line.offset_ns as u64, Release);
         }
     }
 

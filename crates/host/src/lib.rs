@@ -15,7 +15,7 @@ mod sandbox;
 mod session;
 mod title;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::os::fd::OwnedFd;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -47,6 +47,7 @@ struct Runner {
     carrier: Carrier,
     ports: Arc<Ports>,
     session: RefCell<Weak<Session>>,
+    newest_link: Cell<u64>,
 }
 
 /// Serves the job's keeper, and returns some time after it has gone.
@@ -57,7 +58,8 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
         let (carrier, ports, session) = (Carrier::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
-        let runner = Rc::new(Runner { spec, daemon, tracer, identity, carrier, ports, session });
+        let runner =
+            Rc::new(Runner { spec, daemon, tracer, identity, carrier, ports, session, newest_link: Cell::new(0) });
         let serve = async {
             let mut needed = Instant::now();
             while needed.elapsed() < LINGER {
@@ -89,9 +91,10 @@ impl Runner {
             let (mut stream, peer) = link::accept(&self.identity, socket).await?;
             match tokio::time::timeout(GREETING_PATIENCE, frame::read(&mut stream, GREETING_LIMIT_BYTES)).await?? {
                 Purpose::Pages => self.carrier.serve(stream, peer, self.ports.clone()),
-                Purpose::Link { cpu } => {
+                Purpose::Link { number, cpu } => {
                     ensure!(peer == self.spec.home, "{peer} is not the job's home");
-                    Session::serve(&self, stream, cpu).await?;
+                    roam_faults::point("greeted", roam_protocol::Pid(0)).await;
+                    Session::serve(&self, stream, number, cpu).await?;
                 }
             }
             Ok(())

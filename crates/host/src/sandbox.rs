@@ -211,6 +211,12 @@ impl Sandbox {
     }
 }
 
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        self.destroy();
+    }
+}
+
 /// Takes the nursery from its exec to an address space with only the stub, and puts the filter on it.
 async fn furnish(nursery: &Tracee, faults_cpuid: bool) -> anyhow::Result<Listener> {
     const SA_RESTORER: u64 = 0x0400_0000;

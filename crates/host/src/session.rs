@@ -40,7 +40,10 @@ pub struct Session {
 
 impl Session {
     /// Returns when the link is over, and with it every body.
-    pub async fn serve(runner: &Rc<Runner>, mut stream: Stream, cpu: Cpu) -> anyhow::Result<()> {
+    pub async fn serve(runner: &Rc<Runner>, mut stream: Stream, number: u64, cpu: Cpu) -> anyhow::Result<()> {
+        runner.newest_link.update(|newest| newest.max(number));
+        let check_newest = || (runner.newest_link.get() == number).then_some(()).context("home has given this link up");
+        check_newest()?;
         // Home links anew only after it has declared everything on the old link lost.
         runner.session.take().upgrade().inspect(|old| old.replaced.notify_one());
         let session = Self::open(runner, cpu).await;
@@ -50,6 +53,7 @@ impl Session {
         )
         .await?;
         let session = session?;
+        check_newest()?;
         runner.session.replace(Rc::downgrade(&session));
         let (reader, writer) = tokio::io::split(stream);
         let inbox = Inbox(session.clone());
@@ -121,6 +125,7 @@ impl Session {
     fn check_lease(&self) {
         let lapsed = !self.lease.get().holds(lease_now_ns());
         if self.lapsed.replace(lapsed) != lapsed {
+            self.clock.set_unread(lapsed);
             self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
         }
     }
@@ -145,6 +150,7 @@ impl Recipient for Inbox {
         let session = &self.0;
         match message {
             ToHost::Renewed { asked_ns } => {
+                session.clock.rein_in(asked_ns);
                 let mut lease = session.lease.get();
                 lease.renewed(asked_ns.min(lease_now_ns()));
                 session.lease.set(lease);

@@ -158,6 +158,9 @@ fn identify(mut stream: Stream) -> io::Result<(Stream, NodeId)> {
 fn tune(socket: &impl AsFd) -> io::Result<()> {
     rustix::net::sockopt::set_tcp_nodelay(socket, true)?;
     roam_os::tcp::limit_unsent(socket.as_fd(), UNSENT_LIMIT_BYTES)?;
+    // With the cap, TCP would give up after 15 s of silence. That is for the lease to decide.
+    let patience_ms = (roam_protocol::lease::ABANDON_AFTER_NS / 1_000_000) as u32;
+    rustix::net::sockopt::set_tcp_user_timeout(socket, patience_ms)?;
     roam_os::tcp::cap_retransmit_timeout(socket.as_fd(), RETRANSMIT_CAP)
 }
 

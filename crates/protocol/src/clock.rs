@@ -4,6 +4,9 @@
 //! least as fast as the host's raw clock, less a margin for drift. Each stamp thus gives a line under the true clock,
 //! and the highest line so far is what programs read. It is never ahead of home, never behind a message that the
 //! program could have learnt from, and it only rises.
+//!
+//! The exception is a home that is suspended: its clocks stand still, and the line runs away from them. Once an answer
+//! proves that, readings wait at the highest that a program can have seen, until home has caught up.
 
 use libc::{
     CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_COARSE, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME,
@@ -26,6 +29,10 @@ pub const CLOCKS: [i32; 7] = [
 
 /// A coarse clock is usually within one tick of its fine one, but a stalled timekeeper is only replaced after five.
 const COARSE_LAG_TICKS: u64 = 6;
+/// A smaller lead is left to the margin for drift, which wears it away within seconds.
+const RUNAWAY_NS: u64 = 5_000_000;
+/// The time that a runner may take to publish a new line, or to park its bodies.
+const GRACE_NS: u64 = 500_000_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stamp {
@@ -52,18 +59,28 @@ pub struct Line {
     pub floor_ns: u64,
 }
 
+impl Line {
+    fn rising_ns(self, host_ns: u64) -> u64 {
+        slowed(host_ns).saturating_add_signed(self.offset_ns)
+    }
+}
+
 #[derive(Default)]
 pub struct HomeClock {
     lines: [Line; 7],
     latest: Option<Stamp>,
     last_cycles: u64,
+    /// The lines that the last stamp gave by itself.
+    fresh: [Line; 7],
+    /// No body has run since this time on the host's clock.
+    unread_since_ns: Option<u64>,
 }
 
 impl HomeClock {
     /// Takes in a stamp that was made no later than `host_ns` on the host's raw clock.
     pub fn observe(&mut self, stamp: &Stamp, host_ns: u64) {
         let steps = self.latest.as_ref().map(|latest| latest.wall_steps);
-        for (line, clock) in self.lines.iter_mut().zip(CLOCKS) {
+        for ((line, fresh), clock) in self.lines.iter_mut().zip(&mut self.fresh).zip(CLOCKS) {
             let lag_ns = stamp.tick_ns.saturating_mul(COARSE_LAG_TICKS);
             let start_ns = match clock {
                 CLOCK_REALTIME_COARSE => stamp.reading_ns(CLOCK_REALTIME).wrapping_sub(lag_ns),
@@ -72,7 +89,8 @@ impl HomeClock {
             };
             let new =
                 Line { offset_ns: start_ns.wrapping_sub(slowed(host_ns)) as i64, floor_ns: stamp.reading_ns(clock) };
-            let is_wall = matches!(clock, CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_TAI);
+            *fresh = new;
+            let is_wall = is_wall(clock);
             match steps {
                 Some(steps) if is_wall && stamp.wall_steps < steps => {}
                 Some(steps) if !is_wall || stamp.wall_steps == steps => {
@@ -93,6 +111,30 @@ impl HomeClock {
         }
     }
 
+    /// Takes in the last readings of a process that arrives. Its last host may have run away, so they start no line.
+    pub fn not_before(&mut self, readings: &Stamp) {
+        let is_same_wall = self.latest.as_ref().is_none_or(|latest| latest.wall_steps == readings.wall_steps);
+        for (line, clock) in self.lines.iter_mut().zip(CLOCKS).filter(|(_, clock)| is_same_wall || !is_wall(*clock)) {
+            line.floor_ns = line.floor_ns.max(readings.reading_ns(clock));
+        }
+        self.last_cycles = self.last_cycles.max(readings.cycles);
+    }
+
+    /// The last stamp was made after `asked_ns` on the host's clock. A line that was above it even then has run away.
+    pub fn rein_in(&mut self, asked_ns: u64, host_ns: u64) {
+        let read_until_ns = self.unread_since_ns.unwrap_or(u64::MAX).min(host_ns + GRACE_NS);
+        for (line, fresh) in self.lines.iter_mut().zip(self.fresh) {
+            if line.rising_ns(asked_ns) > fresh.floor_ns.saturating_add(RUNAWAY_NS) {
+                *line = Line { floor_ns: line.rising_ns(read_until_ns).max(line.floor_ns), ..fresh };
+            }
+        }
+    }
+
+    /// Says that all bodies are being parked, or let go again.
+    pub fn set_unread(&mut self, is_unread: bool, host_ns: u64) {
+        self.unread_since_ns = is_unread.then_some(host_ns + GRACE_NS);
+    }
+
     pub fn lines(&self) -> impl Iterator<Item = (i32, Line)> {
         CLOCKS.into_iter().zip(self.lines)
     }
@@ -100,7 +142,7 @@ impl HomeClock {
     /// The same arithmetic as the stub's.
     pub fn read_ns(&self, clock: i32, host_ns: u64) -> Option<u64> {
         let line = self.lines[position(clock)?];
-        Some(slowed(host_ns).wrapping_add_signed(line.offset_ns).max(line.floor_ns))
+        Some(line.rising_ns(host_ns).max(line.floor_ns))
     }
 
     pub fn read_cycles(&mut self, host_ns: u64) -> u64 {
@@ -114,6 +156,7 @@ impl HomeClock {
 
     /// Readings that no program on this host has seen exceeded. They travel with a process that leaves.
     pub fn last_readings(&mut self, host_ns: u64) -> Stamp {
+        let host_ns = self.unread_since_ns.unwrap_or(u64::MAX).min(host_ns);
         let readings_ns = CLOCKS.map(|clock| self.read_ns(clock, host_ns).unwrap_or(0));
         Stamp { readings_ns, cycles: self.read_cycles(host_ns), ..self.latest.clone().unwrap_or_default() }
     }
@@ -126,6 +169,10 @@ pub fn host_span_ns(home_ns: u64) -> u64 {
 
 fn slowed(host_ns: u64) -> u64 {
     host_ns - (host_ns >> DRIFT_SHIFT)
+}
+
+fn is_wall(clock: i32) -> bool {
+    matches!(clock, CLOCK_REALTIME | CLOCK_REALTIME_COARSE | CLOCK_TAI)
 }
 
 fn position(clock: i32) -> Option<usize> {
@@ -156,6 +203,18 @@ mod tests {
                 last_ns = reading_ns;
             }
         }
+    }
+
+    #[test]
+    fn readings_wait_for_a_home_that_was_suspended() {
+        const SECOND_NS: u64 = 1_000_000_000;
+        let mut clock = HomeClock::default();
+        clock.observe(&stamp(100 * SECOND_NS, 0, 0), 0);
+        clock.set_unread(true, 5 * SECOND_NS);
+        clock.observe(&stamp(101 * SECOND_NS, 0, 0), 61 * SECOND_NS);
+        clock.rein_in(60 * SECOND_NS, 61 * SECOND_NS);
+        let read_s = |host_s: u64| clock.read_ns(CLOCK_MONOTONIC, host_s * SECOND_NS).unwrap() / SECOND_NS;
+        assert_eq!([61, 64, 71].map(read_s), [105, 105, 110]);
     }
 
     #[test]

@@ -11,17 +11,19 @@ pub trait Body {
 }
 
 /// Throughout, `None` stands for the process itself, at home.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Custody<B> {
     live: Option<B>,
     hand_off: Option<HandOff<B>>,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct HandOff<B> {
     next: Option<B>,
     stage: Stage,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Stage {
     Freezing,
     Copying,
@@ -89,7 +91,7 @@ impl<B: Body> Custody<B> {
 ///
 /// When a signal or a freeze reaches the runner, it withdraws the thread's unanswered call, to be made anew later. Both
 /// sides count these withdrawals, so a call that crossed one on the wire shows it, and never happens.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Turnstile {
     last_call: u64,
     withdrawals: u64,
@@ -100,6 +102,25 @@ impl Turnstile {
         let is_new = sequence > self.last_call;
         self.last_call = self.last_call.max(sequence);
         is_new && withdrawals == self.withdrawals
+    }
+
+    pub fn withdraw(&mut self) {
+        self.withdrawals += 1;
+    }
+}
+
+/// The runner's side of a [`Turnstile`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tickets {
+    last_call: u64,
+    withdrawals: u64,
+}
+
+impl Tickets {
+    /// The two numbers that the turnstile asks for.
+    pub fn next_call(&mut self) -> (u64, u64) {
+        self.last_call += 1;
+        (self.last_call, self.withdrawals)
     }
 
     pub fn withdraw(&mut self) {

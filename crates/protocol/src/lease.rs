@@ -13,7 +13,7 @@ pub const LOST_AFTER_NS: u64 = 7 * SECOND_NS;
 pub const ABANDON_AFTER_NS: u64 = 600 * SECOND_NS;
 
 /// The runner's side.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Lease {
     asked_ns: u64,
 }
@@ -38,7 +38,7 @@ impl Lease {
 }
 
 /// The keeper's side.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Vigil {
     silence_ns: u64,
     looked_ns: u64,

@@ -20,6 +20,8 @@ pub enum Purpose {
     /// With the CPU that the job is shown. Answered by a `Result<Class, String>`, which is the host's.
     /// Whatever an earlier link left on the host is destroyed.
     Link {
+        /// Rises from link to link, so that a greeting which was held up cannot replace a newer one.
+        number: u64,
         cpu: Cpu,
     },
     Pages,

@@ -33,7 +33,6 @@
     imul r9, r9, {line}
     lea rax, [rip + roam_stub_start + {clocks}]
     add r9, rax
-    mov r8, [r9]
     mov eax, {clock_gettime}
     mov edi, {raw_clock}
     lea rsi, [rsp - 40]
@@ -43,7 +42,7 @@
     mov rdx, rax
     shr rdx, {drift_shift}
     sub rax, rdx
-    add rax, r8
+    add rax, [r9]
     cmp rax, [r9 + 8]
     cmovb rax, [r9 + 8]
     xor edx, edx

@@ -156,7 +156,8 @@ impl Process {
     }
 
     async fn hand_off(&mut self, seat: Option<Seat>) -> anyhow::Result<u64> {
-        self.settle_calls().await?;
+        // The body would wait for ever for a call that was dropped here.
+        self.settle_calls().await.inspect_err(|error| self.stumble(error))?;
         point("halted", self.pid).await;
         // A call that has just been answered may have left it something that only home can serve.
         let seat = seat.filter(|_| self.recall.is_none());
@@ -215,6 +216,11 @@ impl Process {
             None => self.copy_home(epoch, &image).await?,
         };
         point("ready", self.pid).await;
+        // A host that was lost just after it said so would take a healthy process with it.
+        let next = Vec::from_iter(self.custody.next().map(|next| next.epoch));
+        if let Some((_, News::Died(reason))) = self.take_answer(&next) {
+            bail!(reason);
+        }
         self.custody.ready();
         Ok((image, bytes))
     }

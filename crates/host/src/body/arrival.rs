@@ -83,7 +83,7 @@ impl Body {
             thread::restore(new.tracee(), captured, std::mem::take(&mut script)).await?;
         }
         set_limits(&leader, limits)?;
-        self.session.clock.observe(&image.last_readings);
+        self.session.clock.not_before(&image.last_readings);
 
         point("furnished", self.pid).await;
         let (epoch, session, pid) = (self.berth.epoch, self.session.clone(), self.pid);

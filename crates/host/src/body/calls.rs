@@ -82,6 +82,10 @@ impl Body {
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
             Duty::Exec => {
+                if self.threads.len() > 1 && self.threads[&tid].group == self.pid {
+                    self.park_all().await?;
+                    self.execing = Some(tid);
+                }
                 point("exec-called", self.pid).await;
                 self.forward(tid, nr, args, Then::Unpack)
             }
@@ -107,8 +111,7 @@ impl Body {
     /// The thread stays where it is until the request is answered or withdrawn.
     pub(super) fn ask(&mut self, tid: Pid, request: Request, then: Then) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
-        thread.sequence += 1;
-        let (sequence, withdrawals) = (thread.sequence, thread.withdrawals);
+        let (sequence, withdrawals) = thread.tickets.next_call();
         thread.call = Some(Outstanding { sequence, then });
         // Before the call, through which another process may learn that it should look.
         self.berth.tell_title(&self.session);
@@ -197,7 +200,7 @@ impl Body {
     pub(super) async fn withdraw(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.park(tid).await?;
         let thread = self.thread(tid)?;
-        thread.withdrawals += 1;
+        thread.tickets.withdraw();
         match thread.call.take().map(|call| call.then) {
             Some(Then::Map(mapping)) => self.cancel_map(tid, &mapping).await,
             _ => Ok(()),

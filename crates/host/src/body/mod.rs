@@ -27,6 +27,7 @@ use roam_os::maps::Index;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
+use roam_protocol::handoff::Tickets;
 use roam_protocol::image::{Vdso, Wait};
 use roam_protocol::link::{News, Order, ToHome};
 use roam_protocol::usage::Usage;
@@ -53,6 +54,8 @@ struct Body {
     phase: Phase,
     /// Its threads are parked because the lease has lapsed.
     lapsed: bool,
+    /// They are parked because this one has asked for an exec, which none of them may outlive.
+    execing: Option<Pid>,
 }
 
 enum Phase {
@@ -68,8 +71,7 @@ struct Thread {
     group: Pid,
     posture: Posture,
     call: Option<Outstanding>,
-    sequence: u64,
-    withdrawals: u64,
+    tickets: Tickets,
     /// A futex wait that it was taken out of.
     owed: Option<Wait>,
     waiting: Option<Waiting>,
@@ -97,8 +99,7 @@ impl Thread {
             group,
             posture: Posture::Parked,
             call: None,
-            sequence: 0,
-            withdrawals: 0,
+            tickets: Tickets::default(),
             owed: None,
             waiting: None,
             job_stopped: false,
@@ -135,6 +136,7 @@ impl Body {
             watched: Vec::new(),
             phase: Phase::Arriving,
             lapsed: false,
+            execing: None,
         })
     }
 
@@ -157,8 +159,10 @@ impl Body {
 
     async fn turn(&mut self) -> anyhow::Result<()> {
         if self.lapsed != self.session.is_lapsed() {
-            self.lapsed = !self.lapsed;
-            if self.lapsed { self.park_all().await } else { self.release_all().await }
+            self.follow_lease().await
+        } else if self.execing.take_if(|tid| self.threads.get(tid).is_none_or(|thread| thread.call.is_none())).is_some()
+        {
+            self.release_all().await
         } else if let Some((order, child)) = self.berth.next_order() {
             self.obey(order, child).await
         } else if let Some((tid, status)) = self.next_status() {

@@ -50,6 +50,26 @@ impl Body {
         Ok(())
     }
 
+    pub(super) async fn follow_lease(&mut self) -> anyhow::Result<()> {
+        self.lapsed = self.session.is_lapsed();
+        if self.lapsed { self.park_all().await } else { self.release_all().await }
+    }
+
+    /// Waits for something that needs home, which may be gone. Once the lease lapses, every thread stays parked until the
+    /// body's next turn.
+    pub(super) async fn await_home<T>(&mut self, work: impl Future<Output = T>) -> anyhow::Result<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            if self.session.is_lapsed() && !self.lapsed {
+                self.follow_lease().await?;
+            }
+            tokio::select! {
+                outcome = &mut work => return Ok(outcome),
+                () = self.berth.bell.notified() => {}
+            }
+        }
+    }
+
     fn ask_to_park(&mut self, tid: Pid) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         if thread.posture != Posture::Parked {
@@ -141,7 +161,7 @@ impl Body {
 
     /// Lets a parked thread go on, unless something still keeps it.
     pub(super) async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let may_run = matches!(self.phase, Phase::Running) && !self.lapsed;
+        let may_run = matches!(self.phase, Phase::Running) && !self.lapsed && self.execing.is_none();
         let thread = self.thread(tid)?;
         let is_kept = thread.job_stopped || thread.lent_to.is_some() || thread.call.is_some();
         if !may_run || is_kept || thread.posture != Posture::Parked {
