@@ -2,7 +2,10 @@
 //!
 //! Time goes in fixed steps. In each, cores are shared among runnable processes (guests get what the node's own leave
 //! over), each node's link is shared among the images that it is sending, and messages that are due arrive.
+//!
+//! [`custody`] is a simulation of its own, of the hand-off, the lease and the clock.
 
+pub mod custody;
 mod daemons;
 mod keepers;
 mod physics;

@@ -1,0 +1,173 @@
+//! Every order of events within small bounds, for the hand-off and for the lease.
+
+use roam_protocol::lease::{Lease, Vigil};
+use roam_sim::custody::{Event, Flaw, World};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const WRITES: u32 = 2;
+
+/// The hand-off, with the lease reduced to what `Leasing` shows: a link is lost only once it has lapsed.
+#[derive(Clone, Copy)]
+struct HandOff {
+    flaw: Option<Flaw>,
+    /// Moves and signals.
+    wishes: u8,
+    faults: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Spent {
+    world: World,
+    wishes: u8,
+    faults: u8,
+}
+
+fn list(world: &World, kind: fn(&World, &mut Vec<Event>)) -> Vec<Event> {
+    let mut events = Vec::new();
+    kind(world, &mut events);
+    events
+}
+
+impl Model for HandOff {
+    type State = Spent;
+    /// With the wishes and faults that it uses up.
+    type Action = (Event, u8, u8);
+
+    fn init_states(&self) -> Vec<Spent> {
+        vec![Spent { world: World::new(self.flaw, WRITES), wishes: 0, faults: 0 }]
+    }
+
+    fn actions(&self, state: &Spent, actions: &mut Vec<Self::Action>) {
+        actions.extend(list(&state.world, World::duties).into_iter().map(|event| (event, 0, 0)));
+        if state.wishes < self.wishes {
+            actions.extend(list(&state.world, World::wishes).into_iter().map(|event| (event, 1, 0)));
+        }
+        if state.faults < self.faults {
+            actions.extend(list(&state.world, World::faults).into_iter().map(|event| (event, 0, 1)));
+        }
+    }
+
+    fn next_state(&self, state: &Spent, (event, wishes, faults): Self::Action) -> Option<Spent> {
+        let mut world = state.world.broken.is_none().then(|| state.world.clone())?;
+        world.apply(event);
+        Some(Spent { world, wishes: state.wishes + wishes, faults: state.faults + faults })
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("safe", |_, state| state.world.broken.is_none()),
+            Property::<Self>::always("never stuck, nothing left behind", |_, state| {
+                state.world.is_settled() || !list(&state.world, World::duties).is_empty()
+            }),
+            Property::<Self>::always("lost only by a fault", |_, state| state.faults > 0 || !state.world.is_lost()),
+            Property::<Self>::sometimes("lost", |_, state| state.world.is_lost()),
+        ]
+    }
+}
+
+#[test]
+fn the_hand_off_is_safe_and_never_stuck() {
+    let checker = HandOff { flaw: None, wishes: 4, faults: 2 }.checker().threads(2).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn each_flaw_in_the_hand_off_is_found() {
+    for flaw in [Flaw::NoTurnstile, Flaw::OldCopyRuns, Flaw::FinishedCallForgotten, Flaw::AnyGreetingWins] {
+        let checker = HandOff { flaw: Some(flaw), wishes: 2, faults: 1 }.checker();
+        checker.finish_when(HasDiscoveries::AnyOf(["safe"].into())).spawn_bfs().join().assert_any_discovery("safe");
+    }
+}
+
+/// Twice the real period, which only makes the runner slower to notice.
+const TICK_NS: u64 = 500_000_000;
+const TICKS: u64 = 36;
+const PROMISED_TICKS: u64 = 20;
+/// The host's clock runs slow by twice what NTP may slew, which makes its lease last longer.
+const HOST_TICK_NS: u64 = TICK_NS - TICK_NS / 1000;
+
+/// One lease. The runner asks at every tick. Any message may take any time, and home may sleep through any ticks.
+struct Leasing;
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Leased {
+    tick: u64,
+    /// The newest request that home has heard, and the newest answer that the runner has.
+    heard: u64,
+    answered: u64,
+    lease: Lease,
+    vigil: Vigil,
+    /// When the runner last looked.
+    held: bool,
+    lost: bool,
+    /// Ticks at which home was awake, since it last heard anything.
+    silent_ticks: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Moment {
+    Tick { home_is_awake: bool },
+    Hear,
+    Answer,
+}
+
+impl Model for Leasing {
+    type State = Leased;
+    type Action = Moment;
+
+    fn init_states(&self) -> Vec<Leased> {
+        let (lease, vigil) = (Lease::new(0), Vigil::new(0));
+        vec![Leased { tick: 0, heard: 0, answered: 0, lease, vigil, held: true, lost: false, silent_ticks: 0 }]
+    }
+
+    fn actions(&self, state: &Leased, actions: &mut Vec<Moment>) {
+        if state.tick < TICKS {
+            actions.extend([true, false].map(|home_is_awake| Moment::Tick { home_is_awake }));
+        }
+        actions.extend((state.heard < state.tick && !state.lost).then_some(Moment::Hear));
+        actions.extend((state.answered < state.heard).then_some(Moment::Answer));
+    }
+
+    fn next_state(&self, state: &Leased, moment: Moment) -> Option<Leased> {
+        let mut next = state.clone();
+        match moment {
+            Moment::Tick { home_is_awake } => {
+                next.tick += 1;
+                if home_is_awake && !next.lost {
+                    next.lost = next.vigil.is_lost(next.tick * TICK_NS);
+                    next.silent_ticks += 1;
+                }
+            }
+            Moment::Hear => {
+                (next.heard, next.silent_ticks) = (next.heard + 1, 0);
+                next.vigil.heard();
+            }
+            Moment::Answer => {
+                next.answered += 1;
+                next.lease.renewed(next.answered * HOST_TICK_NS);
+            }
+        }
+        // Within a tick home may come first, so the runner is known to have looked only at the one before.
+        next.held = next.lease.holds(next.tick.saturating_sub(1) * HOST_TICK_NS);
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("frozen before lost, and for good", |_, state| !(state.lost && state.held)),
+            Property::<Self>::always("lost in time", |_, state| state.lost || state.silent_ticks < PROMISED_TICKS),
+            Property::<Self>::always("home's own sleep loses nothing", |_, state| {
+                !state.lost || state.silent_ticks > 6
+            }),
+            Property::<Self>::sometimes("lost", |_, state| state.lost),
+        ]
+    }
+}
+
+#[test]
+fn bodies_are_frozen_before_they_are_declared_lost() {
+    let checker = Leasing.checker().threads(2).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
