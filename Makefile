@@ -13,7 +13,7 @@ SEEDS ?= 1 2 3 4
 JOBS ?= 1
 
 .NOTPARALLEL:
-.PHONY: build faulty test check-promises check-saturation bench demo lint packages tools
+.PHONY: build faulty test test-faults check-promises check-planted-bugs check-saturation bench demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -24,10 +24,17 @@ faulty:
 	cargo build --release --locked --features roam-cli/faults --target-dir target/faulty --config 'build.build-dir="target"'
 
 test: packages tools lint build faulty
-	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) $(ONLY)
+	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) -E 'not test(matrix::further)' $(ONLY)
+
+# Every kind of fault at every fault point. `make test` has the crashes, pauses and cuts.
+test-faults: packages tools build faulty
+	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) -E 'binary(faults)' $(ONLY)
 
 check-promises: packages build
 	scripts/check-promises $(JOBS) $(SEEDS)
+
+check-planted-bugs: packages build faulty
+	scripts/check-planted-bugs $(ONLY)
 
 check-saturation: packages build
 	target/release/roam-check run saturation --nodes $$(($$(nproc) < 3 ? 3 : $$(nproc))) --seconds 600

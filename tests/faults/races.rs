@@ -1,0 +1,70 @@
+//! Orders of events that a single fault does not bring about. Each of these was once a bug.
+
+use std::thread::sleep;
+use std::time::SystemTime;
+
+use roam_tests::{Lab, PATIENCE, SIGPWR, program, seconds, wait_until};
+
+use crate::Hold;
+use crate::evidence::{Evidence, read_log};
+
+const MB: u64 = 1 << 20;
+
+#[test]
+fn a_move_is_not_committed_to_a_host_that_is_known_to_be_lost() {
+    let lab = Lab::builder(2).faulty().up();
+    let home = lab.node(0);
+    home.install(&program("spin"));
+    home.install(&program("hold_memory"));
+    let job =
+        home.run("", "bash -c 'hold_memory 1 <&0 & until [ -e go ]; do sleep 0.1; done; spin; echo lost; wait $!'");
+    let pid = job.ready();
+    home.write("go", "");
+    // This one's end shows when the keeper knows of the loss.
+    home.move_to(job.ready(), "n1");
+    let ready = Hold::arm(home, "ready", pid);
+    let mover = home.mover(pid, "n1").spawn();
+    ready.wait();
+    lab.node(1).crash();
+    assert_eq!(job.next_line(), "lost");
+    ready.release();
+
+    mover.wait().failure();
+    job.assert_intact();
+}
+
+#[test]
+fn a_body_stops_with_its_lease_even_while_it_fetches_a_file() {
+    let (lab, evidence) = (Lab::builder(2).link("100mbit").up(), Evidence::default());
+    let (home, host) = (lab.node(0), lab.node(1));
+    home.shell("head -c 200M /dev/urandom >large").ok();
+    let (job, pid) = home.start_program("--on n1", "witness");
+    let before = host.bytes_received();
+    job.send("m");
+    wait_until("a part of the file to arrive", PATIENCE, || host.bytes_received() > before + 10 * MB);
+    lab.partition(&[0], &[1]);
+
+    assert_eq!(job.wait_at_most(seconds(10)).signal(), Some(SIGPWR));
+    let ended = SystemTime::now();
+    evidence.gather_during(&lab, || sleep(seconds(1)));
+    assert!(evidence.of(pid).last_tick() < ended, "it ran after its end");
+}
+
+#[test]
+fn a_late_greeting_does_not_replace_the_link_that_followed_it() {
+    let lab = Lab::builder(2).faulty().up();
+    let home = lab.node(0);
+    let (job, pid) = home.start_program("", "witness");
+    let greeting = Hold::arm(lab.node(1), "greeted", 0);
+    let mover = home.mover(pid, "n1").spawn();
+    greeting.wait();
+    mover.wait().failure();
+    home.move_to(pid, "n1");
+    greeting.release();
+
+    let written = || read_log(home, pid).expect("a log in order").0;
+    let before = written();
+    wait_until("more output", PATIENCE, || written() > before + 20 || !job.is_running());
+    job.close_input();
+    job.wait().ok();
+}
