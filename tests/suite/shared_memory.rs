@@ -1,6 +1,6 @@
 //! Shared memory stays at home: light users compute away all the same, and heavy users come home and stay.
 
-use roam_tests::{Lab, Node, Travel, program, seconds};
+use roam_tests::{Lab, Node, PATIENCE, Travel, program, seconds, wait_until};
 
 /// Runs `contend` under roam against a rival that roam knows nothing of, which checks that no turn was lost.
 fn contend(home: &Node, options: &str, turns: u64, steps: u64) -> Travel {
@@ -60,3 +60,45 @@ fn the_workers_of_a_multiprocessing_pool_compute_away() {
 fn the_workers_of_a_process_pool_executor_compute_away() {
     workers_compute_away("futures");
 }
+
+#[test]
+fn a_file_that_nobody_writes_is_read_away_at_full_speed_until_somebody_does() {
+    const LEN: usize = 1 << 20;
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    home.write("table", vec![1; LEN]);
+    let (job, pid) = home.start_program("--on n1", "read_table");
+    let sum = || {
+        job.send("\n");
+        job.next_line().parse::<usize>().expect("a sum")
+    };
+    // A file as new as this is not copied until it has brought the process home.
+    wait_until("a pass away", PATIENCE, || {
+        let moves = home.ps()[0]["moves"].clone();
+        assert_eq!(sum(), LEN);
+        home.place_of(pid).as_deref() == Some("n1") && home.ps()[0]["moves"] == moves
+    });
+    let events = home.events().len();
+    home.exec(&["cksum", "table"]).ok();
+    assert_eq!((sum(), home.events().len()), (LEN, events), "a reader has disturbed it");
+
+    // Nothing tells of a write through a mapping, and this writer goes on after it has closed the file.
+    let writer = home.spawn(&format!("exec /usr/bin/python3 -u -c '{WRITER}'"));
+    for written in 1..4 {
+        writer.send("\n");
+        writer.next_line();
+        assert_eq!(sum(), LEN + written);
+        wait_until("it to leave again", PATIENCE, || written > 1 || home.place_of(pid).as_deref() == Some("n1"));
+    }
+}
+
+const WRITER: &str = r#"
+import ctypes, os, sys
+libc, file = ctypes.CDLL(None), os.open("table", os.O_RDWR)
+libc.mmap.restype = ctypes.POINTER(ctypes.c_byte)
+table = libc.mmap(None, 4096, 3, 1, file, 0)
+os.close(file)
+for _ in sys.stdin:
+    table[0] += 1
+    print("written")
+"#;

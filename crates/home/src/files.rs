@@ -17,7 +17,7 @@ use serde_bytes::ByteBuf;
 use tokio::sync::OnceCell;
 
 /// A host gets the whole of a mapped file, however little of it is used.
-const LARGEST_BYTES: u64 = 2 << 30;
+pub const LARGEST_BYTES: u64 = 2 << 30;
 /// Smaller files are hashed sooner than a thread is woken.
 const SMALL_BYTES: u64 = 256 << 10;
 const MOST_KEPT_OPEN: usize = 4096;
@@ -42,13 +42,17 @@ impl Files {
         ensure!(status.is_file(), "it maps {}, which is not a plain file", name().display());
         ensure!(status.len() <= LARGEST_BYTES, "it maps {}, which is too large to copy", name().display());
         self.make_room();
-        let version = (status.dev(), status.ino(), status.len(), status.ctime(), status.ctime_nsec());
         let id = match is_settled(&status) {
-            true => self.known.borrow_mut().entry(version).or_default().clone(),
+            true => self.known.borrow_mut().entry(version(&status)).or_default().clone(),
             false => Rc::default(),
         };
         let id = id.get_or_try_init(|| async { self.add(File::open(&path)?).await }).await;
         id.copied().with_context(|| format!("reading {}", name().display()))
+    }
+
+    /// Has the file read anew the next time.
+    pub fn forget(&self, status: &Metadata) {
+        self.known.borrow_mut().remove(&version(status));
     }
 
     /// Serves bytes that are in no file.
@@ -94,7 +98,11 @@ impl Files {
     }
 }
 
-fn is_settled(status: &Metadata) -> bool {
+fn version(status: &Metadata) -> Version {
+    (status.dev(), status.ino(), status.len(), status.ctime(), status.ctime_nsec())
+}
+
+pub fn is_settled(status: &Metadata) -> bool {
     SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() as i64 - status.ctime() > SETTLED_S)
 }
 

@@ -1,17 +1,13 @@
-//! Which of a process's memory stays at home because others can see it, and when that keeps the process at home too.
+//! When its use of shared memory keeps a process at home.
 
-use std::fs;
-use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
-use roam_os::maps::{self, Region};
+use roam_abi::table::Route;
 use roam_os::tracee::Tracee;
 use roam_protocol::access::Access;
-use roam_protocol::image::{Backing, Mapping, Rights, ThreadImage};
+use roam_protocol::image::{Backing, Mapping, ThreadImage};
 use tokio::time::Instant;
-
-use crate::files;
 
 /// A process is worth keeping away while it computes for this long between two accesses, on average.
 const EARNS_ACCESS_NS: u64 = 250_000;
@@ -68,25 +64,22 @@ impl Sharing {
         (self.debt, self.last_stay) = (0, Some(Stay { reason: reason.to_owned(), began: now, length }));
     }
 
+    pub fn has_stayed(&self) -> bool {
+        self.last_stay.is_some()
+    }
+
     pub fn bond(&self, now: Instant) -> Option<String> {
         self.last_stay.as_ref().filter(|stay| now < stay.began + stay.length).map(|stay| stay.reason.clone())
     }
 }
 
-/// What the region allows, if it has to stay at home. It must be one of `maps::detailed`.
-pub fn rights(tid: i32, region: &Region) -> anyhow::Result<Option<Rights>> {
-    if !region.shared {
-        return Ok(None);
+/// Whether a host sends this futex call home. It never sees a private one, unless that is on a stand-in.
+pub fn has_futex(mappings: &[Mapping], route: Route, address: u64) -> bool {
+    match mappings.iter().find(|mapping| mapping.range.contains(&address)).map(|mapping| mapping.backing) {
+        Some(Backing::Shared(_)) => true,
+        Some(Backing::File { shared, .. }) => shared && route != Route::Body,
+        _ => false,
     }
-    let (path, may_write) = (region.file_path(tid), region.has_flag("mw"));
-    let (name, status) = (fs::read_link(&path)?, fs::metadata(&path)?);
-    ensure!(status.is_file(), "it maps {}, which is not a plain file", name.display());
-    let is_copied = !may_write && files::is_constant(&name, &status);
-    Ok((!is_copied).then_some(Rights { protection: region.protection, may_write }))
-}
-
-pub fn is_shared(thread: &Tracee, address: u64) -> io::Result<bool> {
-    Ok(maps::Index::open(thread.live_tid()?)?.at(address).is_some_and(|region| region.shared))
 }
 
 /// The host's kernel would write to these places of a thread by itself, and could not.

@@ -2,11 +2,13 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::rc::{Rc, Weak};
 
+use roam_os::writers::may_have_writers;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use tokio::io::unix::AsyncFd;
 
@@ -21,6 +23,8 @@ pub struct Watches {
 #[derive(Default)]
 pub struct Watch {
     changed: Cell<bool>,
+    /// Set if whoever opens the file for writing counts as having changed it.
+    guarded: OnceCell<File>,
 }
 
 impl Watch {
@@ -32,6 +36,28 @@ impl Watch {
 impl Watches {
     /// Tells of every write from now on.
     pub fn watch(&self, job: &Rc<Job>, path: &str) -> io::Result<Rc<Watch>> {
+        self.add(job, path, WatchFlags::MODIFY)
+    }
+
+    /// Tells even of writes through a mapping, which inotify misses. That takes a file that has no writer now.
+    pub fn guard(&self, job: &Rc<Job>, path: &str) -> io::Result<Option<Rc<Watch>>> {
+        let file = File::open(path)?;
+        if may_have_writers(&file) {
+            return Ok(None);
+        }
+        let watch = self.add(job, path, WatchFlags::MODIFY | WatchFlags::OPEN | WatchFlags::CLOSE_WRITE)?;
+        if watch.guarded.get().is_none() {
+            // One may have come just before the watch, and an earlier one may have left the file's times as they were.
+            if may_have_writers(&file) {
+                return Ok(None);
+            }
+            job.files.forget(&file.metadata()?);
+            let _ = watch.guarded.set(file);
+        }
+        Ok(Some(watch))
+    }
+
+    fn add(&self, job: &Rc<Job>, path: &str, events: WatchFlags) -> io::Result<Rc<Watch>> {
         if self.inotify.get().is_none() {
             let _ = self.inotify.set(roam_os::watch(inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?)?);
             tokio::task::spawn_local(listen(job.clone()));
@@ -44,8 +70,7 @@ impl Watches {
                 let _ = inotify::remove_watch(inotify, id);
             }
         }
-        let known =
-            watched.entry(inotify::add_watch(inotify, path, WatchFlags::MODIFY | WatchFlags::ONESHOT)?).or_default();
+        let known = watched.entry(inotify::add_watch(inotify, path, events | WatchFlags::MASK_ADD)?).or_default();
         let watch = known.upgrade().unwrap_or_default();
         *known = Rc::downgrade(&watch);
         Ok(watch)
@@ -61,7 +86,14 @@ impl Watches {
             if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
                 changed.extend(watched.drain().filter_map(|(_, watch)| watch.upgrade()));
             }
-            changed.extend(watched.remove(&event.wd()).and_then(|watch| watch.upgrade()));
+            let watch = watched.get(&event.wd()).and_then(Weak::upgrade);
+            let is_harmless = |watch: &Watch| !watch.guarded.get().is_some_and(may_have_writers);
+            if event.events() == ReadFlags::OPEN && watch.as_deref().is_some_and(is_harmless) {
+                continue;
+            }
+            watched.remove(&event.wd());
+            let _ = inotify::remove_watch(inotify, event.wd());
+            changed.extend(watch);
         }
         if !changed.is_empty() {
             changed.iter().for_each(|watch| watch.changed.set(true));

@@ -87,6 +87,10 @@ impl Decoded {
     }
 }
 
+pub fn name(code: &[u8]) -> String {
+    format!("{:?}", Decoder::new(64, code, DecoderOptions::NONE).decode().mnemonic()).to_lowercase()
+}
+
 fn string(instruction: &Instruction, registers: &Registers) -> Option<Effect> {
     let fill = match (instruction.op0_kind(), instruction.op1_kind()) {
         (OpKind::MemoryESRDI, OpKind::MemorySegRSI) => None,

@@ -16,6 +16,7 @@ pub mod shared;
 pub mod tcp;
 pub mod tracee;
 pub mod tracer;
+pub mod writers;
 
 /// The result of a C call that reports failure as -1.
 fn check(result: i64) -> std::io::Result<i64> {

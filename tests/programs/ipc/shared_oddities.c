@@ -49,12 +49,31 @@ static void serves_any_call(void) {
     CHECK(is_filled((char[]){first[0], first[1], bytes[8], bytes[9]}, 4, 1));
     EQ(getrandom(bytes + 64, 16, 0), 16);
     OK(getrusage(RUSAGE_SELF, (struct rusage *)(bytes + 128)));
+    OK(getitimer(ITIMER_PROF, (struct itimerval *)(bytes + 512)));
     OK(madvise(bytes, PAGE, MADV_POPULATE_WRITE));
     bytes = OK(mremap(bytes, 2 * PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, map_anonymous(PAGE)));
     OK(madvise(bytes, PAGE, MADV_DONTNEED));
     EQ(bytes[0], 'f');
     OK(madvise(bytes, PAGE, MADV_REMOVE));
     EQ(bytes[0], 0);
+}
+
+static void is_a_signal_stack(void) {
+    char *stack = OK(mmap(NULL, MB, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+    OK(sigaltstack(&(stack_t){.ss_sp = stack, .ss_size = MB}, NULL));
+    handle(SIGUSR1, count_signal, SA_ONSTACK);
+    raise(SIGUSR1);
+    EQ(handled, 1);
+}
+
+// A file can be sealed only when its last writable mapping is gone.
+static void is_gone_when_mapped_over(void) {
+    int fd = OK(memfd_create("sealed", MFD_ALLOW_SEALING));
+    char *bytes = map_shared(READ_WRITE, fd);
+    FAILS(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE), EBUSY);
+    OK(mmap(bytes, 2 * PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+    OK(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE));
+    FAILS(mprotect(map_shared(PROT_READ, fd), PAGE, READ_WRITE), EACCES);
 }
 
 static void divides_by_zero(void) {
@@ -76,8 +95,8 @@ int main(void) {
     enter_scratch();
     handle(SIGSEGV, leave, 0), handle(SIGBUS, leave, 0), handle(SIGFPE, leave, 0);
     // Each in a child of its own, which starts away whatever has kept the others at home.
-    void (*checks[])(void) = {faults_past_the_end, follows_protection, serves_any_call, divides_by_zero,
-                              frees_the_lock_of_the_dead};
+    void (*checks[])(void) = {faults_past_the_end, follows_protection, serves_any_call, is_a_signal_stack,
+                              is_gone_when_mapped_over, divides_by_zero, frees_the_lock_of_the_dead};
     for (int i = 0; i < COUNT(checks); i++) reap(IN_CHILD(checks[i]()));
     return passed();
 }

@@ -14,7 +14,7 @@ use linux_raw_sys::prctl::{PR_GET_TID_ADDRESS, PR_SET_MM, PR_SET_NAME, PR_SET_TH
 
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
-pub use self::watch::{WATCHED_CALLS, watch};
+pub use self::watch::{watch, watched_arguments};
 use crate::rule::null;
 use crate::table::{self, Duty, Route};
 use crate::waits::{self, Form, Timeout};

@@ -146,7 +146,7 @@ impl Process {
             _ if is_error(result) => {}
             libc::SYS_mmap => {
                 let region = Index::open(tid.0)?.at(result as u64).context("a mapping that is not there")?;
-                match self.outcome_of_map(tid, &region).await {
+                match self.outcome_of_map(tid, region).await {
                     Ok(mapped) => outcome = mapped,
                     // The deputy's mapping goes with the rest of what the body does not have.
                     Err(obstacle) => return self.redo_at_home(tid, &obstacle, signals),

@@ -78,7 +78,7 @@ impl Process {
         let mut image = Image { pid: self.pid, mappings, vdso, state, threads: Vec::new(), usage, last_readings };
         // The leader goes last, so that the process's time includes all that this has cost the other threads.
         for tid in self.tids().into_iter().filter(|tid| *tid != image.pid).chain([image.pid]).collect::<Vec<_>>() {
-            let wait = self.wait_to_carry(tid)?;
+            let wait = self.wait_to_carry(tid, &image.mappings)?;
             let thread = self.thread(tid)?;
             let captured = thread::capture(&thread.tracee, tid).await?;
             sharing::check_thread(&thread.tracee, &captured, &image.mappings)?;
@@ -203,12 +203,12 @@ impl Process {
     }
 
     /// An interrupted wait on a private futex goes on in the body. Any other interrupted call goes on in the deputy.
-    fn wait_to_carry(&mut self, tid: Pid) -> anyhow::Result<Option<Wait>> {
+    fn wait_to_carry(&mut self, tid: Pid, mappings: &[Mapping]) -> anyhow::Result<Option<Wait>> {
         let thread = self.thread(tid)?;
         let (Some(owed), registers) = (thread.owed, thread.tracee.registers()?) else { return Ok(None) };
         match table::route(registers.rax, &registers.args()) {
             Route::Deputy(_) => Ok(None),
-            _ if registers.rax == libc::SYS_futex as u64 && sharing::is_shared(&thread.tracee, registers.rdi)? => {
+            route if registers.rax == libc::SYS_futex as u64 && sharing::has_futex(mappings, route, registers.rdi) => {
                 Ok(None)
             }
             Route::Body | Route::Runner(Duty::Futex) if registers.rax == libc::SYS_futex as u64 => {
@@ -220,13 +220,11 @@ impl Process {
 
     async fn describe(&mut self, region: &Region) -> anyhow::Result<Mapping> {
         obstacles::mapping(region)?;
-        if let Some(rights) = sharing::rights(self.pid.0, region)? {
-            return Ok(memory::describe(region, Backing::Shared(rights)));
-        } else if region.inode == 0 {
+        // A System V segment's inode is its ID, which may be 0.
+        if region.inode == 0 && !region.shared {
             return Ok(memory::describe(region, Backing::Anonymous));
         }
-        let file = self.copy_of(self.pid, region).await?;
-        Ok(memory::describe(region, Backing::File { file, offset: region.offset, shared: region.shared }))
+        Ok(memory::describe(region, self.backing_of(self.pid, region).await?))
     }
 
     /// A body gets a redirected copy of the vDSO's code. It may not read the data pages, which only home keeps current.

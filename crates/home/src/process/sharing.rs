@@ -1,15 +1,18 @@
-//! A body's use of the shared memory that its deputy keeps.
+//! Which memory stays with the deputy because others can see or change it, and a body's use of that memory.
 
-use anyhow::Context;
+use std::fs;
+
+use anyhow::{Context, bail, ensure};
 use roam_os::maps::{self, Region};
 use roam_protocol::Pid;
+use roam_protocol::image::{Backing, Rights};
 use roam_protocol::link::{Call, Outcome, Request};
 use roam_protocol::marshal::Packet;
 use tokio::time::Instant;
 
 use super::Process;
 use super::moving::Recall;
-use crate::sharing;
+use crate::{files, obstacles, sharing};
 
 impl Process {
     /// Turns an access into a call for the deputy thread, or into a reason to come home. Leaves other calls as they are.
@@ -42,16 +45,40 @@ impl Process {
         Ok(())
     }
 
-    /// What the body should put where the deputy thread has just mapped `region`.
-    pub(super) async fn outcome_of_map(&mut self, tid: Pid, region: &Region) -> anyhow::Result<Outcome> {
+    /// What a body gets for a region that has an inode or is shared. It must be one of `maps::detailed`.
+    pub(super) async fn backing_of(&mut self, tid: Pid, region: &Region) -> anyhow::Result<Backing> {
+        let (path, may_write) = (region.file_path(tid.0), region.has_flag("mw"));
+        let mut guard = None;
         if region.shared {
-            let detailed = maps::detailed(tid.0)?.into_iter().find(|other| other.range.contains(&region.range.start));
-            let detailed = detailed.context("a mapping that is not there")?;
-            crate::obstacles::mapping(&detailed)?;
-            if let Some(rights) = sharing::rights(tid.0, &detailed)? {
-                return Ok(Outcome::Shared(rights));
+            let (name, status) = (fs::read_link(&path)?, fs::metadata(&path)?);
+            ensure!(status.is_file(), "it maps {}, which is not a plain file", name.display());
+            let is_constant = !may_write && files::is_constant(&name, &status);
+            // A file that has just changed may well do so again, and then a copy would only bring the process home.
+            let is_worth_copying = files::is_settled(&status) || self.sharing.has_stayed();
+            if !may_write && !is_constant && is_worth_copying && status.len() <= files::LARGEST_BYTES {
+                guard = self.job.watches.guard(&self.job, &path).context("watching a file that it maps")?;
+            }
+            if !is_constant && guard.is_none() {
+                return Ok(Backing::Shared(Rights { protection: region.protection, may_write }));
             }
         }
-        Ok(Outcome::Mapped(self.copy_of(tid, region).await?))
+        let file = self.copy_of(tid, region).await?;
+        // If a writer has come meanwhile, the copy has another watch, which is no guard.
+        ensure!(!guard.is_some_and(|guard| guard.has_changed()), "it maps a file that has changed");
+        Ok(Backing::File { file, offset: region.offset, shared: region.shared })
+    }
+
+    /// What the body should put where the deputy thread has just mapped `region`.
+    pub(super) async fn outcome_of_map(&mut self, tid: Pid, mut region: Region) -> anyhow::Result<Outcome> {
+        if region.shared {
+            let detailed = maps::detailed(tid.0)?.into_iter().find(|other| other.range == region.range);
+            region = detailed.context("a mapping that is not there")?;
+            obstacles::mapping(&region)?;
+        }
+        match self.backing_of(tid, &region).await? {
+            Backing::File { file, .. } => Ok(Outcome::Mapped(file)),
+            Backing::Shared(rights) => Ok(Outcome::Shared(rights)),
+            Backing::Anonymous => bail!("it maps private memory through its deputy"),
+        }
     }
 }

@@ -47,7 +47,9 @@ impl Body {
         let tracee = self.tracee(tid)?;
         let (registers, mut code) = (tracee.registers()?, [0; instruction::LONGEST]);
         let len = tracee.read_some(registers.rip, &mut code);
-        let Some(decoded) = Decoded::new(&code[..len], &registers) else { return self.cannot_share(tid, UNUSUAL) };
+        let Some(decoded) = Decoded::new(&code[..len], &registers) else {
+            return self.cannot_share(tid, &format!("{UNUSUAL} ({})", instruction::name(&code[..len])));
+        };
         match self.access_of(tid, &decoded).await? {
             Ok(access) => {
                 let bytes = match &access {
@@ -96,7 +98,7 @@ impl Body {
         }
     }
 
-    fn cannot_share(&mut self, tid: Pid, reason: Reason) -> anyhow::Result<()> {
+    fn cannot_share(&mut self, tid: Pid, reason: &str) -> anyhow::Result<()> {
         self.ask(tid, Request::CannotShare(format!("it {reason}")), Then::Nothing)
     }
 

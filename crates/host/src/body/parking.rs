@@ -3,7 +3,7 @@
 use anyhow::bail;
 use roam_abi::cpu::SignalInfo;
 use roam_abi::errno::ERESTARTNOINTR;
-use roam_abi::filter::WATCHED_CALLS;
+use roam_abi::filter::watched_arguments;
 use roam_image::interrupted::is_restart;
 use roam_os::tracee::{Status, gone};
 use roam_protocol::Pid;
@@ -115,7 +115,7 @@ impl Body {
             (None, Some(nr)) if status == Status::Seccomp => {
                 cause = Some(match nr {
                     _ if nr == libc::SYS_rt_sigreturn as u64 => Cause::SignalReturn,
-                    _ if WATCHED_CALLS.contains(&nr) => Cause::WatchedCall,
+                    _ if watched_arguments(nr).is_some() => Cause::WatchedCall,
                     _ => bail!("it ran into roam's own code"),
                 });
                 registers.before_call(nr)

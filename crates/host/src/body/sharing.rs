@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use libc::{PROT_READ, PROT_WRITE};
-use roam_abi::filter::{self, WATCHED_CALLS};
+use roam_abi::filter;
 use roam_abi::shape::{Arg, Len, Source};
 use roam_abi::table;
 use roam_image::memory::{self, overlaps};
@@ -25,7 +25,7 @@ use super::calls::Then;
 use super::{Body, futex};
 
 const FUTEX: u64 = libc::SYS_futex as u64;
-const TIMESPEC_BYTES: u64 = 16;
+const TIMESPEC_BYTES: usize = 16;
 /// Completes "it called NAME, which".
 pub(super) const AWKWARD: &str = "was given shared memory in a way that works only at home";
 
@@ -127,24 +127,28 @@ impl Body {
             FUTEX_REQUEUE | FUTEX_CMP_REQUEUE | FUTEX_WAKE_OP | FUTEX_WAIT_REQUEUE_PI | FUTEX_CMP_REQUEUE_PI
         );
         let (words, has_timeout) = ([word, if has_second { second } else { word }], futex::is_wait(FUTEX, &args));
-        if !words.into_iter().chain(has_timeout.then_some(timeout)).any(|address| self.is_shared(address)) {
+        // Whatever the operation needs, the deputy must have the protection that the body has. A futex in a copied file
+        // counts too, since those who wait on it are at home.
+        let is_alike =
+            |region: &Region| self.rights(region).is_none_or(|rights| rights.protection == region.protection);
+        let regions = words.map(|word| self.regions.at(word).filter(|region| region.shared));
+        let has_timeout = has_timeout && timeout != 0;
+        if regions.iter().all(Option::is_none) && !(has_timeout && self.is_shared(timeout)) {
             return Ok(false);
         }
-        let packet = match has_timeout && timeout != 0 {
-            true => self.tracee(tid)?.read(timeout, TIMESPEC_BYTES as usize).ok(),
-            false => Some(Vec::new()),
+        let are_at_home = regions.iter().all(|region| region.as_ref().is_some_and(is_alike));
+        let packet = match has_timeout {
+            true => self
+                .tracee(tid)?
+                .read(timeout, TIMESPEC_BYTES)
+                .map(|time| Packet::with_input(FUTEX, args, 3, &time))
+                .ok(),
+            false => Some(Packet::plain(FUTEX, args)),
         };
-        // Whatever the operation needs, the deputy will then give the answer that the body's protection calls for.
-        let is_alike = |word| {
-            let region = self.regions.at(word);
-            region
-                .is_some_and(|region| self.rights(&region).is_some_and(|rights| rights.protection == region.protection))
-        };
-        match packet.filter(|_| words.into_iter().all(is_alike)) {
-            Some(time) if time.is_empty() => self.ask(tid, Request::Packet(Packet::plain(FUTEX, args)), Then::Result),
-            Some(time) => self.ask(tid, Request::Packet(Packet::with_input(FUTEX, args, 3, &time)), Then::Result),
-            None => self.refuse(tid, FUTEX, AWKWARD),
-        }?;
+        match packet.filter(|_| are_at_home) {
+            Some(packet) => self.ask(tid, Request::Packet(packet), Then::Result)?,
+            None => self.refuse(tid, FUTEX, AWKWARD)?,
+        }
         Ok(true)
     }
 
@@ -160,11 +164,19 @@ impl Body {
     /// Whether the thread has been stopped by `filter::watch` for a call that it may just as well make here.
     pub(super) fn is_false_alarm(&mut self, tid: Pid) -> anyhow::Result<bool> {
         use libc::{MADV_DOFORK, MADV_DONTFORK, MADV_POPULATE_READ, MADV_POPULATE_WRITE};
-        let registers = self.tracee(tid)?.registers()?;
-        let (nr, [address, _, advice, ..]) = (registers.orig_rax, registers.args());
-        let is_idle_advice = nr == libc::SYS_madvise as u64
-            && !matches!(advice as i32, MADV_DONTFORK | MADV_DOFORK | MADV_POPULATE_READ | MADV_POPULATE_WRITE);
-        Ok(WATCHED_CALLS.contains(&nr) && (is_idle_advice || !self.is_shared(address)))
+        let tracee = self.tracee(tid)?;
+        let registers = tracee.registers()?;
+        let (nr, args) = (registers.orig_rax, registers.args());
+        let Some(count) = filter::watched_arguments(nr) else { return Ok(false) };
+        let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address));
+        Ok(!match nr as i64 {
+            libc::SYS_madvise => {
+                is_given_shared
+                    && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK | MADV_POPULATE_READ | MADV_POPULATE_WRITE)
+            }
+            libc::SYS_sigaltstack => is_given_shared || tracee.read_words(args[0]).is_ok_and(|[at]| self.is_shared(at)),
+            _ => is_given_shared,
+        })
     }
 
     /// The thread is parked before a call that `filter::watch` has stopped.

@@ -1,0 +1,33 @@
+//! Whether anybody could write to a file without opening it first.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+
+const F_SETSIG: i32 = 10;
+const ZFS: i64 = 0x2fc1_2fc1;
+/// Those on which every writer is this kernel's, and is counted for as long as its descriptor or mapping lasts.
+const COUNTING: [i64; 6] = [
+    libc::EXT4_SUPER_MAGIC,
+    libc::XFS_SUPER_MAGIC,
+    libc::BTRFS_SUPER_MAGIC,
+    libc::F2FS_SUPER_MAGIC,
+    libc::TMPFS_MAGIC,
+    ZFS,
+];
+
+/// False only if it is certain that no process has the file open or mapped for writing.
+///
+/// The kernel grants a read lease just then. It is given back at once, since it would hold up the next writer.
+pub fn may_have_writers(file: &File) -> bool {
+    // SAFETY: these requests take a number, and the descriptor is open.
+    let request = |request, number: i32| unsafe { libc::fcntl(file.as_raw_fd(), request, number) } == 0;
+    // The maker of a file that has never had a name, such as a memfd, is not counted.
+    let has_name = file.metadata().is_ok_and(|status| status.nlink() > 0);
+    let is_counted = has_name && rustix::fs::fstatfs(file).is_ok_and(|system| COUNTING.contains(&system.f_type));
+    // A writer who meets the lease raises a signal here, which must be one that does no harm.
+    !(is_counted
+        && request(F_SETSIG, libc::SIGURG)
+        && request(libc::F_SETLEASE, libc::F_RDLCK)
+        && request(libc::F_SETLEASE, libc::F_UNLCK))
+}
