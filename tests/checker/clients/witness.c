@@ -1,31 +1,31 @@
 // An ordinary job that writes down all that it does and sees. It knows nothing of roam.
 //
-//   witness TOKEN WORKERS PAGES mixed|steady     the job's first process, which keeps WORKERS children going
-//   witness TOKEN STEP PAGES END again           a worker, after an exec
+//   witness TOKEN WORKERS PAGES mixed|steady|chatty     the job's first process, which keeps WORKERS children going
+//   witness TOKEN STEP PAGES END again                  a worker, after an exec
 #include "entry.h"
 
 #include <pthread.h>
 #include <sys/mman.h>
 
 enum { MAX_THREADS = 3, PAGE_WORDS = 512 };
-enum role { PLAIN, THREADED, EXECUTING, PIPING, CHATTY, SPINNING };
+enum role { PLAIN, THREADED, EXECUTING, PIPING, CHATTY, WRITING, SPINNING };
 
 // The card, at a fixed address, shows an onlooker how far each thread of this copy has come. src/watch.rs reads it.
 struct slot {
-    u64 token, pid, step, monotonic, returned, seal, beats, unused;
+    u64 token, pid, step, mark, returned, seal, beats, unused;
 };
 static volatile struct slot *const card = (void *)0x200000000000;
 
 struct stream {
-    u64 thread, step, first_step, *memory;
+    u64 thread, step, first_step, *memory, last_reading, worst_fall;
     int file;
 };
 
 static u64 token, pages, end_time, first_parent;
 static enum role role;
 
-static void show(const struct stream *stream, u64 monotonic, u64 returned) {
-    u64 words[6] = {token, getpid(), stream->step, monotonic, returned};
+static void show(const struct stream *stream, u64 mark, u64 returned) {
+    u64 words[6] = {token, getpid(), stream->step, mark, returned};
     words[5] = seal(words, 5);
     for (int i = 0; i < 6; i++) ((volatile u64 *)&card[stream->thread])[i] = words[i];
 }
@@ -66,7 +66,7 @@ static struct stream open_stream(u64 thread, u64 step, int file) {
     u64 *memory = calloc(pages, PAGE_WORDS * sizeof(u64));
     EXPECT(token, memory);
     for (u64 i = 0; i < pages * PAGE_WORDS; i++) memory[i] = mix(token + i);
-    return (struct stream){thread, step, step, memory, file};
+    return (struct stream){.thread = thread, .step = step, .first_step = step, .memory = memory, .file = file};
 }
 
 // Each step marks one page, and looks for the marks of the last steps: a move must not lose a late change.
@@ -78,24 +78,35 @@ static void mark_memory(const struct stream *stream) {
     stream->memory[stream->step % pages * PAGE_WORDS] = mix(token ^ stream->step);
 }
 
-// Returns whether to go on. The clock reading makes the step unique: a second copy would take a different one.
+static u64 read_clock(struct stream *stream) {
+    u64 reading = now(CLOCK_MONOTONIC);
+    if (reading + stream->worst_fall < stream->last_reading) stream->worst_fall = stream->last_reading - reading;
+    return stream->last_reading = reading;
+}
+
+// Returns whether to go on. A second copy would get a different mark, and show it before any call could hold it up.
 static int take_step(struct stream *stream) {
     stream->step++;
+    u64 mark = read_clock(stream);
+    show(stream, mark, stream->step - 1);
     mark_memory(stream);
     struct notice notice = read_notice();
     struct entry entry = observe_after(notice, STEP);
     entry.thread = stream->thread;
     entry.step = stream->step;
-    show(stream, entry.monotonic, stream->step - 1);
+    entry.subject = mark;
+    entry.value = stream->worst_fall;
     put(stream->file, &entry);
-    show(stream, entry.monotonic, stream->step);
+    show(stream, mark, stream->step);
+    read_clock(stream);
     return !notice.stop && notice.monotonic < end_time && entry.parent == first_parent;
 }
 
-static void compute(const struct stream *stream, int beats) {
+static void compute(struct stream *stream, int beats) {
     for (u64 x = stream->step; beats > 0; beats--) {
         for (int i = 0; i < 20000; i++) x = mix(x);
         card[stream->thread].beats += 1 + (x == 0);
+        read_clock(stream);
     }
 }
 
@@ -112,10 +123,10 @@ static void *work(void *argument) {
     struct stream *stream = argument;
     while (take_step(stream)) {
         u64 chance = mix(token + stream->step * MAX_THREADS + stream->thread);
-        compute(stream, role == SPINNING ? 1000 : 3);
+        compute(stream, role == SPINNING ? 1000 : role == WRITING ? 0 : 3);
         if (role == EXECUTING && chance % 24 == 0) execute_again(stream->step);
-        if (role == SPINNING || (role == CHATTY && chance % 8)) continue;
-        struct timespec rest = {0, (chance >> 32) % 300 * 1000000};
+        if (role == SPINNING || (role == CHATTY && chance % 8) || (role == WRITING && chance % 64)) continue;
+        struct timespec rest = {0, (chance >> 32) % (role == WRITING ? 40 : 300) * 1000000};
         while (nanosleep(&rest, &rest) < 0) EXPECT(token, errno == EINTR);
     }
     return NULL;
@@ -158,11 +169,12 @@ static _Noreturn void be_worker(u64 steps) {
     leave(steps);
 }
 
-static void start_worker(u64 number, int steady) {
-    static const enum role ROLES[16] = {SPINNING, CHATTY, CHATTY,    THREADED,  THREADED, THREADED,
-                                        PIPING,   PIPING, EXECUTING, EXECUTING, EXECUTING};
+static void start_worker(u64 number, const char *kind) {
+    static const enum role ROLES[8] = {PLAIN, PLAIN, CHATTY, PIPING, THREADED, THREADED, EXECUTING, EXECUTING};
     u64 child_token = mix(token + number) >> 16, parent = getpid();
-    role = steady ? SPINNING : ROLES[mix(child_token) % 16];
+    int steady = !strcmp(kind, "steady");
+    role = steady || child_token % 32 == 0 ? SPINNING : ROLES[mix(child_token) % 8];
+    if (!strcmp(kind, "chatty")) role = WRITING;
     pid_t child = fork();
     EXPECT(token, child >= 0);
     if (child) {
@@ -177,13 +189,13 @@ static void start_worker(u64 number, int steady) {
     be_worker(0);
 }
 
-static _Noreturn void be_parent(u64 workers, int steady) {
+static _Noreturn void be_parent(u64 workers, const char *kind) {
     end_time = UINT64_MAX;
     say_hello();
     mask_signal(SIG_UNBLOCK);
     struct stream stream = open_stream(0, 0, LOG);
     pid_t child;
-    for (u64 started = 0; take_step(&stream); start_worker(++started, steady))
+    for (u64 started = 0; take_step(&stream); start_worker(++started, kind))
         if (started >= workers) EXPECT(token, wait_for_child(token, 0, &child) == 1);
     while (wait_for_child(token, 0, &child) == 1) {}
     leave(stream.step);
@@ -197,7 +209,7 @@ int main(int count, char **words) {
     int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
     EXPECT(token, mmap((void *)card, 4096, PROT_READ | PROT_WRITE, flags, -1, 0) == card);
     sigaction(SIGRTMIN, &(struct sigaction){.sa_sigaction = note_signal, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
-    if (count == 5) be_parent(strtoull(words[2], NULL, 10), !strcmp(words[4], "steady"));
+    if (count == 5) be_parent(strtoull(words[2], NULL, 10), words[4]);
     role = EXECUTING;
     end_time = strtoull(words[4], NULL, 10);
     be_worker(strtoull(words[2], NULL, 10));

@@ -20,9 +20,6 @@ const CLIENTS: [(&str, &[u8]); 3] = [
     ("overseer", include_bytes!(concat!(env!("OUT_DIR"), "/overseer"))),
     ("hog", include_bytes!(concat!(env!("OUT_DIR"), "/hog"))),
 ];
-/// With every fault mended, a job that has not stopped by then hangs, and a body that is still there has leaked.
-const STOP_SECONDS: Time = 60.0;
-const CLEAN_SECONDS: Time = 30.0;
 const SATURATED_LINK: &str = "100mbit";
 
 pub fn install_clients(folder: &Path) -> std::io::Result<()> {
@@ -114,7 +111,7 @@ impl Conductor<'_> {
     fn oversee(&self, home: Boot, number: usize, job: &JobPlan) -> Job {
         let name = format!("n{}-{}-lane{number}", home.node, home.number);
         let seed = crate::entry::seal(&[self.options.seed, home.number as u64, number as u64]);
-        let (options, kind) = (job.options.join(" "), if job.steady { "steady" } else { "mixed" });
+        let (options, kind) = (job.options.join(" "), job.kind);
         let line =
             format!("overseer {name} {seed} roam run {options} -- witness TOKEN {} {} {kind}", job.workers, job.pages);
         let node = self.lab.node(home.node);
@@ -130,7 +127,7 @@ impl Conductor<'_> {
         // A few seconds more, to see the cluster at work after the last fault.
         let end = start + faults.iter().map(|fault| fault.at + fault.lasts + 3.0).fold(self.options.seconds, f64::max);
         thread::scope(|scope| {
-            if self.options.scenario != Scenario::Balance {
+            if ![Scenario::Balance, Scenario::Calm].contains(&self.options.scenario) {
                 for home in 0..usize::from(self.options.homes) {
                     scope.spawn(move || self.keep_moving(home, end));
                 }
@@ -231,9 +228,9 @@ impl Conductor<'_> {
         let presences: Vec<Presence> = (0..self.places.len()).filter_map(|index| self.place(index).take()).collect();
         // If either wait is in vain, the rules say what was left.
         let overseers = || presences.iter().flat_map(|presence| &presence.overseers);
-        happens_by(now() + STOP_SECONDS, || !overseers().any(Job::is_running));
+        happens_by(now() + self.options.grace_seconds, || !overseers().any(Job::is_running));
         let is_empty = |presence: &Presence| presence.watcher.scan().is_none_or(|scan| scan.cards.is_empty());
-        happens_by(now() + CLEAN_SECONDS, || presences.iter().all(is_empty));
+        happens_by(now() + self.options.grace_seconds / 2.0, || presences.iter().all(is_empty));
 
         let keep = |name: String, bytes: &[u8]| fs::write(self.folder.join(name), bytes).expect("write the record");
         // These are for whoever has to find a bug. No rule reads them.

@@ -100,7 +100,7 @@ fn run(options: &plan::Options, record: Option<PathBuf>) -> Result<bool> {
     } else if record.is_none() {
         fs::remove_dir_all(&folder)?;
     }
-    ensure!(figures.moves_seen > 0, "no process was seen to move, so this run shows nothing");
+    ensure!(figures.moves_seen + figures.breaches > 0, "no process was seen to move, so this run shows nothing");
     Ok(figures.breaches == 0)
 }
 

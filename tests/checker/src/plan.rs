@@ -11,6 +11,10 @@ pub enum Scenario {
     Storm,
     /// A few more computing processes than cores, placed by roam, while faults keep emptying nodes
     Balance,
+    /// No faults, but quick moves of processes that write or compute all the time
+    Calm,
+    /// A host is paused for 15 s
+    HostPause,
     /// The home is paused for 60 s
     HomePause,
     /// The home crashes, and is back after 15 s
@@ -31,15 +35,18 @@ pub struct Options {
     /// How many of the nodes start jobs
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub homes: u16,
-    /// The children of each job. A home has four jobs at a time
+    /// The children of each job. A home has four such jobs at a time
     #[arg(long, default_value_t = 4)]
     pub workers: usize,
     /// For how long new faults begin
     #[arg(long, default_value_t = 40.0)]
     pub seconds: f64,
-    /// The share of a core that each node has for programs
-    #[arg(long, default_value_t = 0.25)]
+    /// For each node, as in `roam lab up`: 1, or a fraction
+    #[arg(long, default_value_t = 1.0)]
     pub cpus: f64,
+    /// With every fault mended, a job that has not stopped after this long hangs. A body has half as long again to go
+    #[arg(long, default_value_t = 60.0)]
+    pub grace_seconds: f64,
     /// Let roam move processes by itself too, and drain nodes
     #[arg(long)]
     pub automatic: bool,
@@ -52,8 +59,8 @@ pub struct JobPlan {
     pub workers: usize,
     /// The memory of each thread.
     pub pages: usize,
-    /// Whether its workers only compute.
-    pub steady: bool,
+    /// Its workers are `mixed`, or only compute (`steady`), or mostly write (`chatty`).
+    pub kind: &'static str,
 }
 
 #[derive(Debug, PartialEq)]
@@ -75,23 +82,30 @@ impl Options {
         let (nodes, homes) = (usize::from(self.nodes), usize::from(self.homes));
         let mut jobs = Vec::new();
         for home in 0..homes {
-            let mut add = |options: &str, workers, pages, steady| {
+            let mut add = |options: &str, workers, pages, kind| {
                 let options = options.split_whitespace().map(String::from).collect();
-                jobs.push(JobPlan { home, options, workers, pages, steady });
+                jobs.push(JobPlan { home, options, workers, pages, kind });
             };
             let on = format!("--on n{}", nodes - 1 - home % (nodes - 1));
             if self.scenario == Scenario::Balance {
-                add("", nodes / homes + 1, 256, true);
+                add("", nodes / homes + 1, 256, "steady");
                 if home == 0 {
-                    add(&on, 2, 256, true);
+                    add(&on, 2, 256, "steady");
                 }
                 continue;
             }
-            add("--shuffle 700", self.workers, 32, false);
-            add("--shuffle 2500", self.workers, 512, false);
-            add(&on, self.workers, 32, false);
+            if self.scenario == Scenario::Calm {
+                add("--shuffle 30", self.workers, 8, "chatty");
+                add("--shuffle 300", 2, 8, "steady");
+                continue;
+            }
+            // Many of this one's moves cross a call.
+            add("--shuffle 100", 1, 8, "chatty");
+            add("--shuffle 700", self.workers, 32, "mixed");
+            add("--shuffle 2500", self.workers, 512, "mixed");
+            add(&on, self.workers, 32, "mixed");
             // This one's parent stays at home, and `roam move` sends its children around.
-            add("", self.workers, 1024, false);
+            add("", self.workers, 1024, "mixed");
         }
         jobs
     }
@@ -101,7 +115,8 @@ impl Options {
         let nodes = usize::from(self.nodes);
         match self.scenario {
             Scenario::Storm => self.draw((14.0 / nodes as f64).max(0.3)),
-            Scenario::Balance => self.draw(5.0),
+            // Faults excuse waiting, so they come in bursts with over 30 s of peace between.
+            Scenario::Balance => self.draw(1.5).into_iter().filter(|fault| fault.at % 65.0 > 45.0).collect(),
             Scenario::HomePause => vec![Planned { at: 5.0, lasts: 60.0, fault: Fault::Pause(0) }],
             Scenario::HomeCrash => vec![Planned { at: 5.0, lasts: 15.0, fault: Fault::Crash { node: 0, wipe: false } }],
             Scenario::DaemonRestarts => {
@@ -109,7 +124,8 @@ impl Options {
                 let turns = 0..self.seconds as usize;
                 turns.map(|turn| Planned { at: 3.0 + turn as f64, lasts: 0.0, fault: kill(turn) }).collect()
             }
-            Scenario::Saturation => Vec::new(),
+            Scenario::HostPause => vec![Planned { at: 5.0, lasts: 15.0, fault: Fault::Pause(nodes - 1) }],
+            Scenario::Calm | Scenario::Saturation => Vec::new(),
         }
     }
 
@@ -156,8 +172,9 @@ impl Options {
             (Fault::Crash { node: host(rng), wipe: false }, lasting(0.0, 1.0)),
             (Fault::Crash { node: host(rng), wipe: true }, lasting(0.0, 12.0)),
             (Fault::Pause(host(rng)), lasting(0.2, 2.5)),
-            (Fault::Pause(host(rng)), lasting(4.0, 14.0)),
-            (partition(rng, one_way), lasting(0.5, 14.0)),
+            (Fault::Pause(host(rng)), lasting(4.0, 9.0)),
+            (Fault::Pause(host(rng)), lasting(11.0, 14.0)),
+            (partition(rng, one_way), if rng.bool() { lasting(0.5, 9.0) } else { lasting(11.0, 14.0) }),
             (Fault::Kill(rng.usize(..nodes), Part::Daemon), 0.0),
             (Fault::Kill(rng.usize(..homes), Part::Daemon), 0.0),
             (Fault::Kill(rng.usize(..nodes), Part::Runner), 0.0),

@@ -148,8 +148,8 @@ pub struct Card {
 pub struct Slot {
     pub thread: u64,
     pub step: u64,
-    /// The clock reading of that step.
-    pub monotonic_ns: u64,
+    /// The clock when that step began.
+    pub mark: u64,
     /// The last step whose `write` had returned.
     pub returned: u64,
 }

@@ -132,12 +132,12 @@ fn look_at(pid: u64, folder: &Path, scan: &mut Scan) -> Option<()> {
     let mut bytes = [0; SLOT_BYTES * MAX_THREADS];
     let _ = File::open(folder.join("mem")).and_then(|memory| memory.read_exact_at(&mut bytes, CARD_ADDRESS));
     for (thread, slot) in (0..).zip(bytes.chunks(SLOT_BYTES)) {
-        let slot @ [token, shown_pid, step, monotonic_ns, returned, sealed, beats] = words(slot);
+        let slot @ [token, shown_pid, step, mark, returned, sealed, beats] = words(slot);
         card.beats += beats;
         // A fresh child still shows its parent's card, and so may a snapshot.
         if sealed == seal(&slot[..5]) && shown_pid == own_pid {
             card.token = token;
-            card.slots.push(Slot { thread, step, monotonic_ns, returned });
+            card.slots.push(Slot { thread, step, mark, returned });
         }
     }
     if !card.slots.is_empty() {

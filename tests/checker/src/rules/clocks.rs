@@ -29,7 +29,8 @@ pub fn never_backward(_: &History, process: &Process) -> Option<String> {
         let ((_, earlier), (position, later)) = (pair[0], pair[1]);
         let cpu =
             (later.cpu_ns < earlier.cpu_ns).then(|| format!("CPU clock, by {} ns,", earlier.cpu_ns - later.cpu_ns));
-        let clock = disorder(process, &earlier.clocks, &later.clocks).or(cpu)?;
+        let between = (later.value > 0).then(|| format!("monotonic clock, by {} ns,", later.value));
+        let clock = disorder(process, &earlier.clocks, &later.clocks).or(cpu).or(between)?;
         Some(format!("saw its {clock} run backward at step {} (entry {position})", later.step))
     })
 }

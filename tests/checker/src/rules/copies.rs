@@ -9,14 +9,13 @@ use crate::record::{Fault, Time};
 /// Two copies that take the same step read different clocks in it, however briefly both ran.
 pub fn one_history(history: &History, process: &Process) -> Option<String> {
     let logged = process.steps.values().flatten();
-    let mut readings: HashMap<_, _> =
-        logged.map(|(_, entry)| ((entry.thread, entry.step), entry.clocks.monotonic_ns)).collect();
+    let mut readings: HashMap<_, _> = logged.map(|(_, entry)| ((entry.thread, entry.step), entry.subject)).collect();
     for copy in &process.copies {
         for (scan, slot) in
             copy.sightings.iter().flat_map(|(scan, card)| card.slots.iter().map(move |slot| (scan, slot)))
         {
-            let known = *readings.entry((slot.thread, slot.step)).or_insert(slot.monotonic_ns);
-            if known != slot.monotonic_ns {
+            let known = *readings.entry((slot.thread, slot.step)).or_insert(slot.mark);
+            if known != slot.mark {
                 let (node, time) = (copy.boot.node, history.clock(scan.to));
                 return Some(format!(
                     "took a step twice: n{node} had {slot:?} at {time}, but another copy read {known}"

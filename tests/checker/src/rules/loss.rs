@@ -143,13 +143,16 @@ fn killed_its_keeper(process: &Process, blow: &Blow) -> bool {
 fn outlives_its_host(history: &History, process: &Process) -> Option<String> {
     let home = process.lane.home.node;
     let long = history.blows().filter(|blow| history.deadline(home, blow.struck, LIMIT_SECONDS) < blow.mending);
+    let long = long.filter(|blow| was_survived(process, blow));
     long.filter(|blow| matches!(blow.fault, Fault::Pause(_) | Fault::Partition { .. })).find_map(|blow| {
         let sat_it_out = |body: &&Instance| {
-            let later = body.sightings.iter().filter(|(scan, _)| scan.from > blow.mended);
-            let mut returned = later.map(|(_, card)| card.slots[0].returned);
-            // One reply may have been under way all along.
-            let wrote_again = returned.next().is_some_and(|first| returned.any(|step| step > first + 1));
-            wrote_again && body.advances().any(|advance| advance.to < blow.begun)
+            let others = || process.copies.iter().filter(|other| !std::ptr::eq(*other, *body));
+            let mut sightings = others().flat_map(|other| &other.sightings);
+            let was_alone = !sightings.any(|(scan, _)| blow.struck < scan.from && scan.to < blow.mending);
+            // Otherwise it had just left by an exec, and waited elsewhere without a card.
+            let went_on_here = body.advances().any(|advance| advance.to > blow.mending)
+                || others().all(|other| other.gone < blow.mending);
+            was_alone && went_on_here && body.advances().any(|advance| advance.to < blow.begun)
         };
         let body = process.bodies().filter(|body| strikes(history, process, body, blow)).find(sat_it_out)?;
         Some(format!("was neither lost nor reachable on n{} during {}", body.boot.node, history.describe(blow)))

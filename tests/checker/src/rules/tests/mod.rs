@@ -22,7 +22,7 @@ fn a_faultless_run_breaks_nothing() {
 fn a_step_taken_by_two_copies_is_caught() {
     let mut second = card(20.5, 31);
     spoilt(|it| it.scans(2)[20].cards.push(second.clone())).breaks(&[]);
-    second.slots[0].monotonic_ns += 1;
+    second.slots[0].mark += 1;
     spoilt(|it| it.scans(2)[20].cards.push(second)).breaks(&[OneHistory]);
 }
 
@@ -127,9 +127,9 @@ fn a_status_that_nothing_caused_is_caught() {
 #[test]
 fn any_clock_that_runs_backward_is_caught() {
     spoilt(|it| it.step(9).cpu_ns = 0).breaks(&[NeverBackward]);
+    spoilt(|it| it.step(9).value = 1).breaks(&[NeverBackward]);
     for wall_only in [true, false] {
         let mut sample = Sample::new();
-        sample.scans(1)[10].cards.clear();
         let step = sample.step(9);
         step.told = clocks(0.0);
         step.clocks.wall_ns = if wall_only { clocks(8.9).wall_ns } else { step.clocks.wall_ns };

@@ -32,7 +32,7 @@ pub fn by_overseer(kind: Kind, time: Time, subject: u64, value: u64) -> Entry {
 /// What a copy that is up to date shows at `time`.
 pub fn card(time: Time, copy: u64) -> Card {
     let (step, ticks) = (time as u64 - 1, (time * 100.0) as u64);
-    let slot = Slot { thread: 0, step, monotonic_ns: clocks(time.floor()).monotonic_ns, returned: step };
+    let slot = Slot { thread: 0, step, mark: step, returned: step };
     Card { token: TOKEN, own_pid: PID, copy: (copy, 0), tracer: RUNNER, ticks, beats: ticks, slots: vec![slot] }
 }
 
@@ -49,7 +49,12 @@ impl Sample {
     pub fn ending(stopped: Time, waited: Time, status: u64) -> Sample {
         let mut log = vec![by_overseer(Kind::Hello, 0.0, 0, 0), by_overseer(Kind::Born, 1.0, TOKEN, PID)];
         log.push(by_process(Kind::Hello, 1.1));
-        let step = |step| Entry { step, told: clocks(step as f64), ..by_process(Kind::Step, step as f64 + 1.0) };
+        let step = |step| Entry {
+            step,
+            subject: step,
+            told: clocks(step as f64),
+            ..by_process(Kind::Step, step as f64 + 1.0)
+        };
         log.extend((1..stopped as u64).map(step));
         log.push(by_overseer(Kind::Waited, waited, PID, status));
         let mut record = Record { logs: vec![log], ..Record::default() };
