@@ -13,6 +13,8 @@ use crate::Settings;
 
 /// Without a setting, this part of the memory is kept free for the owner.
 const RESERVE_DIVISOR: u64 = 8;
+/// A body is starting until it has computed for the first of these, or been here for the second.
+const START: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(1500));
 
 pub struct Machine {
     pub limits: Limits,
@@ -26,7 +28,13 @@ pub struct Machine {
     last: Option<(Duration, Duration)>,
     /// The CPU time of the daemon and each runner at that time.
     servants: HashMap<i32, Duration>,
-    bodies: HashMap<i32, (Duration, Activity)>,
+    bodies: HashMap<i32, Body>,
+}
+
+struct Body {
+    first_seen: Duration,
+    sampled: Duration,
+    activity: Activity,
 }
 
 /// What the scheduler has counted for the threads of a process.
@@ -104,18 +112,21 @@ impl Machine {
     /// What a body has done since it was last sampled. The first time there is nothing to say.
     pub fn sample_body(&mut self, now: Duration, pid: i32) -> Option<GuestSample> {
         let current = activity(pid)?;
-        let (then, earlier) = self.bodies.insert(pid, (now, current)).filter(|(then, _)| *then < now)?;
+        let first_seen = self.bodies.get(&pid).map_or(now, |body| body.first_seen);
+        let before = self.bodies.insert(pid, Body { first_seen, sampled: now, activity: current });
+        let Body { sampled: then, activity: earlier, .. } = before.filter(|body| body.sampled < now)?;
+        let starting = current.running < START.0 && now < first_seen + START.1;
         let busy = (current.running + current.queued).saturating_sub(earlier.running + earlier.queued);
         // Time in the queue is counted only when it ends, so a starved body shows just by never having slept.
         let unbroken = if current.sleeps == earlier.sleeps { current.runnable_now } else { 0 };
         let threads = current.runnable_now.max(earlier.runnable_now).max(1) as f32;
         let runnable = busy.div_duration_f32(now - then).clamp(unbroken as f32, threads);
-        Some(GuestSample { runnable, starting: false, memory_bytes: current.memory_bytes })
+        Some(GuestSample { runnable, starting, memory_bytes: current.memory_bytes })
     }
 
     /// Forgets the bodies that were not sampled at `now`.
     pub fn forget_gone_bodies(&mut self, now: Duration) {
-        self.bodies.retain(|_, (sampled, _)| *sampled == now);
+        self.bodies.retain(|_, body| body.sampled == now);
     }
 }
 

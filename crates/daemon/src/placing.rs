@@ -81,7 +81,7 @@ impl Daemon {
                 runners.iter().flat_map(|runner| runner.guests.iter().map(move |guest| (runner, guest)))
             {
                 if let Some(sample) = machine.sample_body(now, guest.host_pid) {
-                    let starting = runner.fetching || guest.arriving_under.is_some();
+                    let starting = sample.starting || runner.fetching || guest.arriving_under.is_some();
                     placer.ledger.observe_guest(runner.key, guest.pid, GuestSample { starting, ..sample });
                 }
             }

@@ -82,7 +82,7 @@ impl Placing {
 
     pub fn set_job_stopped(&mut self, stopped: bool) {
         if std::mem::replace(&mut self.job_stopped, stopped) != stopped {
-            self.job.balancer.tell(|policy, _| policy.set_stopped(self.record.pid, stopped));
+            self.job.balancer.tell(|policy, now| policy.set_stopped(now, self.record.pid, stopped));
         }
     }
 

@@ -54,7 +54,8 @@ fn why(job: &Job, record: &Record) -> String {
     };
     match (why, waiting) {
         (Some(why), Some(waiting)) => format!("Process {pid} is {place} because {why}; {waiting}."),
-        (Some(why), None) | (None, Some(why)) => format!("Process {pid} is {place} because {why}."),
+        (Some(why), None) => format!("Process {pid} is {place} because {why}."),
+        (None, Some(waiting)) => format!("Process {pid} is {}; {waiting}.", place.trim_end_matches(',')),
         (None, None) => format!("Process {pid} is {place} because it has had no reason to leave."),
     }
 }

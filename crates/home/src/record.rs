@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use roam_os::clock::{self, Cpu};
-use roam_os::procfs::{self, Stat};
+use roam_os::procfs::{self, Fields, Stat};
 use roam_os::tracee::Bell;
 use roam_protocol::link::{News, Report};
 use roam_protocol::listing::{JobRow, MoveRow, ProcessRow, ProcessState};
@@ -144,13 +144,13 @@ impl Record {
 
     pub fn sample(&self, job: &Job) -> Sample {
         let (facts, time) = (self.facts.borrow(), Duration::from_nanos);
+        // The deputy makes the real calls, so these counts go on while the process is away.
+        let io = Fields::of(self.pid.0, "io").ok();
+        let sum = |keys: [&str; 2]| io.as_ref().map_or(0, |io| keys.iter().map(|key| io.number(key, 10)).sum());
+        let (io_calls, io_bytes) = (sum(["syscr", "syscw"]), sum(["rchar", "wchar"]));
         if let Some(Stay { report: Report { usage, resident_bytes, runnable }, .. }) = facts.stay {
-            return Sample {
-                cpu: time(usage.cpu_ns),
-                system: time(usage.system_ns),
-                memory_bytes: resident_bytes,
-                runnable,
-            };
+            let (cpu, system) = (time(usage.cpu_ns), time(usage.system_ns));
+            return Sample { cpu, system, memory_bytes: resident_bytes, runnable, io_calls, io_bytes };
         }
         let (away, stat) = (facts.away(), Stat::of_process(self.pid.0).ok());
         Sample {
@@ -159,6 +159,8 @@ impl Record {
             memory_bytes: stat.as_ref().map_or(0, Stat::resident_bytes),
             runnable: stat.is_some_and(|stat| matches!(stat.state, 'R' | 't'))
                 && !job.tracer.is_job_stopped(self.pid.0),
+            io_calls,
+            io_bytes,
         }
     }
 

@@ -100,6 +100,7 @@ impl Job {
                 system: seconds(process.system),
                 memory_bytes: process.memory_bytes,
                 runnable: process.is_runnable(now),
+                ..Sample::default()
             },
             None => Sample { cpu: seconds(self.launcher_cpu), runnable: self.is_launching(), ..Sample::default() },
         };

@@ -88,3 +88,24 @@ fn placement_goes_on_after_both_daemons_have_restarted() {
     wait_until("the next guest", PROMISED, || guest().is_some_and(|row| row["pid"] != first));
     assert_eq!(total(home, "lost"), 0.0);
 }
+
+#[test]
+fn a_pipeline_that_only_shifts_bytes_stays_at_home() {
+    let lab = Lab::builder(3).automatic().up();
+    let home = lab.node(0);
+    assert_eq!(home.run("", "bash -c 'head -c 4G /dev/zero | cat | cat | wc -c'").wait().ok(), "4294967296");
+    assert_eq!(total(home, "moves"), 0.0, "{:#?}", home.events());
+}
+
+#[test]
+fn a_process_that_turns_to_shifting_bytes_comes_home() {
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    home.write("turn.py", "import os\nwhile not os.path.exists('turn'): sum(range(10**6))\nnull = os.open('/dev/null', os.O_WRONLY)\nwhile True: os.write(null, bytes(4096))\n");
+    let _job = home.run("", "bash -c 'python3 turn.py & python3 turn.py & wait'");
+    let is_away = || home.ps().iter().any(|row| row["node"] == "n1");
+    wait_until("one of them to leave", PROMISED, is_away);
+    home.write("turn", "");
+    wait_until("it to come home", PATIENCE, || !is_away());
+    assert_nothing_moves(home);
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::holding::HOME_SLACK;
 use super::process::{Process, State};
 use super::queue::{Links, Waiting};
 use super::{Order, Policy, Reason};
@@ -30,6 +31,7 @@ impl Policy {
             self.take_offer(now, offer, &mut queue, &mut links);
         }
         self.fill_home(now, &mut queue, &mut links);
+        self.fetch_homesick(now, &queue, &mut links);
         let crowd = self.break_stall(now, &mut queue, &mut links);
         self.need(now, &queue, links, crowd)
     }
@@ -76,6 +78,19 @@ impl Policy {
             let Some(index) = self.find(queue, is_here).or_else(|| self.find(queue, can_start)) else { return };
             self.stall.end(now);
             self.start(now, queue.remove(index), None, links);
+        }
+    }
+
+    fn fetch_homesick(&mut self, now: Duration, queue: &[Waiting], links: &mut Links) {
+        let Some(waiting) = self.homesick(now).filter(|one| queue.iter().all(|other| other.birth != one.birth)) else {
+            return;
+        };
+        let (process, home_load) = (&self.processes[&waiting.birth], self.loads().get(&Destination::Home).copied());
+        if home_load.unwrap_or(0.0) < (self.room.cores + HOME_SLACK) as f32
+            && links.has_room_for(process)
+            && self.fits_at_home(process, self.spare_home_bytes())
+        {
+            self.start(now, waiting, None, links);
         }
     }
 

@@ -14,7 +14,7 @@ const LAST_CHILD_DELAYS: (Duration, Duration) = (Duration::from_millis(30), Dura
 /// If that child was long after all, the launcher is more likely filling a pool, and no other gets a trial for so long.
 const WRONG_GUESS_PAUSE: Duration = Duration::from_secs(5);
 /// Home runs this many busy processes beyond its cores before it stops any, which is enough for a pipeline.
-const HOME_SLACK: u32 = 4;
+pub(super) const HOME_SLACK: u32 = 4;
 /// How many processes beyond its cores home has on trial, of all kinds that may turn out to be long.
 const STRANGER_LIMIT: u32 = 8;
 /// A process that is not known to be a worker has this long to finish before it counts as one on a swamped home.
@@ -67,6 +67,7 @@ impl Policy {
                 && process.last.runnable
                 && settled
                 && !process.pinned
+                && process.io_bound.is_none()
                 && !process.spared
         };
         self.hold_all_but(now, self.room.cores + HOME_SLACK, Reason::Load, presses);

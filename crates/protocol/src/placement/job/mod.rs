@@ -7,6 +7,7 @@ mod kinds;
 mod process;
 mod queue;
 mod reason;
+mod sampling;
 mod stall;
 
 use std::collections::{BTreeMap, HashMap};
@@ -23,14 +24,11 @@ use crate::local::{Destination, Grant};
 use crate::{NodeId, Pid};
 
 const TICK: Duration = Duration::from_millis(100);
-const TRIAL_TICK: Duration = Duration::from_millis(15);
 /// A host repeats an allowance several times within this.
 const ALLOWANCE_LIFE: Duration = Duration::from_millis(1200);
 /// How long a process stays where it is after a move, and after a user's move.
 const STAY: Duration = Duration::from_secs(2);
 const CHOSEN_STAY: Duration = Duration::from_secs(20);
-/// How many sleepers at home are sampled at each tick.
-const SLEEPERS_PER_TICK: usize = 64;
 
 /// What the keeper must do.
 #[derive(Clone, Debug, PartialEq)]
@@ -142,15 +140,6 @@ impl Policy {
         self.remove(pid, cpu);
     }
 
-    pub fn sampled(&mut self, now: Duration, pid: Pid, sample: Sample) {
-        let Some(process) = self.births.get(&pid).and_then(|birth| self.processes.get_mut(birth)) else { return };
-        if process.is_home() {
-            self.home_cpu += sample.cpu.saturating_sub(process.last.cpu);
-            self.sleepers_woke |= sample.runnable && is_sleeper(process);
-        }
-        process.observe(now, sample, &mut self.kinds);
-    }
-
     /// A process is running in a new place.
     pub fn moved(&mut self, now: Duration, pid: Pid, place: Destination, arrival: Arrival) {
         let Some(process) = self.births.get(&pid).and_then(|birth| self.processes.get_mut(birth)) else { return };
@@ -196,9 +185,11 @@ impl Policy {
     }
 
     /// Whether a signal has stopped the process, so that a core is of no use to it.
-    pub fn set_stopped(&mut self, pid: Pid, stopped: bool) {
+    pub fn set_stopped(&mut self, now: Duration, pid: Pid, stopped: bool) {
         if let Some(process) = self.get_mut(pid) {
-            process.stopped = stopped;
+            // A whole job goes on at once, and its cores look idle until home and the hosts have next looked.
+            (process.stopped, process.stays_until) = (stopped, process.stays_until.max(now + 3 * TICK));
+            process.load = f32::from(!stopped);
         }
     }
 
@@ -236,27 +227,6 @@ impl Policy {
     /// The daemon is a new one, and knows nothing of the job.
     pub fn reconnected(&mut self) {
         self.told = None;
-    }
-
-    /// How long until processes at home should be sampled again.
-    pub fn tick_period(&self) -> Duration {
-        if self.processes.values().any(|process| process.is_on_trial() && process.is_home()) {
-            TRIAL_TICK
-        } else {
-            TICK
-        }
-    }
-
-    /// The processes at home to sample now: all that are awake, and some of those that slept when last seen. If one
-    /// of these has woken, the others may have too.
-    pub fn to_sample(&mut self) -> Vec<Pid> {
-        let at_home = |(_, process): &(&u64, &Process)| self.automatic && process.is_home() && process.is_running();
-        let count = if std::mem::take(&mut self.sleepers_woke) { usize::MAX } else { SLEEPERS_PER_TICK };
-        let round = self.processes.range(self.next_sleeper..).chain(self.processes.range(..self.next_sleeper));
-        let sleepers: Vec<_> = round.filter(at_home).filter(|(_, process)| is_sleeper(process)).take(count).collect();
-        self.next_sleeper = sleepers.last().map_or(0, |(birth, _)| *birth + 1);
-        let awake = self.processes.iter().filter(at_home).filter(|(_, process)| !is_sleeper(process));
-        awake.chain(sleepers).map(|(_, process)| process.pid).collect()
     }
 
     /// What is to be done after all that has been passed in.
@@ -326,8 +296,4 @@ impl Policy {
     fn get_mut(&mut self, pid: Pid) -> Option<&mut Process> {
         self.processes.get_mut(self.births.get(&pid)?)
     }
-}
-
-fn is_sleeper(process: &Process) -> bool {
-    process.load < 0.1
 }

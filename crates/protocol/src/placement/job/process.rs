@@ -20,7 +20,13 @@ const WORTHWHILE: Duration = Duration::from_millis(500);
 const RATE_SMOOTHING: Duration = Duration::from_millis(200);
 /// A process that spends this part of its CPU time in the kernel, and does not grow, looks as if it is polling.
 const POLLING_FRACTION: f32 = 0.1;
-const POLLING_WINDOW: Duration = Duration::from_millis(50);
+/// The CPU time over which its habits are judged.
+const HABIT_WINDOW: Duration = Duration::from_millis(25);
+/// Roughly what a forwarded call takes, and how fast a link is.
+const CALL_SECONDS: f32 = 100e-6;
+pub(super) const LINK_BYTES_PER_SECOND: f32 = 100e6;
+/// A process that would wait this many times as long as it computes does better on a crowded home than away.
+const IO_BOUND: f32 = 2.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
@@ -30,6 +36,9 @@ pub struct Sample {
     /// What a move would have to carry.
     pub memory_bytes: u64,
     pub runnable: bool,
+    /// Its reads and writes since its birth, and their bytes.
+    pub io_calls: u64,
+    pub io_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -74,6 +83,8 @@ pub(super) struct Process {
     pub rate: f32,
     pub growing: bool,
     pub polling: bool,
+    /// Since when it has been mostly reading and writing.
+    pub io_bound: Option<Duration>,
     verdict: Verdict,
     /// How long it last had to wait after an attempt to be away came to nothing.
     retry: Duration,
@@ -106,6 +117,7 @@ impl Process {
             rate: 1.0,
             growing: false,
             polling: false,
+            io_bound: None,
             verdict: Verdict::None,
             sampled: now,
             work_began: Some(last.cpu),
@@ -191,7 +203,9 @@ impl Process {
 
     /// It has ended or exec'd, having used `cpu`.
     pub fn leave_kind(&mut self, cpu: Duration, kinds: &mut Kinds) {
-        let long = self.last_fork.is_none() && self.work_began.is_some_and(|began| cpu >= began + WORK);
+        let long = self.last_fork.is_none()
+            && self.io_bound.is_none()
+            && self.work_began.is_some_and(|began| cpu >= began + WORK);
         self.conclude(if long { Verdict::Long } else { Verdict::Short }, kinds);
         if self.worker && !self.master {
             // One giant must not count for ever. The living raise it again at their next sample.
@@ -202,6 +216,7 @@ impl Process {
 
     pub fn observe(&mut self, now: Duration, sample: Sample, kinds: &mut Kinds) {
         let interval = now.saturating_sub(self.sampled);
+        self.observe_habits(now, sample);
         if self.is_running() && !interval.is_zero() {
             let rate = sample.cpu.saturating_sub(self.last.cpu).div_duration_f32(interval);
             let weight = if self.is_on_trial() { 1.0 } else { interval.div_duration_f32(RATE_SMOOTHING).min(1.0) };
@@ -210,22 +225,29 @@ impl Process {
             self.growing = sample.memory_bytes > self.last.memory_bytes;
             if sample.cpu >= *self.work_began.get_or_insert(sample.cpu) + WORK {
                 self.worker = true;
-                self.conclude(Verdict::Long, kinds);
+                self.conclude(if self.io_bound.is_some() { Verdict::Short } else { Verdict::Long }, kinds);
             } else if !sample.runnable && self.is_on_trial() {
                 self.load = rate.min(self.load);
                 self.conclude(Verdict::Short, kinds);
             }
         }
-        let window = sample.cpu.saturating_sub(self.window_began.cpu);
-        if window >= POLLING_WINDOW {
-            let in_kernel = sample.system.saturating_sub(self.window_began.system).div_duration_f32(window);
-            self.polling = in_kernel >= POLLING_FRACTION && sample.memory_bytes <= self.window_began.memory_bytes;
-            self.window_began = sample;
-        }
         if self.worker && !self.master {
             kinds[self.kind].expected_bytes = kinds[self.kind].expected_bytes.max(sample.memory_bytes);
         }
         (self.last, self.sampled) = (sample, now);
+    }
+
+    fn observe_habits(&mut self, now: Duration, sample: Sample) {
+        let (before, cpu) = (self.window_began, sample.cpu.saturating_sub(self.window_began.cpu));
+        if cpu < HABIT_WINDOW {
+            return;
+        }
+        let in_kernel = sample.system.saturating_sub(before.system).div_duration_f32(cpu);
+        self.polling = in_kernel >= POLLING_FRACTION && sample.memory_bytes <= before.memory_bytes;
+        let waiting = sample.io_calls.saturating_sub(before.io_calls) as f32 * CALL_SECONDS
+            + sample.io_bytes.saturating_sub(before.io_bytes) as f32 / LINK_BYTES_PER_SECOND;
+        self.io_bound = (waiting >= IO_BOUND * cpu.as_secs_f32()).then(|| self.io_bound.unwrap_or(now));
+        self.window_began = sample;
     }
 
     /// A process that waits or forks first, and computes later, gives both verdicts.

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::process::{Process, State};
+use super::process::{LINK_BYTES_PER_SECOND, Process, State};
 use super::{Policy, Reason};
 use crate::Pid;
 use crate::local::Destination;
 use crate::placement::Shortfall;
 use crate::placement::{OVERLOAD, Pressure};
 
-/// A guess at the link's speed, to weigh a move against what it gains.
-const BYTES_PER_SECOND: f32 = 100e6;
+/// A process away is given this long to get through a spell of reading or writing before it is brought home.
+const IO_PATIENCE: Duration = Duration::from_secs(2);
 /// However dear a move is, it is put off no longer than this.
 const LONGEST_HESITATION: Duration = Duration::from_secs(10);
 /// A process at home that gets this part of the time that it asks for has no reason to leave.
@@ -101,10 +101,23 @@ impl Policy {
         loads
     }
 
+    /// A process that mostly waits for its reads and writes to get home and back.
+    pub(super) fn homesick(&self, now: Duration) -> Option<Waiting> {
+        let is_homesick = |process: &Process| {
+            let lasting = process.io_bound.is_some_and(|since| now >= since.max(process.arrived) + IO_PATIENCE);
+            self.automatic && lasting && process.is_running() && !process.is_home() && now >= process.stays_until
+        };
+        let birth = self.processes.iter().find_map(|(birth, process)| is_homesick(process).then_some(*birth))?;
+        Some(Waiting { birth, reason: Reason::Calls })
+    }
+
     /// Why a process that would be better off elsewhere has not left, if it is one.
     pub fn why_waiting(&mut self, now: Duration, pid: Pid) -> Option<String> {
         let queued = self.queue(now).into_iter().find(|waiting| self.processes[&waiting.birth].pid == pid);
         let process = self.get(pid)?;
+        if process.io_bound.is_some() && process.is_home() && queued.is_none() {
+            return Some("it mostly reads and writes, which home would have to do for it anyway".to_owned());
+        }
         let obstacle = if process.held_for().is_some() && queued.is_none() {
             "the first of its kind have yet to show whether they compute for long"
         } else if queued.is_none() && process.surplus_since.is_none() {
@@ -122,8 +135,8 @@ impl Policy {
         } else {
             "no reachable node has an idle core"
         };
-        let what = if process.held_for().is_some() { "it is held until there is room" } else { "it would leave" };
-        Some(format!("{what}, and {obstacle}"))
+        let what = if process.held_for().is_some() { "it is held, since" } else { "it would leave, but" };
+        Some(format!("{what} {obstacle}"))
     }
 
     fn awaits_verdict(&self, process: &Process) -> bool {
@@ -154,6 +167,7 @@ impl Policy {
                 && process.load >= LEAST_LOAD
                 && starved
                 && !process.pinned
+                && process.io_bound.is_none()
                 && self.eviction(process).is_none()
         };
         let mut cramped: Vec<_> = self.processes.iter().filter(is_cramped).collect();
@@ -173,7 +187,7 @@ impl Policy {
         // It leaves once it has waited as long as it would lose by being frozen, which is never twice as bad as the best.
         let is_due = |(birth, since): &(u64, Duration)| {
             let process = &self.processes[birth];
-            let loss = Duration::from_secs_f32(process.last.memory_bytes as f32 / BYTES_PER_SECOND * process.rate);
+            let loss = Duration::from_secs_f32(process.last.memory_bytes as f32 / LINK_BYTES_PER_SECOND * process.rate);
             now >= process.stays_until && now >= *since + loss.min(LONGEST_HESITATION)
         };
         let mut due: Vec<u64> = chosen.into_iter().filter(is_due).map(|(birth, _)| birth).collect();

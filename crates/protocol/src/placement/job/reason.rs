@@ -14,6 +14,7 @@ pub enum Reason {
     Memory,
     Owner,
     Drain,
+    Calls,
 }
 
 impl From<Pressure> for Reason {
@@ -36,6 +37,7 @@ impl fmt::Display for Reason {
             Reason::Memory => "its node was short of memory",
             Reason::Owner => "its host's owner was at work",
             Reason::Drain => "its host was draining",
+            Reason::Calls => "its time went in reads and writes, which are faster at home",
         })
     }
 }
