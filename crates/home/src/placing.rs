@@ -122,6 +122,8 @@ impl Placing {
         // While the policy still has it in its old place, to which the time since the last sample belongs.
         balancing::sample(&self.job, &self.record);
         self.job.balancer.tell(|policy, now| policy.moved(now, self.record.pid, self.place(), arrival));
+        // An exec on the way to the halt has held it for a move, and this was that move.
+        self.record.facts.borrow_mut().held &= self.seeking;
         self.follow_policy();
         self.placed_by_user |= by_user;
         if forced && self.arrived.elapsed() < WORTHWHILE {
