@@ -142,3 +142,19 @@ fn output_lands_once_and_in_order_through_moves() {
     assert_eq!(job.next_line(), crate::host_loss::count_in_order(&home).to_string());
     job.wait().ok();
 }
+
+#[test]
+fn the_command_line_never_leaves_home() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let (job, _) = home.start_program("--shuffle 1", "hold_memory 1");
+    let listed = format!("/proc/{}/cmdline", job.process().machine_pid);
+    let expected = std::fs::read(&listed).expect("a command line");
+    assert!(expected.starts_with(b"hold_memory") || expected.starts_with(b"/home/hold_memory"));
+    while home.ps()[0]["moves"].as_u64() < Some(40) {
+        for _ in 0..5000 {
+            assert_eq!(std::fs::read(&listed).expect("a command line"), expected);
+        }
+    }
+    job.assert_intact();
+}

@@ -14,8 +14,9 @@ pub fn print<const N: usize>(
     let widths: [usize; N] = std::array::from_fn(width);
     for row in &rows {
         let cell = |column: usize| {
-            let (text, width) = (printable(&row[column]), widths[column]);
-            if headings[column].starts_with('>') { format!("{text:>width$}") } else { format!("{text:width$}") }
+            // Not by a format's width, which a long command line would overflow.
+            let (text, padding) = (printable(&row[column]), " ".repeat(widths[column] - row[column].chars().count()));
+            if headings[column].starts_with('>') { format!("{padding}{text}") } else { format!("{text}{padding}") }
         };
         writeln!(out, "{}", (0..N).map(cell).collect::<Vec<_>>().join("  ").trim_end())?;
     }

@@ -105,8 +105,11 @@ pub fn limits<const N: usize>(tid: i32, resources: [u32; N]) -> io::Result<[Limi
     }))
 }
 
+/// Cut short where it is too long to list.
 pub fn command_line(tid: i32) -> String {
-    read(format!("/proc/{tid}/cmdline")).unwrap_or_default().trim_end_matches('\0').replace('\0', " ")
+    const LONGEST: usize = 4096;
+    let text = read(format!("/proc/{tid}/cmdline")).unwrap_or_default();
+    text[..text.floor_char_boundary(LONGEST)].trim_end_matches('\0').replace('\0', " ")
 }
 
 /// Names and arguments need not be UTF-8.

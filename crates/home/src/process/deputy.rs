@@ -16,7 +16,7 @@ use roam_os::procfs::{self, Fields};
 use roam_os::tracee::Tracee;
 use roam_os::tracer;
 use roam_protocol::Pid;
-use roam_protocol::image::{Backing, Image, Limits, Mapping, Vdso, Wait};
+use roam_protocol::image::{Backing, Image, Limits, Mapping, Trait, Vdso, Wait};
 use roam_stub::layout::{CODE, MAX_THREADS, SCRIPT, ZONE};
 use roam_stub::vdso;
 
@@ -68,6 +68,11 @@ impl Process {
         deputy.arguments = process::argument_pages(&state);
         let mut regions = memory::regions(&leader)?;
         regions.retain(|region| !overlaps(&region.range, &vdso.range));
+        if let Some(stack) =
+            regions.iter().find(|region| region.has_flag("gd") && overlaps(&region.range, &deputy.arguments))
+        {
+            deputy.arguments.end = stack.range.end;
+        }
         let mut mappings = stand_in;
         for region in &regions {
             mappings.push(self.describe(region).await?);
@@ -136,23 +141,25 @@ impl Process {
         let mut tids: Vec<_> = image.threads.iter().map(|thread| thread.tid).collect();
         tids.sort();
         ensure!(tids == self.tids() && image.vdso.range == deputy.vdso, "the image is not of this process");
-        let (files, anonymous): (Vec<_>, Vec<_>) =
-            image.mappings.iter().partition(|mapping| mapping.backing != Backing::Anonymous);
+        // `ps` must never find the arguments gone, so the stack that holds them is grown back rather than mapped anew.
+        let is_regrown = |mapping: &Mapping| {
+            mapping.traits.contains(&Trait::GrowsDown)
+                && mapping.range.end == deputy.arguments.end
+                && mapping.range.start <= deputy.arguments.start
+                && leader.grow_stack_to(mapping.range.start)
+        };
+        let (kept, fresh): (Vec<_>, Vec<_>) =
+            image.mappings.iter().partition(|mapping| mapping.backing != Backing::Anonymous || is_regrown(mapping));
         let mut script = Script::default();
         memory::unmap_all_but(
             &mut script,
-            files.iter().map(|mapping| mapping.range.clone()).chain([deputy.vdso.clone()]),
+            kept.iter().map(|mapping| mapping.range.clone()).chain([deputy.vdso.clone()]),
         );
-        files
-            .iter()
-            .filter(|mapping| !overlaps(&mapping.range, &deputy.vdso))
-            .for_each(|mapping| memory::refresh(&mut script, mapping));
-        anonymous.iter().for_each(|mapping| memory::map(&mut script, mapping, -1));
-        let arguments = leader.read(deputy.arguments.start, span(&deputy.arguments)[1] as usize).unwrap_or_default();
-        let made = script.run(&leader).await;
-        // `ps` should have something to show if the move is given up. Those pages are all sent, so none of this remains.
-        leader.write_some(deputy.arguments.start, &arguments);
-        made?;
+        for mapping in kept.iter().filter(|mapping| !overlaps(&mapping.range, &deputy.vdso)) {
+            memory::refresh(&mut script, mapping);
+        }
+        fresh.iter().for_each(|mapping| memory::map(&mut script, mapping, -1));
+        script.run(&leader).await?;
         Ok(memory::room_for_pages(&leader, image)?)
     }
 
