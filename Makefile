@@ -11,9 +11,11 @@ BENCH ?=
 # For `make check-promises`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
 SEEDS ?= 1 2 3 4
 JOBS ?= 1
+# For `make fuzz`: how long each target runs, JOBS at a time. ONLY names some of them.
+SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build faulty test test-faults check-promises check-planted-bugs check-saturation bench demo lint packages tools
+.PHONY: build faulty test test-faults check-promises check-planted-bugs check-saturation fuzz bench demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -38,6 +40,9 @@ check-planted-bugs: packages build faulty
 
 check-saturation: packages build
 	target/release/roam-check run saturation --nodes $$(($$(nproc) < 3 ? 3 : $$(nproc))) --seconds 600
+
+fuzz: packages
+	scripts/fuzz $(JOBS) $(SECONDS) $(ONLY)
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
 bench: packages build

@@ -35,22 +35,22 @@ const ROUNDS_PER_CALL: u64 = 3;
 const POLL_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
-enum Datagram {
+pub enum Datagram {
     Swim(Vec<u8>),
     Hints(Hints),
     Allowance { host: NodeId, key: JobKey, allowance: Allowance },
 }
 
 #[derive(Serialize, Deserialize)]
-struct Hints {
-    from: Member,
+pub struct Hints {
+    pub from: Member,
     /// Where it was sent, from which a node with no peers of its own learns its address.
     to: SocketAddr,
     /// How many nodes the sender knows to be up. One who knows of fewer asks for the list.
     members: u32,
     answer_wanted: bool,
     /// The sender's own comes first.
-    reports: Vec<Report>,
+    pub reports: Vec<Report>,
 }
 
 pub struct Gossip {

@@ -35,6 +35,13 @@ pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, is_in_job};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{LocalSet, spawn_local};
 
+/// What a daemon reads from other daemons, for fuzzing.
+pub mod wire {
+    pub use crate::gossip::{Datagram, Hints};
+    pub use crate::members::{Member, Members};
+    pub use crate::peers::{Request, Response};
+}
+
 /// All of a daemon's state. Its tasks share one thread, and none holds a borrow while it waits.
 struct Daemon {
     spec: NodeSpec,

@@ -9,7 +9,7 @@ mod body;
 mod cache;
 mod clock;
 mod depot;
-mod instruction;
+pub mod instruction;
 mod meter;
 mod sandbox;
 mod session;

@@ -184,7 +184,7 @@ fn thread_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) -> io::Result<u64> {
+pub async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) -> io::Result<u64> {
     let invalid = |reason| io::Error::new(io::ErrorKind::InvalidData, reason);
     let (mut bytes, mut received) = (Vec::new(), 0);
     loop {

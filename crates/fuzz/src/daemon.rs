@@ -1,0 +1,96 @@
+//! What a daemon hears from a member that has turned hostile, and from any user of its own machine.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use roam_daemon::wire::{Datagram, Member, Members, Request, Response};
+use roam_protocol::local::Hello;
+use roam_protocol::placement::{Limits, Need, NodeSample, Placer, Report, Step};
+use roam_protocol::{JobKey, NodeId};
+
+use crate::take;
+
+const TURN: Duration = Duration::from_millis(300);
+
+fn member(name: u8) -> Member {
+    Member { node: NodeId(char::from(name).into()), address: ([0; 4], 0).into(), generation: 1 }
+}
+
+fn cluster() -> Members {
+    let mut members = Members::new(member(0), NonZeroUsize::new(1300).expect("not zero"));
+    members.meet([member(1), member(2)], true);
+    members
+}
+
+/// A series of messages, to a node that is also home to a job that wants cores.
+pub fn messages(mut input: &[u8]) -> Option<()> {
+    let _ = roam_net::frame::decode::<Hello>(input);
+    let limits = Limits { slots: 2, total_bytes: 8 << 30, reserve_bytes: 1 << 30 };
+    let (mut placer, mut members, mut now) = (Placer::new(member(0).node, limits, 1, 1), cluster(), Duration::ZERO);
+    placer.set_need(JobKey([9; 16]), 1, "ada", Need { cores: 2, waiting: 9, wanted: 4, ..Need::default() });
+    let mut asked = Vec::new();
+    while let Some(reports) = hear(&mut input, now, &mut placer, &mut members, &mut asked) {
+        now += TURN;
+        reports.into_iter().for_each(|report| placer.hear(now, report));
+        placer.tick(now, NodeSample { interval: TURN, own_load: 0.0, guest_bytes: 0, available_bytes: 6 << 30 });
+        asked.extend(placer.poll(now));
+        placer.board.digest(1200);
+        members.fire_timers(now);
+        members.outcome(now);
+    }
+    (!now.is_zero()).then_some(())
+}
+
+fn hear(
+    input: &mut &[u8],
+    now: Duration,
+    placer: &mut Placer,
+    members: &mut Members,
+    asked: &mut Vec<Step>,
+) -> Option<Vec<Report>> {
+    Some(match take::<u8>(input)? % 3 {
+        0 => match take(input)? {
+            Datagram::Hints(hints) => {
+                members.meet([hints.from], true);
+                hints.reports
+            }
+            _ => Vec::new(),
+        },
+        1 => match take(input)? {
+            Request::Reserve(ask, report, class) => {
+                let _ = class.fits(&class);
+                let _ = placer.reserve(now, &report.node, ask);
+                vec![report]
+            }
+            _ => Vec::new(),
+        },
+        _ => match take(input)? {
+            Response::Reserved(outcome, report) => {
+                if let Some(Step::Ask { host, ask }) = asked.pop() {
+                    placer.answered(now, &host, ask, outcome.as_ref().map(drop));
+                }
+                vec![report]
+            }
+            Response::Members(listed, reports) => {
+                members.meet(listed, false);
+                reports
+            }
+            _ => Vec::new(),
+        },
+    })
+}
+
+/// A series of membership packets.
+pub fn swim(mut input: &[u8]) -> Option<()> {
+    let (mut members, mut now) = (cluster(), Duration::ZERO);
+    let headed = [postcard::to_stdvec(&(member(1), 0u16, member(0))).expect("plain data"), input.to_vec()].concat();
+    let mut packet = Some(headed);
+    while let Some(bytes) = packet {
+        now += 4 * TURN;
+        members.receive(&bytes);
+        members.fire_timers(now);
+        members.outcome(now);
+        packet = take(&mut input);
+    }
+    Some(())
+}
