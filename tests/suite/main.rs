@@ -12,6 +12,7 @@ mod moves;
 mod placement;
 mod real_programs;
 mod sandbox;
+mod security;
 mod self_views;
 mod shared_memory;
 mod small_programs;

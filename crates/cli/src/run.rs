@@ -49,6 +49,10 @@ impl Run {
         }
         let command = self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
         let options = RunOptions { on: self.on.clone().map(NodeId), shuffle_ms: self.shuffle };
+        // The keeper insists on it. A user namespace's root, to whom / does not belong, is an ordinary user.
+        if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {
+            rustix::thread::set_no_new_privs(true)?;
+        }
         let reply = Client::ask(Request::Run { command, options })?.reply()?;
         match reply {
             Reply::Seized { shows_baseline } => roam_home::enter_job(shows_baseline).context("entering the job"),

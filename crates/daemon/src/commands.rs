@@ -1,13 +1,13 @@
 //! What the daemon does for `roam` commands, and who may ask for what.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use roam_net::local::{Reader, Writer};
-use roam_protocol::listing::JobRow;
+use roam_protocol::listing::{Event, JobRow};
 use roam_protocol::local::{Answer, Destination, KeeperSpec, Question, Reply, Request, RunOptions};
 use roam_protocol::{JobKey, Pid};
 use tokio::time::timeout;
@@ -44,11 +44,11 @@ impl Daemon {
         let reply = match request {
             Request::Events { follow: true } => {
                 return tokio::select! {
-                    ended = self.follow_events(&mut writer) => ended,
+                    ended = self.follow_events(caller, &mut writer) => ended,
                     _ = gone => Ok(()),
                 };
             }
-            Request::Events { follow: false } => Ok(Reply::Events(self.history.borrow().events())),
+            Request::Events { follow: false } => Ok(self.events_for(caller, self.history.borrow().events())),
             Request::Run { command, options } => self.run(caller, command, options).await,
             Request::Processes => Ok(self.processes().await),
             Request::Jobs => Ok(self.jobs().await),
@@ -130,8 +130,20 @@ impl Daemon {
         join_all(jobs.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    async fn follow_events(&self, writer: &mut Writer) -> io::Result<()> {
-        let mut reply = Ok(Reply::Events(self.history.borrow().events()));
+    /// A reason may name a process's files, which are only for its own user to see.
+    fn events_for(&self, caller: Caller, mut events: Vec<Event>) -> Reply {
+        if caller.uid != 0 {
+            let (name, keepers, history) = (caller.user_name(), self.keepers.borrow(), self.history.borrow());
+            let jobs = keepers.rows().chain(history.finished());
+            let own: HashSet<u64> = jobs.filter(|row| row.user == name).map(|row| row.job).collect();
+            let others = events.iter_mut().filter(|event| !own.contains(&event.job));
+            others.for_each(|event| event.reason = "only its user or root may see why".to_owned());
+        }
+        Reply::Events(events)
+    }
+
+    async fn follow_events(&self, caller: Caller, writer: &mut Writer) -> io::Result<()> {
+        let mut reply = Ok(self.events_for(caller, self.history.borrow().events()));
         let mut coming = self.history.borrow_mut().follow();
         loop {
             writer.send::<Result<Reply, &str>>(&reply, None).await?;
@@ -139,7 +151,7 @@ impl Daemon {
                 return Ok(());
             }
             let event = coming.recv().await.map_err(|_| "events came faster than they were read, and some were missed");
-            reply = event.map(|event| Reply::Events(vec![event]));
+            reply = event.map(|event| self.events_for(caller, vec![event]));
         }
     }
 }

@@ -8,6 +8,7 @@ mod enrolment;
 mod gossip;
 mod history;
 mod keepers;
+mod lobby;
 mod machine;
 mod members;
 mod nodes;

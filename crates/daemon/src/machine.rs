@@ -60,7 +60,9 @@ impl Machine {
 
         let guests = own.child(settings.guests_cgroup());
         guests.create().context("making the guests' cgroup")?;
-        for limited in [guests.set_idle(), guests.set_memory_limit(limits.guest_bytes())] {
+        for limited in
+            [guests.set_idle(), guests.set_memory_limit(limits.guest_bytes()), guests.set_task_limit(guest_tasks())]
+        {
             if let Err(error) = limited {
                 tracing::warn!(%error, "guests may get in the way of this node's owner");
             }
@@ -143,6 +145,13 @@ fn activity(pid: i32) -> Option<Activity> {
         total.memory_bytes = total.memory_bytes.max(field(&status, "RssAnon:") << 10);
     }
     Some(total)
+}
+
+/// Guests may have half of the machine's PIDs.
+fn guest_tasks() -> u64 {
+    const LEAST_PID_MAX: u64 = 32_768;
+    let limit = |name| fs::read_to_string(format!("/proc/sys/kernel/{name}")).ok()?.trim().parse().ok();
+    ["pid_max", "threads-max"].into_iter().filter_map(limit).min().unwrap_or(LEAST_PID_MAX) / 2
 }
 
 fn meminfo(name: &str) -> u64 {

@@ -5,7 +5,6 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,15 +12,13 @@ use roam_net::link::{self, Knock, Tag};
 use roam_net::local;
 use roam_protocol::local::Hello;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::commands::Caller;
+use crate::lobby::{Lobby, Place, Source};
 use crate::{Daemon, Settings};
 
-/// For each socket, the connections that have not yet said who they are. More wait in the kernel's queue.
-const STRANGER_LIMIT: usize = 512;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
 const HELLO_LIMIT_BYTES: usize = 64 << 10;
 /// After a restart, the time that keepers and runners get to come back before anyone is told that they do not exist.
@@ -53,25 +50,23 @@ impl Listeners {
 impl Daemon {
     pub async fn serve(self: Rc<Self>, listeners: Listeners) {
         let Listeners { local, remote, open_from } = listeners;
-        let local = accept_all(|| local.accept(), |socket, permit| self.clone().greet_local(socket, permit, open_from));
+        let user =
+            async || local.accept().await.and_then(|(socket, _)| Ok((Source::User(socket.peer_cred()?.uid()), socket)));
+        let peer = async || remote.accept().await.map(|(socket, address)| (Source::Address(address.ip()), socket));
+        let local = accept_all(user, |socket, place| self.clone().greet_local(socket, place, open_from));
         let remote = async {
             sleep_until(open_from).await;
-            accept_all(|| remote.accept(), |socket, permit| self.clone().greet_remote(socket, permit)).await
+            accept_all(peer, |socket, place| self.clone().greet_remote(socket, place)).await
         };
         tokio::join!(local, remote);
     }
 
-    async fn greet_local(
-        self: Rc<Self>,
-        socket: UnixStream,
-        permit: OwnedSemaphorePermit,
-        open: Instant,
-    ) -> io::Result<()> {
+    async fn greet_local(self: Rc<Self>, socket: UnixStream, place: Place, open: Instant) -> io::Result<()> {
         let credentials = socket.peer_cred()?;
         let caller = Caller { uid: credentials.uid(), pid: credentials.pid().unwrap_or(0) };
         let (mut reader, writer) = local::split(socket);
         let (hello, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
-        drop(permit);
+        drop(place);
         match hello {
             Hello::Command(request) => {
                 if Instant::now() < open {
@@ -85,7 +80,7 @@ impl Daemon {
         }
     }
 
-    async fn greet_remote(self: Rc<Self>, socket: TcpStream, permit: OwnedSemaphorePermit) -> io::Result<()> {
+    async fn greet_remote(self: Rc<Self>, socket: TcpStream, place: Place) -> io::Result<()> {
         match link::read_knock(socket).await? {
             (Knock::Runner(tag), socket) => self.hand_to_runner(tag, socket).await,
             (Knock::Invitation(tag), socket) => self.admit(tag, socket).await,
@@ -94,26 +89,32 @@ impl Daemon {
             }
             (Knock::Daemon(_), socket) => {
                 let (stream, node) = link::accept(&self.identity, socket).await?;
-                drop(permit);
+                drop(place);
                 self.serve_peer(node, stream).await
             }
         }
     }
 }
 
-async fn accept_all<Socket, Address, Accept, Greet>(
-    accept: impl Fn() -> Accept,
-    greet: impl Fn(Socket, OwnedSemaphorePermit) -> Greet,
+async fn accept_all<Socket, Greet>(
+    accept: impl AsyncFn() -> io::Result<(Source, Socket)>,
+    greet: impl Fn(Socket, Place) -> Greet,
 ) where
-    Accept: Future<Output = io::Result<(Socket, Address)>>,
     Greet: Future<Output = io::Result<()>> + 'static,
 {
-    let strangers = Arc::new(Semaphore::new(STRANGER_LIMIT));
-    while let Ok(permit) = strangers.clone().acquire_owned().await {
+    let lobby = Lobby::default();
+    loop {
+        lobby.make_room().await;
         match accept().await {
-            Ok((socket, _)) => {
-                let served = greet(socket, permit);
-                spawn_local(async { served.await.inspect_err(|error| tracing::debug!(%error, "a connection ended")) });
+            Ok((source, socket)) => {
+                let (place, turned_out) = lobby.enter(source);
+                let served = greet(socket, place);
+                spawn_local(async {
+                    tokio::select! {
+                        ended = served => drop(ended.inspect_err(|error| tracing::debug!(%error, "a connection ended"))),
+                        Ok(()) = turned_out => tracing::debug!("a silent connection was closed to make room"),
+                    }
+                });
             }
             Err(error) => {
                 tracing::warn!(%error, "accepting a connection");

@@ -10,6 +10,7 @@ use roam_image::{memory, process};
 use roam_net::channel::{self, Recipient};
 use roam_net::{frame, pages};
 use roam_protocol::clock::{CLOCKS, HomeClock, Stamp};
+use roam_protocol::cpu::{Class, Cpu, xsave};
 use roam_protocol::handoff::Turnstile;
 use roam_protocol::image::Image;
 use roam_protocol::link::{News, Order, Outcome, Purpose, Request, Step, ToHome, ToHost, Transfer};
@@ -57,6 +58,9 @@ fn read<P: DeserializeOwned, M: DeserializeOwned>(input: &[u8], preface: fn(P), 
 
 pub fn to_host(input: &[u8]) -> Option<()> {
     let _ = block_on(frame::read::<Purpose>(&mut &*input, 256));
+    if let Ok(cpu) = frame::decode::<Cpu>(input) {
+        let _ = (cpu.class().fits(&Class::default()), cpu.execute(Default::default()));
+    }
     read(
         input,
         |stamp| use_stamp(&stamp),
@@ -117,6 +121,7 @@ fn use_image(image: &Image) {
     process::restore(&mut script, &image.state);
     for thread in &image.threads {
         use_usage(thread.usage);
+        xsave::fits(&xsave::convert(&thread.vector_state, 7, 832), 7);
         let saved = |address| Ok::<_, ()>([address; 3]);
         let _ = roam_stub::vdso::undo(thread.registers.outside_call(), image.vdso.code, &image.vdso.entries, saved);
     }

@@ -22,6 +22,9 @@ fn every_target_survives_a_fixed_series_of_inputs() {
 fn no_finding_has_come_back() {
     for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("findings")).unwrap().flatten() {
         let file = entry.file_name().into_string().unwrap();
+        if file == "README" {
+            continue;
+        }
         let (_, target) = TARGETS.iter().find(|(name, _)| file.starts_with(&format!("{name}-"))).expect("a target");
         println!("{file}");
         target(&fs::read(entry.path()).unwrap());

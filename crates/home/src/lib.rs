@@ -13,6 +13,7 @@ mod mailbox;
 mod obstacles;
 mod owed;
 mod placing;
+mod privileges;
 mod process;
 mod questions;
 mod record;

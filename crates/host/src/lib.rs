@@ -10,6 +10,7 @@ mod cache;
 mod clock;
 mod depot;
 pub mod instruction;
+mod limits;
 mod meter;
 mod sandbox;
 mod session;
@@ -52,6 +53,7 @@ struct Runner {
 
 /// Serves the job's keeper, and returns some time after it has gone.
 pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
+    limits::confine_runner().context("limiting the runner's memory")?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let tracer = Tracer::new().context("preparing to trace")?;

@@ -32,8 +32,8 @@ use rustix::net::{
 };
 use tokio::sync::{Mutex, OnceCell};
 
-use crate::Runner;
 use crate::cache::Cache;
+use crate::{Runner, limits};
 
 /// A body has handlers for only these two signals, and neither ever runs: see `body::signals`.
 pub const CARRIER: i32 = libc::SIGUSR1;
@@ -93,6 +93,7 @@ impl Sandbox {
             &elf::program(),
             descriptors,
             &runner.spec.cgroups,
+            limits::most_tasks(),
         )?;
         let listener = furnish(&nursery, shown.must_fault_on(&runner.spec.node.cpu))
             .await
@@ -114,6 +115,15 @@ impl Sandbox {
                 caller.tracee.ring();
             }
         }
+    }
+
+    /// Whether it has as many threads and processes as a job should have on one host.
+    pub fn is_full(&self) -> bool {
+        let (mut callers, usual) = (self.callers.borrow_mut(), limits::usual_tasks() as usize);
+        if callers.len() >= usual {
+            callers.retain(|_, caller| caller.strong_count() > 0);
+        }
+        callers.len() >= usual
     }
 
     /// An empty body, parked.

@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use crate::berth::{Berth, Slot};
 use crate::cache::Cache;
 use crate::clock::Clock;
+use crate::limits::Backlog;
 use crate::sandbox::Sandbox;
 use crate::{Runner, body};
 
@@ -33,6 +34,7 @@ pub struct Session {
     /// The one that the job is shown.
     pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
+    pub backlog: Backlog,
     lease: Cell<Lease>,
     lapsed: Cell<bool>,
     replaced: Notify,
@@ -63,6 +65,7 @@ impl Session {
             _ = channel::read(reader, &inbox) => Ok(()),
             _ = session.outbox.write(writer, || ()) => Ok(()),
             outcome = session.keep_lease() => outcome,
+            outcome = session.relieve() => outcome,
             () = session.replaced.notified() => Ok(()),
         };
         session.sandbox.destroy();
@@ -85,6 +88,7 @@ impl Session {
             clock,
             cpu,
             slots: RefCell::default(),
+            backlog: Backlog::default(),
             lease: Cell::new(Lease::new(lease_now_ns())),
             lapsed: Cell::new(false),
             replaced: Notify::new(),
@@ -103,6 +107,24 @@ impl Session {
     pub fn list_guests(&self) {
         let guests = self.slots.borrow().values().filter_map(|slot| slot.guest()).collect();
         self.runner.daemon.send(FromRunner::Guests(guests));
+    }
+
+    /// To be told of each call before it is queued.
+    pub fn count_call(&self, bytes: u64) {
+        if self.outbox.is_empty() && !self.backlog.is_full() {
+            self.backlog.clear();
+        }
+        self.backlog.add(bytes);
+    }
+
+    /// Lets the bodies make calls again once a backlog has left.
+    async fn relieve(&self) -> anyhow::Result<()> {
+        loop {
+            self.backlog.filled.notified().await;
+            self.outbox.passed().await;
+            self.backlog.clear();
+            self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
+        }
     }
 
     async fn keep_lease(&self) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 //! Whatever is queued goes out as one batch behind a preface. Batches travel in short fragments, so that the lease's
 //! lane overtakes a large write instead of waiting behind it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
@@ -27,11 +27,17 @@ struct Lanes<T> {
     /// Only the latest counts.
     urgent: RefCell<Option<T>>,
     filled: Notify,
+    /// How many ordinary messages have been written.
+    written: Cell<u64>,
+    /// How many have been queued.
+    queued: Cell<u64>,
+    progressed: Notify,
 }
 
 impl<T> Default for Outbox<T> {
     fn default() -> Self {
-        Self(Rc::new(Lanes { ordinary: RefCell::default(), urgent: RefCell::default(), filled: Notify::new() }))
+        let (ordinary, urgent, filled, written, queued, progressed) = Default::default();
+        Self(Rc::new(Lanes { ordinary, urgent, filled, written, queued, progressed }))
     }
 }
 
@@ -44,6 +50,7 @@ impl<T> Clone for Outbox<T> {
 impl<T: Serialize> Outbox<T> {
     pub fn send(&self, message: T) {
         self.0.ordinary.borrow_mut().push_back(message);
+        self.0.queued.update(|count| count + 1);
         self.0.filled.notify_one();
     }
 
@@ -61,12 +68,22 @@ impl<T: Serialize> Outbox<T> {
         self.len() == 0
     }
 
+    /// Returns when all that is queued now has been written, for a sender that must not run ahead of the link.
+    pub async fn passed(&self) {
+        let last = self.0.queued.get();
+        while self.0.written.get() < last {
+            self.0.progressed.notified().await;
+        }
+    }
+
     /// Writes for ever. `preface` is called after a batch's messages were queued, and before they leave.
     pub async fn write<P: Serialize>(&self, mut to: impl AsyncWrite + Unpin, preface: impl Fn() -> P) -> io::Error {
         loop {
             if let Err(error) = self.write_batch(&mut to, &preface).await {
                 return error;
             }
+            self.0.written.set(self.0.queued.get() - self.len() as u64);
+            self.0.progressed.notify_waiters();
             if self.is_empty() {
                 self.0.filled.notified().await;
             }

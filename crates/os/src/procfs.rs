@@ -76,6 +76,11 @@ impl Fields {
         self.0.lines().filter_map(move |line| line.strip_prefix(key)?.strip_prefix(':')?.split_whitespace().next())
     }
 
+    /// All the words of the first line with this key.
+    pub fn words(&self, key: &str) -> impl Iterator<Item = &str> {
+        self.0.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':')).unwrap_or("").split_whitespace()
+    }
+
     pub fn number(&self, key: &str, radix: u32) -> u64 {
         self.all(key).next().and_then(|word| u64::from_str_radix(word, radix).ok()).unwrap_or(0)
     }

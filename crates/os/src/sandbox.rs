@@ -32,6 +32,7 @@ pub fn start(
     program: &[u8],
     descriptors: [BorrowedFd; 2],
     cgroups: &[PathBuf],
+    most_tasks: u64,
 ) -> io::Result<Tracee> {
     let mut file = File::from(rustix::fs::memfd_create("roam-guest", rustix::fs::MemfdFlags::CLOEXEC)?);
     file.write_all(program)?;
@@ -43,7 +44,7 @@ pub fn start(
     let pid = crate::check(unsafe { libc::syscall(libc::SYS_clone, NAMESPACES | libc::SIGCHLD, 0, 0, 0, 0) })? as i32;
     if pid == 0 {
         drop(go);
-        let _ = confine(&wait, &cgroups).and_then(|()| exec(&file, descriptors));
+        let _ = confine(&wait, &cgroups, most_tasks).and_then(|()| exec(&file, descriptors));
         // SAFETY: leaves without running any of the parent's clean-up.
         unsafe { libc::_exit(1) };
     }
@@ -57,7 +58,7 @@ pub fn start(
     Ok(tracee)
 }
 
-fn confine(wait: &OwnedFd, cgroups: &[File]) -> io::Result<()> {
+fn confine(wait: &OwnedFd, cgroups: &[File], most_tasks: u64) -> io::Result<()> {
     use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
     use rustix::process::{Gid, Uid};
 
@@ -77,10 +78,16 @@ fn confine(wait: &OwnedFd, cgroups: &[File]) -> io::Result<()> {
     rustix::process::pivot_root(c".", c".")?;
     rustix::mount::unmount(c".", UnmountFlags::DETACH)?;
     rustix::process::chdir(c"/")?;
+    // With its root covered it counts as chrooted, and the kernel refuses it a user namespace with new capabilities.
+    rustix::mount::mount(c"empty", c"/", c"tmpfs", MountFlags::RDONLY, None)?;
 
     let maximum = rustix::process::getrlimit(Resource::Stack).maximum;
     let current = Some(maximum.map_or(STACK_ROOM, |maximum| maximum.min(STACK_ROOM)));
     rustix::process::setrlimit(Resource::Stack, Rlimit { current, maximum })?;
+    // The runner's limit on its own memory is not for guests.
+    let maximum = rustix::process::getrlimit(Resource::Data).maximum;
+    rustix::process::setrlimit(Resource::Data, Rlimit { current: maximum, maximum })?;
+    rustix::process::setrlimit(Resource::Nproc, Rlimit { current: Some(most_tasks), maximum: Some(most_tasks) })?;
     rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     for capability in (0..64).filter(|capability| *capability != CAP_CHECKPOINT_RESTORE) {
         // SAFETY: the arguments are numbers. It fails, harmlessly, for capabilities that do not exist.

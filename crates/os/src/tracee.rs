@@ -103,6 +103,15 @@ impl Tracee {
 
     /// The thread's ID, for as long as it cannot have passed to another.
     pub fn live_tid(&self) -> io::Result<i32> {
+        // A leader vanishes without a status when an untraced thread execs, so only the kernel can say.
+        let (tid, flags) = (self.unreaped_tid()?, libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL);
+        // SAFETY: the kernel writes nothing through null pointers, and WNOWAIT leaves any status where it is.
+        let asked = unsafe { libc::syscall(libc::SYS_waitid, libc::P_PID, tid, 0usize, flags, 0usize) };
+        if asked == 0 { Ok(tid) } else { Err(gone()) }
+    }
+
+    /// Enough for ptrace, which refuses a thread that is not this tracer's.
+    fn unreaped_tid(&self) -> io::Result<i32> {
         if self.0.reaped.get() { Err(gone()) } else { Ok(self.0.tid) }
     }
 
@@ -293,6 +302,6 @@ impl Tracee {
     /// Where the request takes `data` as a pointer, it must be valid for that request.
     unsafe fn request(&self, request: u32, address: usize, data: usize) -> io::Result<()> {
         // SAFETY: the caller vouches for `data`.
-        crate::check(unsafe { libc::ptrace(request, self.live_tid()?, address, data) }).map(drop)
+        crate::check(unsafe { libc::ptrace(request, self.unreaped_tid()?, address, data) }).map(drop)
     }
 }

@@ -131,3 +131,32 @@ fn decode(raw: i32, cpu_ns: u64) -> Status {
         (_, signal) => Status::Signal(signal),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    /// Its second thread execs when told to.
+    const PROGRAM: &str = "import os, threading; \
+        threading.Thread(target=lambda: (input(), os.execlp('sh', 'sh', '-c', 'echo; read _'))).start(); \
+        print(os.getpid(), flush=True); threading.Event().wait()";
+
+    /// Otherwise whoever has that PID next could be read, written and signalled as root.
+    #[tokio::test]
+    async fn a_leader_that_an_untraced_thread_has_replaced_is_out_of_reach() {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", "python3 -c \"$0\"; true", PROGRAM]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut shell = shell.spawn().unwrap();
+        let mut lines = BufReader::new(shell.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let leader = Tracer::new().unwrap().seize(lines.next().unwrap().parse().unwrap(), &Bell::default()).unwrap();
+        leader.signal_process(0).unwrap();
+
+        shell.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        lines.next().unwrap();
+        assert_eq!(leader.signal_process(0).unwrap_err().raw_os_error(), Some(libc::ESRCH));
+        shell.wait().unwrap();
+    }
+}

@@ -37,9 +37,8 @@ const NOTIFY: Decision = Decision::Verdict(SECCOMP_RET_USER_NOTIF);
 
 /// What the stub may call besides. A hostile guest can jump to the gate, so each of these must be harmless in a sandbox
 /// with an empty root, in which only read-only cached files are open.
-const GATE_CALLS: [u32; 13] = [
+const GATE_CALLS: [u32; 12] = [
     __NR_clock_gettime,
-    __NR_mmap,
     __NR_munmap,
     __NR_mremap,
     __NR_msync,
@@ -62,6 +61,8 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
             _ => caught.clone(),
         });
         let stub = match nr {
+            // Huge pages are not counted against the guests' memory.
+            _ if nr == __NR_mmap => Decision::when(has!(3: MAP_HUGETLB), guest.clone(), ALLOW),
             _ if GATE_CALLS.contains(&nr) => ALLOW,
             _ if nr == __NR_clone3 || nr == __NR_seccomp => TRACE,
             _ if nr == __NR_prctl => Decision::when(

@@ -17,6 +17,7 @@ use roam_protocol::usage::Usage;
 
 use super::{Process, Thread};
 use crate::job::Job;
+use crate::privileges;
 use crate::record::{Mail, Stay};
 
 const VM: u64 = libc::CLONE_VM as u64;
@@ -35,8 +36,11 @@ const STRAY_PATIENCE: Duration = Duration::from_secs(1);
 
 pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     let (pid, mut process) = (job.spec.root, Process::new(job, job.spec.root, None));
+    privileges::check_first(pid, job.spec.uid)?;
     let tracee =
         job.tracer.seize(pid.0, &process.record.bell).context("tracing the command; is a debugger attached?")?;
+    // It may have changed between the look and the seizing.
+    privileges::check_first(pid, job.spec.uid)?;
     process.threads.insert(pid, Thread::new(tracee, pid));
     job.totals.borrow_mut().processes += 1;
     process.spawn();

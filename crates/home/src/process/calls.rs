@@ -17,7 +17,7 @@ use roam_stub::code;
 use super::moving::Recall;
 use super::{Process, deputy};
 use crate::desk::{Desk, InHand};
-use crate::obstacles;
+use crate::{obstacles, privileges};
 
 impl Process {
     pub(super) async fn on_call(&mut self, call: Call) -> anyhow::Result<()> {
@@ -154,6 +154,9 @@ impl Process {
             }
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
                 self.recall_for(obstacles::descriptor(self.pid, Path::new(&format!("/proc/{tid}/fd/{result}"))));
+            }
+            nr if privileges::may_change(nr as u64, &args) => {
+                self.recall_for(privileges::check(tid, self.job.spec.uid))
             }
             libc::SYS_setrlimit | libc::SYS_prlimit64 if self.threads[&tid].group == self.pid => self.heed_limits()?,
             _ => {}

@@ -18,6 +18,9 @@ impl Process {
         let watch =
             self.job.watches.watch(&self.job, &region.file_path(tid.0)).context("watching a file that it maps")?;
         let file = self.job.files.identify(tid.0, region).await?;
+        // Another thread may have run a program meanwhile that its user cannot read. Without the ID, no host gets it.
+        crate::privileges::check(tid, self.job.spec.uid)?;
+        self.thread(tid)?.tracee.live_tid()?;
         let watches = &mut self.deputy.as_mut().context("no deputy")?.watches;
         if !watches.iter().any(|(_, known)| Rc::ptr_eq(known, &watch)) {
             watches.push((region.inode, watch));

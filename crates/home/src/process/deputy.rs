@@ -24,7 +24,7 @@ use super::{Process, accounting};
 use crate::desk::Desk;
 use crate::owed::{Owed, Remainder};
 use crate::watches::Watch;
-use crate::{obstacles, sharing};
+use crate::{obstacles, privileges, sharing};
 
 const SHM_EXEC: u64 = 0o100000;
 /// Far more than a vDSO function takes, even if the clock ticks in its middle.
@@ -47,6 +47,7 @@ impl Process {
     pub(super) async fn attach(&mut self) -> anyhow::Result<(Image, Memory)> {
         ensure!(self.threads.values().all(|thread| thread.group == self.pid), "it is in the middle of a vfork");
         obstacles::at_a_glance(self.pid)?;
+        privileges::check_all(&self.tids(), self.job.spec.uid)?;
         self.views.take_over(self.pid)?;
         let leader = self.thread(self.pid)?.tracee.clone();
         let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;

@@ -140,6 +140,10 @@ impl Process {
         let is_own = self.threads.contains_key(&file.tid);
         let subject = if is_own { Some(self.record.clone()) } else { self.job.record(file.pid) };
         let (Some(view), Some(subject)) = (file.view, subject) else { return Ok(None) };
+        // The keeper would read the text as root, to whom the kernel shows addresses that it hides from the reader.
+        if !is_own && [tid, file.tid].iter().any(|tid| crate::privileges::check(*tid, self.job.spec.uid).is_err()) {
+            return Ok(None);
+        }
         let thread = self.thread(tid)?;
         let (reader, group) = (thread.tracee.clone(), thread.group);
         let Ok(read) = Read::of(&reader, group, nr, args, len) else { return Ok(None) };

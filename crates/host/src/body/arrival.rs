@@ -34,6 +34,7 @@ pub fn build(berth: Berth, image: Image, limits: Limits, source: NodeId) {
         let leader = async {
             point("building", image.pid).await;
             memory::check(&image)?;
+            anyhow::ensure!(!session.sandbox.is_full(), "the job has as many PIDs there as a host allows");
             let fit = image.threads.iter().all(|thread| roam_image::vectors::fit(&thread.vector_state));
             anyhow::ensure!(fit, "it uses registers that this CPU lacks");
             session.sandbox.hatch(image.pid, &berth.bell).await

@@ -75,6 +75,7 @@ impl Body {
     pub(super) fn on_clone(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         let is_borrower = self.threads[&tid].group != self.pid;
         match Birth::read(&self.tracee(tid)?, nr, args) {
+            _ if self.session.sandbox.is_full() => self.refuse(tid, nr, "needs more PIDs than its host allows a job"),
             Some(birth)
                 if birth.flags & TID_WORDS != 0
                     && (self.is_shared(birth.child_tid) || self.is_shared(birth.parent_tid)) =>

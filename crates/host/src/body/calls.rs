@@ -115,6 +115,9 @@ impl Body {
         thread.call = Some(Outstanding { sequence, then });
         // Before the call, through which another process may learn that it should look.
         self.berth.tell_title(&self.session);
+        if let Request::Packet(packet) = &request {
+            self.session.count_call(packet.input_bytes());
+        }
         self.berth.tell(News::Call(Call { tid, sequence, withdrawals, request }));
         Ok(())
     }

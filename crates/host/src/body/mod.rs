@@ -217,6 +217,7 @@ impl Body {
     }
 
     fn next_notice(&self) -> Option<(Pid, Notice)> {
+        (!self.session.backlog.is_full()).then_some(())?;
         let mut free = self.threads.iter().filter(|(_, thread)| thread.call.is_none());
         free.find_map(|(tid, thread)| Some((*tid, thread.caller.notice.take()?)))
     }

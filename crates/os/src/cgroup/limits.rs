@@ -62,6 +62,11 @@ impl Cgroup {
         folder.write(folder.pick("memory.limit_in_bytes", "memory.max"), bytes)
     }
 
+    /// Caps its threads and processes together.
+    pub fn set_task_limit(&self, tasks: u64) -> io::Result<()> {
+        self.folder(Controller::Pids)?.write("pids.max", tasks)
+    }
+
     /// Keeps it from getting round its limit by swapping.
     pub fn forbid_swap(&self) -> io::Result<()> {
         let folder = self.folder(Controller::Memory)?;

@@ -1,6 +1,6 @@
 //! Control groups, the same on v1, v2 and machines that mix them.
 //!
-//! A [`Cgroup`] is one name in every hierarchy that roam uses: one folder on v2, up to five on v1. This file owns the
+//! A [`Cgroup`] is one name in every hierarchy that roam uses: one folder on v2, up to six on v1. This file owns the
 //! tree and its members; `limits` owns what they may use and have used, and `freezer` stopping and ending them.
 
 mod freezer;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 /// On v2 a cgroup cannot have both processes and children with limits, so its processes move to a child of this name.
 const LEAF: &str = "roam-leaf";
-const V2_CONTROLLERS: [&str; 3] = ["cpu", "cpuset", "memory"];
+const V2_CONTROLLERS: [&str; 4] = ["cpu", "cpuset", "memory", "pids"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Controller {
@@ -25,6 +25,7 @@ enum Controller {
     Cpuset,
     Memory,
     Freezer,
+    Pids,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

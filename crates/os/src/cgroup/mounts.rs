@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use super::{Controller, Folder, Version};
 
-const V1_NAMES: [(Controller, &str); 5] = [
+const V1_NAMES: [(Controller, &str); 6] = [
     (Controller::Freezer, "freezer"),
     (Controller::Cpu, "cpu"),
     (Controller::CpuAccount, "cpuacct"),
     (Controller::Cpuset, "cpuset"),
     (Controller::Memory, "memory"),
+    (Controller::Pids, "pids"),
 ];
 
 /// Each controller is taken from v1 if it is bound there, and from v2 otherwise.
@@ -58,7 +59,7 @@ mod tests {
     #[test]
     fn v2_has_every_controller_in_one_folder() {
         let mountinfo = "35 24 0:30 / /sys/fs/cgroup rw,nosuid shared:9 - cgroup2 cgroup2 rw,nsdelegate\n";
-        assert_eq!(paths(mountinfo, "0::/user.slice/a.scope\n"), [("/sys/fs/cgroup/user.slice/a.scope".into(), 5)]);
+        assert_eq!(paths(mountinfo, "0::/user.slice/a.scope\n"), [("/sys/fs/cgroup/user.slice/a.scope".into(), 6)]);
     }
 
     #[test]
@@ -66,7 +67,7 @@ mod tests {
         let mountinfo = "1 0 0:1 /box /c/cpu,cpuacct rw - cgroup cgroup rw,cpu,cpuacct\n\
                          2 0 0:2 / /c/memory rw - cgroup cgroup rw,memory\n\
                          3 0 0:3 / /c/unified rw - cgroup2 cgroup2 rw\n";
-        let expected = [("/c/unified".into(), 2), ("/c/cpu,cpuacct/a".into(), 2), ("/c/memory/b".into(), 1)];
+        let expected = [("/c/unified".into(), 3), ("/c/cpu,cpuacct/a".into(), 2), ("/c/memory/b".into(), 1)];
         assert_eq!(paths(mountinfo, "3:memory:/b\n2:cpu,cpuacct:/box/a\n0::/\n"), expected);
     }
 }

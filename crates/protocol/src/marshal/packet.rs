@@ -62,6 +62,11 @@ impl Packet {
         &self.args
     }
 
+    /// The bytes that it carries.
+    pub fn input_bytes(&self) -> u64 {
+        self.inputs.bytes.len() as u64
+    }
+
     /// The bytes of scratch memory that the call needs: [`MAX_SIZE`] at most.
     pub fn size(&self) -> u64 {
         u64::from(self.size).min(MAX_SIZE)
