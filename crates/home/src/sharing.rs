@@ -36,6 +36,7 @@ struct Stay {
     reason: String,
     began: Instant,
     length: Duration,
+    cpu_away: Duration,
 }
 
 impl Sharing {
@@ -53,15 +54,18 @@ impl Sharing {
     }
 
     /// The process is coming home because of its shared memory, and should not leave again at once.
-    pub fn stay(&mut self, reason: &str, now: Instant) {
+    pub fn stay(&mut self, reason: &str, now: Instant, cpu_ns_away: u64) {
+        let cpu_away = Duration::from_nanos(cpu_ns_away);
         let length = match &self.last_stay {
             Some(last) if now < last.began + last.length => last.length,
-            // It has been away for longer than a stay would cost it.
-            Some(last) if now > last.began + last.length * STAY_GROWTH => FIRST_STAY.max(last.length / STAY_GROWTH),
+            // It has gained more by leaving than a longer stay would cost it. Time spent on a slow link is no gain.
+            Some(last) if cpu_away > last.cpu_away + last.length * STAY_GROWTH => {
+                FIRST_STAY.max(last.length / STAY_GROWTH)
+            }
             Some(last) => LONGEST_STAY.min(last.length * STAY_GROWTH),
             None => FIRST_STAY,
         };
-        (self.debt, self.last_stay) = (0, Some(Stay { reason: reason.to_owned(), began: now, length }));
+        (self.debt, self.last_stay) = (0, Some(Stay { reason: reason.to_owned(), began: now, length, cpu_away }));
     }
 
     pub fn has_stayed(&self) -> bool {
@@ -113,11 +117,14 @@ mod tests {
     #[test]
     fn a_process_that_is_always_heavy_tries_to_leave_only_a_few_times_an_hour() {
         let (mut sharing, start, mut tries) = (Sharing::default(), Instant::now(), 0);
-        for now in (0..3600).map(|second| start + Duration::from_secs(second)) {
+        let mut now = start;
+        while now < start + Duration::from_secs(3600) {
             if sharing.bond(now).is_none() {
-                sharing.stay(HEAVY, now);
-                tries += 1;
+                // Its link is slow, so each try takes long and gains nothing.
+                (now, tries) = (now + Duration::from_secs(10), tries + 1);
+                sharing.stay(HEAVY, now, 0);
             }
+            now += Duration::from_secs(1);
         }
         assert_eq!(tries, 10);
     }

@@ -30,7 +30,7 @@ impl Process {
     }
 
     pub(super) fn stop_sharing(&mut self, reason: String) {
-        self.sharing.stay(&reason, Instant::now());
+        self.sharing.stay(&reason, Instant::now(), self.record.facts.borrow().away().cpu_ns);
         self.recall = Some(Recall { reason, errand: None });
     }
 
