@@ -82,8 +82,18 @@ impl Node<'_> {
     /// All that has come in on this node's link.
     #[track_caller]
     pub fn bytes_received(&self) -> u64 {
+        self.link_counter(0)
+    }
+
+    #[track_caller]
+    pub fn bytes_sent(&self) -> u64 {
+        self.link_counter(8)
+    }
+
+    #[track_caller]
+    fn link_counter(&self, column: usize) -> u64 {
         let counters = self.exec(&["cat", "/proc/net/dev"]).ok();
         let line = counters.lines().find_map(|line| line.trim().strip_prefix("eth0:")).expect("eth0's counters");
-        line.split_whitespace().next().and_then(|bytes| bytes.parse().ok()).expect("a count of bytes")
+        line.split_whitespace().nth(column).and_then(|bytes| bytes.parse().ok()).expect("a count of bytes")
     }
 }

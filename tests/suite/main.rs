@@ -4,6 +4,7 @@ mod bad_input;
 mod blocking_calls;
 mod clocks;
 mod enrolment;
+mod families;
 mod host_loss;
 mod lab;
 mod membership;

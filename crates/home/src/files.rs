@@ -4,15 +4,16 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
+use roam_net::stock::{Place, Shelf, Stock};
 use roam_os::maps::Region;
 use roam_protocol::image::FileId;
-use roam_protocol::link::FILE_PIECE_BYTES;
 use serde_bytes::ByteBuf;
 use tokio::sync::OnceCell;
 
@@ -30,7 +31,9 @@ type Version = (u64, u64, u64, i64, i64);
 #[derive(Default)]
 pub struct Files {
     known: RefCell<HashMap<Version, Rc<OnceCell<FileId>>>>,
-    open: RefCell<HashMap<FileId, File>>,
+    open: RefCell<HashMap<FileId, Arc<Stock>>>,
+    /// The snapshots, which their families keep.
+    shelf: Shelf,
 }
 
 impl Files {
@@ -68,24 +71,21 @@ impl Files {
 
     /// The host checks the hash, so a file that has changed since is found out there.
     pub fn piece(&self, id: FileId, offset: u64) -> Result<ByteBuf, String> {
-        let mut bytes = vec![0; id.len.saturating_sub(offset).min(FILE_PIECE_BYTES) as usize];
-        let open = self.open.borrow();
-        let file = open.get(&id).ok_or("home no longer has a file that it maps")?;
-        file.read_exact_at(&mut bytes, offset).map_err(|error| format!("reading a file that it maps: {error}"))?;
-        Ok(ByteBuf::from(bytes))
+        let stock =
+            self.open.borrow().get(&id).cloned().or_else(|| self.shelf.get(id)).ok_or("home no longer has it")?;
+        stock.piece(offset).map(ByteBuf::from).map_err(|error| format!("reading it at home: {error}"))
+    }
+
+    pub fn serve(&self, snapshot: &Arc<Stock>) {
+        self.shelf.put(snapshot);
     }
 
     async fn add(&self, file: File) -> io::Result<FileId> {
-        let is_small = file.metadata()?.len() <= SMALL_BYTES;
-        let hash = move || {
-            let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; 64 << 10]);
-            while let len @ 1.. = file.read_at(&mut buffer, hasher.count())? {
-                hasher.update(&buffer[..len]);
-            }
-            io::Result::Ok((FileId { hash: hasher.finalize().into(), len: hasher.count() }, file))
-        };
-        let (id, file) = if is_small { hash()? } else { tokio::task::spawn_blocking(hash).await?? };
-        self.open.borrow_mut().insert(id, file);
+        let len = file.metadata()?.len();
+        let hash = move || Stock::of(Place::file(file, len));
+        let stock = if len <= SMALL_BYTES { hash()? } else { tokio::task::spawn_blocking(hash).await?? };
+        let id = stock.id;
+        self.open.borrow_mut().insert(id, Arc::new(stock));
         Ok(id)
     }
 

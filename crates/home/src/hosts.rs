@@ -13,9 +13,11 @@ use roam_net::link::{self, Door, Stream};
 use roam_os::clock::monotonic_ns;
 use roam_protocol::cpu::Class;
 use roam_protocol::handoff;
+use roam_protocol::image::FileId;
 use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, Vigil};
-use roam_protocol::link::{News, Order, Purpose, ToHome, ToHost};
+use roam_protocol::link::{Delivery, Holding, News, Order, Purpose, ToHome, ToHost};
 use roam_protocol::local::Grant;
+use roam_protocol::relay::Relay;
 use roam_protocol::views::{Sight, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::{oneshot, watch};
@@ -30,9 +32,13 @@ const IDLE_NS: u64 = 20_000_000_000;
 const BACKLOG_LIMIT: usize = 1 << 16;
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 const WELCOME_LIMIT_BYTES: usize = 4096;
+const MOST_RELAYS: usize = 4096;
 
 #[derive(Default)]
-pub struct Hosts(RefCell<HashMap<NodeId, Rc<Host>>>);
+pub struct Hosts {
+    linked: RefCell<HashMap<NodeId, Rc<Host>>>,
+    relays: RefCell<HashMap<FileId, Relay<Peer>>>,
+}
 
 pub struct Host {
     pub peer: Peer,
@@ -68,7 +74,7 @@ pub struct Tenancy {
 
 impl Hosts {
     pub async fn seat(&self, job: &Rc<Job>, Grant { host: peer, reservation }: Grant) -> anyhow::Result<Seat> {
-        let host = self.0.borrow_mut().entry(peer.node.clone()).or_insert_with(|| Host::link(job, peer)).clone();
+        let host = self.linked.borrow_mut().entry(peer.node.clone()).or_insert_with(|| Host::link(job, peer)).clone();
         let state = host.state.subscribe().wait_for(|state| *state != State::Dialling).await?.clone();
         match state {
             State::Lost(reason) => Err(anyhow!(reason)),
@@ -77,7 +83,7 @@ impl Hosts {
     }
 
     pub async fn look(&self, node: &NodeId, epoch: Epoch, tid: Pid, view: View) -> Option<Sight> {
-        let (host, (looker, sight)) = (self.0.borrow().get(node)?.clone(), oneshot::channel());
+        let (host, (looker, sight)) = (self.linked.borrow().get(node)?.clone(), oneshot::channel());
         host.tenants.borrow().get(&epoch)?;
         let id = host.looks.replace(host.looks.get() + 1);
         host.lookers.borrow_mut().insert(id, (epoch, looker));
@@ -191,8 +197,26 @@ impl Link {
         }
     }
 
+    fn on_holding(&self, file: FileId, holding: Holding) {
+        let (mut relays, peer) = (self.job.hosts.relays.borrow_mut(), self.host.peer.clone());
+        // A forgotten relay only means that home sends a file once more.
+        if relays.len() >= MOST_RELAYS {
+            relays.clear();
+        }
+        let relay = relays.entry(file).or_default();
+        match holding {
+            Holding::Wants => self.host.outbox.send(ToHost::Delivery(file, Delivery::Source(relay.wants(peer)))),
+            Holding::Has => relay.has(peer),
+            Holding::Lacks => relay.lacks(&peer),
+        }
+    }
+
     fn lose(&self, reason: String) {
-        self.job.hosts.0.borrow_mut().remove(&self.host.peer.node);
+        self.job.hosts.linked.borrow_mut().remove(&self.host.peer.node);
+        self.job.hosts.relays.borrow_mut().retain(|_, relay| {
+            relay.lacks(&self.host.peer);
+            !relay.is_empty()
+        });
         for (epoch, record) in &*self.host.tenants.borrow() {
             record.post(Mail::News(*epoch, News::Died(reason.clone())));
         }
@@ -213,8 +237,10 @@ impl Recipient for Link {
         match message {
             ToHome::Renew { asked_ns } => outbox.send_urgently(ToHost::Renewed { asked_ns }),
             ToHome::Fetch { file, offset } => {
-                outbox.send(ToHost::FilePiece { file, offset, bytes: self.job.files.piece(file, offset) })
+                let bytes = self.job.files.piece(file, offset);
+                outbox.send(ToHost::Delivery(file, Delivery::Piece { offset, bytes }))
             }
+            ToHome::Holding(file, holding) => self.on_holding(file, holding),
             ToHome::Seen { id, sight } => {
                 if let (Some((_, looker)), Some(sight)) = (self.host.lookers.borrow_mut().remove(&id), sight) {
                     let _ = looker.send(*sight);

@@ -35,6 +35,8 @@ pub struct Job {
     pub carrier: Carrier,
     pub hosts: Hosts,
     pub files: Files,
+    /// One of its processes adopts orphans, and so would adopt a snapshot.
+    pub has_subreaper: Cell<bool>,
     pub watches: Watches,
     pub post: PostOffice,
     pub stamper: Stamper,
@@ -57,6 +59,7 @@ impl Job {
             carrier: Carrier::new(identity.clone(), spec.key),
             hosts: Hosts::default(),
             files: Files::default(),
+            has_subreaper: Cell::new(false),
             watches: Watches::default(),
             post: PostOffice::new(spec.uid),
             stamper: Stamper::new(),

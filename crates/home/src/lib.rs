@@ -6,6 +6,7 @@
 
 mod balancing;
 mod desk;
+mod family;
 mod files;
 mod hosts;
 mod job;

@@ -3,106 +3,85 @@
 //! Nothing on the disk is taken on trust: a file is used only after its hash has been checked.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, anyhow, ensure};
-use roam_net::channel::Outbox;
-use roam_net::local::LineSender;
+use anyhow::Context;
+use roam_net::stock::{Place, Stock};
 use roam_protocol::image::FileId;
-use roam_protocol::link::{FILE_PIECE_BYTES, ToHome};
-use roam_protocol::local::FromRunner;
-use serde_bytes::ByteBuf;
-use tokio::sync::mpsc;
 
-/// Pieces of one file on their way at a time.
-const WINDOW: u64 = 4;
+use crate::supply::{Supply, is_relayed};
+
 const LIMIT_BYTES: u64 = 8 << 30;
 /// Smaller files are checked sooner than a thread is woken.
 const SMALL_BYTES: u64 = 256 << 10;
-
-type Piece = (u64, Result<ByteBuf, String>);
+const MOST_OFFERED: usize = 256;
 
 pub struct Cache {
     folder: PathBuf,
-    outbox: Outbox<ToHome>,
-    daemon: LineSender<FromRunner>,
-    /// `None` once the link is gone.
-    fetches: RefCell<Option<HashMap<FileId, mpsc::Sender<Piece>>>>,
+    /// The latest files, kept open for other hosts.
+    offered: RefCell<VecDeque<Arc<Stock>>>,
 }
 
 impl Cache {
-    pub fn new(folder: PathBuf, outbox: Outbox<ToHome>, daemon: LineSender<FromRunner>) -> Self {
-        Self { folder, outbox, daemon, fetches: RefCell::new(Some(HashMap::new())) }
+    pub fn new(folder: PathBuf) -> Self {
+        Self { folder, offered: RefCell::default() }
     }
 
-    /// Opens the file for reading, from home if need be. One caller at a time for each file.
-    pub async fn open(&self, id: FileId) -> anyhow::Result<File> {
+    /// Opens the file for reading, fetching it if need be. One caller at a time for each file.
+    pub async fn open(&self, supply: &Supply, id: FileId) -> anyhow::Result<File> {
         let path = self.folder.join(id.to_string());
         let kept = path.clone();
         let check = move || open_if_intact(&kept, id);
-        if let Ok(file) = if id.len <= SMALL_BYTES { check() } else { tokio::task::spawn_blocking(check).await? } {
-            return Ok(file);
+        let (file, stock) =
+            match if id.len <= SMALL_BYTES { check() } else { tokio::task::spawn_blocking(check).await? } {
+                Ok(found) => found,
+                Err(_) => {
+                    let draft = path.with_extension(std::process::id().to_string());
+                    let fetched = self.fetch(supply, id, &draft, &path).await;
+                    fetched.inspect_err(|_| drop(fs::remove_file(&draft))).context("fetching a file that it maps")?
+                }
+            };
+        if is_relayed(&stock) {
+            let mut offered = self.offered.borrow_mut();
+            supply.offer(&stock);
+            offered.push_front(stock);
+            (offered.len() > MOST_OFFERED).then(|| offered.pop_back().inspect(|oldest| supply.withdraw(oldest)));
         }
+        Ok(file)
+    }
+
+    async fn fetch(
+        &self,
+        supply: &Supply,
+        id: FileId,
+        draft: &Path,
+        path: &Path,
+    ) -> anyhow::Result<(File, Arc<Stock>)> {
         fs::create_dir_all(&self.folder)?;
         make_room(&self.folder, id.len);
-        let draft = path.with_extension(std::process::id().to_string());
-        self.daemon.send(FromRunner::Fetching(true));
-        let fetched = self.fetch(id, &draft).await.and_then(|()| {
-            let file = File::open(&draft)?;
-            fs::rename(&draft, &path)?;
-            Ok(file)
-        });
-        self.fetches.borrow_mut().as_mut().map(|fetches| fetches.remove(&id));
-        self.daemon.send(FromRunner::Fetching(self.fetches.borrow().iter().any(|fetches| !fetches.is_empty())));
-        fetched.inspect_err(|_| drop(fs::remove_file(&draft))).context("fetching a file that it maps")
-    }
-
-    pub fn arrived(&self, id: FileId, offset: u64, bytes: Result<ByteBuf, String>) {
-        if let Some(fetch) = self.fetches.borrow().as_ref().and_then(|fetches| fetches.get(&id)) {
-            let _ = fetch.try_send((offset, bytes));
-        }
-    }
-
-    pub fn abandon(&self) {
-        self.fetches.take();
-    }
-
-    async fn fetch(&self, id: FileId, draft: &Path) -> anyhow::Result<()> {
-        const GONE: &str = "the link to home is gone";
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(draft)?;
-        // There is room for what an earlier, failed fetch may still have on its way.
-        let (sender, mut pieces) = mpsc::channel(2 * WINDOW as usize);
-        self.fetches.borrow_mut().as_mut().context(GONE)?.insert(id, sender);
-        let (mut hasher, mut asked) = (blake3::Hasher::new(), 0);
-        while hasher.count() < id.len {
-            while asked < id.len.min(hasher.count() + WINDOW * FILE_PIECE_BYTES) {
-                self.outbox.send(ToHome::Fetch { file: id, offset: asked });
-                asked += FILE_PIECE_BYTES;
-            }
-            let (offset, bytes) = pieces.recv().await.context(GONE)?;
-            if offset == hasher.count() {
-                let bytes = bytes.map_err(|reason| anyhow!(reason))?;
-                file.write_all(&bytes)?;
-                hasher.update(&bytes);
-            }
-        }
-        ensure!(hasher.finalize() == id.hash, "the file has changed at home since it was mapped");
-        Ok(())
+        let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(draft)?;
+        let stock = Arc::new(Stock::empty(id, Place::file(file, id.len))?);
+        supply.fill(&stock).await?;
+        let read_only = File::open(draft)?;
+        fs::rename(draft, path)?;
+        Ok((read_only, stock))
     }
 }
 
-fn open_if_intact(path: &Path, id: FileId) -> io::Result<File> {
+fn open_if_intact(path: &Path, id: FileId) -> io::Result<(File, Arc<Stock>)> {
     let file = File::open(path)?;
-    if blake3::Hasher::new().update_reader(&file)?.finalize() != id.hash {
+    let stock = Stock::of(Place::file(file.try_clone()?, file.metadata()?.len()))?;
+    if stock.id != id {
         return Err(io::ErrorKind::InvalidData.into());
     }
     file.set_modified(SystemTime::now())?;
-    Ok(file)
+    Ok((file, Arc::new(stock)))
 }
 
 /// Removes the files that were used longest ago. A body that maps one keeps it.

@@ -14,6 +14,8 @@ mod limits;
 mod meter;
 mod sandbox;
 mod session;
+mod supply;
+mod templates;
 mod title;
 
 use std::cell::{Cell, RefCell};
@@ -26,6 +28,7 @@ use anyhow::{Context, ensure};
 use roam_net::identity::Identity;
 use roam_net::local::{Incoming, Line, LineSender, runner_line};
 use roam_net::pages::Carrier;
+use roam_net::stock::Shelf;
 use roam_net::{frame, link};
 use roam_os::tracer::Tracer;
 use roam_protocol::link::Purpose;
@@ -47,6 +50,7 @@ struct Runner {
     identity: Identity,
     carrier: Carrier,
     ports: Arc<Ports>,
+    shelf: Shelf,
     session: RefCell<Weak<Session>>,
     newest_link: Cell<u64>,
 }
@@ -60,8 +64,17 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
         let (carrier, ports, session) = (Carrier::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
-        let runner =
-            Rc::new(Runner { spec, daemon, tracer, identity, carrier, ports, session, newest_link: Cell::new(0) });
+        let runner = Rc::new(Runner {
+            spec,
+            daemon,
+            tracer,
+            identity,
+            carrier,
+            ports,
+            shelf: Shelf::default(),
+            session,
+            newest_link: Cell::new(0),
+        });
         let serve = async {
             let mut needed = Instant::now();
             while needed.elapsed() < LINGER {
@@ -93,6 +106,9 @@ impl Runner {
             let (mut stream, peer) = link::accept(&self.identity, socket).await?;
             match tokio::time::timeout(GREETING_PATIENCE, frame::read(&mut stream, GREETING_LIMIT_BYTES)).await?? {
                 Purpose::Pages => self.carrier.serve(stream, peer, self.ports.clone()),
+                Purpose::Relay(id, offset) => {
+                    self.carrier.feed(stream, self.shelf.get(id).context("a host asked for what is not here")?, offset)
+                }
                 Purpose::Link { number, cpu } => {
                     ensure!(peer == self.spec.home, "{peer} is not the job's home");
                     roam_faults::point("greeted", roam_protocol::Pid(0)).await;

@@ -32,7 +32,6 @@ use rustix::net::{
 };
 use tokio::sync::{Mutex, OnceCell};
 
-use crate::cache::Cache;
 use crate::{Runner, limits};
 
 /// A body has handlers for only these two signals, and neither ever runs: see `body::signals`.
@@ -163,9 +162,10 @@ impl Sandbox {
         Ok(caller)
     }
 
-    pub async fn lend(&self, cache: &Cache, id: FileId) -> anyhow::Result<Lent> {
+    /// `open` is awaited only if the file is not in the sandbox yet.
+    pub async fn lend(&self, id: FileId, open: impl Future<Output = anyhow::Result<File>>) -> anyhow::Result<Lent> {
         let lent = Lent(self.open.borrow_mut().entry(id).or_default().clone());
-        lent.0.get_or_try_init(async || self.pass_in(cache.open(id).await?).await).await?;
+        lent.0.get_or_try_init(async || self.pass_in(open.await?).await).await?;
         self.names.borrow_mut().insert(id.to_string(), id);
         Ok(lent)
     }

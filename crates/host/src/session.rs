@@ -13,6 +13,7 @@ use roam_os::clock::now_ns;
 use roam_protocol::Epoch;
 use roam_protocol::clock::Stamp;
 use roam_protocol::cpu::Cpu;
+use roam_protocol::image::FileId;
 use roam_protocol::lease::{Lease, RENEWAL_NS};
 use roam_protocol::link::{News, Order, Outcome, ToHome, ToHost};
 use roam_protocol::local::FromRunner;
@@ -22,14 +23,18 @@ use crate::berth::{Berth, Slot};
 use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::limits::Backlog;
-use crate::sandbox::Sandbox;
+use crate::sandbox::{Lent, Sandbox};
+use crate::supply::Supply;
+use crate::templates::Templates;
 use crate::{Runner, body};
 
 pub struct Session {
     pub runner: Rc<Runner>,
     pub outbox: Outbox<ToHome>,
     pub sandbox: Sandbox,
+    pub supply: Supply,
     pub cache: Cache,
+    pub templates: Templates,
     pub clock: Clock,
     /// The one that the job is shown.
     pub cpu: Cpu,
@@ -69,7 +74,7 @@ impl Session {
             () = session.replaced.notified() => Ok(()),
         };
         session.sandbox.destroy();
-        session.cache.abandon();
+        session.supply.abandon();
         outcome
     }
 
@@ -81,7 +86,9 @@ impl Session {
             Sandbox::start(runner, page, &cpu).await.with_context(|| format!("making a sandbox on {node}"))?;
         let outbox = Outbox::default();
         Ok(Rc::new(Self {
-            cache: Cache::new(runner.spec.cache.clone(), outbox.clone(), runner.daemon.clone()),
+            supply: Supply::new(runner.clone(), outbox.clone()),
+            cache: Cache::new(runner.spec.cache.clone()),
+            templates: Templates::default(),
             runner: runner.clone(),
             outbox,
             sandbox,
@@ -97,6 +104,11 @@ impl Session {
 
     pub fn tell(&self, epoch: Epoch, news: News) {
         self.outbox.send(ToHome::News(epoch, news));
+    }
+
+    /// Opens a copy of one of home's files in the sandbox.
+    pub async fn lend(&self, id: FileId) -> anyhow::Result<Lent> {
+        self.sandbox.lend(id, self.cache.open(&self.supply, id)).await
     }
 
     /// While this holds, no body may run: home may be about to declare them lost.
@@ -134,6 +146,7 @@ impl Session {
                 bail!("home has been silent for too long, so its bodies are destroyed");
             }
             self.check_lease();
+            self.templates.sweep(&self.supply);
             self.outbox.send_urgently(ToHome::Renew { asked_ns });
             let reports: Vec<_> = self.slots.borrow().values().filter_map(|slot| slot.report()).collect();
             if !reports.is_empty() && !self.is_lapsed() {
@@ -178,7 +191,7 @@ impl Recipient for Inbox {
                 session.lease.set(lease);
                 session.check_lease();
             }
-            ToHost::FilePiece { file, offset, bytes } => session.cache.arrived(file, offset, bytes),
+            ToHost::Delivery(id, delivery) => session.supply.arrived(id, delivery),
             ToHost::Order(epoch, Order::Build { image, limits, reservation, source }) => {
                 let berth = Berth::open(session, epoch);
                 berth.arriving_under.set(Some(reservation));

@@ -73,6 +73,9 @@ pub fn check(image: &Image) -> io::Result<()> {
         }
         end = range.end;
     }
+    if !image.inheritance.as_ref().is_none_or(crate::family::is_sound) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the image's inheritance is malformed"));
+    }
     match image.threads.first() {
         Some(leader) if leader.tid == image.pid => Ok(()),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the image has no leading thread")),

@@ -47,6 +47,12 @@ pub fn restore(script: &mut Script, state: &ProcessState) {
     set_cpu_timers(script, &state.cpu_timers);
 }
 
+/// Makes the file that is open as `descriptor` the process's program, if it has the right to.
+pub fn name_program(script: &mut Script, state: &ProcessState, descriptor: u64) {
+    let map = script.data(&[state.bounds.as_slice(), &[0, descriptor << 32]].concat());
+    script.attempt(libc::SYS_prctl, &[libc::PR_SET_MM as u64, libc::PR_SET_MM_MAP as u64, map, 13 * 8]);
+}
+
 pub fn set_cpu_timers(script: &mut Script, values: &[[u64; 4]; 2]) {
     // The kernel adds a tick to whatever it is given, which would add up over many moves.
     let tick_us = roam_os::clock::resolution_ns(libc::CLOCK_MONOTONIC_COARSE) / 1000;

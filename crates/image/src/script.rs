@@ -49,6 +49,10 @@ impl Script {
         address
     }
 
+    pub fn text(&mut self, text: &str) -> u64 {
+        self.data(&roam_abi::cpu::words_of(&[text.as_bytes(), &[0; 8]].concat()).collect::<Vec<_>>())
+    }
+
     pub fn room(&mut self, words: usize) -> u64 {
         self.data(&vec![0; words])
     }

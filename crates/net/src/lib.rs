@@ -9,7 +9,9 @@ pub mod identity;
 pub mod link;
 pub mod local;
 pub mod pages;
+mod relay;
 pub mod seal;
+pub mod stock;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 

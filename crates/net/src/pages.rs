@@ -1,7 +1,6 @@
 //! Carries a process's pages from one node to another.
 //!
-//! Pages have their own connections and their own thread, so that no call and no lease waits behind them. They travel
-//! as pieces that are cut on a fixed grid of addresses: relatives then cut the same memory into the same pieces.
+//! Pages have their own connections and their own thread, so that no call and no lease waits behind them.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -22,6 +21,8 @@ use tokio::task::JoinSet;
 use crate::frame;
 use crate::identity::Identity;
 use crate::link::{self, Door, Stream};
+use crate::relay;
+use crate::stock::Stock;
 
 const PIECE_BYTES: u64 = 256 << 10;
 /// A transfer that moves no piece for this long has failed.
@@ -101,6 +102,23 @@ impl Carrier {
             };
             while next(&mut stream).await.is_ok() {}
         });
+    }
+
+    /// Fills the rest of `stock` from a peer's.
+    pub async fn draw(&self, peer: Peer, stock: Arc<Stock>) -> io::Result<()> {
+        let (shared, mut task) = (self.0.clone(), JoinSet::new());
+        let draw = async move {
+            let mut stream = link::dial(&shared.identity, &peer, Door::Runner(shared.key)).await?;
+            frame::write(&mut stream, &Purpose::Relay(stock.id, stock.filled())).await?;
+            relay::draw(stream, &stock).await
+        };
+        task.spawn_on(draw, self.thread());
+        task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
+    }
+
+    pub fn feed(&self, stream: Stream, stock: Arc<Stock>, offset: u64) {
+        let shared = self.0.clone();
+        self.thread().spawn(async move { relay::feed(stream, &stock, offset, &shared.gentle).await });
     }
 
     async fn ask(&self, peer: &Peer, transfer: &Transfer, memory: &Memory) -> io::Result<u64> {

@@ -4,6 +4,9 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+use roam_abi::cpu::{PAGE, words_of};
 
 const PROCMAP_QUERY: u64 = 0xc068_6611;
 const PAGEMAP_SCAN: u64 = 0xc060_6610;
@@ -142,15 +145,12 @@ pub fn own_pages(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>
 
 /// For kernels before 6.7: one word for every page.
 fn own_pages_slowly(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    use roam_abi::cpu::{PAGE, words_of};
-    use std::os::unix::fs::FileExt;
-    const PAGES_AT_ONCE: u64 = 4096;
+    const BLOCK: u64 = 4096 * PAGE;
     let mut runs: Vec<Range<u64>> = Vec::new();
-    for start in range.clone().step_by((PAGES_AT_ONCE * PAGE) as usize) {
-        let mut entries = vec![0; ((range.end - start) / PAGE).min(PAGES_AT_ONCE) as usize * 8];
-        pagemap.read_exact_at(&mut entries, start / PAGE * 8)?;
-        let pages = words_of(&entries).zip((start..).step_by(PAGE as usize));
-        for (_, page) in pages.filter(|(entry, _)| entry >> 62 != 0 && entry >> 61 & 1 == 0) {
+    for start in range.clone().step_by(BLOCK as usize) {
+        let pages =
+            frames(pagemap, &(start..range.end.min(start + BLOCK)))?.into_iter().zip((start..).step_by(PAGE as usize));
+        for (_, page) in pages.filter(|(frame, _)| frame.0 & Frame::EXISTS != 0 && frame.0 & Frame::FILE == 0) {
             match runs.last_mut() {
                 Some(run) if run.end == page => run.end += PAGE,
                 _ => runs.push(page..page + PAGE),
@@ -158,6 +158,35 @@ fn own_pages_slowly(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u
         }
     }
     Ok(runs)
+}
+
+/// What is behind one page.
+#[derive(Clone, Copy)]
+pub struct Frame(u64);
+
+impl Frame {
+    /// In RAM or in swap.
+    const EXISTS: u64 = 3 << 62;
+    const FILE: u64 = 1 << 61;
+    const EXCLUSIVE: u64 = 1 << 56;
+    /// Zero for a reader without `CAP_SYS_ADMIN`.
+    const NUMBER: u64 = (1 << 55) - 1;
+
+    pub fn is_shared(self) -> bool {
+        self.0 & Self::EXISTS != 0 && self.0 & Self::EXCLUSIVE == 0
+    }
+
+    pub fn is(self, other: Self) -> bool {
+        self.0 & Self::EXISTS != 0
+            && self.0 & Self::NUMBER != 0
+            && (self.0 ^ other.0) & (Self::EXISTS | Self::NUMBER) == 0
+    }
+}
+
+pub fn frames(pagemap: &File, range: &Range<u64>) -> io::Result<Vec<Frame>> {
+    let mut entries = vec![0; ((range.end - range.start) / PAGE * 8) as usize];
+    pagemap.read_exact_at(&mut entries, range.start / PAGE * 8)?;
+    Ok(words_of(&entries).map(Frame).collect())
 }
 
 #[cfg(test)]

@@ -60,6 +60,15 @@ struct Shared {
     job_stopped: Cell<bool>,
 }
 
+/// A tracee that never runs by itself, and dies with this.
+pub struct Frozen(pub Tracee);
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        let _ = self.0.signal_process(libc::SIGKILL);
+    }
+}
+
 pub fn gone() -> io::Error {
     io::Error::from_raw_os_error(libc::ESRCH)
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Pid;
 use crate::clock::Stamp;
+use crate::ranges::Ranges;
 use crate::usage::Usage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub struct Image {
     pub pid: Pid,
     /// In order of address.
     pub mappings: Vec<Mapping>,
+    pub inheritance: Option<Inheritance>,
     pub vdso: Vdso,
     pub state: ProcessState,
     /// The leader comes first.
@@ -27,7 +29,23 @@ pub struct Image {
     pub last_readings: Stamp,
 }
 
-/// A file's contents, named by their hash.
+/// The pages that a process has in common with its family. Only the rest travel with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inheritance {
+    pub template: Template,
+    /// Those of the template's that it still has.
+    pub ranges: Ranges,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Template {
+    /// That of the snapshot at home, and so of no body.
+    pub pid: Pid,
+    pub contents: FileId,
+    pub ranges: Ranges,
+}
+
+/// A file's contents, or a template's, named by their hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileId {
     pub hash: [u8; 32],

@@ -12,6 +12,8 @@ pub mod listing;
 pub mod local;
 pub mod marshal;
 pub mod placement;
+pub mod ranges;
+pub mod relay;
 pub mod usage;
 pub mod views;
 

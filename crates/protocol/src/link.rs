@@ -25,13 +25,15 @@ pub enum Purpose {
         cpu: Cpu,
     },
     Pages,
+    /// Asks for a file or a template, from this offset on.
+    Relay(FileId, u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToHost {
     Renewed { asked_ns: u64 },
     Order(Epoch, Order),
-    FilePiece { file: FileId, offset: u64, bytes: Result<ByteBuf, String> },
+    Delivery(FileId, Delivery),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,7 +42,27 @@ pub enum ToHome {
     News(Epoch, News),
     Reports(Vec<(Epoch, Report)>),
     Fetch { file: FileId, offset: u64 },
+    Holding(FileId, Holding),
     Seen { id: u64, sight: Option<Box<Sight>> },
+}
+
+/// Where a host stands with a file or a template.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Holding {
+    /// Answered by `Source`.
+    Wants,
+    Has,
+    Lacks,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Delivery {
+    /// `None` for home.
+    Source(Option<Peer>),
+    Piece {
+        offset: u64,
+        bytes: Result<ByteBuf, String>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,7 +79,11 @@ pub enum Order {
     /// Keeps the body from running another instruction, whatever it is told next. A `Freeze` will follow.
     Pause,
     /// For the move that has this epoch. Answered by `Frozen`. Calls that have no reply by now never happened.
-    Freeze(Epoch),
+    /// With `whole`, the image inherits nothing.
+    Freeze {
+        epoch: Epoch,
+        whole: bool,
+    },
     SendPages {
         to: Peer,
         epoch: Epoch,

@@ -10,7 +10,9 @@ use std::ops::Range;
 
 use libc::{SECCOMP_RET_ALLOW, SECCOMP_RET_TRACE, SECCOMP_RET_USER_NOTIF};
 use linux_raw_sys::general::*;
-use linux_raw_sys::prctl::{PR_GET_TID_ADDRESS, PR_SET_MM, PR_SET_NAME, PR_SET_THP_DISABLE, PR_SET_TSC};
+use linux_raw_sys::prctl::{
+    PR_GET_TID_ADDRESS, PR_SET_CHILD_SUBREAPER, PR_SET_MM, PR_SET_NAME, PR_SET_THP_DISABLE, PR_SET_TSC,
+};
 
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
@@ -84,17 +86,19 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => TRACE,
             _ => ALLOW,
         });
+        let by_row = Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
+            Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,
+            _ => waiting.clone(),
+        });
         let decision = match nr {
             _ if nr == __NR_getrusage => TRACE,
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
             _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prlimit64 => Decision::when(is!(0: 0), ALLOW, TRACE),
+            _ if nr == __NR_prctl => Decision::when(is!(0: PR_SET_CHILD_SUBREAPER), TRACE, by_row),
             _ if nr == __NR_wait4 => Decision::when(null(3, "no usage"), ALLOW, TRACE),
             _ if nr == __NR_waitid => Decision::when(null(4, "no usage"), ALLOW, TRACE),
-            _ => Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
-                Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,
-                _ => waiting.clone(),
-            }),
+            _ => by_row,
         };
         halting(nr, halt, decision)
     })

@@ -128,6 +128,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(getrusage | times | process_vm_readv | process_vm_writev | process_madvise) => true,
             Some(get_robust_list | prlimit64) => call.args[0] as i32 != 0,
             Some(clock_gettime) => matches!(call.args[0] as i32, ..0 | 2 | 3),
+            Some(prctl) if call.args[0] as i32 == libc::PR_SET_CHILD_SUBREAPER => true,
             Some(wait4) => call.args[3] != 0,
             Some(waitid) => call.args[4] != 0,
             _ if matches!(table::route(call.nr.into(), &call.args), Route::Pin(_)) => true,

@@ -81,7 +81,16 @@ impl Process {
         mappings.sort_by_key(|mapping| mapping.range.start);
 
         let (usage, last_readings) = (self.record.facts.borrow().away(), self.job.stamper.stamp());
-        let mut image = Image { pid: self.pid, mappings, vdso, state, threads: Vec::new(), usage, last_readings };
+        let mut image = Image {
+            pid: self.pid,
+            mappings,
+            inheritance: None,
+            vdso,
+            state,
+            threads: Vec::new(),
+            usage,
+            last_readings,
+        };
         // The leader goes last, so that the process's time includes all that this has cost the other threads.
         for tid in self.tids().into_iter().filter(|tid| *tid != image.pid).chain([image.pid]).collect::<Vec<_>>() {
             let wait = self.wait_to_carry(tid, &image.mappings)?;
@@ -97,7 +106,13 @@ impl Process {
             self.give_desk(tid, &mut script)?;
             script.run(&self.thread(tid)?.tracee).await?;
         }
-        Ok((image, memory::own_pages(&leader, &regions)?))
+        let mut pages = memory::own_pages(&leader, &regions)?;
+        if let Some(family) = &self.family {
+            let shared = family.share(&self.job, &leader, &mut image, &mut pages).await;
+            self.snapshot =
+                shared.inspect_err(|error| tracing::debug!(pid = %self.pid, "no snapshot: {error:#}")).unwrap_or(None);
+        }
+        Ok((image, pages))
     }
 
     /// Takes the stub away again.

@@ -38,6 +38,7 @@ use self::deputy::Deputy;
 use self::looking::Allowance;
 use self::moving::Recall;
 use crate::desk::Desk;
+use crate::family::{Family, Snapshot};
 use crate::hosts::Tenancy;
 use crate::job::Job;
 use crate::owed::{Entry, Owed, Resumed};
@@ -62,6 +63,10 @@ struct Process {
     recall: Option<Recall>,
     doom: Option<Doom>,
     placing: Placing,
+    /// `None` if a move with an inheritance has failed, so that the next is made without.
+    family: Option<Rc<Family>>,
+    /// Kept for the hosts that it may go on to.
+    snapshot: Option<Rc<Snapshot>>,
     sharing: Sharing,
     views: Views,
     faulting: Option<Faulting>,
@@ -132,6 +137,8 @@ impl Process {
             pinned: None,
             recall: None,
             doom: None,
+            family: Some(Rc::default()),
+            snapshot: None,
             sharing: Sharing::default(),
             views: Views::default(),
             faulting: None,

@@ -212,7 +212,11 @@ impl Process {
         self.custody.frozen();
         point("frozen", self.pid).await;
         let bytes = match self.custody.next() {
-            Some(_) => self.copy_to_host(&image, pages, reservation).await?,
+            Some(_) => {
+                let copied = self.copy_to_host(&image, pages, reservation).await;
+                self.family.take_if(|_| copied.is_err() && image.inheritance.is_some());
+                copied?
+            }
             None => self.copy_home(epoch, &image).await?,
         };
         point("ready", self.pid).await;
@@ -227,9 +231,11 @@ impl Process {
 
     async fn freeze(&mut self, epoch: Epoch) -> anyhow::Result<Image> {
         self.threads.values_mut().filter_map(|thread| thread.desk.as_mut()).for_each(|desk| desk.turnstile.withdraw());
-        self.order(Order::Freeze(epoch));
+        let whole = self.custody.next().is_none() || self.family.is_none();
+        self.order(Order::Freeze { epoch, whole });
         let Step::Frozen(image) = self.step(epoch).await? else { bail!("its host answered out of turn") };
         roam_image::memory::check(&image)?;
+        ensure!(!whole || image.inheritance.is_none(), "its host left pages out");
         Ok(*image)
     }
 

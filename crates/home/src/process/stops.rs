@@ -74,6 +74,8 @@ impl Process {
             self.pinned = Some("it makes 32-bit system calls".to_owned());
         } else if let Route::Pin(reason) = table::route(nr, &args) {
             self.pinned = Some(format!("it called {}, which {reason}", table::name(nr)));
+        } else if nr == libc::SYS_prctl as u64 {
+            self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {
             thread.asks_usage = true;
         } else if nr == libc::SYS_prlimit64 as u64 {

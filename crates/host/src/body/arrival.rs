@@ -1,11 +1,12 @@
 //! Making a body from an image.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
+use std::rc::Rc;
 
 use roam_faults::point;
 use roam_image::script::Script;
-use roam_image::{memory, process, thread};
+use roam_image::{family, memory, process, thread};
 use roam_os::sandbox::set_soft_limit;
 use roam_os::tracee::Tracee;
 use roam_protocol::NodeId;
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 use super::{Body, Phase, Thread};
 use crate::berth::Berth;
 use crate::sandbox::Lent;
+use crate::session::Session;
 
 const THREAD: i32 = libc::CLONE_VM
     | libc::CLONE_FS
@@ -37,14 +39,21 @@ pub fn build(berth: Berth, image: Image, limits: Limits, source: NodeId) {
             anyhow::ensure!(!session.sandbox.is_full(), "the job has as many PIDs there as a host allows");
             let fit = image.threads.iter().all(|thread| roam_image::vectors::fit(&thread.vector_state));
             anyhow::ensure!(fit, "it uses registers that this CPU lacks");
-            session.sandbox.hatch(image.pid, &berth.bell).await
+            image.threads.iter().for_each(|thread| session.templates.give_up_pid(&session.supply, thread.tid));
+            let files = gather_files(&session, &image);
+            let Some(inheritance) = &image.inheritance else {
+                return Ok((session.sandbox.hatch(image.pid, &berth.bell).await?, files, None));
+            };
+            let template = session.templates.get(&session, &inheritance.template).await?;
+            Ok((template.hatch(&session, image.pid, &berth.bell).await?, files, Some(template)))
         };
-        let leader = match leader.await {
-            Ok(caller) => Thread::new(caller, image.pid, image.threads[0].usage),
+        let (leader, files, template) = match leader.await {
+            Ok((caller, files, template)) => (Thread::new(caller, image.pid, image.threads[0].usage), files, template),
             Err(error) => return berth.close(failed(error)),
         };
         let Ok(mut body) = Body::new(berth, image.pid, leader, image.vdso.clone(), image.usage) else { return };
-        match body.furnish(&image, limits, source).await {
+        body.template = template;
+        match body.furnish(&image, files, limits, source).await {
             Ok(()) => body.live().await,
             Err(error) => body.berth.last_word = failed(error),
         }
@@ -57,10 +66,29 @@ pub(super) fn set_limits(body: &Tracee, limits: Limits) -> io::Result<()> {
     set_soft_limit(body, Resource::As, limits.address_space)
 }
 
+type Fetches = JoinSet<anyhow::Result<(FileId, Lent)>>;
+
+/// All at once, since each may take a trip to another node.
+fn gather_files(session: &Rc<Session>, image: &Image) -> Fetches {
+    let (mut wanted, mut fetches) = (HashSet::new(), JoinSet::new());
+    for mapping in &image.mappings {
+        if let Backing::File { file, .. } = mapping.backing
+            && wanted.insert(file)
+        {
+            let session = session.clone();
+            // In a task of its own: a fetch that was dropped half way would strand the hosts that it feeds.
+            let fetch = tokio::task::spawn_local(async move { session.lend(file).await });
+            fetches.spawn_local(async move { Ok((file, fetch.await??)) });
+        }
+    }
+    fetches
+}
+
 impl Body {
-    async fn furnish(&mut self, image: &Image, limits: Limits, source: NodeId) -> anyhow::Result<()> {
-        let (leader, files, mut script) = (self.tracee(self.pid)?, self.gather_files(image).await?, Script::default());
-        for mapping in &image.mappings {
+    async fn furnish(&mut self, image: &Image, files: Fetches, limits: Limits, source: NodeId) -> anyhow::Result<()> {
+        let files = files.join_all().await.into_iter().collect::<anyhow::Result<HashMap<_, _>>>()?;
+        let (leader, mut script) = (self.tracee(self.pid)?, Script::default());
+        for mapping in family::carve(&mut script, image) {
             let descriptor = match mapping.backing {
                 Backing::File { file, .. } => files[&file].descriptor(),
                 Backing::Anonymous => -1,
@@ -97,20 +125,6 @@ impl Body {
             }
         });
         Ok(())
-    }
-
-    /// All at once, since each may take a trip home.
-    async fn gather_files(&self, image: &Image) -> anyhow::Result<HashMap<FileId, Lent>> {
-        let (mut wanted, mut fetches) = (std::collections::HashSet::new(), JoinSet::new());
-        for mapping in &image.mappings {
-            if let Backing::File { file, .. } = mapping.backing
-                && wanted.insert(file)
-            {
-                let session = self.session.clone();
-                fetches.spawn_local(async move { Ok((file, session.sandbox.lend(&session.cache, file).await?)) });
-            }
-        }
-        fetches.join_all().await.into_iter().collect()
     }
 
     /// Home has committed the move that brought the body, or given up the one that was to take it.

@@ -97,6 +97,7 @@ impl Body {
         point("forking", self.pid).await;
         self.park(tid).await?;
         let (parent, session, pid) = (self.tracee(tid)?, self.session.clone(), self.pid);
+        session.templates.give_up_pid(&session.supply, born);
         // Every body is a child of the nursery, and shares its descriptors.
         let kinship = if birth.flags & THREAD != 0 { VM | THREAD | SIGHAND } else { birth.flags & VM | PARENT };
         let args = [kinship | FILES | birth.flags & TID_WORDS, 0, birth.child_tid, birth.parent_tid, 0];
@@ -122,7 +123,7 @@ impl Body {
             child.rseq = self.thread(tid)?.rseq;
             let mut body = Body::new(berth, born, child, self.vdso.clone(), Usage::default())?;
             body.phase = Phase::Running;
-            body.lapsed = self.lapsed;
+            (body.lapsed, body.template) = (self.lapsed, self.template.clone());
             body.watched = self.watched.clone();
             body.release(born).await?;
             tokio::task::spawn_local(body.live());

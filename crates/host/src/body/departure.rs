@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use roam_faults::point;
-use roam_image::{memory, process, thread};
+use roam_image::{family, memory, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::Region;
 use roam_protocol::image::{Backing, Image, Mapping, ThreadImage};
@@ -28,13 +28,22 @@ impl Body {
         self.park_all().await
     }
 
-    pub(super) async fn freeze(&mut self, epoch: Epoch) -> anyhow::Result<()> {
+    pub(super) async fn freeze(&mut self, epoch: Epoch, whole: bool) -> anyhow::Result<()> {
         self.pause().await?;
         for tid in self.tids() {
             self.withdraw(tid).await?;
         }
         let step = match self.capture().await {
-            Ok((image, pages)) => {
+            Ok((mut image, mut pages)) => {
+                if let Some(template) = self.template.as_ref().filter(|_| !whole) {
+                    let (leader, candidates) = (self.threads[&self.pid].tracee(), family::candidates(&image, &pages));
+                    // If the template has died, all the pages travel.
+                    if let Ok(inheritance) =
+                        family::inheritance(leader, &candidates, template.tracee(), &template.description)
+                    {
+                        family::bequeath(&mut image, &mut pages, inheritance);
+                    }
+                }
                 let (pages, runner) = (Arc::new(pages), &self.session.runner);
                 runner.ports.offer(self.berth.epoch, runner.spec.home.clone(), pages.clone());
                 self.phase = Phase::Frozen(Some(Departure { pages, sending: JoinSet::new() }));
@@ -80,7 +89,16 @@ impl Body {
         let regions = memory::regions(&leader)?;
         let mappings = regions.iter().map(|region| self.describe(region)).collect::<anyhow::Result<_>>()?;
         let (usage, last_readings) = (self.meter(Meter::all), self.session.clock.last_readings());
-        let image = Image { pid: self.pid, mappings, vdso: self.vdso.clone(), state, threads, usage, last_readings };
+        let image = Image {
+            pid: self.pid,
+            mappings,
+            inheritance: None,
+            vdso: self.vdso.clone(),
+            state,
+            threads,
+            usage,
+            last_readings,
+        };
         Ok((image, memory::own_pages(&leader, &regions)?))
     }
 

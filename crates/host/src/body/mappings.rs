@@ -62,7 +62,7 @@ impl Body {
         self.park(tid).await?;
         let (tracee, session) = (self.tracee(tid)?, self.session.clone());
         let mapped = match outcome {
-            Outcome::Mapped(file) => self.await_home(session.sandbox.lend(&session.cache, file)).await?,
+            Outcome::Mapped(file) => self.await_home(session.lend(file)).await?,
             Outcome::Shared(rights) => {
                 match self.map_stand_in(tid, pages(mapping.args[0], mapping.args[1]), rights).await? {
                     true => return Ok(Some(mapping.args[0] as i64)),

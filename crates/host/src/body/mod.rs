@@ -40,6 +40,7 @@ use crate::berth::Berth;
 use crate::meter::{Meter, Tally};
 use crate::sandbox::Caller;
 use crate::session::Session;
+use crate::templates::Template;
 
 struct Body {
     berth: Berth,
@@ -48,6 +49,8 @@ struct Body {
     /// Everything that runs in this memory: its threads, and any vfork child that borrows it.
     threads: BTreeMap<Pid, Thread>,
     vdso: Vdso,
+    /// What it, or its parent, was forked from.
+    template: Option<Rc<Template>>,
     regions: Index,
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
@@ -132,6 +135,7 @@ impl Body {
             pid,
             threads,
             vdso,
+            template: None,
             regions,
             watched: Vec::new(),
             phase: Phase::Arriving,
@@ -180,7 +184,7 @@ impl Body {
             Order::Build { .. } => bail!("a body was ordered twice"),
             Order::Run => self.run().await,
             Order::Pause => self.pause().await,
-            Order::Freeze(epoch) => self.freeze(epoch).await,
+            Order::Freeze { epoch, whole } => self.freeze(epoch, whole).await,
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),
             Order::End(_) if Bug::OldCopyRuns.is_planted() && matches!(self.phase, Phase::Frozen(_)) => {
                 self.run().await

@@ -44,7 +44,9 @@ impl Links {
 }
 
 fn image_bytes(process: &Process) -> u64 {
-    process.last.memory_bytes.max(LEAST_IMAGE_BYTES)
+    // A fork that has not run has only its family's memory, which leaves home once for all of them.
+    let is_all_inherited = process.kind.is_forked() && process.is_home() && process.last.cpu < Duration::from_millis(1);
+    if is_all_inherited { LEAST_IMAGE_BYTES } else { process.last.memory_bytes.max(LEAST_IMAGE_BYTES) }
 }
 
 impl Policy {

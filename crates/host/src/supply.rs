@@ -1,0 +1,106 @@
+//! Gets files and templates: from the host that home names, and from home itself if that fails.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use roam_net::channel::Outbox;
+use roam_net::stock::Stock;
+use roam_protocol::image::FileId;
+use roam_protocol::link::{Delivery, FILE_PIECE_BYTES, Holding, ToHome};
+use roam_protocol::local::FromRunner;
+use tokio::sync::mpsc;
+
+use crate::Runner;
+
+/// Pieces on their way from home at a time, for each stock.
+const WINDOW: u64 = 4;
+const GONE: &str = "the link to home is gone";
+
+pub struct Supply {
+    runner: Rc<Runner>,
+    outbox: Outbox<ToHome>,
+    /// `None` once the link is gone.
+    fetches: RefCell<Option<HashMap<FileId, mpsc::Sender<Delivery>>>>,
+}
+
+impl Supply {
+    pub fn new(runner: Rc<Runner>, outbox: Outbox<ToHome>) -> Self {
+        Self { runner, outbox, fetches: RefCell::new(Some(HashMap::new())) }
+    }
+
+    /// Other hosts may be fed from the stock meanwhile, and again once it is offered. One caller at a time for each ID.
+    pub async fn fill(&self, stock: &Arc<Stock>) -> anyhow::Result<()> {
+        // There is room for what an earlier, failed fetch may still have on its way.
+        let (sender, deliveries) = mpsc::channel(2 * WINDOW as usize + 2);
+        self.fetches.borrow_mut().as_mut().context(GONE)?.insert(stock.id, sender);
+        self.runner.daemon.send(FromRunner::Fetching(true));
+        self.runner.shelf.put(stock);
+        let fetched = self.fetch(stock, deliveries).await;
+        self.fetches.borrow_mut().as_mut().map(|fetches| fetches.remove(&stock.id));
+        self.runner.daemon.send(FromRunner::Fetching(self.fetches.borrow().iter().any(|fetches| !fetches.is_empty())));
+        fetched.inspect_err(|_| self.withdraw(stock))
+    }
+
+    pub fn offer(&self, stock: &Arc<Stock>) {
+        self.runner.shelf.put(stock);
+        self.tell(stock, Holding::Has);
+    }
+
+    pub fn withdraw(&self, stock: &Stock) {
+        stock.give_up();
+        self.tell(stock, Holding::Lacks);
+    }
+
+    pub fn arrived(&self, id: FileId, delivery: Delivery) {
+        if let Some(fetch) = self.fetches.borrow().as_ref().and_then(|fetches| fetches.get(&id)) {
+            let _ = fetch.try_send(delivery);
+        }
+    }
+
+    pub fn abandon(&self) {
+        self.fetches.take();
+    }
+
+    async fn fetch(&self, stock: &Arc<Stock>, mut deliveries: mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
+        if is_relayed(stock) {
+            self.tell(stock, Holding::Wants);
+            let source = loop {
+                if let Delivery::Source(source) = deliveries.recv().await.context(GONE)? {
+                    break source;
+                }
+            };
+            if let Some(peer) = source
+                && let Err(error) = self.runner.carrier.draw(peer.clone(), stock.clone()).await
+            {
+                tracing::debug!(node = %peer.node, %error, "a relay failed");
+            }
+        }
+        let mut asked = stock.filled();
+        while stock.filled() < stock.id.len {
+            while asked < stock.id.len.min(stock.filled() + WINDOW * FILE_PIECE_BYTES) {
+                self.outbox.send(ToHome::Fetch { file: stock.id, offset: asked });
+                asked += FILE_PIECE_BYTES;
+            }
+            match deliveries.recv().await.context(GONE)? {
+                Delivery::Piece { offset, bytes } => stock.append(offset, &bytes.map_err(|reason| anyhow!(reason))?)?,
+                Delivery::Source(_) => bail!("home named a source twice"),
+            }
+        }
+        ensure!(stock.is_true(), "it has changed at home since it was named");
+        Ok(())
+    }
+
+    fn tell(&self, stock: &Stock, holding: Holding) {
+        if is_relayed(stock) {
+            self.outbox.send(ToHome::Holding(stock.id, holding));
+        }
+    }
+}
+
+/// What fits in one piece comes from home in the time that it would take to ask where else.
+pub fn is_relayed(stock: &Stock) -> bool {
+    stock.id.len > FILE_PIECE_BYTES
+}

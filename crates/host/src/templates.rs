@@ -1,0 +1,101 @@
+//! Frozen processes that hold what a family has in common. Its bodies are forks of one, and so share those pages in RAM.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::fs::File;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use roam_image::family;
+use roam_image::script::Script;
+use roam_net::stock::{Place, Stock};
+use roam_os::tracee::{Bell, Frozen, Tracee};
+use roam_protocol::Pid;
+use roam_protocol::image::{self, FileId};
+use tokio::sync::{Mutex, OnceCell};
+use tokio::time::Instant;
+
+use crate::sandbox::Caller;
+use crate::session::Session;
+use crate::supply::Supply;
+
+/// How long a template that has no body waits for the next.
+const LINGER: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Templates(RefCell<HashMap<FileId, Rc<OnceCell<Rc<Template>>>>>);
+
+pub struct Template {
+    pub description: image::Template,
+    process: Frozen,
+    stock: Arc<Stock>,
+    /// Held while it runs a script.
+    turn: Mutex<()>,
+    used: Cell<Instant>,
+}
+
+impl Templates {
+    pub async fn get(&self, session: &Session, description: &image::Template) -> anyhow::Result<Rc<Template>> {
+        let place = self.0.borrow_mut().entry(description.contents).or_default().clone();
+        let template = place.get_or_try_init(|| Template::make(session, description)).await;
+        template.cloned().context("fetching the memory that it shares with its family")
+    }
+
+    pub fn sweep(&self, supply: &Supply) {
+        self.discard(supply, |template| {
+            if Rc::strong_count(template) > 1 {
+                template.used.set(Instant::now());
+            }
+            template.used.get().elapsed() > LINGER || template.tracee().has_final_status()
+        });
+    }
+
+    /// A template has its snapshot's PID, which home may have given to another process since.
+    pub fn give_up_pid(&self, supply: &Supply, pid: Pid) {
+        self.discard(supply, |template| {
+            template.description.pid == pid && template.tracee().signal_process(libc::SIGKILL).is_ok()
+        });
+    }
+
+    fn discard(&self, supply: &Supply, is_over: impl Fn(&Rc<Template>) -> bool) {
+        self.0.borrow_mut().retain(|_, place| match place.get() {
+            Some(template) if is_over(template) => {
+                supply.withdraw(&template.stock);
+                false
+            }
+            template => template.is_some() || Rc::strong_count(place) > 1,
+        });
+    }
+}
+
+impl Template {
+    async fn make(session: &Session, description: &image::Template) -> anyhow::Result<Rc<Self>> {
+        let process = Frozen(session.sandbox.hatch(description.pid, &Bell::default()).await?.tracee.clone());
+        let mut script = Script::default();
+        family::map_template(&mut script);
+        script.run(&process.0).await?;
+        let memory = File::options().read(true).write(true).open(format!("/proc/{}/mem", process.0.live_tid()?))?;
+        let stock = Arc::new(Stock::empty(description.contents, Place::pages(memory, &description.ranges))?);
+        session.supply.fill(&stock).await?;
+        session.supply.offer(&stock);
+        Ok(Rc::new(Self {
+            description: description.clone(),
+            process,
+            stock,
+            turn: Mutex::new(()),
+            used: Cell::new(Instant::now()),
+        }))
+    }
+
+    pub fn tracee(&self) -> &Tracee {
+        &self.process.0
+    }
+
+    /// A parked body that has all the template's pages.
+    pub async fn hatch(&self, session: &Session, pid: Pid, bell: &Bell) -> anyhow::Result<Rc<Caller>> {
+        let (_turn, flags) = (self.turn.lock().await, libc::CLONE_FILES | libc::CLONE_PARENT);
+        session.sandbox.bear(self.tracee(), [flags as u64, 0, 0, 0, 0], pid, bell).await
+    }
+}

@@ -1,0 +1,122 @@
+//! Memory that the children of one parent have in common, and that a host needs only once.
+//!
+//! A frozen process keeps such pages: a *snapshot* at home, a *template* on a host. A page of a relative is the same as
+//! the frozen one's if both map the same frame, since whoever writes to a shared frame gets a copy. Without the frozen
+//! process a frame's number would mean nothing: its last owner may rewrite it in place.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+
+use roam_abi::cpu::{PAGE, USER_END};
+use roam_net::pages::Memory;
+use roam_os::maps;
+use roam_os::tracee::Tracee;
+use roam_protocol::image::{Backing, Image, Inheritance, Mapping, Template, Trait};
+use roam_protocol::ranges::{self, Ranges};
+use roam_stub::layout::ZONE;
+
+use crate::memory::{self, span};
+use crate::script::Script;
+
+/// No kernel lets a program map lower than this unless it is told to.
+const LOWEST: u64 = 64 << 10;
+/// A template is these two mappings. A body carves its own out of them, so that each is in one piece, as `mremap` needs.
+const EXTENTS: [Range<u64>; 2] = [LOWEST..ZONE.start, ZONE.end..USER_END];
+
+/// The pages among `pages` that could be inherited.
+pub fn candidates(image: &Image, pages: &Memory) -> Ranges {
+    let mappings: Ranges =
+        image.mappings.iter().filter(|mapping| can_inherit(mapping)).map(|mapping| mapping.range.clone()).collect();
+    ranges::intersect(&pages.ranges, &mappings)
+}
+
+/// The pages of `ranges` that some other process maps too.
+pub fn shared_pages(thread: &Tracee, ranges: &Ranges) -> io::Result<Ranges> {
+    let pagemap = pagemap(thread)?;
+    select(ranges, |block| Ok(maps::frames(&pagemap, block)?.iter().map(|frame| frame.is_shared()).collect()))
+}
+
+/// The pages of `ranges` for which both processes, which must not be running, map the same frame.
+pub fn same_pages(one: &Tracee, other: &Tracee, ranges: &Ranges) -> io::Result<Ranges> {
+    let (one, other) = (pagemap(one)?, pagemap(other)?);
+    select(ranges, |block| {
+        let (ones, others) = (maps::frames(&one, block)?, maps::frames(&other, block)?);
+        Ok(ones.iter().zip(others).map(|(one, other)| one.is(other)).collect())
+    })
+}
+
+/// What `thread`'s process has in common with the frozen process that holds `template`.
+pub fn inheritance(
+    thread: &Tracee,
+    candidates: &Ranges,
+    frozen: &Tracee,
+    template: &Template,
+) -> io::Result<Inheritance> {
+    let ranges = same_pages(thread, frozen, &ranges::intersect(candidates, &template.ranges))?;
+    Ok(Inheritance { template: template.clone(), ranges })
+}
+
+/// Notes in the image the pages that then need not travel.
+pub fn bequeath(image: &mut Image, pages: &mut Memory, inheritance: Inheritance) {
+    pages.ranges = ranges::subtract(&pages.ranges, &inheritance.ranges);
+    image.inheritance = Some(inheritance).filter(|inheritance| !inheritance.ranges.is_empty());
+}
+
+pub fn is_sound(inheritance: &Inheritance) -> bool {
+    [&inheritance.ranges, &inheritance.template.ranges].into_iter().all(|ranges| {
+        ranges::are_sound(ranges)
+            && ranges.iter().all(|range| (range.start | range.end).is_multiple_of(PAGE))
+            && ranges::subtract(ranges, &EXTENTS).is_empty()
+    })
+}
+
+/// Makes an empty process ready for a template's pages.
+pub fn map_template(script: &mut Script) {
+    let (protection, traits) = (libc::PROT_READ | libc::PROT_WRITE, vec![Trait::NoReserve]);
+    for range in EXTENTS {
+        memory::map(script, &Mapping { range, protection, backing: Backing::Anonymous, traits: traits.clone() }, -1);
+    }
+}
+
+/// Cuts a fork of the template down to what the image inherits. Returns the mappings that are still to be made.
+pub fn carve<'a>(script: &mut Script, image: &'a Image) -> Vec<&'a Mapping> {
+    let Some(inheritance) = &image.inheritance else { return image.mappings.iter().collect() };
+    let inherits = |mapping: &&Mapping| {
+        can_inherit(mapping) && !ranges::intersect(std::slice::from_ref(&mapping.range), &inheritance.ranges).is_empty()
+    };
+    let (heirs, others): (Vec<_>, Vec<_>) = image.mappings.iter().partition(inherits);
+    let kept: Ranges = heirs.iter().map(|mapping| mapping.range.clone()).collect();
+    memory::unmap_all_but(script, kept.iter().cloned());
+    for range in ranges::subtract(&ranges::intersect(&inheritance.template.ranges, &kept), &inheritance.ranges) {
+        let [start, len] = span(&range);
+        script.call(libc::SYS_madvise, &[start, len, libc::MADV_DONTNEED as u64]);
+    }
+    heirs.into_iter().for_each(|mapping| memory::refresh(script, mapping));
+    others
+}
+
+/// A mapping cannot be made to grow down afterwards.
+fn can_inherit(mapping: &Mapping) -> bool {
+    mapping.backing == Backing::Anonymous
+        && !mapping.traits.contains(&Trait::GrowsDown)
+        && mapping.range.start >= LOWEST
+}
+
+fn pagemap(thread: &Tracee) -> io::Result<File> {
+    File::open(format!("/proc/{}/pagemap", thread.live_tid()?))
+}
+
+/// `test` gives a verdict for each page of a block.
+fn select(ranges: &Ranges, test: impl Fn(&Range<u64>) -> io::Result<Vec<bool>>) -> io::Result<Ranges> {
+    const BLOCK: u64 = 8192 * PAGE;
+    let mut selected = Ranges::new();
+    for range in ranges {
+        for start in range.clone().step_by(BLOCK as usize) {
+            let verdicts = test(&(start..range.end.min(start + BLOCK)))?;
+            let pages = (start..).step_by(PAGE as usize).zip(verdicts).filter(|(_, verdict)| *verdict);
+            pages.for_each(|(page, _)| ranges::append(&mut selected, page..page + PAGE));
+        }
+    }
+    Ok(selected)
+}

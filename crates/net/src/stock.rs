@@ -1,0 +1,182 @@
+//! Bytes that are named by their hash: a mapped file, or the pages of a template.
+//!
+//! A stock fills from its start, and what it has can be read while the rest is coming. That is how hosts feed each other.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, Weak};
+
+use roam_protocol::image::FileId;
+use roam_protocol::link::FILE_PIECE_BYTES;
+use roam_protocol::ranges::Ranges;
+use tokio::sync::watch;
+
+pub struct Stock {
+    pub id: FileId,
+    place: Place,
+    hasher: Mutex<blake3::Hasher>,
+    /// `None` once it is known that it will never be whole.
+    filled: watch::Sender<Option<u64>>,
+}
+
+/// Where the bytes lie.
+pub struct Place {
+    file: File,
+    /// Each with the offset in the stock at which it starts.
+    ranges: Vec<(u64, Range<u64>)>,
+    /// What is hashed before the bytes.
+    salt: Vec<u8>,
+}
+
+impl Place {
+    pub fn file(file: File, len: u64) -> Self {
+        Self { file, ranges: vec![(0, 0..len)], salt: Vec::new() }
+    }
+
+    /// Parts of a process's `/proc/PID/mem`. The same bytes at other addresses have another name.
+    pub fn pages(memory: File, ranges: &Ranges) -> Self {
+        let salt = ranges.iter().flat_map(|range| [range.start, range.end]).flat_map(u64::to_le_bytes).collect();
+        let offsets = |next: &mut u64, range: &Range<u64>| {
+            Some((std::mem::replace(next, *next + range.end - range.start), range.clone()))
+        };
+        Self { file: memory, ranges: ranges.iter().scan(0, offsets).collect(), salt }
+    }
+
+    fn len(&self) -> u64 {
+        self.ranges.last().map_or(0, |(offset, range)| offset + range.end - range.start)
+    }
+
+    fn hasher(&self) -> blake3::Hasher {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.salt);
+        hasher
+    }
+
+    /// Where in the file each part of these bytes of the stock lies.
+    fn locate(&self, offset: u64, len: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
+        let (end, first) =
+            (offset + len as u64, self.ranges.partition_point(|(start, _)| *start <= offset).saturating_sub(1));
+        self.ranges[first..].iter().take_while(move |(start, _)| *start < end).map(move |(start, range)| {
+            let (from, to) = (offset.max(*start), end.min(start + range.end - range.start));
+            (range.start + from - start, (from - offset) as usize..(to - offset) as usize)
+        })
+    }
+
+    fn read(&self, offset: u64, until: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; until.saturating_sub(offset).min(FILE_PIECE_BYTES) as usize];
+        if !bytes.is_empty() {
+            self.locate(offset, bytes.len())
+                .try_for_each(|(at, part)| self.file.read_exact_at(&mut bytes[part], at))?;
+        }
+        Ok(bytes)
+    }
+}
+
+impl Stock {
+    /// Reads all that is there, to name it.
+    pub fn of(place: Place) -> io::Result<Self> {
+        let (mut hasher, len) = (place.hasher(), place.len());
+        for offset in (0..len).step_by(FILE_PIECE_BYTES as usize) {
+            hasher.update(&place.read(offset, len)?);
+        }
+        let id = FileId { hash: hasher.finalize().into(), len };
+        Ok(Self { id, place, hasher: Mutex::new(hasher), filled: watch::Sender::new(Some(len)) })
+    }
+
+    pub fn empty(id: FileId, place: Place) -> io::Result<Self> {
+        if id.len != place.len() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a template's length is not that of its pages"));
+        }
+        Ok(Self { id, hasher: Mutex::new(place.hasher()), place, filled: watch::Sender::new(Some(0)) })
+    }
+
+    pub fn filled(&self) -> u64 {
+        self.filled.borrow().unwrap_or(0)
+    }
+
+    /// Whether it is whole, and is what its name says.
+    pub fn is_true(&self) -> bool {
+        self.filled() == self.id.len && self.hasher.lock().expect("never poisoned").finalize() == self.id.hash
+    }
+
+    /// Ignores a piece that is not the next, such as one that an earlier attempt had asked for.
+    pub fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut hasher = self.hasher.lock().expect("never poisoned");
+        if *self.filled.borrow() != Some(offset) {
+            return Ok(());
+        } else if bytes.len() as u64 > self.id.len - offset {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "more bytes came than were asked for"));
+        }
+        self.place
+            .locate(offset, bytes.len())
+            .try_for_each(|(at, part)| self.place.file.write_all_at(&bytes[part], at))?;
+        hasher.update(bytes);
+        self.filled.send_modify(|filled| *filled = filled.map(|filled| filled + bytes.len() as u64));
+        Ok(())
+    }
+
+    pub fn give_up(&self) {
+        self.filled.send_replace(None);
+    }
+
+    /// The next piece from `offset`, or as much of it as is there.
+    pub fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let filled = self.filled.borrow().ok_or(io::ErrorKind::NotFound)?;
+        self.place.read(offset, filled)
+    }
+
+    /// Returns when `piece` has something to say.
+    pub async fn wait_for(&self, offset: u64) {
+        let _ = self.filled.subscribe().wait_for(|filled| filled.is_none_or(|filled| filled > offset)).await;
+    }
+}
+
+/// The stocks that others may ask for, each for as long as its owner keeps it.
+#[derive(Default)]
+pub struct Shelf(RefCell<HashMap<FileId, Weak<Stock>>>);
+
+impl Shelf {
+    pub fn put(&self, stock: &Arc<Stock>) {
+        let mut stocks = self.0.borrow_mut();
+        if stocks.len() == stocks.capacity() {
+            stocks.retain(|_, stock| stock.strong_count() > 0);
+        }
+        stocks.insert(stock.id, Arc::downgrade(stock));
+    }
+
+    pub fn get(&self, id: FileId) -> Option<Arc<Stock>> {
+        self.0.borrow().get(&id)?.upgrade()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn place(ranges: &Ranges) -> Place {
+        Place::pages(File::from(rustix::fs::memfd_create("test", rustix::fs::MemfdFlags::CLOEXEC).unwrap()), ranges)
+    }
+
+    #[test]
+    fn scattered_pages_are_copied_and_a_changed_byte_is_found_out() {
+        let (ranges, bytes) =
+            (vec![10..5000, 5000..5001, 9000..700_000], (0..700_000).map(|at| at as u8).collect::<Vec<_>>());
+        let source = place(&ranges);
+        source.file.write_all_at(&bytes, 0).unwrap();
+        let source = Stock::of(source).unwrap();
+        for is_faithful in [true, false] {
+            let copy = Stock::empty(source.id, place(&ranges)).unwrap();
+            while copy.filled() < source.id.len {
+                let mut piece = source.piece(copy.filled()).unwrap();
+                piece[0] ^= u8::from(!is_faithful);
+                copy.append(copy.filled(), &piece).unwrap();
+            }
+            assert_eq!(copy.is_true(), is_faithful);
+            assert_eq!(Stock::of(copy.place).unwrap().id == source.id, is_faithful);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The children of one parent have its memory in common: it leaves home once, and lies in a host's RAM once.
+
+use std::fs;
+
+use roam_tests::{Job, Lab, Node, PATIENCE, wait_until};
+
+const MB: u64 = 1 << 20;
+
+fn start_family(home: &Node, megabytes: u64, children: usize) -> (Job, Vec<i32>) {
+    let (job, _) = home.start_program("", &format!("family {megabytes}"));
+    let children = (0..children).map(|_| fork(&job)).collect();
+    (job, children)
+}
+
+fn fork(job: &Job) -> i32 {
+    job.send("fork\n");
+    job.ready()
+}
+
+fn assert_children_pass(home: &Node, job: &Job) {
+    job.close_input();
+    assert!(job.wait().ok().ends_with("passed"));
+    assert_eq!(home.jobs()[0]["lost"], 0);
+}
+
+fn bytes_sent(home: &Node, pid: i32, to: &str) -> u64 {
+    home.move_to(pid, to)["bytes_sent"].as_u64().expect("a count")
+}
+
+#[test]
+fn each_child_has_its_own_seed_and_plain_anonymous_memory() {
+    let lab = Lab::with_nodes(3);
+    let home = lab.node(0);
+    let (job, mut children) = start_family(&home, 32, 2);
+    children.iter().for_each(|child| drop(home.move_to(*child, "n1")));
+    for host in ["n1", "n2", "n1", "n2"] {
+        children.push(fork(&job));
+        assert!(bytes_sent(&home, children[children.len() - 1], host) < MB);
+    }
+    assert!(bytes_sent(&home, children[0], "n2") < MB, "between hosts, too, only its own pages travel");
+    assert!(bytes_sent(&home, children[1], "home") > 31 * MB);
+    assert_children_pass(&home, &job);
+}
+
+#[test]
+fn the_table_is_in_ram_once_on_each_node() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let (job, children) = start_family(&home, 64, 6);
+    children.iter().for_each(|child| drop(home.move_to(*child, "n1")));
+    for node in lab.nodes() {
+        let share = |pid: i32| {
+            let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap_or_default();
+            let kib = rollup
+                .lines()
+                .find_map(|line| line.strip_prefix("Pss_Anon:")?.trim().strip_suffix(" kB")?.parse().ok());
+            kib.unwrap_or(0u64) << 10
+        };
+        let total: u64 = node.processes().iter().map(|process| share(process.machine_pid)).sum();
+        assert!((64 * MB..100 * MB).contains(&total), "{} holds {total} bytes", node.name());
+    }
+    assert_children_pass(&home, &job);
+}
+
+#[test]
+fn hosts_feed_each_other_and_nothing_outlasts_the_family() {
+    let lab = Lab::with_nodes(5);
+    let home = lab.node(0);
+    let (job, children) = start_family(&home, 64, 4);
+    let moves: Vec<_> =
+        children.iter().zip(1..).map(|(child, host)| home.mover(*child, &format!("n{host}")).spawn()).collect();
+    moves.iter().for_each(|mover| drop(mover.wait().ok()));
+    assert!(lab.nodes().skip(1).all(|host| host.bytes_received() > 64 * MB));
+    assert!(home.bytes_sent() < 90 * MB, "home sent {} bytes", home.bytes_sent());
+    assert_children_pass(&home, &job);
+    for node in lab.nodes() {
+        wait_until("the table to go", PATIENCE, || {
+            node.processes().iter().all(|process| process.resident_bytes < 60 * MB)
+        });
+    }
+}
+
+#[test]
+fn the_death_of_a_relay_costs_only_time() {
+    let lab = Lab::builder(4).link("100mbit").up();
+    let home = lab.node(0);
+    let (job, children) = start_family(&home, 96, 3);
+    let moves: Vec<_> = (children.iter().zip(1..))
+        .map(|(child, host)| {
+            let mover = home.mover(*child, &format!("n{host}")).spawn();
+            wait_until("the table to start coming", PATIENCE, || lab.node(host).bytes_received() > 4 * MB);
+            mover
+        })
+        .collect();
+    lab.node(1).crash();
+    assert!(moves[0].wait().failure().contains("n1"));
+    moves[1..].iter().for_each(|mover| drop(mover.wait().ok()));
+    assert_eq!(home.place_of(children[0]).as_deref(), Some("n0"));
+    assert_children_pass(&home, &job);
+}
+
+#[test]
+fn the_death_of_the_snapshot_costs_only_time() {
+    let lab = Lab::with_nodes(3);
+    let home = lab.node(0);
+    let (job, children) = start_family(&home, 16, 3);
+    home.move_to(children[0], "n1");
+    home.shell("kill -KILL $(pgrep -x roam-snapshot)").ok();
+    home.move_to(children[1], "n2");
+    home.move_to(children[0], "n2");
+    assert_children_pass(&home, &job);
+}
+
+#[test]
+fn the_program_can_be_overwritten_as_soon_as_its_family_has_ended() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    home.install(&roam_tests::program("family"));
+    home.shell("chown 1000 family").ok();
+    let job = home.command_as(1000, &["bash", "-c", "roam run ./family 200 && : > family && echo overwritten"]).spawn();
+    job.ready();
+    let children = [fork(&job), fork(&job)];
+    assert!(bytes_sent(&home, children[0], "n1") < MB);
+    job.close_input();
+    assert!(job.wait().ok().ends_with("overwritten"));
+}
