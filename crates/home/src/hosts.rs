@@ -32,6 +32,8 @@ const IDLE_NS: u64 = 20_000_000_000;
 const BACKLOG_LIMIT: usize = 1 << 16;
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 const WELCOME_LIMIT_BYTES: usize = 4096;
+/// Longer than a lease: no body is at stake yet, and a busy kernel can take many seconds to make namespaces.
+const WELCOME_PATIENCE: Duration = Duration::from_secs(20);
 const MOST_RELAYS: usize = 4096;
 
 #[derive(Default)]
@@ -178,7 +180,13 @@ impl Link {
 
     /// Returns when the link should end.
     async fn watch(&self) -> anyhow::Error {
-        let (node, mut used_ns) = (&self.host.peer.node, monotonic_ns());
+        let node = &self.host.peer.node;
+        let mut state = self.host.state.subscribe();
+        if tokio::time::timeout(WELCOME_PATIENCE, state.wait_for(|state| *state == State::Up)).await.is_err() {
+            return anyhow!("{node} did not get ready for guests within {WELCOME_PATIENCE:?}");
+        }
+        let mut used_ns = monotonic_ns();
+        self.host.vigil.replace(Vigil::new(used_ns));
         loop {
             tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
             let now_ns = monotonic_ns();
