@@ -59,7 +59,7 @@ lint: tools
 	cargo deny --locked check licenses bans sources
 
 packages:
-	@scripts/install-missing build lab test
+	@scripts/install-missing build lab test suites
 
 tools:
 	@scripts/install-missing build tools

@@ -17,12 +17,14 @@ check: all
 
 $(OUT)/static_binary: LDFLAGS += -static
 $(OUT)/vsyscall: LDFLAGS += -no-pie
+$(OUT)/openmp_%: OPENMP := -fopenmp
+$(OUT)/random_calls: random_arguments.h random_steps.h
 
 $(OUT)/%: %.c check.h | $(OUT)
-	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ $< -lm
+	$(CC) $(CFLAGS) $(OPENMP) $(LDFLAGS) -o $@ $< -lm
 
 $(OUT)/%: %.f90 | $(OUT)
-	gfortran -O2 -Wall -Werror -o $@ $<
+	gfortran -O2 -Wall -Werror $(OPENMP) -o $@ $<
 
 $(OUT):
 	mkdir -p $@

@@ -22,6 +22,11 @@ pub struct Travel {
 }
 
 impl Travel {
+    /// Of the job's CPU time.
+    pub fn share_away(&self) -> f64 {
+        self.cpu_seconds_away / self.cpu_seconds
+    }
+
     /// Each of `allowed` is a part of a reason for which this job may go home.
     #[track_caller]
     pub fn assert_went_home_only_for(&self, allowed: &[&str]) {

@@ -3,6 +3,8 @@
 mod bad_input;
 mod blocking_calls;
 mod clocks;
+mod cpython;
+mod debian_programs;
 mod enrolment;
 mod families;
 mod host_loss;
@@ -11,6 +13,7 @@ mod membership;
 mod mixed_cpus;
 mod moves;
 mod placement;
+mod random_calls;
 mod real_programs;
 mod sandbox;
 mod security;

@@ -1,0 +1,45 @@
+#!/usr/bin/python3
+"""cpython_cases.py MODULE REPORT PART PARTS: runs one of so many parts of a module of CPython's own tests.
+
+Each case gets a line in REPORT as it ends: its outcome, its name and the end of its traceback, with tabs between.
+"""
+import importlib
+import os
+import sys
+import tempfile
+import unittest
+
+# Talks to the hypervisor, whatever the network namespace, and waits for ever if there is no answer.
+LEAVES_THE_LAB = "ThreadedVSOCKSocketStreamTest"
+
+
+def flatten(suite):
+    for part in suite:
+        yield from flatten(part) if isinstance(part, unittest.TestSuite) else [part]
+
+
+class Listing(unittest.TextTestResult):
+    def startTest(self, test):
+        self.before = len(self.failures), len(self.errors), len(self.skipped)
+        super().startTest(test)
+
+    def stopTest(self, test):
+        super().stopTest(test)
+        failures, errors, skipped = self.before
+        faults = [text for _, text in self.failures[failures:] + self.errors[errors:]]
+        outcome = "failed" if faults else "skipped" if self.skipped[skipped:] else "passed"
+        with open(self.report, "a") as report:
+            print(outcome, test.id(), " | ".join("".join(faults).splitlines()[-8:]), sep="\t", file=report)
+
+
+if __name__ == "__main__":
+    from test import support
+
+    module, Listing.report = sys.argv[1], os.path.abspath(sys.argv[2])
+    part, parts = int(sys.argv[3]), int(sys.argv[4])
+    # As in `python3 -m test`: no case that needs the Internet, or a great deal of time or memory.
+    support.use_resources, support.verbose = [], 0
+    os.chdir(tempfile.mkdtemp())
+    cases = unittest.defaultTestLoader.loadTestsFromModule(importlib.import_module(f"test.{module}"))
+    cases = [case for case in flatten(cases) if type(case).__name__ != LEAVES_THE_LAB][part::parts]
+    unittest.TextTestRunner(resultclass=Listing, verbosity=2).run(unittest.TestSuite(cases))
