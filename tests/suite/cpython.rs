@@ -21,7 +21,7 @@ fn outcomes(node: Node, job: &Job) -> BTreeMap<String, (String, String)> {
 }
 
 fn passes_as_natively(module: &str, part: u32, parts: u32, options: &str) {
-    let (lab, apart) = (Lab::with_nodes(3), Lab::with_nodes(1));
+    let (lab, apart) = (Lab::builder(3).cpus(2).up(), Lab::builder(1).cpus(2).up());
     let (home, native_node) = (lab.node(0), apart.node(0));
     let command = format!("python3 cpython_cases.py {module} report {part} {parts} </dev/null");
     [home, native_node].iter().for_each(|node| node.install(&program("cpython_cases.py")));

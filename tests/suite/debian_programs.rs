@@ -51,3 +51,13 @@ fn perl_with_fork() {
 fn parallel_make() {
     computes_away_exactly("parallel_make.sh");
 }
+
+#[test]
+fn java() {
+    computes_away_exactly("java.sh");
+}
+
+#[test]
+fn lammps() {
+    computes_away_exactly("lammps.sh");
+}
