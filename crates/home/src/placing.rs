@@ -26,6 +26,8 @@ const WORTHWHILE: Duration = Duration::from_millis(100);
 const BLOCKED: Duration = Duration::from_millis(1);
 /// Under `--shuffle`, one move in this many goes home, so that every kind of move is made.
 const SHUFFLE_ROUND: u64 = 4;
+/// Under `--shuffle`, a process stays this many times as long as its move froze it, or a large one would hardly run.
+const STAY_PER_FREEZE: u32 = 2;
 
 #[derive(Default)]
 pub struct JobPlacing {
@@ -133,6 +135,13 @@ impl Placing {
         }
         self.arrived = Instant::now();
         self.plan();
+    }
+
+    /// The move that has just ended kept it from running for this long.
+    pub fn was_frozen(&mut self, frozen: Duration) {
+        if self.job.spec.options.shuffle_ms.is_some_and(|ms| ms > 0) {
+            self.due = self.due.map(|due| due.max(Instant::now() + STAY_PER_FREEZE * frozen));
+        }
     }
 
     pub fn refused(&mut self) {

@@ -69,7 +69,10 @@ impl Process {
             Err(refusal) => Err(refusal),
         };
         match &outcome {
-            Ok(_) => self.placing.moved(asker.is_some(), false),
+            Ok(row) => {
+                self.placing.moved(asker.is_some(), false);
+                self.placing.was_frozen(Duration::from_secs_f64(row.frozen_ms / 1e3));
+            }
             Err(refusal) => self.refuse(to, format!("{refusal:#}"), asker.is_some()),
         }
         let released = self.release_all().await;
