@@ -15,7 +15,7 @@ JOBS ?= 1
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build faulty test test-faults check-promises check-planted-bugs check-saturation fuzz bench demo lint packages tools
+.PHONY: build faulty test test-faults check-promises check-planted-bugs check-saturation check-stress fuzz bench demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -43,6 +43,10 @@ check-saturation: packages build
 
 fuzz: packages
 	scripts/fuzz $(JOBS) $(SECONDS) $(ONLY)
+
+check-stress: packages tools build
+	cargo nextest run --release --locked --package roam-tests --test-threads $(TEST_THREADS) \
+		--ignore-default-filter --success-output final stress_ng::
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
 bench: packages build

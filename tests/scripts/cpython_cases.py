@@ -39,6 +39,8 @@ if __name__ == "__main__":
     part, parts = int(sys.argv[3]), int(sys.argv[4])
     # As in `python3 -m test`: no case that needs the Internet, or a great deal of time or memory.
     support.use_resources, support.verbose = [], 0
+    # How long a server waits before it gives up on a client. Some clients first make thousands of calls.
+    support.LOOPBACK_TIMEOUT = 60.0
     os.chdir(tempfile.mkdtemp())
     cases = unittest.defaultTestLoader.loadTestsFromModule(importlib.import_module(f"test.{module}"))
     cases = [case for case in flatten(cases) if type(case).__name__ != LEAVES_THE_LAB][part::parts]

@@ -1,8 +1,8 @@
 #!/bin/bash
-# Java: the compiler, the JIT, the collector, a thread pool, null checks by fault, files and a child process.
+# Java: the JIT, the collector, a thread pool, null checks by fault, files and a child process.
 set -eu
-cd "$(mktemp -d)"
-trap 'rm -r "$PWD"' EXIT
+mkdir -p /tmp/walks
+cd /tmp/walks
 
 cat >Walks.java <<'END'
 import java.nio.file.*;
@@ -27,7 +27,7 @@ public class Walks {
     public static void main(String[] args) throws Exception {
         var pool = Executors.newFixedThreadPool(4);
         var walks = new ArrayList<Future<Long>>();
-        for (long seed = 0; seed < 24; seed++) {
+        for (long seed = 0; seed < 48; seed++) {
             long own = seed;
             walks.add(pool.submit(() -> placesSeen(own)));
         }
@@ -46,4 +46,6 @@ public class Walks {
     }
 }
 END
-java -XX:ActiveProcessorCount=4 -Xmx256m Walks.java
+# The first run compiles it.
+[[ -e Walks.class ]] || javac Walks.java
+java -XX:ActiveProcessorCount=4 -Xmx256m Walks

@@ -21,4 +21,5 @@ mod self_views;
 mod shared_memory;
 mod small_programs;
 mod split;
+mod stress_ng;
 mod terminal;
