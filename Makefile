@@ -46,7 +46,7 @@ fuzz: packages
 
 check-stress: packages tools build
 	cargo nextest run --release --locked --package roam-tests --test-threads $(TEST_THREADS) \
-		--ignore-default-filter --success-output final stress_ng::
+		--ignore-default-filter --success-output final stress_ng:: cpython::long_cases::
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
 bench: packages build

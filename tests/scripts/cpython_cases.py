@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""cpython_cases.py MODULE REPORT PART PARTS: runs one of so many parts of a module of CPython's own tests.
+"""cpython_cases.py MODULE REPORT PART: runs a part of a module of CPython's own tests: 0/1, 2/3, or "long".
 
 Each case gets a line in REPORT as it ends: its outcome, its name and the end of its traceback, with tabs between.
 """
@@ -11,6 +11,8 @@ import unittest
 
 # Talks to the hypervisor, whatever the network namespace, and waits for ever if there is no answer.
 LEAVES_THE_LAB = "ThreadedVSOCKSocketStreamTest"
+# Five processes meet a thousand times, and each meeting waits for whichever of them is being moved.
+LONG = "Barrier.test_thousand"
 
 
 def flatten(suite):
@@ -36,12 +38,15 @@ if __name__ == "__main__":
     from test import support
 
     module, Listing.report = sys.argv[1], os.path.abspath(sys.argv[2])
-    part, parts = int(sys.argv[3]), int(sys.argv[4])
     # As in `python3 -m test`: no case that needs the Internet, or a great deal of time or memory.
     support.use_resources, support.verbose = [], 0
     # How long a server waits before it gives up on a client. Some clients first make thousands of calls.
     support.LOOPBACK_TIMEOUT = 60.0
     os.chdir(tempfile.mkdtemp())
     cases = unittest.defaultTestLoader.loadTestsFromModule(importlib.import_module(f"test.{module}"))
-    cases = [case for case in flatten(cases) if type(case).__name__ != LEAVES_THE_LAB][part::parts]
+    cases = [case for case in flatten(cases) if type(case).__name__ != LEAVES_THE_LAB]
+    cases = [case for case in cases if case.id().endswith(LONG) == (sys.argv[3] == "long")]
+    if sys.argv[3] != "long":
+        part, parts = map(int, sys.argv[3].split("/"))
+        cases = cases[part::parts]
     unittest.TextTestRunner(resultclass=Listing, verbosity=2).run(unittest.TestSuite(cases))

@@ -20,10 +20,10 @@ fn outcomes(node: Node, job: &Job) -> BTreeMap<String, (String, String)> {
     node.read("report").lines().map(|line| case(line).expect("three fields")).collect()
 }
 
-fn passes_as_natively(module: &str, part: u32, parts: u32, options: &str) {
+fn passes_as_natively(module: &str, part: &str, options: &str) {
     let (lab, apart) = (Lab::builder(3).cpus(2).up(), Lab::builder(1).cpus(2).up());
     let (home, native_node) = (lab.node(0), apart.node(0));
-    let command = format!("python3 cpython_cases.py {module} report {part} {parts} </dev/null");
+    let command = format!("python3 cpython_cases.py {module} report {part} </dev/null");
     [home, native_node].iter().for_each(|node| node.install(&program("cpython_cases.py")));
     let (native, roaming) = (native_node.spawn(&format!("exec {command}")), home.run(options, &command));
     let (mut native, roaming) = (outcomes(native_node, &native), outcomes(home, &roaming));
@@ -45,11 +45,11 @@ fn passes_as_natively(module: &str, part: u32, parts: u32, options: &str) {
 
 /// A test for each module, or part of a long one, and each way of running it.
 macro_rules! modules {
-    ($($name:ident $(= $module:ident[$part:literal / $parts:literal])?),+ $(,)?) => {
+    ($($name:ident $(= $module:ident[$part:literal])?),+ $(,)?) => {
         $(mod $name {
             fn run(options: &str) {
-                let (module, part, parts) = [$((stringify!($module), $part, $parts),)? (stringify!($name), 0, 1)][0];
-                super::passes_as_natively(module, part, parts, options);
+                let (module, part) = [$((stringify!($module), $part),)? (stringify!($name), "0/1")][0];
+                super::passes_as_natively(module, part, options);
             }
 
             #[test]
@@ -68,10 +68,11 @@ macro_rules! modules {
 modules! {
     test_fcntl, test_fork1, test_io, test_mmap, test_os, test_posix, test_pty, test_resource, test_select,
     test_selectors, test_shutil, test_signal, test_socket, test_tempfile, test_threading, test_time, test_wait4,
-    test_multiprocessing_fork_a = test_multiprocessing_fork[0 / 3],
-    test_multiprocessing_fork_b = test_multiprocessing_fork[1 / 3],
-    test_multiprocessing_fork_c = test_multiprocessing_fork[2 / 3],
-    test_subprocess_a = test_subprocess[0 / 3],
-    test_subprocess_b = test_subprocess[1 / 3],
-    test_subprocess_c = test_subprocess[2 / 3],
+    test_multiprocessing_fork_a = test_multiprocessing_fork["0/3"],
+    test_multiprocessing_fork_b = test_multiprocessing_fork["1/3"],
+    test_multiprocessing_fork_c = test_multiprocessing_fork["2/3"],
+    long_cases = test_multiprocessing_fork["long"],
+    test_subprocess_a = test_subprocess["0/3"],
+    test_subprocess_b = test_subprocess["1/3"],
+    test_subprocess_c = test_subprocess["2/3"],
 }

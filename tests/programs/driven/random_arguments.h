@@ -139,11 +139,18 @@ static char *any_address(long *length) {
     return copy(memcpy(whole, &address, sizeof address), sizeof whole);
 }
 
+// A socket that is closed while it travels lives on until the kernel gets round to collecting it.
+static int any_fd_to_pass(void) {
+    struct stat status;
+    int fd = any_fd();
+    return fstat(fd, &status) == 0 && S_ISSOCK(status.st_mode) ? CONSTANT_FD : fd;
+}
+
 static char *any_message_to_send(void) {
     struct {
         struct cmsghdr header;
         int fds[2];
-    } rights = {{CMSG_LEN(ANY(4, 8, 8, 3)), SOL_SOCKET, SCM_RIGHTS}, {any_fd(), any_fd()}};
+    } rights = {{CMSG_LEN(ANY(4, 8, 8, 3)), SOL_SOCKET, SCM_RIGHTS}, {any_fd_to_pass(), any_fd_to_pass()}};
     struct msghdr message = {.msg_iovlen = below(4)};
     long name_length = 0;
     message.msg_iov = (void *)any_vectors(message.msg_iovlen);

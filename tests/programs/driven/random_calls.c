@@ -2,6 +2,7 @@
 // its memory, and the signals that came. The transcript depends on the seeds alone, so two runs can be compared.
 //
 // No call may wait, since nothing would end the wait. Each sequence has a process and a directory of its own.
+#include <linux/futex.h>
 #include <stdarg.h>
 #include <stddef.h>
 #include <sys/eventfd.h>

@@ -179,7 +179,7 @@ static void touch(volatile char *page, bool writes) {
     touching = true;
     if (!sigsetjmp(after_fault, true)) {
         if (writes) *byte = step;
-        else note(" byte %d", *byte), note(" page %lx", hash((char *)page, PAGE));
+        else note(" byte %d", *byte), note(" page %lx", hash((char *)page, 32));
     }
     touching = false;
 }
@@ -188,7 +188,7 @@ static void use_memory(void) {
     long length, other_length, protection = ANY(PROT_NONE, PROT_READ, READ_WRITE, READ_WRITE);
     char *pages = any_pages(&length), *other = any_pages(&other_length);
     long placing = wild && one_in(2) ? MAP_FIXED_NOREPLACE : MAP_FIXED;
-    switch (below(10)) {
+    switch (below(16)) {
     case 0: CALL(mmap, pages, length, protection, placing | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); break;
     case 1:
         CALL(mmap, pages, length, protection, placing | MAP_PRIVATE, one_in(9) ? 999 : CONSTANT_FD, below(4) * PAGE);
@@ -199,10 +199,15 @@ static void use_memory(void) {
         CALL(madvise, pages, length, ANY(MADV_DONTNEED, MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK, MADV_KEEPONFORK));
         break;
     case 5: CALL(msync, pages, length, SOME(MS_ASYNC, MS_SYNC, MS_INVALIDATE)); break;
-    case 6:
-        if (wild) CALL(mremap, pages, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, other);
-        if (wild) CALL(mmap, pages, length, protection, MAP_FIXED | MAP_SHARED | SOME(MAP_ANONYMOUS), SHARED_FD, 0);
+    case 6: if (wild) CALL(mremap, pages, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, other); break;
+    case 7:
+        CALL(mmap, pages, length, protection, placing | MAP_SHARED | (one_in(3) ? MAP_ANONYMOUS : 0),
+             ANY(SHARED_FD, SHARED_FD, SHARED_AGAIN_FD), below(4) * PAGE);
         break;
+    case 8: CALL(pwrite64, SHARED_FD, READ_ONLY + step, PAGE, below(7 * PAGE)); break;
+    case 9: CALL(pread64, SHARED_FD, good_room(PAGE), PAGE, below(7 * PAGE)); break;
+    case 10: CALL(futex, other, ANY(FUTEX_WAKE, FUTEX_WAKE_PRIVATE), 1); break;
+    case 11: WITHOUT_TICKS(CALL(futex, other, ANY(FUTEX_WAIT, FUTEX_WAIT_PRIVATE), 0, no_time())); break;
     default: touch(WINDOW + below(WINDOW_PAGES) * PAGE, one_in(2));
     }
 }
