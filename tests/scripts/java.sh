@@ -27,7 +27,7 @@ public class Walks {
     public static void main(String[] args) throws Exception {
         var pool = Executors.newFixedThreadPool(4);
         var walks = new ArrayList<Future<Long>>();
-        for (long seed = 0; seed < 48; seed++) {
+        for (long seed = 0; seed < 80; seed++) {
             long own = seed;
             walks.add(pool.submit(() -> placesSeen(own)));
         }

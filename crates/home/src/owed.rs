@@ -174,26 +174,32 @@ impl Resumed {
 /// What is owed, on its way between a process and its deputy, who make the same call with different buffers.
 pub struct Remainder {
     owed: Owed,
-    /// What a read has received so far.
+    /// What the call has written so far.
     received: Vec<u8>,
 }
 
 impl Remainder {
     /// From a thread that is wound back to before the call.
     pub fn take(owed: Owed, thread: &Tracee) -> io::Result<Self> {
-        let received = read_buffer(&thread.registers()?).map(|buffer| thread.read(buffer, owed.done as usize));
+        let received = output(&thread.registers()?, owed).map(|(address, len)| thread.read(address, len));
         Ok(Self { owed, received: received.transpose()?.unwrap_or_default() })
     }
 
     /// To a thread that is about to make the call.
     pub fn give(self, thread: &Tracee) -> io::Result<Owed> {
-        read_buffer(&thread.registers()?).inspect(|buffer| drop(thread.write(*buffer, &self.received)));
+        output(&thread.registers()?, self.owed).inspect(|(address, _)| drop(thread.write(*address, &self.received)));
         Ok(self.owed)
     }
 }
 
-fn read_buffer(before_call: &Registers) -> Option<u64> {
-    matches!(before_call.rax as i64, libc::SYS_read | libc::SYS_recvfrom).then_some(before_call.rsi)
+/// The address and length of what a transfer has written to memory.
+fn output(before_call: &Registers, owed: Owed) -> Option<(u64, usize)> {
+    match before_call.rax as i64 {
+        _ if owed.done == 0 => None,
+        libc::SYS_read | libc::SYS_recvfrom | libc::SYS_getdents64 => Some((before_call.rsi, owed.done as usize)),
+        libc::SYS_sendfile if before_call.rdx != 0 => Some((before_call.rdx, size_of::<libc::off_t>())),
+        _ => None,
+    }
 }
 
 struct Rest {
@@ -206,7 +212,13 @@ struct Rest {
 fn rest_of_transfer(thread: &Tracee, nr: u64, mut args: [u64; 6], done: u64) -> Option<Rest> {
     let (nr, buffer) = match nr as i64 {
         nr @ (libc::SYS_write | libc::SYS_read | libc::SYS_sendto | libc::SYS_recvfrom) => (nr, 1),
+        libc::SYS_getdents64 => (libc::SYS_getdents64, 1),
         libc::SYS_getrandom => (libc::SYS_getrandom, 0),
+        libc::SYS_sendfile => {
+            // The kernel has moved the offset on by itself.
+            args[3] = args[3].checked_sub(done).filter(|len| *len > 0)?;
+            return Some(Rest { nr: libc::SYS_sendfile, args, len: args[3] });
+        }
         nr @ (libc::SYS_writev | libc::SYS_sendmsg) => {
             let [_, _, vector, count] =
                 if nr == libc::SYS_writev { [0, 0, args[1], args[2]] } else { thread.read_words(args[1]).ok()? };
@@ -231,7 +243,7 @@ fn rest_of_transfer(thread: &Tracee, nr: u64, mut args: [u64; 6], done: u64) -> 
 fn waits_for_all(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
     let (tid, descriptor) = (thread.tid(), args[0] as i32);
     let flags = match nr as i64 {
-        libc::SYS_getrandom => return true,
+        libc::SYS_getrandom | libc::SYS_getdents64 => return true,
         libc::SYS_sendto | libc::SYS_recvfrom => args[3] as i32,
         libc::SYS_sendmsg => args[2] as i32,
         _ => 0,
@@ -245,6 +257,7 @@ fn waits_for_all(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
     let kind = file.file_type();
     match nr as i64 {
         libc::SYS_read => kind.is_char_device() && libc::major(file.rdev()) == MEMORY_DEVICES,
+        libc::SYS_sendfile => kind.is_file() || kind.is_socket() && blocks(),
         libc::SYS_recvfrom => {
             flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL && blocks() && is_stream(tid, descriptor)
         }

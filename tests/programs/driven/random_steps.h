@@ -54,8 +54,12 @@ static void use_descriptor(void) {
     case 10: CALL(fsetxattr, fd, copy("user.x", 7), bytes(length), length, SOME(1, 2)); break;
     case 11:
         out = one_in(9) ? bad_pointer() : good_room(length);
-        length = CALL(getdents64, ANY(5, fd), out, length);
-        for (long at = 0; at < length; at += *(uint16_t *)(out + at + 16)) memset(out + at, 0, 16);
+        WITHOUT_TICKS(length = CALL(getdents64, ANY(5, fd), out, length));
+        for (long at = 0, size; at < length; at += size) {
+            size = *(uint16_t *)(out + at + 16);
+            note(" %s", out + at + 19);
+            memset(out + at, 0, size);
+        }
     }
 }
 
