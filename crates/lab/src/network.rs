@@ -14,9 +14,9 @@ use roam_os::namespaces::{self, Namespace};
 use crate::lab::{Lab, Node};
 
 pub const SYSTEM_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
-const SUBNET: &str = "10.77.0.0/16";
+const SUBNET: &str = "10.63.0.0/16";
 /// The address that nodes send everything to. Nothing has it.
-const GATEWAY: &str = "10.77.255.254";
+const GATEWAY: &str = "10.63.255.254";
 const SWITCH_MAC: &str = "02:77:00:00:ff:fe";
 const NO_PARTITIONS: &str = "flush ruleset
 add table ip lab
@@ -25,7 +25,7 @@ add chain ip lab cuts { type filter hook forward priority 0; }
 const PARTITIONED_FILE: &str = "partitioned";
 
 pub fn address(node: Node) -> Ipv4Addr {
-    Ipv4Addr::new(10, 77, (node.index / 250) as u8, (node.index % 250 + 1) as u8)
+    Ipv4Addr::new(10, 63, (node.index / 250) as u8, (node.index % 250 + 1) as u8)
 }
 
 fn mac(node: Node) -> String {

@@ -49,7 +49,7 @@ fn files_stay_on_their_node_and_the_machine_is_read_only() {
 #[test]
 fn a_node_has_no_way_out_of_the_lab() {
     let lab = Lab::with_nodes(1);
-    assert_eq!(lab.node(0).shell("ip -4 route | cut -d' ' -f1; ip -6 route").ok(), "10.77.0.0/16");
+    assert_eq!(lab.node(0).shell("ip -4 route | cut -d' ' -f1; ip -6 route").ok(), "10.63.0.0/16");
 }
 
 #[test]
