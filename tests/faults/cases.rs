@@ -70,7 +70,7 @@ impl Case {
     pub fn fates(&self, fault: Fault) -> (bool, bool) {
         let places = match self.stage {
             Stage::Early => vec![self.from],
-            Stage::Unconfirmed if fault.loses(self.held) && !matches!(fault, Fault::Deafen(_)) => vec![self.from],
+            Stage::Unconfirmed if fault.loses(self.held) && !fault.lets_hosts_speak() => vec![self.from],
             Stage::Unconfirmed => vec![self.from, self.to],
             Stage::Ready if fault.loses(self.to) => vec![self.from, self.to],
             Stage::Ready | Stage::Committed => vec![self.to],

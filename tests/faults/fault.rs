@@ -68,6 +68,11 @@ impl Fault {
         matches!(self, Self::Crash(HOME) | Self::Restart(HOME) | Self::KillTracers(HOME))
     }
 
+    /// Whether a last word from a host still reaches home.
+    pub fn lets_hosts_speak(self) -> bool {
+        matches!(self, Self::Deafen(SOURCE | DESTINATION) | Self::Mute(HOME))
+    }
+
     /// Whether home has to give up the bodies on this node.
     pub fn loses(self, node: usize) -> bool {
         match self {
