@@ -1,7 +1,7 @@
 //! Orders of events that a single fault does not bring about. Each of these was once a bug.
 
 use std::thread::sleep;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use roam_tests::{Lab, PATIENCE, SIGPWR, program, seconds, wait_until};
 
@@ -67,4 +67,36 @@ fn a_late_greeting_does_not_replace_the_link_that_followed_it() {
     wait_until("more output", PATIENCE, || written() > before + 20 || !job.is_running());
     job.close_input();
     job.wait().ok();
+}
+
+#[test]
+fn an_owner_who_starves_the_guests_neither_kills_nor_traps_them() {
+    let lab = Lab::with_nodes(2);
+    let (home, host) = (lab.node(0), lab.node(1));
+    let (job, pid) = home.start_program("--on n1", "churn_memory");
+    (1..8).for_each(|_| _ = job.ready());
+    let _owner = host.spawn("for _ in {1..8}; do while :; do :; done & done; wait");
+    sleep(seconds(20));
+    assert_eq!(home.jobs()[0]["lost"], 0, "{:?}", home.events());
+    home.mover(pid, "home").limit(seconds(30)).finish().ok();
+}
+
+#[test]
+fn a_move_to_a_silent_host_does_not_keep_a_parent_from_seeing_a_loss() {
+    let lab = Lab::builder(3).faulty().up();
+    let home = lab.node(0);
+    home.install(&program("spin"));
+    let parent = home.run("", "bash -c 'spin; echo status $?; read'");
+    home.move_to(parent.ready(), "n1");
+    let seated = Hold::arm(home, "seated", parent.pid());
+    let _mover = home.mover(parent.pid(), "n2").spawn();
+    seated.wait();
+
+    let start = Instant::now();
+    lab.node(1).crash();
+    sleep(seconds(6).saturating_sub(start.elapsed()));
+    lab.node(2).crash();
+    seated.release();
+    let limit = seconds(10).saturating_sub(start.elapsed());
+    wait_until("the parent to see the loss", limit, || parent.stdout().contains("status 158"));
 }

@@ -33,7 +33,7 @@ pub async fn point(name: &str, pid: Pid) {
 pub enum Bug {
     /// A body that has been replaced is thawed instead of destroyed.
     OldCopyRuns,
-    /// A move forgets the calls that the deputy has just finished, so they are made again.
+    /// Now and then the deputy makes a write twice.
     RepeatedCall,
     /// A write returns as soon as it has been sent home.
     EarlyWrite,

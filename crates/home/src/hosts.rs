@@ -15,7 +15,7 @@ use roam_protocol::cpu::Class;
 use roam_protocol::handoff;
 use roam_protocol::image::FileId;
 use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, Vigil};
-use roam_protocol::link::{Delivery, Holding, News, Order, Purpose, ToHome, ToHost};
+use roam_protocol::link::{Delivery, Holding, News, Order, Purpose, Step, ToHome, ToHost};
 use roam_protocol::local::Grant;
 use roam_protocol::relay::Relay;
 use roam_protocol::views::{Sight, View};
@@ -201,6 +201,17 @@ impl Link {
                 return anyhow!("{node} flooded its link");
             } else if now_ns - used_ns > IDLE_NS {
                 return anyhow!("the link to {node} was idle");
+            } else if self.host.vigil.borrow().is_doubted() {
+                self.fail_arrivals(format!("{node} does not answer"));
+            }
+        }
+    }
+
+    /// A body that is still being built has the epoch of its move.
+    fn fail_arrivals(&self, reason: String) {
+        for (epoch, record) in &*self.host.tenants.borrow() {
+            if record.facts.borrow().stay.as_ref().is_none_or(|stay| stay.epoch != *epoch) {
+                record.post(Mail::News(*epoch, News::Step(*epoch, Step::Failed(reason.clone()))));
             }
         }
     }

@@ -17,6 +17,7 @@ mod session;
 mod supply;
 mod templates;
 mod title;
+mod watchdog;
 
 use std::cell::{Cell, RefCell};
 use std::os::fd::OwnedFd;
@@ -37,6 +38,7 @@ use tokio::time::Instant;
 
 use crate::depot::Ports;
 use crate::session::Session;
+use crate::watchdog::Watchdog;
 
 /// A runner that has had no link for this long exits.
 const LINGER: Duration = Duration::from_secs(30);
@@ -53,6 +55,7 @@ struct Runner {
     shelf: Shelf,
     session: RefCell<Weak<Session>>,
     newest_link: Cell<u64>,
+    watchdog: Watchdog,
 }
 
 /// Serves the job's keeper, and returns some time after it has gone.
@@ -65,6 +68,7 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
         let (carrier, ports, session) = (Carrier::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
         let runner = Rc::new(Runner {
+            watchdog: Watchdog::start(&spec.cgroups),
             spec,
             daemon,
             tracer,

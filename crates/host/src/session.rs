@@ -53,7 +53,7 @@ impl Session {
         check_newest()?;
         // Home links anew only after it has declared everything on the old link lost.
         runner.session.take().upgrade().inspect(|old| old.replaced.notify_one());
-        let session = Self::open(runner, cpu).await;
+        let session = runner.watchdog.hurry(Self::open(runner, cpu)).await;
         frame::write(
             &mut stream,
             &session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}")),

@@ -9,6 +9,9 @@ pub const RENEWAL_NS: u64 = SECOND_NS / 4;
 pub const TERM_NS: u64 = 5 * SECOND_NS;
 /// Leaves three of the ten promised seconds for a busy home to end the deputies.
 pub const LOST_AFTER_NS: u64 = 7 * SECOND_NS;
+/// No process is kept frozen for a move to a host that has been silent for this long. It may be a parent that has a
+/// loss to see, within the same ten seconds.
+pub const DOUBTED_AFTER_NS: u64 = 2 * SECOND_NS;
 /// How long frozen bodies keep their memory for a home that may only be paused.
 pub const ABANDON_AFTER_NS: u64 = 600 * SECOND_NS;
 
@@ -58,6 +61,11 @@ impl Vigil {
         self.silence_ns += now_ns.saturating_sub(self.looked_ns).min(SECOND_NS);
         self.looked_ns = now_ns;
         self.silence_ns >= LOST_AFTER_NS
+    }
+
+    /// As of the last `is_lost`.
+    pub fn is_doubted(&self) -> bool {
+        self.silence_ns >= DOUBTED_AFTER_NS
     }
 }
 

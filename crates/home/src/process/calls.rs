@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Context;
 use roam_abi::cpu::Registers;
 use roam_abi::table;
-use roam_faults::point;
+use roam_faults::{Bug, point};
 use roam_image::script::is_error;
 use roam_image::window::Window;
 use roam_os::maps::Index;
@@ -121,6 +121,12 @@ impl Process {
 
     pub(super) async fn on_result(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
         self.desk(tid)?.mailbox.clear();
+        if Bug::RepeatedCall.is_planted()
+            && self.job.totals.borrow().calls_forwarded.is_multiple_of(100)
+            && let Some(call) = self.desk(tid)?.in_hand.take_if(|call| call.packet.nr() == libc::SYS_write as u64)
+        {
+            return self.post(tid, call.sequence, call.packet);
+        }
         self.finish(tid, result, Vec::new()).await?;
         if self.desk(tid)?.is_oversized() {
             self.thread(tid)?.tracee.interrupt()?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use roam_faults::{Bug, point};
+use roam_faults::point;
 use roam_image::script::Script;
 use roam_net::pages::Memory;
 use roam_protocol::image::Image;
@@ -198,7 +198,6 @@ impl Process {
             desk.reset(&thread.tracee)?;
             desk.waiting = None;
             match progress {
-                Progress::Done(_) if Bug::RepeatedCall.is_planted() => desk.in_hand = None,
                 Progress::Done(result) if desk.in_hand.is_some() => self.finish(tid, result, Vec::new()).await?,
                 _ => desk.in_hand = None,
             }
@@ -225,7 +224,7 @@ impl Process {
         point("ready", self.pid).await;
         // A host that was lost just after it said so would take a healthy process with it.
         let next = Vec::from_iter(self.custody.next().map(|next| next.epoch));
-        if let Some((_, News::Died(reason))) = self.take_answer(&next) {
+        if let Some((_, News::Died(reason) | News::Step(_, Step::Failed(reason)))) = self.take_answer(&next) {
             bail!(reason);
         }
         self.custody.ready();

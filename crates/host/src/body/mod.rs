@@ -184,7 +184,9 @@ impl Body {
             Order::Build { .. } => bail!("a body was ordered twice"),
             Order::Run => self.run().await,
             Order::Pause => self.pause().await,
-            Order::Freeze { epoch, whole } => self.freeze(epoch, whole).await,
+            Order::Freeze { epoch, whole } => {
+                self.session.clone().runner.watchdog.hurry(self.freeze(epoch, whole)).await
+            }
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),
             Order::End(_) if Bug::OldCopyRuns.is_planted() && matches!(self.phase, Phase::Frozen(_)) => {
                 self.run().await

@@ -91,7 +91,7 @@ impl Body {
             } else if let Some(status) = caller.tracee.try_stop()? {
                 self.settle(tid, status)?;
             } else {
-                self.berth.bell.notified().await;
+                self.session.runner.watchdog.hurry(self.berth.bell.notified()).await;
             }
         }
         Ok(())

@@ -98,6 +98,8 @@ pub enum Event {
     /// To this host, or home.
     Move(Option<usize>),
     Signal,
+    /// The move with this epoch, whose destination seems silent.
+    GiveUp(Epoch),
     Lapse(usize),
     PagesFail(usize),
     CrashHost(usize),
@@ -154,6 +156,7 @@ impl World {
 
     pub fn faults(&self, events: &mut Vec<Event>) {
         events.extend((0..self.pages.len()).map(Event::PagesFail));
+        events.extend(self.keeper.custody.next().map(|next| Event::GiveUp(next.epoch)));
         for (at, link) in self.links.iter().enumerate() {
             events.extend((!link.greeted && !link.lost).then_some(Event::Lose(at)));
             let Some(session) = &link.session else { continue };
@@ -179,6 +182,7 @@ impl World {
             Event::Lapse(link) => self.set_lapsed(link, true),
             Event::Lose(link) => self.lose_link(link),
             Event::Move(to) => self.begin_move(to),
+            Event::GiveUp(epoch) => self.on_step(epoch, Step::Failed),
             Event::Signal => self.signal(),
             Event::CrashHost(host) => self.crash(host),
             Event::KillBody(place) => self.kill(place),
