@@ -1,10 +1,11 @@
-// Keeps one core busy and the link full, outside roam, until it is killed.
+// Keeps the link full and, by turns with the guests, one core busy, outside roam, until it is killed.
 //
 //   hog ADDRESS     sends to the hog at ADDRESS; prints the bytes received so far, once a second
 #include <arpa/inet.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { PORT = 7700, STREAMS = 4 };
@@ -12,8 +13,10 @@ enum { PORT = 7700, STREAMS = 4 };
 static struct sockaddr_in peer;
 static atomic_ulong received;
 
+// Guests get next to nothing beside it, so it leaves the core to them for every other half minute.
 static void *spin(void *unused) {
-    for (;;) __asm__ volatile("");
+    for (time_t start = time(NULL);;)
+        if ((time(NULL) - start) / 30 % 2 == 0) usleep(100000);
     return unused;
 }
 

@@ -195,8 +195,11 @@ static _Noreturn void be_parent(u64 workers, const char *kind) {
     mask_signal(SIG_UNBLOCK);
     struct stream stream = open_stream(0, 0, LOG);
     pid_t child;
-    for (u64 started = 0; take_step(&stream); start_worker(++started, kind))
-        if (started >= workers) EXPECT(token, wait_for_child(token, 0, &child) == 1);
+    for (u64 started = 0, alive = 0; take_step(&stream); alive++) {
+        // Every end is noted before the next fork, so that this loop adds little to the time until it is seen.
+        while (wait_for_child(token, alive == workers ? 0 : WNOHANG, &child) == 1) alive--;
+        start_worker(++started, kind);
+    }
     while (wait_for_child(token, 0, &child) == 1) {}
     leave(stream.step);
 }

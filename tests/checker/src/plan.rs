@@ -99,6 +99,9 @@ impl Options {
                 add("--shuffle 300", 2, 8, "steady");
                 continue;
             }
+            if self.scenario == Scenario::Saturation && home == 0 {
+                (0..nodes).for_each(|node| add(&format!("--on n{node}"), 2, 32, "steady"));
+            }
             // Many of this one's moves cross a call.
             add("--shuffle 100", 1, 8, "chatty");
             add("--shuffle 700", self.workers, 32, "mixed");

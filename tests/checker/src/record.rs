@@ -123,6 +123,8 @@ pub struct Listed {
     pub pid: u64,
     pub tracer: u64,
     pub ended: bool,
+    /// Whether its tracer had it stopped. No rule reads this.
+    pub halted: bool,
     /// Its name or command line, if that is not a witness's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alias: Option<String>,

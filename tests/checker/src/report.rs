@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::entry::Kind;
 use crate::history::{History, Process};
-use crate::record::{Fault, Time};
+use crate::record::{Fault, Listed, Time};
 use crate::rules::Verdict;
 
 const EVIDENCE_SHOWN: usize = 5;
@@ -124,6 +124,12 @@ pub fn print_story(history: &History, process: &Process) {
         let what = if card.slots.is_empty() { "its PID without a card" } else { "seen" };
         let line = format!("{what} on n{node} as PID {pid}, traced by {tracer}; last advanced {advanced}, gone {gone}");
         lines.push((copy.first_seen(), line));
+    }
+    let listings: Vec<_> = process.listings(process.began(), process.last_alive()).collect();
+    let is_halted = |listed: &Option<&Listed>| listed.is_some_and(|listed| listed.halted);
+    for stretch in listings.chunk_by(|one, next| is_halted(&one.1) && is_halted(&next.1)).filter(|it| it.len() > 4) {
+        let until = history.clock(stretch[stretch.len() - 1].0.to);
+        lines.push((stretch[0].0.from, format!("stopped by its keeper until {until}")));
     }
     lines.push((process.last_alive(), "last listed alive at home".into()));
     let end = process.waited_at().unwrap_or(Time::INFINITY);

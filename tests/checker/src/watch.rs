@@ -122,7 +122,8 @@ fn look_at(pid: u64, folder: &Path, scan: &mut Scan) -> Option<()> {
         let line = fs::read(folder.join("cmdline")).unwrap_or_default();
         let usual = name == "witness" && (line.is_empty() || line.starts_with(b"witness\0"));
         let alias = (!usual).then(|| format!("{name}: {}", line.escape_ascii()));
-        scan.listed.push(Listed { pid, tracer, ended: matches!(field("State:")?.next()?, "Z" | "X"), alias });
+        let state = field("State:")?.next()?;
+        scan.listed.push(Listed { pid, tracer, ended: matches!(state, "Z" | "X"), halted: state == "t", alias });
     }
 
     let stat = fs::read_to_string(folder.join("stat")).ok()?;
