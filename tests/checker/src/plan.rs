@@ -11,8 +11,8 @@ pub enum Scenario {
     Storm,
     /// A few more computing processes than cores, placed by roam, while faults keep emptying nodes
     Balance,
-    /// No faults, but quick moves of processes that write or compute all the time
-    Calm,
+    /// Quick moves of processes that write or compute all the time, and brief pauses that make every message late
+    Churn,
     /// A host is paused for 15 s
     HostPause,
     /// The home is paused for 60 s
@@ -94,7 +94,7 @@ impl Options {
                 }
                 continue;
             }
-            if self.scenario == Scenario::Calm {
+            if self.scenario == Scenario::Churn {
                 add("--shuffle 30", self.workers, 8, "chatty");
                 add("--shuffle 300", 2, 8, "steady");
                 continue;
@@ -128,7 +128,13 @@ impl Options {
                 turns.map(|turn| Planned { at: 3.0 + turn as f64, lasts: 0.0, fault: kill(turn) }).collect()
             }
             Scenario::HostPause => vec![Planned { at: 5.0, lasts: 15.0, fault: Fault::Pause(nodes - 1) }],
-            Scenario::Calm | Scenario::Saturation => Vec::new(),
+            Scenario::Churn => {
+                let turns = 1..(self.seconds * 1.4) as usize;
+                turns
+                    .map(|turn| Planned { at: turn as f64 / 1.4, lasts: 0.3, fault: Fault::Pause(turn % nodes) })
+                    .collect()
+            }
+            Scenario::Saturation => Vec::new(),
         }
     }
 
