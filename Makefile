@@ -35,8 +35,8 @@ test-faults: packages tools build faulty
 check-promises: packages build
 	scripts/check-promises $(JOBS) $(SEEDS)
 
-check-planted-bugs: packages build faulty
-	scripts/check-planted-bugs $(ONLY)
+check-planted-bugs: packages tools build faulty
+	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) --test planted_bugs
 
 check-saturation: packages build
 	target/release/roam-check run saturation --nodes $$(($$(nproc) < 3 ? 3 : $$(nproc))) --seconds 600

@@ -104,9 +104,10 @@ static int take_step(struct stream *stream) {
 
 static void compute(struct stream *stream, int beats) {
     for (u64 x = stream->step; beats > 0; beats--) {
-        for (int i = 0; i < 20000; i++) x = mix(x);
+        // Readings a microsecond apart show even a small fall of the clock.
+        for (int i = 0; i < 64; i++, read_clock(stream))
+            for (int j = 0; j < 256; j++) x = mix(x);
         card[stream->thread].beats += 1 + (x == 0);
-        read_clock(stream);
     }
 }
 
@@ -123,7 +124,7 @@ static void *work(void *argument) {
     struct stream *stream = argument;
     while (take_step(stream)) {
         u64 chance = mix(token + stream->step * MAX_THREADS + stream->thread);
-        compute(stream, role == SPINNING ? 1000 : role == WRITING ? 0 : 3);
+        compute(stream, role == SPINNING ? 1000 : role == WRITING ? 1 : 3);
         if (role == EXECUTING && chance % 24 == 0) execute_again(stream->step);
         if (role == SPINNING || (role == CHATTY && chance % 8) || (role == WRITING && chance % 64)) continue;
         struct timespec rest = {0, (chance >> 32) % (role == WRITING ? 40 : 300) * 1000000};

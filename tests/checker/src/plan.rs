@@ -96,7 +96,7 @@ impl Options {
             }
             if self.scenario == Scenario::Churn {
                 add("--shuffle 30", self.workers, 8, "chatty");
-                add("--shuffle 300", 2, 8, "steady");
+                add("--shuffle 300", self.workers, 8, "steady");
                 continue;
             }
             if self.scenario == Scenario::Saturation && home == 0 {
