@@ -11,8 +11,8 @@ use crate::NodeId;
 use crate::local::{Destination, Grant};
 use crate::placement::{BUSY, Claim, Need, Offer, SPARE};
 
-/// A host has seen a process go on within this time.
-const LINGER: Duration = Duration::from_millis(300);
+/// A process that was to go on in place, and has not computed within this time, was only going to sleep.
+const LINGER: Duration = Duration::from_secs(3);
 /// If no host has taken a stalled job's process within this time, home does.
 const CROWD_PATIENCE: Duration = Duration::from_millis(500);
 /// After a stall of this length, newborns are expected to be like most of their siblings, not like the largest.
@@ -152,7 +152,7 @@ impl Policy {
             process.spared |= waiting.reason == Reason::Load;
             process.run(now);
             self.orders.push(Order::Release(process.pid));
-            self.lingering.extend(grant.map(|grant| (now + LINGER, grant)));
+            self.lingering.extend(grant.map(|grant| (process.pid, now + LINGER, grant)));
         } else {
             links.add(process);
             process.end_trial(&mut self.kinds);

@@ -68,7 +68,7 @@ pub struct Policy {
     offers: Vec<Offer>,
     offers_seen: u64,
     /// Grants under which a process went on in place. They go back once the host has seen it run.
-    lingering: Vec<(Duration, Grant)>,
+    lingering: Vec<(Pid, Duration, Grant)>,
     stall: Stall,
     /// The process that last got a trial because its parent might be waiting for it, and when the next may.
     awaited: Option<Pid>,
@@ -233,8 +233,8 @@ impl Policy {
     pub fn poll(&mut self, now: Duration) -> Vec<Order> {
         self.allowances.retain(|_, (_, until)| now < *until);
         self.processes.values_mut().for_each(|process| process.pinned &= now < process.stays_until);
-        let returned = self.lingering.extract_if(.., |(due, _)| now >= *due);
-        self.orders.extend(returned.map(|(_, grant)| Order::Return(grant)));
+        let returned = self.lingering.extract_if(.., |(_, due, _)| now >= *due);
+        self.orders.extend(returned.map(|(.., grant)| Order::Return(grant)));
         if self.automatic {
             self.start_trials(now);
             self.relieve_home(now);
@@ -284,9 +284,14 @@ impl Policy {
             self.next_awaited_trial = Duration::ZERO;
         }
         process.leave_kind(cpu, &mut self.kinds);
+        self.stop_lingering(pid, Duration::ZERO);
         if let State::Moving { grant: Some(grant), .. } = process.state {
             self.orders.push(Order::Return(grant));
         }
+    }
+
+    fn stop_lingering(&mut self, pid: Pid, by: Duration) {
+        self.lingering.iter_mut().filter(|(whose, ..)| *whose == pid).for_each(|(_, due, _)| *due = by.min(*due));
     }
 
     fn get(&self, pid: Pid) -> Option<&Process> {

@@ -38,7 +38,12 @@ impl Policy {
             self.home_cpu += sample.cpu.saturating_sub(process.last.cpu);
             self.sleepers_woke |= sample.runnable && is_sleeper(process);
         }
+        let has_computed = sample.runnable && sample.cpu > process.last.cpu;
         process.observe(now, sample, &mut self.kinds);
+        if has_computed {
+            // By then its host's daemon has looked too.
+            self.stop_lingering(pid, now + TICK);
+        }
     }
 }
 

@@ -68,6 +68,11 @@ impl Home {
         self.jobs.values().any(|job| job.need.waiting > 0)
     }
 
+    /// The cores that the jobs' workers at home would fill.
+    pub fn load(&self) -> u32 {
+        self.jobs.values().map(|job| job.need.home_load).sum()
+    }
+
     pub fn set_need(&mut self, key: JobKey, number: u64, user: u32, need: Need) {
         let job = self.jobs.entry(key).or_insert_with(|| Job {
             need: need.clone(),
@@ -103,8 +108,7 @@ impl Home {
     }
 
     pub fn first_room(&self) -> Room {
-        let busy: u32 = self.jobs.values().map(|job| job.need.home_load).sum();
-        self.room(self.cores().saturating_sub(busy), None)
+        self.room(self.cores().saturating_sub(self.load()), None)
     }
 
     /// Deals out the home's cores in turn, and tells the jobs for which something has changed.

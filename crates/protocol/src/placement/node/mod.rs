@@ -98,7 +98,9 @@ impl Placer {
     /// Takes new measurements. Those of guests go to the ledger first.
     pub fn tick(&mut self, now: Duration, sample: NodeSample) {
         let spare_before = self.ledger.spare_cores();
-        self.ledger.observe(now, sample, !self.home.is_empty());
+        // CPU time says too little on a machine that shares its cores with others, but the jobs know what they would use.
+        let own_load = sample.own_load.max(self.home.load().min(self.ledger.limits().slots) as f32);
+        self.ledger.observe(now, NodeSample { own_load, ..sample }, !self.home.is_empty());
         self.home.observe(sample);
         if self.ledger.spare_cores() > spare_before {
             self.invite_soon(now);
