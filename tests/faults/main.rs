@@ -5,6 +5,7 @@ mod evidence;
 mod fault;
 mod matrix;
 mod races;
+mod traitors;
 
 use std::fs;
 

@@ -2,6 +2,8 @@
 //!
 //! Both exist only with the feature `armed`, which `make faulty` turns on. Without it they compile to nothing.
 
+pub mod treason;
+
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -11,13 +13,13 @@ use roam_protocol::Pid;
 
 const ARMED: bool = cfg!(feature = "armed");
 const POLL: Duration = Duration::from_millis(20);
+static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| env::var_os("ROAM_FAULT_POINTS").map(PathBuf::from));
 
 /// Holds the calling task, if a test has asked for that. Leases and other processes are served meanwhile.
 ///
 /// The test makes a file `NAME.PID` in the folder `$ROAM_FAULT_POINTS`. The task renames it to `NAME.PID.held`, and goes
 /// on when that is gone.
 pub async fn point(name: &str, pid: Pid) {
-    static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| env::var_os("ROAM_FAULT_POINTS").map(PathBuf::from));
     if ARMED && let Some(folder) = &*FOLDER {
         let held = folder.join(format!("{name}.{pid}.held"));
         if fs::rename(held.with_extension(""), &held).is_ok() {

@@ -147,6 +147,9 @@ impl Session {
             }
             self.check_lease();
             self.templates.sweep(&self.supply);
+            for epoch in roam_faults::treason::usurped_epochs() {
+                self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
+            }
             self.outbox.send_urgently(ToHome::Renew { asked_ns });
             let reports: Vec<_> = self.slots.borrow().values().filter_map(|slot| slot.report()).collect();
             if !reports.is_empty() && !self.is_lapsed() {

@@ -47,10 +47,12 @@ impl<T> Clone for Outbox<T> {
     }
 }
 
-impl<T: Serialize> Outbox<T> {
+impl<T: Serialize + DeserializeOwned> Outbox<T> {
     pub fn send(&self, message: T) {
-        self.0.ordinary.borrow_mut().push_back(message);
-        self.0.queued.update(|count| count + 1);
+        roam_faults::treason::garble(message, |message| {
+            self.0.ordinary.borrow_mut().push_back(message);
+            self.0.queued.update(|count| count + 1);
+        });
         self.0.filled.notify_one();
     }
 
