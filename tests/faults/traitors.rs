@@ -27,7 +27,7 @@ fn run_garbled(lab: &Lab, traitor: Node) {
     let mut spoilt = 0;
     for (seed, name) in (0..seeds).zip(PROGRAMS.iter().cycle()) {
         traitor.write("garbler", seed.to_string());
-        let place = if seed / PROGRAMS.len() % 2 == 0 { "--on=n1" } else { "--shuffle=0" };
+        let place = if (seed / PROGRAMS.len()).is_multiple_of(2) { "--on=n1" } else { "--shuffle=0" };
         let (job, start) = (home.command_as(VICTIM, &["roam", "run", place, name]).spawn(), Instant::now());
         while job.is_running() && start.elapsed() < seconds(1) {
             std::thread::sleep(millis(5));

@@ -22,10 +22,12 @@ static ALLOCATOR: cap::Cap<System> = cap::Cap::new(System, 1 << 30);
 /// Returns `None` if the input did not get past the decoder.
 pub type Target = fn(&[u8]) -> Option<()>;
 
-pub const TARGETS: [(&str, Target); 11] = [
+pub const TARGETS: [(&str, Target); 13] = [
     ("to_host", links::to_host),
     ("to_home", links::to_home),
     ("pages", links::pages),
+    ("image", links::image),
+    ("relay", links::relay),
     ("views", links::views),
     ("call", guest::call),
     ("instruction", guest::instruction),

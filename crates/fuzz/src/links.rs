@@ -6,13 +6,14 @@ use std::os::unix::fs::FileExt;
 
 use roam_abi::table;
 use roam_image::script::Script;
-use roam_image::{memory, process};
+use roam_image::{family, memory, process};
 use roam_net::channel::{self, Recipient};
+use roam_net::stock::{Place, Stock};
 use roam_net::{frame, pages};
 use roam_protocol::clock::{CLOCKS, HomeClock, Stamp};
 use roam_protocol::cpu::{Class, Cpu, xsave};
 use roam_protocol::handoff::Turnstile;
-use roam_protocol::image::Image;
+use roam_protocol::image::{FileId, Image, ThreadImage};
 use roam_protocol::link::{News, Order, Outcome, Purpose, Request, Step, ToHome, ToHost, Transfer};
 use roam_protocol::marshal::{self, Outputs, Packet};
 use roam_protocol::usage::Usage;
@@ -107,6 +108,34 @@ fn use_outputs(outputs: &Outputs) {
     marshal::pack(GETRESUID, &args, shape, &body).expect("a sound call").1.unpack(outputs, &body);
 }
 
+/// An image that is sound but for its addresses, which are given in pages so that they get past the first checks.
+pub fn image(mut input: &[u8]) -> Option<()> {
+    let mut zeros = &[0; 256][..];
+    let (mut image, leader): (Image, ThreadImage) = take(&mut zeros).expect("an empty image");
+    (image.threads, image.mappings, image.inheritance) = (vec![leader], take(&mut input)?, take(&mut input)?);
+    let inherited = image.inheritance.iter_mut().flat_map(|it| it.ranges.iter_mut().chain(&mut it.template.ranges));
+    for range in image.mappings.iter_mut().map(|mapping| &mut mapping.range).chain(inherited) {
+        *range = range.start << 12..range.end << 12;
+    }
+    use_image(&image);
+    Some(())
+}
+
+/// Another host's bytes fill a template's pages and no others.
+pub fn relay(mut input: &[u8]) -> Option<()> {
+    let (ranges, offset) = (vec![1..3, 5..6, 9..13], take(&mut input)?);
+    let file = File::from(memfd_create("template", MemfdFlags::CLOEXEC).expect("a file in memory"));
+    let place = Place::pages(file.try_clone().expect("a duplicate"), &ranges);
+    let stock = Stock::empty(FileId { hash: [0; 32], len: 7 }, place).expect("a stock");
+    let _ = block_on(roam_net::relay::draw(input, &stock));
+    let _ = (stock.append(offset, input), stock.piece(offset));
+    let mut bytes = [0; 16];
+    file.read_at(&mut bytes, 0).expect("read the file");
+    assert!((0..).zip(bytes).all(|(at, byte)| byte == 0 || ranges.iter().any(|range| range.contains(&at))));
+    assert!(!stock.is_true());
+    (stock.filled() > 0).then_some(())
+}
+
 fn use_image(image: &Image) {
     if memory::check(image).is_err() {
         return;
@@ -118,6 +147,7 @@ fn use_image(image: &Image) {
         memory::refresh(&mut script, mapping);
     }
     memory::unmap_all_but(&mut script, image.mappings.iter().map(|mapping| mapping.range.clone()));
+    family::carve(&mut script, image);
     process::restore(&mut script, &image.state);
     for thread in &image.threads {
         use_usage(thread.usage);

@@ -1,7 +1,7 @@
 //! The job's links: one to each host on which it has, or is about to have, a body.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use roam_protocol::local::Grant;
 use roam_protocol::relay::Relay;
 use roam_protocol::views::{Sight, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use crate::balancing;
 use crate::job::Job;
@@ -101,7 +101,7 @@ impl Host {
         let (state, vigil) = (watch::Sender::new(State::Dialling), RefCell::new(Vigil::new(monotonic_ns())));
         let (is_weaker, outbox, tenants, lookers, looks) = Default::default();
         let host = Rc::new(Self { peer, is_weaker, outbox, state, vigil, tenants, lookers, looks });
-        let link = Link { job: job.clone(), host: host.clone() };
+        let link = Link { job: job.clone(), host: host.clone(), fetches: RefCell::default(), fetched: Notify::new() };
         tokio::task::spawn_local(async move {
             let error = tokio::select! {
                 Err(error) = link.converse() => error,
@@ -148,6 +148,9 @@ impl Drop for Tenancy {
 struct Link {
     job: Rc<Job>,
     host: Rc<Host>,
+    /// The pieces that the host has asked for.
+    fetches: RefCell<VecDeque<(FileId, u64)>>,
+    fetched: Notify,
 }
 
 impl Link {
@@ -158,6 +161,7 @@ impl Link {
         self.host.state.send_replace(State::Up);
         let error = tokio::select! {
             error = channel::read(reader, self) => error,
+            error = self.send_pieces() => error,
             error = self.host.outbox.write(writer, || self.job.stamper.stamp()) => error,
         };
         tracing::debug!(%node, %error, "a link broke");
@@ -197,7 +201,7 @@ impl Link {
             let backlog = self.host.tenants.borrow().values().map(|record| record.inbox.borrow().len()).max();
             if self.host.vigil.borrow_mut().is_lost(now_ns) && !Bug::NeverLost.is_planted() {
                 return anyhow!("{node} has been silent for {:?}", Duration::from_nanos(LOST_AFTER_NS));
-            } else if self.host.outbox.len().max(backlog.unwrap_or(0)) > BACKLOG_LIMIT {
+            } else if (self.host.outbox.len() + self.fetches.borrow().len()).max(backlog.unwrap_or(0)) > BACKLOG_LIMIT {
                 return anyhow!("{node} flooded its link");
             } else if now_ns - used_ns > IDLE_NS {
                 return anyhow!("the link to {node} was idle");
@@ -213,6 +217,20 @@ impl Link {
             if record.facts.borrow().stay.as_ref().is_none_or(|stay| stay.epoch != *epoch) {
                 record.post(Mail::News(*epoch, News::Step(*epoch, Step::Failed(reason.clone()))));
             }
+        }
+    }
+
+    /// A piece is read only when the link has taken the last, since a few bytes from the host ask for a great many.
+    async fn send_pieces(&self) -> std::io::Error {
+        loop {
+            let next = self.fetches.borrow_mut().pop_front();
+            let Some((file, offset)) = next else {
+                self.fetched.notified().await;
+                continue;
+            };
+            let bytes = self.job.files.piece(file, offset);
+            self.host.outbox.send(ToHost::Delivery(file, Delivery::Piece { offset, bytes }));
+            self.host.outbox.passed().await;
         }
     }
 
@@ -256,8 +274,8 @@ impl Recipient for Link {
         match message {
             ToHome::Renew { asked_ns } => outbox.send_urgently(ToHost::Renewed { asked_ns }),
             ToHome::Fetch { file, offset } => {
-                let bytes = self.job.files.piece(file, offset);
-                outbox.send(ToHost::Delivery(file, Delivery::Piece { offset, bytes }))
+                self.fetches.borrow_mut().push_back((file, offset));
+                self.fetched.notify_one();
             }
             ToHome::Holding(file, holding) => self.on_holding(file, holding),
             ToHome::Seen { id, sight } => {

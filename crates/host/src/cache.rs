@@ -11,13 +11,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use roam_net::stock::{Place, Stock};
 use roam_protocol::image::FileId;
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 
 use crate::supply::{Supply, is_relayed};
 
 const LIMIT_BYTES: u64 = 8 << 30;
+/// Guests leave the owner this part of the disk, or this much if that is less.
+const RESERVE_DIVISOR: u64 = 10;
+const RESERVE_BYTES: u64 = 1 << 30;
 /// Smaller files are checked sooner than a thread is woken.
 const SMALL_BYTES: u64 = 256 << 10;
 const MOST_OFFERED: usize = 256;
@@ -64,8 +69,13 @@ impl Cache {
         path: &Path,
     ) -> anyhow::Result<(File, Arc<Stock>)> {
         fs::create_dir_all(&self.folder)?;
-        make_room(&self.folder, id.len);
+        make_room(&self.folder, id.len)?;
         let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(draft)?;
+        // Taken at once, so that fetches which run side by side do not count on the same room.
+        match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, id.len.max(1)) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => file.set_len(id.len)?,
+            Err(error) => return Err(error.into()),
+        }
         let stock = Arc::new(Stock::empty(id, Place::file(file, id.len))?);
         supply.fill(&stock).await?;
         let read_only = File::open(draft)?;
@@ -84,16 +94,26 @@ fn open_if_intact(path: &Path, id: FileId) -> io::Result<(File, Arc<Stock>)> {
     Ok((file, Arc::new(stock)))
 }
 
-/// Removes the files that were used longest ago. A body that maps one keeps it.
-fn make_room(folder: &Path, bytes: u64) {
+/// Removes the files that were used longest ago. A body that maps one keeps it, so only the disk can say what is free.
+fn make_room(folder: &Path, bytes: u64) -> anyhow::Result<()> {
+    ensure!(bytes <= LIMIT_BYTES, "it is larger than a host's cache");
+    let fits = || {
+        let disk = rustix::fs::statvfs(folder)?;
+        let reserve_bytes = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR);
+        io::Result::Ok(disk.f_bavail * disk.f_frsize >= reserve_bytes + bytes)
+    };
     let describe =
         |entry: fs::DirEntry| entry.metadata().ok().map(|status| (status.mtime(), status.len(), entry.path()));
     let mut files: Vec<_> = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(describe).collect();
     files.sort_unstable();
     let mut total = bytes + files.iter().map(|(_, len, _)| len).sum::<u64>();
     for (_, len, path) in files {
-        if total > LIMIT_BYTES && fs::remove_file(path).is_ok() {
+        if total <= LIMIT_BYTES && fits()? {
+            break;
+        } else if fs::remove_file(path).is_ok() {
             total -= len;
         }
     }
+    ensure!(fits()?, "the disk with {} is nearly full", folder.display());
+    Ok(())
 }

@@ -9,7 +9,7 @@ pub mod identity;
 pub mod link;
 pub mod local;
 pub mod pages;
-mod relay;
+pub mod relay;
 pub mod seal;
 pub mod stock;
 

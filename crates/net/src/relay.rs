@@ -32,7 +32,7 @@ pub(crate) async fn feed(mut to: Stream, stock: &Stock, mut offset: u64, gentle:
     to.shutdown().await
 }
 
-pub(crate) async fn draw(mut from: Stream, stock: &Stock) -> io::Result<()> {
+pub async fn draw(mut from: impl AsyncReadExt + Unpin, stock: &Stock) -> io::Result<()> {
     let mut piece = Vec::new();
     while stock.filled() < stock.id.len {
         let receive = async {

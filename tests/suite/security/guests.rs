@@ -87,3 +87,14 @@ fn a_guest_cannot_have_its_runner_copy_one_buffer_without_end() {
     let peak_kib = status(&named(lab.node(1), "roam runner"), "VmHWM:");
     assert!(peak_kib < 256 << 10, "the runner grew to {peak_kib} KiB for calls of a gigabyte in all");
 }
+
+#[test]
+fn a_guest_that_would_fill_the_disk_goes_home() {
+    let lab = Lab::with_nodes(2);
+    let (home, host) = (lab.node(0), lab.node(1));
+    host.shell("mount -t tmpfs -o size=50M small /var/cache/roam").ok();
+    let (_job, pid) = start(home, "files");
+    assert_eq!(home.place_of(pid).as_deref(), Some("n0"));
+    assert!(home.events().iter().any(|event| event["to"] == "n1"));
+    host.shell("head -c 4M /dev/zero >/var/cache/roam/owners").ok();
+}
