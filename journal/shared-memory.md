@@ -56,7 +56,8 @@ compare-and-exchange loop that a native rival always wins.
 
 Pinning a heavy user until its next `exec` would be wrong for Java, which is heavy only while it loads classes. So the
 first stay is half a second, and each further one is eight times as long, up to ten minutes. A Java program of 11.2 CPU
-seconds came home once, and spent 10.5 of them away. A process that is always heavy tries to leave ten times in its first hour.
+seconds came home once, and spent 10.5 of them away. A process that is always heavy tries to leave ten times in its first
+hour, and after the first time is given up on in 1,000 accesses.
 
 The same stays follow an instruction that is not understood (gathers, `cmpxchg16b`, `rep cmps`, shifts, jumps, a change
 that straddles two words), a fault, and the taking of a robust lock. The kernel frees a dead thread's robust locks from a

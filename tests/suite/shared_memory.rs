@@ -32,8 +32,8 @@ fn a_heavy_user_goes_home_with_its_reason_and_is_not_bounced() {
         let travel = contend(&home, options, 50_000_000, 0);
         travel.assert_was_away(&["it uses shared memory too often"]);
         assert_eq!(travel.reasons_for_home.len(), 1, "{travel:?}");
-        // Its stays last 0.5, 4, 32 and 256 seconds, and it makes 4,000 accesses or a few more before each.
-        assert!(travel.calls_forwarded < 25_000, "{travel:?}");
+        // Its stays last 0.5, 4, 32 and 256 seconds, and it makes some 4,000 accesses before the first and 1,000 before the others.
+        assert!(travel.calls_forwarded < 12_000, "{travel:?}");
     }
 }
 

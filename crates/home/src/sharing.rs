@@ -13,6 +13,8 @@ use tokio::time::Instant;
 const EARNS_ACCESS_NS: u64 = 250_000;
 /// The accesses that it may make in a burst: what it earns in a second.
 const BURST: u64 = 4000;
+/// What is left of that when it leaves again after a stay at home, so that a vain try is soon over.
+const BURST_ON_TRIAL: u64 = 1000;
 /// So many bytes in bulk count as one more access.
 const BYTES_PER_ACCESS: u64 = 16 << 10;
 /// Many programs are heavy users only while they start, so the first stay at home is short. Each further one is longer.
@@ -65,7 +67,8 @@ impl Sharing {
             Some(last) => LONGEST_STAY.min(last.length * STAY_GROWTH),
             None => FIRST_STAY,
         };
-        (self.debt, self.last_stay) = (0, Some(Stay { reason: reason.to_owned(), began: now, length, cpu_away }));
+        self.debt = self.debt.min(BURST - BURST_ON_TRIAL);
+        self.last_stay = Some(Stay { reason: reason.to_owned(), began: now, length, cpu_away });
     }
 
     pub fn has_stayed(&self) -> bool {
