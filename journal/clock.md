@@ -16,7 +16,7 @@ Best of five, in a lab, on an overloaded machine. Natively a reading takes 28 ns
 
 An *estimate* of home's clock, as NTP makes, is ahead half of the time. A program could then write a file whose time is
 earlier than its last reading. So the stub computes a *lower bound*: the last stamp from home, plus the host's raw time since,
-less one part in 1,024. The price is a lag of one trip from home, and up to 0.25 ms more between the lease's renewals.
+less one part in 512. The price is a lag of one trip from home, and up to 0.5 ms more between the lease's renewals.
 
 All these lines have the same slope, so the best so far is a single number that only rises. The stub needs no lock and
 keeps no state. It reads the host's clock by a real call, because `rdtsc` is trapped, and that call is most of the 0.30 µs.

@@ -14,8 +14,9 @@ use libc::{
 };
 use serde::{Deserialize, Serialize};
 
-/// The margin is one part in 2^this: twice what NTP may slew.
-pub const DRIFT_SHIFT: u32 = 10;
+/// The margin is one part in 2^this: more than the 1,000 in a million by which two clocks differ if NTP has to correct
+/// each by as much as it can.
+pub const DRIFT_SHIFT: u32 = 9;
 
 pub const CLOCKS: [i32; 7] = [
     CLOCK_REALTIME,
@@ -162,9 +163,12 @@ impl HomeClock {
     }
 }
 
-/// How long to wait on a host for home's clock to gain `home_ns` for certain.
+/// How long to wait on a host for home's clock to gain `home_ns`. A short wait is certain to be enough. A long one ends
+/// early, so that the margin is paid only on what is then left.
 pub fn host_span_ns(home_ns: u64) -> u64 {
-    home_ns.saturating_add(home_ns >> (DRIFT_SHIFT - 1))
+    const LONG_NS: u64 = 1_000_000_000;
+    let margin_ns = home_ns >> (DRIFT_SHIFT - 1);
+    if home_ns > LONG_NS { home_ns - margin_ns } else { home_ns + margin_ns }
 }
 
 fn slowed(host_ns: u64) -> u64 {

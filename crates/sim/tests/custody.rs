@@ -31,6 +31,14 @@ fn every_seed_is_safe_and_recovers() {
     assert!(seeds().count() < 100 || total.lapses > total.lost && total.lost > 0, "the seeds were too tame");
 }
 
+/// These found a margin for drift that was too small, a lead that was never reined in, and a return that did not wait.
+#[test]
+fn the_seeds_that_once_failed_pass() {
+    for seed in [7443, 9277, 20160, 37389, 43385, 49477, 59896, 64311] {
+        run(seed, None).unwrap();
+    }
+}
+
 #[test]
 fn each_flaw_is_found() {
     for flaw in [Flaw::NoTurnstile, Flaw::OldCopyRuns, Flaw::FinishedCallForgotten, Flaw::AnyGreetingWins] {

@@ -263,6 +263,9 @@ impl Process {
     }
 
     async fn copy_home(&mut self, epoch: Epoch, image: &Image) -> anyhow::Result<u64> {
+        let last_ns = image.last_readings.reading_ns(libc::CLOCK_MONOTONIC);
+        let lead = || Duration::from_nanos(last_ns.saturating_sub(roam_os::clock::monotonic_ns()));
+        ensure!(lead() < CLOCK_PATIENCE, "its clock is ahead of home's, which has to catch up first");
         let fetched = async {
             let room = Arc::new(self.make_room(image).await?);
             point("built", self.pid).await;
@@ -276,10 +279,8 @@ impl Process {
         if bytes.is_err() {
             self.empty(image, Script::default()).await?;
         }
-        let ahead_ns =
-            image.last_readings.reading_ns(libc::CLOCK_MONOTONIC).saturating_sub(roam_os::clock::monotonic_ns());
-        if ahead_ns > 0 {
-            tokio::time::sleep(Duration::from_nanos(ahead_ns).min(CLOCK_PATIENCE)).await;
+        if bytes.is_ok() && !lead().is_zero() {
+            tokio::time::sleep(lead()).await;
         }
         bytes
     }

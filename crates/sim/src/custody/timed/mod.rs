@@ -20,9 +20,8 @@ const STORM_NS: u64 = 60 * SECOND_NS;
 const PROMISED_NS: u64 = 10 * SECOND_NS;
 /// How long after the last outage everything must have settled.
 const RECOVERY_NS: u64 = 30 * SECOND_NS;
-/// After home's own clock has stood still, hosts may be ahead of it for this long, and a return waits for at most 10 s.
+/// After home's own clock has stood still, hosts may be ahead of it for this long.
 const CATCH_UP_NS: u64 = 20 * SECOND_NS;
-const RETURN_PATIENCE_NS: u64 = 10 * SECOND_NS;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
@@ -107,7 +106,7 @@ impl Run {
             Event::PagesLand(at) | Event::PagesFail(at) => {
                 let pages = self.world.pages[at];
                 let [from, to] = [pages.from, pages.to].map(|end| end.map_or(HOME, |place| host(place.link)));
-                let is_early = to == HOME && self.lead_ns() > 0 && self.lead_ns() <= RETURN_PATIENCE_NS;
+                let is_early = to == HOME && self.lead_ns() > 0;
                 weather.is_awake(from) && weather.reaches(from, to) && !is_early
             }
             _ => weather.is_awake(HOME),
