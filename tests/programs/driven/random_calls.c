@@ -81,6 +81,8 @@ static void set_handler(int signal, void *handler, int flags) {
 
 #include "random_steps.h"
 
+#include "random_rare_steps.h"
+
 static void take_steps(int count);
 
 static void *take_some_steps(void *argument UNUSED) {
@@ -111,10 +113,10 @@ static void hand_over(void) {
 }
 
 static void take_steps(int count) {
-    static void (*const kinds[])(void) = {transfer,       transfer,        transfer,        use_descriptor,
-                                          use_descriptor, make_descriptor, use_path,        use_path,
-                                          use_socket,     use_socket,      look_for_events, use_signal,
-                                          use_signal,     use_memory,      use_memory,      ask_about_process};
+    static void (*const kinds[])(void) = {
+        transfer,   transfer,   transfer,   use_descriptor,    use_descriptor,  make_descriptor,
+        use_path,   use_path,   use_socket, use_socket,        look_for_events, use_signal,
+        use_signal, use_memory, use_memory, ask_about_process, use_rare_call,   use_rare_call};
     for (int taken = 0; taken < count; taken++) {
         unused = WRITABLE + below(2 * PAGE);
         note("%ld", ++step);

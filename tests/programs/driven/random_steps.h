@@ -203,7 +203,9 @@ static void use_memory(void) {
         CALL(madvise, pages, length, ANY(MADV_DONTNEED, MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK, MADV_KEEPONFORK));
         break;
     case 5: CALL(msync, pages, length, SOME(MS_ASYNC, MS_SYNC, MS_INVALIDATE)); break;
-    case 6: if (wild) CALL(mremap, pages, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, other); break;
+    case 6:
+        if (wild) CALL(mremap, pages, PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, other);
+        break;
     case 7:
         CALL(mmap, pages, length, protection, placing | MAP_SHARED | (one_in(3) ? MAP_ANONYMOUS : 0),
              ANY(SHARED_FD, SHARED_FD, SHARED_AGAIN_FD), below(4) * PAGE);
