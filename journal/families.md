@@ -1,0 +1,38 @@
+# Sending a family's memory once
+
+## The problem
+A parent builds a table and forks 500 children. Sent one by one, 500 times 50 MB take 214 s of a 1 Gbit/s link, for a job
+that 24 cores can do in 42 s. Leaving young does not help, since a child is born with all its memory. The figures before and
+after are in `docs/benchmarks.md`.
+
+## Knowing which pages are the same
+| option | verdict |
+|---|---|
+| hash each child's pages | not built: home has 83 ms for each 2 s child on 24 cores, and reading 800 MB takes several times that |
+| remember the frame numbers that were sent | wrong: once the first child has left, the parent rewrites a frame in place |
+| compare each child with the sibling before it | not built: needs both frozen at once, which a pool that forks as others end never has |
+| compare frames with a frozen snapshot | chosen |
+
+The snapshot has to be a process, and the job must not notice it. It is forked through a go-between that dies at once, so it
+is nobody's child. A job in which some process adopts orphans gets no snapshot. It would also have kept the program's file
+busy for a moment after the job, so that `./farm && cp new farm` failed; it names another program as its own.
+
+## One template, not many chunks
+The plan was an image made of content-addressed chunks. A template is one named object instead, because RAM can be shared
+only by forking, and a fork takes a whole address space. What that loses: when the parent has rewritten more than an eighth
+of its table, all of it is sent again, and a template is not kept on disk. Mapped files are named whole as well.
+
+A body's mappings are carved out of two huge ones in the template. Mapping the inherited parts and the rest separately would
+have left seams, across which `mremap` fails.
+
+## The relay
+Hosts that ask together form a chain and pass bytes on as they come. A tree would make each inner host send two copies
+through one link, and so take twice as long; a swarm needs a map of who has which piece. The chain's weakness is its slowest
+member. A host whose feeder fails turns to home, and a feeder that is only waiting says so twice a second, or the whole
+chain below a dead host would turn to home at once. Only the chain was built.
+
+With four hosts and a 64 MB table, home sends under 90 MB (`tests/suite/families.rs`).
+
+## What went wrong
+Placement let a node send two large images at a time, so the chain would never have been longer than two. A fork that has
+not run now counts as having no bytes of its own.
