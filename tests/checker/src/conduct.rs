@@ -192,6 +192,7 @@ impl Conductor<'_> {
             Fault::Partition { from, to, one_way: false } => self.lab.partition(from, to),
             Fault::FillDisks(_) => drop(disks("fill")),
             Fault::Drain(_) => drop(node.exec(&["roam", "drain"])),
+            Fault::Other(what) => unreachable!("no plan has {what}"),
             Fault::Kill(_, part) => {
                 let watcher = &place.as_ref().expect("the node is on").watcher;
                 victim = Rng::with_seed(at.to_bits()).choice(watcher.find(*part));
@@ -213,7 +214,7 @@ impl Conductor<'_> {
             Fault::Partition { .. } => self.lab.heal(),
             Fault::FillDisks(_) => drop(disks("free")),
             Fault::Drain(_) => wait_until("undrain", PATIENCE, || node.exec(&["roam", "undrain"]).code == 0),
-            Fault::Kill(..) => {}
+            Fault::Kill(..) | Fault::Other(_) => {}
         }
         self.run().blows.push(Blow { fault: fault.clone(), victim, begun, struck, mending, mended: now() });
         if let Fault::Crash { node, .. } = fault {

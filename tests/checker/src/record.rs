@@ -52,12 +52,21 @@ pub struct Lane {
 
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 pub enum Fault {
-    Crash { node: Node, wipe: bool },
+    Crash {
+        node: Node,
+        wipe: bool,
+    },
     Pause(Node),
-    Partition { from: Vec<Node>, to: Vec<Node>, one_way: bool },
+    Partition {
+        from: Vec<Node>,
+        to: Vec<Node>,
+        one_way: bool,
+    },
     Kill(Node, Part),
     FillDisks(Node),
     Drain(Node),
+    /// What else was done to separate machines, such as `packet loss`. It is counted, and excuses nothing.
+    Other(String),
 }
 
 /// One of roam's own processes.
@@ -74,7 +83,7 @@ impl Fault {
         match *self {
             Fault::Crash { node, .. } | Fault::Pause(node) | Fault::Kill(node, _) => Some(node),
             Fault::FillDisks(node) | Fault::Drain(node) => Some(node),
-            Fault::Partition { .. } => None,
+            Fault::Partition { .. } | Fault::Other(_) => None,
         }
     }
 

@@ -53,6 +53,7 @@ impl Figures {
                 Fault::Kill(_, part) => format!("{part:?} killed").to_lowercase(),
                 Fault::FillDisks(_) => "full disks".into(),
                 Fault::Drain(_) => "drain".into(),
+                Fault::Other(what) => what.clone(),
             };
             *faults_by_kind.entry(kind).or_default() += 1;
         }
