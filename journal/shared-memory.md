@@ -67,7 +67,8 @@ runner sees it coming, and nobody leaves while holding one.
 ## What was overlooked at first
 - **Slow trips looked like good behaviour.** A stay was at first shortened again once the process had been away for
   long. On a loaded machine 4,000 accesses took that long, and five workers in CPython's tests made 15 or 16 moves each.
-  Now only CPU time counts.
+  Now only CPU time counts, less 2 ms for each move: under `--shuffle 100` the same workers were charged 1.6 ms a move,
+  which paid for most of their accesses.
 - **Private futex calls on shared pages.** A mutex that is not process-shared may still lie in a shared mapping. Its
   waits run in the body unseen, and would have got `EFAULT`. A body with stand-ins now wears a second filter that stops
   them by address, and with them the few other native calls that take pointers. Filters cannot be taken off, so after

@@ -14,6 +14,9 @@ use super::Process;
 use super::moving::Recall;
 use crate::{files, obstacles, sharing};
 
+/// About what a move adds to the CPU time of a body, which is no computing of its own.
+const MOVE_CPU_NS: u64 = 2_000_000;
+
 impl Process {
     /// Turns an access into a call for the deputy thread, or into a reason to come home. Leaves other calls as they are.
     pub(super) fn consider_access(&mut self, call: Call) -> Call {
@@ -22,7 +25,7 @@ impl Process {
             // The thread has gone on to other things.
             desk.remainder = None;
         }
-        let request = match self.sharing.affords(access, self.record.facts.borrow().away().cpu_ns) {
+        let request = match self.sharing.affords(access, self.computed_away_ns()) {
             true => Request::Packet(Packet::of_access(access, call.tid)),
             false => Request::CannotShare(sharing::HEAVY.to_owned()),
         };
@@ -30,8 +33,13 @@ impl Process {
     }
 
     pub(super) fn stop_sharing(&mut self, reason: String) {
-        self.sharing.stay(&reason, Instant::now(), self.record.facts.borrow().away().cpu_ns);
+        self.sharing.stay(&reason, Instant::now(), self.computed_away_ns());
         self.recall = Some(Recall { reason, errand: None });
+    }
+
+    fn computed_away_ns(&self) -> u64 {
+        let facts = self.record.facts.borrow();
+        facts.away().cpu_ns.saturating_sub(facts.moves * MOVE_CPU_NS)
     }
 
     /// The page is not there, so the instruction has to fault natively. If the deputy's fault has reset a signal that was
