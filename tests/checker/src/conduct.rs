@@ -230,7 +230,9 @@ impl Conductor<'_> {
         // If either wait is in vain, the rules say what was left.
         let overseers = || presences.iter().flat_map(|presence| &presence.overseers);
         happens_by(now() + self.options.grace_seconds, || !overseers().any(Job::is_running));
-        let is_empty = |presence: &Presence| presence.watcher.scan().is_none_or(|scan| scan.cards.is_empty());
+        let is_empty = |presence: &Presence| {
+            presence.watcher.scan().is_none_or(|scan| scan.cards.is_empty() && scan.blanks.is_empty())
+        };
         happens_by(now() + self.options.grace_seconds / 2.0, || presences.iter().all(is_empty));
 
         let keep = |name: String, bytes: &[u8]| fs::write(self.folder.join(name), bytes).expect("write the record");

@@ -87,6 +87,7 @@ pub fn print_verdict(verdict: &Verdict, figures: &Figures) {
         println!("BROKEN {rule:?}, {} times:", evidence.len());
         evidence.iter().take(EVIDENCE_SHOWN).for_each(|line| println!("  {line}"));
     }
+    verdict.longest_wait.iter().for_each(|evidence| println!("The longest wait: {evidence}"));
     println!("{}", serde_json::to_string(figures).expect("plain data"));
 }
 

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use super::loss::LIMIT_SECONDS;
+use super::{Rule, Verdict};
 use crate::history::{History, Instance, Process};
 use crate::record::{Fault, Time};
 
@@ -60,6 +61,19 @@ fn runs_after(history: &History, body: &Instance, limit: Time, because: &str) ->
     let just_woken = |time: Time| pauses().any(|pause| pause.begun < time && time < pause.mended + LIMIT_SECONDS);
     let run = body.runs().find(|run| run.from > limit && !just_woken(run.from))?;
     Some(format!("ran on n{} after {}, though {because}", body.boot.node, history.clock(run.from)))
+}
+
+/// Half-built bodies and templates have no card to say whose they are. None may outlast the last job.
+pub fn no_blanks_left(history: &History, verdict: &mut Verdict) {
+    let has_ended = |process: &Process| process.waited.is_some() || history.crash_of(process.lane.home).is_some();
+    if !history.processes.values().all(has_ended) {
+        return;
+    }
+    for (boot, scans) in history.record.scans.iter().filter(|(boot, _)| history.crash_of(**boot).is_none()) {
+        for blank in scans.last().into_iter().flat_map(|scan| &scan.blanks) {
+            verdict.breach(Rule::NothingLeftBehind, format!("n{} still had a guest, PID {}", boot.node, blank.copy.0));
+        }
+    }
 }
 
 pub fn nothing_left_behind(history: &History, process: &Process) -> Option<String> {

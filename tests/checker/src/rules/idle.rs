@@ -71,12 +71,13 @@ pub fn judge(history: &History, verdict: &mut Verdict) {
                 continue;
             };
             *wait += 1.0;
-            verdict.longest_wait_seconds = verdict.longest_wait_seconds.max(*wait);
+            let time = history.clock(to);
+            let evidence = format!("lacked a core at {time}; n{node} had been idle beside waiting work for {wait} s");
+            if *wait > verdict.longest_wait_seconds {
+                verdict.longest_wait_seconds = *wait;
+                verdict.longest_wait = Some(format!("{} {evidence}", process.token));
+            }
             if *wait == LIMIT_SECONDS + 1.0 {
-                let evidence = format!(
-                    "lacked a core at {}; n{node} had been idle beside waiting work for {wait} s",
-                    history.clock(to)
-                );
                 verdict.accuse(Rule::NoIdleWaiting, process, Some(evidence));
             }
         }

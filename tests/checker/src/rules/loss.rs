@@ -29,16 +29,16 @@ pub fn judge(history: &History, process: &Process, verdict: &mut Verdict) {
     };
     let (home, alive, seen) = (process.lane.home.node, process.last_alive(), end_seen(history, process));
     // A fault that passes need not end the process, so its 10 s start when it is over.
-    let start = |blow: &Blow| if is_final(blow) { blow.struck } else { blow.mended };
+    let start = |blow: &Blow| if is_final(history, process, blow) { blow.struck } else { blow.mended };
     let is_recent = |blow: &&Blow| seen <= history.deadline(home, start(blow), LIMIT_SECONDS);
     if let Some(cause) = causes.iter().copied().find(is_recent) {
         let was_awake = history.deadline(home, cause.begun, seen - cause.begun) <= seen + 1e-6;
-        if was_awake && process.status() == Some(LOST) && is_final(cause) {
+        if was_awake && process.status() == Some(LOST) && is_final(history, process, cause) {
             // A fault may be slow to set in, and cannot have done so while the process still wrote.
             let wrote = process.entries.last().map_or(0.0, |(_, entry)| process.time_of(entry));
             verdict.loss_seconds.push(seen - wrote.clamp(cause.begun, cause.struck));
         }
-    } else if let Some(cause) = causes.iter().find(|blow| is_final(blow)) {
+    } else if let Some(cause) = causes.iter().find(|blow| is_final(history, process, blow)) {
         let (seen, cause) = (history.clock(seen), history.describe(cause));
         verdict.accuse(Rule::LossSeenInTime, process, Some(format!("was not seen to end until {seen}, after {cause}")));
     } else {
@@ -48,9 +48,10 @@ pub fn judge(history: &History, process: &Process, verdict: &mut Verdict) {
     }
 }
 
-/// Whether a body that it strikes is certainly lost.
-fn is_final(blow: &Blow) -> bool {
-    matches!(blow.fault, Fault::Crash { .. } | Fault::Kill(..)) || blow.mending - blow.struck > LIMIT_SECONDS
+/// Whether a body that it strikes is certainly lost: a pause or a cut must go on for 10 s in which home is awake.
+fn is_final(history: &History, process: &Process, blow: &Blow) -> bool {
+    matches!(blow.fault, Fault::Crash { .. } | Fault::Kill(..))
+        || history.deadline(process.lane.home.node, blow.struck, LIMIT_SECONDS) < blow.mending
 }
 
 /// When its parent's `wait` returned. A parent that was away may have had troubles of its own, or have died and left
@@ -67,14 +68,15 @@ fn end_seen(history: &History, process: &Process) -> Time {
 /// and then those that may have struck a body unseen.
 fn causes_of_loss<'r>(history: &History<'r>, process: &Process) -> Vec<&'r Blow> {
     let end = process.waited_at().unwrap_or(Time::INFINITY);
-    let earlier = || history.blows().filter(|blow| blow.begun < end + LAG_SECONDS && !was_survived(process, blow));
+    let earlier =
+        || history.blows().filter(|blow| blow.begun < end + LAG_SECONDS && !was_survived(history, process, blow));
     let worst = |body| {
         let mut blows = earlier().filter(|blow| strikes(history, process, body, blow));
-        blows.clone().find(|blow| is_final(blow)).or(blows.next_back())
+        blows.clone().find(|blow| is_final(history, process, blow)).or(blows.next_back())
     };
     let mut causes: Vec<&Blow> = process.bodies().chain(&process.shadows).filter_map(worst).collect();
     causes.sort_by(|one, other| other.begun.total_cmp(&one.begun));
-    let doomed = causes.iter().find(|blow| is_final(blow)).map_or(Time::INFINITY, |blow| blow.begun);
+    let doomed = causes.iter().find(|blow| is_final(history, process, blow)).map_or(Time::INFINITY, |blow| blow.begun);
     let unseen =
         earlier().rev().filter(|blow| blow.begun < doomed + HARMLESS_SECONDS && may_strike_unseen(process, blow));
     causes.into_iter().chain(unseen).collect()
@@ -86,8 +88,8 @@ fn over(blow: &Blow) -> Time {
 }
 
 /// A lease may still run out just after a short fault has passed.
-fn was_survived(process: &Process, blow: &Blow) -> bool {
-    let safe = over(blow) + if is_final(blow) { 0.0 } else { HARMLESS_SECONDS };
+fn was_survived(history: &History, process: &Process, blow: &Blow) -> bool {
+    let safe = over(blow) + if is_final(history, process, blow) { 0.0 } else { HARMLESS_SECONDS };
     process.entries.last().is_some_and(|(_, entry)| process.time_of(entry) > safe)
 }
 
@@ -141,9 +143,7 @@ fn killed_its_keeper(process: &Process, blow: &Blow) -> bool {
 
 /// A body that was silent for over 10 s, while its home was awake, has been given up and cannot write again.
 fn outlives_its_host(history: &History, process: &Process) -> Option<String> {
-    let home = process.lane.home.node;
-    let long = history.blows().filter(|blow| history.deadline(home, blow.struck, LIMIT_SECONDS) < blow.mending);
-    let long = long.filter(|blow| was_survived(process, blow));
+    let long = history.blows().filter(|blow| is_final(history, process, blow) && was_survived(history, process, blow));
     long.filter(|blow| matches!(blow.fault, Fault::Pause(_) | Fault::Partition { .. })).find_map(|blow| {
         let sat_it_out = |body: &&Instance| {
             let others = || process.copies.iter().filter(|other| !std::ptr::eq(*other, *body));

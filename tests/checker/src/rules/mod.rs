@@ -47,6 +47,8 @@ pub struct Verdict {
     pub loss_seconds: Vec<Time>,
     /// The longest that a node was idle while work that could have run there waited.
     pub longest_wait_seconds: Time,
+    /// Where and when that was.
+    pub longest_wait: Option<String>,
     /// Seconds in which a node was idle and work waited, but was exempt.
     pub unreachable_seconds: Time,
     pub pinned_seconds: Time,
@@ -93,6 +95,7 @@ pub fn judge(history: &History) -> Verdict {
         }
         loss::judge(history, process, &mut verdict);
     }
+    copies::no_blanks_left(history, &mut verdict);
     output::no_surprises(history, &mut verdict);
     if history.record.run.automatic {
         idle::judge(history, &mut verdict);

@@ -1,8 +1,11 @@
 //! Output is in home's files once, in order, and from the moment that `write` returns.
 
+use std::collections::HashMap;
+
 use super::{Rule, Verdict};
 use crate::entry::Kind;
 use crate::history::{History, Process};
+use crate::record::{Slot, Time};
 
 pub fn once_and_in_order(_: &History, process: &Process) -> Option<String> {
     let twice = [Kind::Hello, Kind::Goodbye].into_iter().find(|kind| process.of_kind(*kind).count() > 1);
@@ -21,37 +24,24 @@ pub fn returned_is_written(history: &History, process: &Process) -> Option<Strin
     if let Some(goodbye) = process.of_kind(Kind::Goodbye).find(|goodbye| pipe_was_emptied && goodbye.step > written) {
         return Some(format!("made {} writes, of which the log has {written}", goodbye.step));
     }
-    let sightings = process.copies.iter().flat_map(|copy| copy.sightings.iter().map(|seen| (copy.boot.node, seen)));
-    for (node, (scan, card)) in sightings {
-        for slot in card.slots.iter().filter(|slot| slot.returned > 0) {
-            let steps = process.steps.get(&slot.thread).map_or(&[][..], Vec::as_slice);
-            let is_direct = steps.first().is_some_and(|(_, entry)| entry.relayed_ns == 0);
-            let claim = || format!("had {slot:?} on n{node} at {}", history.clock(scan.to));
-            let Some((position, _)) = steps
-                .iter()
-                .skip(slot.returned as usize - 1)
-                .chain(steps)
-                .find(|(_, entry)| entry.step == slot.returned)
-            else {
-                if is_direct || pipe_was_emptied {
-                    return Some(format!("{}, but that write never reached the log", claim()));
-                }
-                continue;
-            };
-            let later = process.home_scans.get(process.home_scans.partition_point(|home| home.from <= scan.to));
-            if let Some(later) = later
-                && is_direct
-                && later.logs.get(&process.lane.name).is_some_and(|entries| entries <= position)
-            {
-                return Some(format!(
-                    "{}, but that write was not in the log at {}",
-                    claim(),
-                    history.clock(later.from)
-                ));
-            }
-        }
-    }
-    None
+    let positions: HashMap<_, _> =
+        process.steps.values().flatten().map(|(position, entry)| ((entry.thread, entry.step), *position)).collect();
+    let missing = |seen: Time, slot: &Slot| {
+        let is_direct = process.steps.get(&slot.thread).is_some_and(|steps| steps[0].1.relayed_ns == 0);
+        let Some(position) = positions.get(&(slot.thread, slot.returned)) else {
+            return (is_direct || pipe_was_emptied).then(|| "never reached the log".to_owned());
+        };
+        let later = process.home_scans.get(process.home_scans.partition_point(|scan| scan.from <= seen))?;
+        let is_late = is_direct && later.logs.get(&process.lane.name)? <= position;
+        is_late.then(|| format!("was not in the log at {}", history.clock(later.from)))
+    };
+    process.copies.iter().find_map(|copy| {
+        let slots = copy.sightings.iter().flat_map(|(scan, card)| card.slots.iter().map(|slot| (scan.to, slot)));
+        slots.filter(|(_, slot)| slot.returned > 0).find_map(|(seen, slot)| {
+            let fate = missing(seen, slot)?;
+            Some(format!("had {slot:?} on n{} at {}, but that write {fate}", copy.boot.node, history.clock(seen)))
+        })
+    })
 }
 
 pub fn silent_after_its_end(_: &History, process: &Process) -> Option<String> {

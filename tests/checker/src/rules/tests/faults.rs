@@ -46,6 +46,18 @@ fn the_10_s_start_afresh_when_a_paused_home_wakes() {
 }
 
 #[test]
+fn a_cut_that_home_mostly_slept_through_does_not_start_the_10_s() {
+    let with_body = |time| {
+        let slept_through = lost_at(time).strike(cut(0, 1), 20.6, 33.0).strike(Fault::Pause(0), 21.0, 28.0);
+        let mut sample = slept_through.strike(Fault::Pause(1), 32.0, 50.0);
+        sample.compute(1, 30, 21..33);
+        sample
+    };
+    with_body(41.0).breaks(&[]);
+    with_body(44.0).breaks(&[LossSeenInTime]);
+}
+
+#[test]
 fn a_process_that_sits_out_a_long_cut_is_caught() {
     Sample::new().strike(cut(0, 1), 20.6, 25.0).breaks(&[]);
     Sample::new().strike(cut(0, 1), 20.6, 35.0).breaks(&[LossSeenInTime]);

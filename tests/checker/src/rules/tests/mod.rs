@@ -40,6 +40,7 @@ fn two_copies_gaining_cpu_time_are_caught_but_a_copy_being_filled_is_not() {
 
 #[test]
 fn memory_that_stays_on_a_host_is_caught() {
+    spoilt(|it| it.scans(2)[59].blanks.push(Default::default())).breaks(&[NothingLeftBehind]);
     spoilt(|it| it.scans(1)[50..].iter_mut().for_each(|scan| scan.cards.push(card(49.5, 30))))
         .breaks(&[NothingLeftBehind]);
 }
