@@ -33,7 +33,7 @@ On a quieter machine `roam lab up`, which waits until every node lists every oth
 
 ## What the shared key means
 Datagrams are sealed with XChaCha20-Poly1305 under one key for the cluster; its nonces are long enough to be random for ever.
-Any member can thus forge another's hints, and a recording can be replayed. Reports have versions, so replaying one does nothing; a
-forged or replayed allowance can make a job's guests leave a host, or stop until they get a core again. Nothing is granted by datagram.
+Any member can thus forge another's hints; replays and revoked nodes are dealt with in enrolment.md. A forged allowance can
+make a job's guests leave a host, or stop until they get a core again. Nothing is granted by datagram.
 
 TLS uses rustls with `ring`, which rustls now marks as deprecated because it has no post-quantum key exchange. `aws-lc-rs` was not tried.

@@ -2,7 +2,7 @@
 //!
 //! A target decodes its input as the real code does, and passes the result to the real code that acts on it, as far as
 //! that needs no traced process. It must not panic, hang or allocate without bound. `make fuzz` searches for inputs by
-//! coverage; `make test` runs a fixed series of them, and all that ever were a finding.
+//! coverage; `make test` runs a fixed series of them, and those kept in `inputs`.
 
 mod daemon;
 mod guest;

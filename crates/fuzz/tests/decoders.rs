@@ -17,14 +17,11 @@ fn every_target_survives_a_fixed_series_of_inputs() {
     }
 }
 
-/// A finding is kept as `findings/TARGET-WHAT`.
+/// Each `inputs/TARGET-WHAT` has caught a bug, real or planted, or is a start that the fuzzer would not find by itself.
 #[test]
-fn no_finding_has_come_back() {
-    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("findings")).unwrap().flatten() {
+fn every_target_survives_its_kept_inputs() {
+    for entry in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("inputs")).unwrap().flatten() {
         let file = entry.file_name().into_string().unwrap();
-        if file == "README" {
-            continue;
-        }
         let (_, target) = TARGETS.iter().find(|(name, _)| file.starts_with(&format!("{name}-"))).expect("a target");
         println!("{file}");
         target(&fs::read(entry.path()).unwrap());

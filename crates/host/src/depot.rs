@@ -55,3 +55,24 @@ impl Depot for Ports {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_is_for_one_node_one_direction_and_one_filling() {
+        let memory = || Memory { file: std::fs::File::open("/dev/null").unwrap(), ranges: Vec::new() };
+        let (ports, named, other) = (Ports::default(), NodeId("n1".into()), NodeId("n2".into()));
+        let _filled = ports.expect(Epoch(1), named.clone(), memory());
+        ports.offer(Epoch(2), named.clone(), Arc::new(memory()));
+        let open_to = |node| {
+            let transfers = [1, 2, 3].map(|epoch| [Transfer::Put(Epoch(epoch)), Transfer::Get(Epoch(epoch))]);
+            transfers.map(|pair| pair.map(|transfer| ports.memory(&transfer, node).is_some()))
+        };
+        assert_eq!(open_to(&named), [[true, false], [false, true], [false, false]]);
+        assert_eq!(open_to(&other), [[false; 2]; 3]);
+        ports.filled(Epoch(1), 0);
+        assert_eq!(open_to(&named)[0], [false; 2]);
+    }
+}

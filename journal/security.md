@@ -1,0 +1,44 @@
+# The security review
+
+roam's code was read against each line of the threat model. Then most attacks were written as tests, and twelve of
+those tests were run on the binary from before the fixes: ten failed. Everything here was found by reading.
+
+## Holes
+"Seen" means that the test showed it on the old binary.
+
+| | the hole | how far it was shown | the fix |
+|---|---|---|---|
+| 1 | **Any user could become root.** Only `roam run` itself gave up set-uid programs, and under a tracer that is root they take effect. A deputy runs code from a segment that its user can write | seen: a client that skipped the step was seized. The rest is reasoning | the keeper insists on `no_new_privs`, before and after seizing |
+| 2 | **Any user could have any process seized**: connect, let that process end, and ask once a victim has its PID | seen, with root's `sleep` | the keeper checks whose the process is |
+| 3 | A program that its user may not read was sent to the host | seen in the host's cache | non-dumpable processes stay at home |
+| 4 | A process of root's job that dropped to another user kept the job's segment, and so a way back to root. One that hid its memory stayed away | seen for the first | both come home at that call |
+| 5 | When an untraced thread execs, its leader vanishes with no status. The keeper would go on reading, writing and signalling that PID, whoever had it next | reasoning; a unit test shows the vanishing | `waitid` before each such use: 0.46 µs |
+| 6 | The keeper read `/proc/PID/stat` as root for one process of a job about another, addresses included | reasoning; no test | only between processes that may leave |
+| 7 | `roam events` showed the names of other users' files | seen: reasons were shown | reasons are for the user and root |
+| 8 | A guest that overwrote the stub ran while the runner let `clone3` through, and made a user namespace | seen | a covered root, which the kernel takes for a chroot |
+| 9 | Nothing limited a guest's PIDs | reasoning | `RLIMIT_NPROC` for each job, `pids.max` for all |
+| 10 | 64 threads writing one 16 MB buffer grew the runner, which is outside the guests' cgroup, to 1,001 MB | seen | calls wait for the link; the test allows 256 MB |
+| 11 | A home could grow a runner without limit, and the kernel might then kill the owner's programs | reasoning; no test | 4 GB, and an OOM score just under the guests' |
+| 12 | Files that are mapped but evicted did not count against the cache, and a home could name any length | reasoning | a reserve on the disk, and room taken in advance |
+| 13 | The gate allowed `MAP_HUGETLB`, which the memory limit does not count | reasoning | the filter |
+| 14 | 35 bytes from a host made the keeper queue 256 kB, 65,536 times over | reasoning; no test of the flood | pieces are read at the link's pace |
+| 15 | 512 silent connections shut out everyone else | seen: a move failed, and `roam run` hung | the greediest source loses its oldest |
+| 16 | Gossip could be replayed; any stranger was shown a node's certificate; node names went in the clear | reasoning | see enrolment.md |
+
+## Why the keeper is still root
+Running it as the job's user would have the kernel close 1 to 6, and all like them, at a stroke. But it holds the node's key,
+and needs root for `map_files` and for frame numbers. Splitting it in two is the right next step; it was not tried.
+Until then, whatever the keeper opens or reads for a process needs the question "could its user?".
+
+One gap is left in 2. If the PID changes hands in the microseconds between the first check and the seizing, the second check
+refuses it, and the keeper's exit kills that process.
+
+## Fuzzing
+libFuzzer runs on the stable toolchain, since Rust without `unsafe` needs no address sanitizer and the coverage flags are stable.
+
+To see whether the targets can fail, five bugs were planted, each with 40 s from an empty corpus. Four were found: pages
+written before their mapping (after 214 inputs), a datagram counted twice (274), a read past scratch memory (87,717), an image
+over the stub (156,703). An overflow in the merging of `maps` was missed, and again with a seed: text is where they are weak.
+
+The fuzzers cannot reach the state machines of keepers and runners, which need traced processes. A scripted hostile peer would
+have to follow every change of the protocol, so instead the real ones garble their own messages, in the build for fault tests.
