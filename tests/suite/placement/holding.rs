@@ -66,3 +66,41 @@ fn held_processes_are_listed_and_signalled_as_usual() {
     home.shell(&format!("kill -{SIGTERM} $(ps -C spin -o pid=)")).ok();
     job.wait().ok();
 }
+
+/// Ten parents, each with a sleeping child. Once there is a file `go`, they compute, and look out for its end.
+const BUSY_PARENTS: &str = r#"
+import os, time
+for _ in range(10):
+    if os.fork() == 0:
+        child = os.fork()
+        if child == 0:
+            time.sleep(1000)
+        os.write(1, f"ready {child}\n".encode())
+        while not os.path.exists("go"):
+            time.sleep(0.05)
+        while not (ended := os.waitpid(child, os.WNOHANG))[0]:
+            sum(range(1_000_000))
+        os.write(1, f"{os.getpid()} saw {ended[1]}\n".encode())
+        while True:
+            pass
+time.sleep(1000)
+"#;
+
+#[test]
+fn a_parent_that_is_held_sees_a_lost_child_in_time() {
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    home.write("parents.py", BUSY_PARENTS);
+    let job = home.run("", "/usr/bin/python3 parents.py");
+    let children: Vec<_> = (0..10).map(|_| job.ready()).collect();
+    for child in children.into_iter().filter(|child| home.place_of(*child).as_deref() != Some("n1")) {
+        home.move_to(child, "n1");
+    }
+    home.write("go", "");
+    let held = || home.ps().into_iter().filter(|row| row["state"] == "held" && row["node"] == "n0").collect::<Vec<_>>();
+    let held = roam_tests::wait_for("parents to be held", PATIENCE, || Some(held()).filter(|held| held.len() >= 3));
+    lab.node(1).crash();
+    wait_until("every held parent to see SIGPWR", roam_tests::seconds(10), || {
+        held.iter().all(|row| job.stdout().contains(&format!("{} saw 30\n", row["pid"])))
+    });
+}

@@ -12,6 +12,7 @@ use roam_protocol::listing::EventKind;
 use tokio::time::Instant;
 
 use super::Process;
+use crate::record::Mail;
 
 /// How long the parent of a dead process waits for its body's last account of CPU time.
 const LAST_WORD_PATIENCE: Duration = Duration::from_secs(1);
@@ -43,6 +44,10 @@ impl Process {
         self.custody.end();
         self.record.facts.borrow_mut().end_stay(None);
         self.doom = Some(Doom(self.pid, libc::SIGPWR));
+        if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)) {
+            self.job.balancer.tell(|policy, now| policy.bereaved(now, parent.pid));
+            parent.post(Mail::Holding);
+        }
     }
 
     pub(super) async fn end_by_signal(&mut self, Doom(victim, signal): Doom) -> anyhow::Result<()> {

@@ -144,7 +144,8 @@ impl Policy {
 
     /// Holds the chosen processes, except the `spared` largest: they are the dearest to move and the nearest to their end.
     fn hold_all_but(&mut self, now: Duration, spared: u32, reason: Reason, chosen: impl Fn(&Process) -> bool) {
-        let mut all: Vec<&mut Process> = self.processes.values_mut().filter(|process| chosen(process)).collect();
+        let mut all: Vec<&mut Process> =
+            self.processes.values_mut().filter(|process| now >= process.awake_until && chosen(process)).collect();
         all.sort_by_key(|process| (!process.worker, Reverse(process.last.memory_bytes)));
         for process in all.into_iter().skip(spared as usize) {
             process.end_trial(&mut self.kinds);

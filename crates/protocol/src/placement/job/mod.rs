@@ -184,6 +184,15 @@ impl Policy {
         }
     }
 
+    /// A child of this process was lost with its host, and it has been promised to see that in time.
+    pub fn bereaved(&mut self, now: Duration, pid: Pid) {
+        const TIME_TO_LOOK: Duration = Duration::from_secs(3);
+        self.woken(now, pid);
+        if let Some(process) = self.get_mut(pid) {
+            process.awake_until = now + TIME_TO_LOOK;
+        }
+    }
+
     /// Whether a signal has stopped the process, so that a core is of no use to it.
     pub fn set_stopped(&mut self, now: Duration, pid: Pid, stopped: bool) {
         if let Some(process) = self.get_mut(pid) {

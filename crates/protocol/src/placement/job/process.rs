@@ -73,6 +73,8 @@ pub(super) struct Process {
     pub stopped: bool,
     pub arrived: Duration,
     pub stays_until: Duration,
+    /// It is not held before this, so that it can hear of a lost child.
+    pub awake_until: Duration,
     pub surplus_since: Option<Duration>,
     /// Since its birth or exec.
     pub started: Duration,
@@ -108,6 +110,7 @@ impl Process {
             stopped: false,
             arrived: now,
             stays_until: now,
+            awake_until: now,
             retry: Duration::ZERO,
             surplus_since: None,
             started: now,
