@@ -122,6 +122,9 @@ pub struct Scan {
     pub cards: Vec<Card>,
     /// Bodies with no card of their own: half built, or fresh from a fork or an exec.
     pub blanks: Vec<Card>,
+    /// How many of the bodies and the clients' processes were running or waiting for a core.
+    #[serde(default)]
+    pub runnable: usize,
     /// How many entries each lane's log had.
     pub logs: BTreeMap<String, usize>,
 }

@@ -128,6 +128,7 @@ fn look_at(pid: u64, folder: &Path, scan: &mut Scan) -> Option<()> {
 
     let stat = fs::read_to_string(folder.join("stat")).ok()?;
     let stat: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    scan.runnable += usize::from(stat.first() == Some(&"R"));
     let (ticks, started) = (stat.get(11)?.parse().ok()?, stat.get(19)?.parse().ok()?);
     let mut card = Card { own_pid, copy: (pid, started), tracer, ticks, ..Card::default() };
     let mut bytes = [0; SLOT_BYTES * MAX_THREADS];

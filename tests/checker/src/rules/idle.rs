@@ -20,6 +20,14 @@ struct Use {
     /// The processes that never sleep and that advanced here.
     spinners: BTreeSet<Token>,
     ticks: u64,
+    /// Scans that found something runnable, less those that did not. Starved guests gain no ticks, but are load.
+    busy_scans: i32,
+}
+
+impl Use {
+    fn is_idle(&self) -> bool {
+        self.spinners.is_empty() && self.ticks <= IDLE_TICKS && self.busy_scans <= 0
+    }
 }
 
 fn is_spinner(process: &Process) -> bool {
@@ -40,6 +48,13 @@ pub fn judge(history: &History, verdict: &mut Verdict) {
         }
     }
 
+    for (boot, scan) in history.record.scans.iter().flat_map(|(boot, scans)| scans.iter().map(move |scan| (boot, scan)))
+    {
+        if let Some(second) = seconds.get_mut((scan.to - run.began) as usize) {
+            second[boot.node].busy_scans += if scan.runnable > 0 { 1 } else { -1 };
+        }
+    }
+
     let spinners = history.processes.values().filter(|process| is_spinner(process));
     let lives: Vec<_> = spinners.map(|process| (process, process.began(), process.last_alive())).collect();
     let mut places: BTreeMap<Token, Node> = BTreeMap::new();
@@ -57,7 +72,7 @@ pub fn judge(history: &History, verdict: &mut Verdict) {
         let (mut unreachable, mut pinned) = (false, false);
         for (node, wait) in waits.iter_mut().enumerate() {
             let is_open = !apart(node, node) && !faults.contains(&&Fault::Drain(node));
-            let is_idle = is_open && uses[node].spinners.is_empty() && uses[node].ticks <= IDLE_TICKS;
+            let is_idle = is_open && uses[node].is_idle();
             let can_come = |process: &Process| {
                 let home = process.lane.home.node;
                 let place = places.get(&process.token).copied().unwrap_or(home);

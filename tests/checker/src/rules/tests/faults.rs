@@ -130,6 +130,12 @@ fn work_that_waits_30_s_beside_an_idle_node_is_caught_unless_it_is_exempt() {
     assert_eq!(held_until(30.0).verdict().longest_wait_seconds, 26.0);
     held_until(40.0).breaks(&[NoIdleWaiting]);
 
+    let mut starved = held_until(40.0);
+    for node in [0, 2] {
+        starved.scans(node).iter_mut().for_each(|scan| scan.runnable = 1);
+    }
+    starved.breaks(&[]);
+
     let mut pinned = held_until(40.0);
     pinned.0.run.lanes[0].pinned = true;
     pinned.breaks(&[]);
