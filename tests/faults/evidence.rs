@@ -81,6 +81,10 @@ pub fn read_log(home: Node, pid: i32) -> Result<(u64, usize), String> {
     }
 }
 
+pub fn is_copy(machine_pid: i32) -> bool {
+    read(machine_pid).is_some()
+}
+
 fn read(machine_pid: i32) -> Option<Vec<u64>> {
     let mut bytes = vec![0; 8 * WORDS];
     File::open(format!("/proc/{machine_pid}/mem")).ok()?.read_exact_at(&mut bytes, ADDRESS).ok()?;

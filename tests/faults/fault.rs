@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use roam_tests::{Lab, seconds};
+use roam_tests::{Lab, Process, seconds};
 
 use crate::cases::{DESTINATION, HOME, SOURCE};
+use crate::evidence::is_copy;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -22,6 +23,10 @@ pub enum Fault {
     KillDaemon(usize),
     /// Its keepers or its runners.
     KillTracers(usize),
+    /// As the kernel does when memory runs out. At home that is the deputies and the processes that have not left.
+    KillProcesses(usize),
+    /// As Ctrl-Z does, for a moment.
+    StopProcesses,
     CutBetweenHosts,
     /// Home is paused with its kernel, which then acknowledges nothing.
     SuspendHome,
@@ -37,8 +42,12 @@ impl Fault {
             Self::Restart(node) => lab.node(node).restart(),
             Self::Deafen(node) => lab.partition_one_way(&others(node), &[node]),
             Self::Mute(node) => lab.partition_one_way(&[node], &others(node)),
-            Self::KillDaemon(node) => kill(lab, node, &["roam daemon"]),
-            Self::KillTracers(node) => kill(lab, node, &["roam keeper", "roam runner"]),
+            Self::KillDaemon(node) => signal(lab, node, "KILL", |process| process.command_line == "roam daemon"),
+            Self::KillTracers(node) => {
+                signal(lab, node, "KILL", |process| ["roam-keeper", "roam-runner"].contains(&&*process.name))
+            }
+            Self::KillProcesses(node) => signal(lab, node, "KILL", is_witness),
+            Self::StopProcesses => signal(lab, HOME, "STOP", is_witness),
             Self::CutBetweenHosts => lab.partition(&[SOURCE], &[DESTINATION]),
             Self::SuspendHome => [Self::Pause(HOME), Self::Cut(HOME)].iter().for_each(|fault| fault.strike(lab)),
         }
@@ -49,7 +58,8 @@ impl Fault {
             Self::Crash(node) => lab.node(node).restart(),
             Self::Pause(node) | Self::PauseBriefly(node) => lab.node(node).resume(),
             Self::Cut(_) | Self::CutBriefly(_) | Self::Deafen(_) | Self::Mute(_) | Self::CutBetweenHosts => lab.heal(),
-            Self::Restart(_) | Self::KillDaemon(_) | Self::KillTracers(_) => {}
+            Self::Restart(_) | Self::KillDaemon(_) | Self::KillTracers(_) | Self::KillProcesses(_) => {}
+            Self::StopProcesses => signal(lab, HOME, "CONT", is_witness),
             Self::SuspendHome => [Self::Cut(HOME), Self::Pause(HOME)].iter().for_each(|fault| fault.repair(lab)),
         }
     }
@@ -57,7 +67,7 @@ impl Fault {
     /// For the faults that processes may sit out. Any other lasts until every process has ended or gone on.
     pub fn duration(self) -> Option<Duration> {
         match self {
-            Self::PauseBriefly(_) | Self::CutBriefly(_) => Some(seconds(3)),
+            Self::PauseBriefly(_) | Self::CutBriefly(_) | Self::StopProcesses => Some(seconds(3)),
             Self::Pause(HOME) => Some(seconds(12)),
             Self::SuspendHome => Some(seconds(60)),
             _ => None,
@@ -65,12 +75,12 @@ impl Fault {
     }
 
     pub fn ends_jobs(self) -> bool {
-        matches!(self, Self::Crash(HOME) | Self::Restart(HOME) | Self::KillTracers(HOME))
+        matches!(self, Self::Crash(HOME) | Self::Restart(HOME) | Self::KillTracers(HOME) | Self::KillProcesses(HOME))
     }
 
     /// Whether a last word from a host still reaches home.
     pub fn lets_hosts_speak(self) -> bool {
-        matches!(self, Self::Deafen(SOURCE | DESTINATION) | Self::Mute(HOME))
+        matches!(self, Self::Deafen(SOURCE | DESTINATION) | Self::Mute(HOME) | Self::KillProcesses(_))
     }
 
     /// Whether home has to give up the bodies on this node.
@@ -78,17 +88,22 @@ impl Fault {
         match self {
             _ if node == HOME => false,
             Self::Cut(struck) | Self::Deafen(struck) | Self::Mute(struck) => struck == node || struck == HOME,
-            Self::Crash(struck) | Self::Pause(struck) | Self::Restart(struck) | Self::KillTracers(struck) => {
-                struck == node
-            }
+            Self::Crash(struck)
+            | Self::Pause(struck)
+            | Self::Restart(struck)
+            | Self::KillTracers(struck)
+            | Self::KillProcesses(struck) => struck == node,
             _ => false,
         }
     }
 }
 
-fn kill(lab: &Lab, node: usize, commands: &[&str]) {
-    let mut victims = lab.node(node).processes();
-    victims.retain(|process| commands.contains(&process.command_line.as_str()));
-    let pids: Vec<_> = victims.iter().map(|process| process.pid.to_string()).collect();
-    lab.node(node).shell(&format!("kill -KILL {}", pids.join(" "))).ok();
+fn is_witness(process: &Process) -> bool {
+    process.name == "witness" || is_copy(process.machine_pid)
+}
+
+fn signal(lab: &Lab, node: usize, name: &str, is_victim: impl Fn(&Process) -> bool) {
+    let victims = lab.node(node).processes().into_iter().filter(is_victim);
+    let pids: Vec<_> = victims.map(|process| process.pid.to_string()).collect();
+    lab.node(node).shell(&format!("kill -{name} {}", pids.join(" "))).ok();
 }

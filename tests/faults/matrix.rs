@@ -165,7 +165,12 @@ mod further {
     use super::*;
 
     of_each_party!(restart: Restart, deafen: Deafen, mute: Mute, pause_briefly: PauseBriefly, cut_briefly: CutBriefly);
-    of_each_party!(kill_daemon: KillDaemon, kill_tracers: KillTracers);
+    of_each_party!(kill_daemon: KillDaemon, kill_tracers: KillTracers, kill_processes: KillProcesses);
+
+    #[test]
+    fn stop_processes() {
+        at_every_point(Fault::StopProcesses);
+    }
 
     #[test]
     fn cut_between_hosts() {

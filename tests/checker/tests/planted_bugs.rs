@@ -29,6 +29,11 @@ fn an_old_copy_that_runs_on() {
 }
 
 #[test]
+fn a_write_that_is_made_twice() {
+    is_caught("RepeatedCall", "churn --seconds=15", &["OnceAndInOrder"]);
+}
+
+#[test]
 fn a_write_that_returns_early() {
     is_caught("EarlyWrite", "churn --seconds=15", &["ReturnedIsWritten"]);
 }
