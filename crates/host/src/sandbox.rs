@@ -139,7 +139,7 @@ impl Sandbox {
             let args = script.data(&[args.as_slice(), &[0, 0, 0, wanted, 1]].concat());
             let asked = script.attempt(libc::SYS_clone3, &[args, 80]);
             let turn = if parent.tid() == self.nursery.tid() { Some(self.turn.lock().await) } else { None };
-            let results = script.run(parent).await?;
+            let results = self.runner.watchdog.hurry(script.run(parent)).await?;
             drop(turn);
             match results.born {
                 Some(born) => return Ok(self.admit(self.runner.tracer.claim(born, bell)).await?),
@@ -151,7 +151,7 @@ impl Sandbox {
     }
 
     async fn admit(&self, tracee: Tracee) -> io::Result<Rc<Caller>> {
-        tracee.stop().await?;
+        self.runner.watchdog.hurry(tracee.stop()).await?;
         tracee.set_mask(0)?;
         let caller = Rc::new(Caller { tracee, notice: Cell::new(None) });
         let mut callers = self.callers.borrow_mut();

@@ -107,9 +107,9 @@ impl Body {
                     .await?;
                 self.threads.insert(captured.tid, Thread::new(caller, self.pid, captured.usage));
             }
-            let new = self.thread(captured.tid)?;
+            let (runner, new) = (self.session.runner.clone(), self.thread(captured.tid)?);
             (new.owed, new.rseq) = (captured.wait, captured.rseq);
-            thread::restore(new.tracee(), captured, std::mem::take(&mut script)).await?;
+            runner.watchdog.hurry(thread::restore(new.tracee(), captured, std::mem::take(&mut script))).await?;
         }
         set_limits(&leader, limits)?;
         self.session.clock.not_before(&image.last_readings);

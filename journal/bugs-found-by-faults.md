@@ -1,0 +1,44 @@
+# Bugs found by fault points and by the simulation
+
+## The method
+`crates/faults` names the steps of a move, a fork and an exec. With the three kinds of move that makes 44 cases
+(`tests/faults/cases.rs`). A lab for each case, fault and party would be 396 labs for crashes, pauses and cuts alone, each
+waiting 10 s. Instead a test holds 44 jobs in one lab, one at each point, and strikes once: 9 labs in `make test`, and 27
+more in `make test-faults`. On an overloaded machine each took 20 to 95 s. A point holds one task, not the keeper, so leases
+go on and the test may take its time.
+
+Two copies are seen without timing anything. The program `witness` writes the time of each of its ticks into its own
+memory, and the test merges the memories of all its copies: two that both ran disagree about a tick.
+
+The build with the points shares the compiled libraries of the release build, and takes 15 s more.
+
+## The bugs
+The first six were suspected from reading, and each was seen to fail before it was fixed.
+
+| what happened | the fix | the test |
+|---|---|---|
+| A home suspended for 60 s lost every process that was away: TCP gave up after 15 s | see `leases.md` | `matrix::further::suspend_home` |
+| After an exec at home, the body's other threads ran on for 3.8 s, because the host was cut off and never heard of it | the runner parks them before it asks for the exec | `matrix::cut::source` |
+| A body ran on past its lease and its own end, while one thread waited for a file from home | that wait watches the lease | `races::a_body_stops_with_its_lease…` |
+| A move was committed to a host that had said "ready" and was then known to be lost, which killed a healthy process | look once more before the commit | `races::a_move_is_not_committed…` |
+| The greeting of a link that home had given up came late, and destroyed its successor with every body | links are numbered | `races::a_late_greeting…` |
+| Eight busy processes of the host's owner killed all eight guests | see `leases.md` | `races::an_owner_who_starves…` |
+| A parent was frozen for a move to a dead host, and saw its child's loss too late. The promise checker found this | give the move up after 2 s of silence | `races::a_move_to_a_silent_host…` |
+
+## The clock, after home's has stood still
+A host's readings follow the highest line under home's clock. A suspended home's monotonic clock stops, so that line ran
+ahead by the length of the suspension, for good, and a return would have set time back. An answer to a renewal bounds home's
+clock from *above*, which proves the lead. Readings then wait at the highest that a program can have seen, which the lease
+keeps within seconds. The lab cannot stop a clock, so only the simulation tests this. It found three more mistakes:
+
+| seeds | what happened | the fix |
+|---|---|---|
+| 2 of the first 10,000 | a lead under the threshold of 100 ms stayed for more than 20 s | the threshold is 5 ms |
+| most of 11 in the next 100,000 | a host paused while home slept was more than 10 s ahead, and a return waited only that long | such a return is refused until home has caught up |
+| the rest | the margin for drift, 977 in a million, was less than two clocks at NTP's limit of 500 | it is doubled, and long waits end early so that they do not pay for it |
+
+## Mistakes in the tests
+- `witness` first used `execlp`, whose first `execve` fails. The points were hit by that call, and hid the exec's bug.
+- Its ticks were timed futex waits, which need the runner. So it stood still during a fetch, and hid that bug too.
+- The expected fates had one-way cuts at home the wrong way round. A host's last word reaches a home that cannot send, and
+  not one that cannot hear.
