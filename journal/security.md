@@ -18,10 +18,10 @@ those tests were run on the binary from before the fixes: ten failed. Everything
 | 8 | A guest that overwrote the stub ran while the runner let `clone3` through, and made a user namespace | seen | a covered root, which the kernel takes for a chroot |
 | 9 | Nothing limited a guest's PIDs | reasoning | `RLIMIT_NPROC` for each job, `pids.max` for all |
 | 10 | 64 threads writing one 16 MB buffer grew the runner, which is outside the guests' cgroup, to 1,001 MB | seen | calls wait for the link; the test allows 256 MB |
-| 11 | A home could grow a runner without limit, and the kernel might then kill the owner's programs | reasoning; no test | 4 GB, and an OOM score just under the guests' |
+| 11 | A home could grow a runner without limit, and the kernel might then kill the owner's programs | reasoning; the test reads the limits, and does not reach them | 4 GB, and an OOM score just under the guests' |
 | 12 | Files that are mapped but evicted did not count against the cache, and a home could name any length | reasoning | a reserve on the disk, and room taken in advance |
 | 13 | The gate allowed `MAP_HUGETLB`, which the memory limit does not count | reasoning | the filter |
-| 14 | 35 bytes from a host made the keeper queue 256 kB, 65,536 times over | reasoning; no test of the flood | pieces are read at the link's pace |
+| 14 | 35 bytes from a host made the keeper queue 256 kB, 65,536 times over | reasoning | pieces are read at the link's pace |
 | 15 | 512 silent connections shut out everyone else | seen: a move failed, and `roam run` hung | the greediest source loses its oldest |
 | 16 | Gossip could be replayed; any stranger was shown a node's certificate; node names went in the clear | reasoning | see enrolment.md |
 
@@ -42,3 +42,5 @@ over the stub (156,703). An overflow in the merging of `maps` was missed, and ag
 
 The fuzzers cannot reach the state machines of keepers and runners, which need traced processes. A scripted hostile peer would
 have to follow every change of the protocol, so instead the real ones garble their own messages, in the build for fault tests.
+With 600 seeds each way, 383 jobs were spoilt by their home and 375 by their host; nothing panicked, every one could be killed,
+and an honest job between the same two nodes was unharmed.

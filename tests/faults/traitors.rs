@@ -82,3 +82,15 @@ fn a_host_is_not_heard_about_bodies_that_it_was_not_given() {
     assert_eq!(job.next_line(), "158");
     job.assert_intact();
 }
+
+#[test]
+fn a_host_that_asks_for_gigabytes_does_not_get_them_queued() {
+    let lab = Lab::builder(2).faulty().link("100mbit").up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    let (_job, pid) = home.start_program("", "hold_memory 1");
+    host.write("glutton", "1000");
+    let (before, _mover) = (host.bytes_received(), home.mover(pid, "n1").spawn());
+    wait_until("some of it to arrive", PATIENCE, || host.bytes_received() > before + (10 << 20));
+    let keeper = home.processes().into_iter().find(|process| process.command_line == "roam keeper").expect("a keeper");
+    assert!(keeper.resident_bytes < 100 << 20, "the keeper has {} bytes", keeper.resident_bytes);
+}

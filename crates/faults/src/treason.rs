@@ -58,3 +58,9 @@ fn change(bytes: &[u8], random: &mut Rng) -> Vec<u8> {
 pub fn usurped_epochs() -> Range<u64> {
     0..if ARMED { switch("usurper").unwrap_or(0) } else { 0 }
 }
+
+/// How often a runner asks for each piece of a file: once, or the number in the file `glutton`.
+#[inline]
+pub fn helpings() -> u64 {
+    if ARMED { switch("glutton").unwrap_or(1) } else { 1 }
+}

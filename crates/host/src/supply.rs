@@ -81,7 +81,9 @@ impl Supply {
         let mut asked = stock.filled();
         while stock.filled() < stock.id.len {
             while asked < stock.id.len.min(stock.filled() + WINDOW * FILE_PIECE_BYTES) {
-                self.outbox.send(ToHome::Fetch { file: stock.id, offset: asked });
+                for _ in 0..roam_faults::treason::helpings() {
+                    self.outbox.send(ToHome::Fetch { file: stock.id, offset: asked });
+                }
                 asked += FILE_PIECE_BYTES;
             }
             match deliveries.recv().await.context(GONE)? {

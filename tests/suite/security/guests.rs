@@ -80,6 +80,21 @@ fn a_guest_that_takes_all_memory_dies_alone() {
 }
 
 #[test]
+fn a_runner_has_a_limit_of_its_own_which_is_not_its_guests() {
+    let lab = Lab::with_nodes(2);
+    let (_job, pid) = lab.node(0).start_program("--on n1", "hold_memory 1");
+    let limits = |process: Process| {
+        let script = format!(
+            "echo $(awk '/data size/ {{ print $4 }}' /proc/{0}/limits) $(cat /proc/{0}/oom_score_adj)",
+            process.pid
+        );
+        lab.node(1).shell(&script).ok()
+    };
+    assert_eq!(limits(named(lab.node(1), "roam runner")), "4294967296 900");
+    assert_eq!(limits(lab.node(1).body(pid).expect("a body")), "unlimited 1000");
+}
+
+#[test]
 fn a_guest_cannot_have_its_runner_copy_one_buffer_without_end() {
     let lab = Lab::with_nodes(2);
     let (_job, pid) = start(lab.node(0), "writes");
