@@ -80,8 +80,8 @@ fn hosts_feed_each_other_and_nothing_outlasts_the_family() {
     }
 }
 
-#[test]
-fn the_death_of_a_relay_costs_only_time() {
+/// `fault` strikes n1 while it feeds n2, which feeds n3.
+fn a_relay_fails(fault: fn(&Lab)) {
     let lab = Lab::builder(4).link("100mbit").up();
     let home = lab.node(0);
     let (job, children) = start_family(&home, 96, 3);
@@ -92,11 +92,46 @@ fn the_death_of_a_relay_costs_only_time() {
             mover
         })
         .collect();
-    lab.node(1).crash();
+    fault(&lab);
     assert!(moves[0].wait().failure().contains("n1"));
     moves[1..].iter().for_each(|mover| drop(mover.wait().ok()));
     assert_eq!(home.place_of(children[0]).as_deref(), Some("n0"));
     assert_children_pass(&home, &job);
+}
+
+#[test]
+fn the_death_of_a_relay_costs_only_time() {
+    a_relay_fails(|lab| lab.node(1).crash());
+}
+
+#[test]
+fn a_relay_that_is_cut_off_from_home_alone_costs_only_time() {
+    a_relay_fails(|lab| lab.partition(&[0], &[1]));
+}
+
+#[test]
+fn fresh_data_for_each_child_is_kept_neither_at_home_nor_twice_on_a_host() {
+    const FRESH_DATA: &str = "
+import os, time
+for _ in range(6):
+    input()
+    data = bytearray(os.urandom(32 << 20))
+    if os.fork() == 0:
+        print('ready', os.getpid(), flush=True)
+        while not os.path.exists('go'):
+            time.sleep(0.05)
+        data.reverse()
+        break
+time.sleep(1000)
+";
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    home.write("fresh.py", FRESH_DATA);
+    let job = home.run("", "/usr/bin/python3 fresh.py");
+    (0..6).for_each(|_| drop(home.move_to(fork(&job), "n1")));
+    home.write("go", "");
+    let large = |node: Node| node.processes().iter().filter(|process| process.resident_bytes > 32 * MB).count();
+    wait_until("only the parent and the bodies to hold data", PATIENCE, || lab.nodes().map(large).eq([1, 6]));
 }
 
 #[test]

@@ -6,8 +6,9 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use roam_image::script::Script;
@@ -17,7 +18,7 @@ use roam_net::stock::{Place, Stock};
 use roam_os::procfs::Stat;
 use roam_os::tracee::{Bell, Frozen, Tracee};
 use roam_protocol::Pid;
-use roam_protocol::image::{Image, Template};
+use roam_protocol::image::{Image, Inheritance, Template};
 use roam_protocol::ranges::{self, Ranges};
 use tokio::sync::Mutex;
 
@@ -27,12 +28,37 @@ use crate::job::Job;
 const WORTHWHILE_BYTES: u64 = 1 << 20;
 /// The snapshot is made anew when the family has this part of its size in common besides.
 const STALE_DIVISOR: u64 = 8;
+const LINGER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Family {
     forks: Cell<u32>,
-    /// Locked while one is being made, so that siblings who leave together wait for the same.
-    latest: Mutex<Option<Rc<Snapshot>>>,
+    /// Locked while a snapshot is being made, so that siblings who leave together wait for the same.
+    estate: Mutex<Estate>,
+}
+
+#[derive(Default)]
+struct Estate {
+    latest: Option<Rc<Snapshot>>,
+    /// Those that have left with most of the latest snapshot, and when the last did.
+    heirs: u32,
+    inherited: Option<Instant>,
+    /// A parent that prepares fresh data for each child gains nothing. After each snapshot that had only one heir,
+    /// four times as many leave without a new one.
+    misses: u32,
+    passed_over: u32,
+}
+
+impl Estate {
+    fn may_renew(&mut self) -> bool {
+        let misses = if self.heirs == 1 { self.misses + 1 } else { 0 };
+        self.passed_over += 1;
+        if self.passed_over < 4u32.saturating_pow(misses) {
+            return false;
+        }
+        *self = Self { misses, ..Self::default() };
+        true
+    }
 }
 
 pub struct Snapshot {
@@ -48,9 +74,10 @@ impl Family {
         self.clone()
     }
 
-    /// Takes out of `pages` what a host can get from a snapshot, and returns that snapshot. `leader` is parked.
+    /// Takes out of `pages` what a host can get from a snapshot, and returns that snapshot, to be kept
+    /// until the move is over. `leader` is parked.
     pub async fn share(
-        &self,
+        self: &Rc<Self>,
         job: &Job,
         leader: &Tracee,
         image: &mut Image,
@@ -61,23 +88,42 @@ impl Family {
         if self.forks.get() < 2 || ranges::bytes(&candidates) < WORTHWHILE_BYTES {
             return Ok(None);
         }
-        let mut latest = self.latest.lock().await;
+        let mut estate = self.estate.lock().await;
         let inherit = |snapshot: &Rc<Snapshot>| {
             family::inheritance(leader, &candidates, &snapshot.process.0, &snapshot.template).ok()
         };
-        let mut inheritance = latest.as_ref().and_then(inherit);
+        let mut inheritance = estate.latest.as_ref().and_then(inherit);
         let inherited = inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
         let besides = family::shared_pages(leader, &ranges::subtract(&candidates, inherited))?;
         if ranges::bytes(&besides) >= WORTHWHILE_BYTES.max(ranges::bytes(inherited) / STALE_DIVISOR)
             && !job.has_subreaper.get()
+            && estate.may_renew()
         {
             let common = family::shared_pages(leader, &candidates)?;
-            inheritance = inherit(latest.insert(Rc::new(Snapshot::take(job, leader, image, common).await?)));
+            let snapshot = estate.latest.insert(Rc::new(Snapshot::take(job, leader, image, common).await?));
+            tokio::task::spawn_local(retire(Rc::downgrade(self), Rc::downgrade(snapshot)));
+            inheritance = inherit(snapshot);
         }
-        Ok(inheritance.and_then(|inheritance| {
+        // For less, its host would fetch and keep more than it is spared.
+        let is_worthwhile =
+            |inheritance: &Inheritance| 2 * ranges::bytes(&inheritance.ranges) >= inheritance.template.contents.len;
+        Ok(inheritance.filter(is_worthwhile).and_then(|inheritance| {
             family::bequeath(image, pages, inheritance);
-            latest.clone()
+            (estate.heirs, estate.inherited) = (estate.heirs.saturating_add(1), Some(Instant::now()));
+            estate.latest.clone()
         }))
+    }
+}
+
+/// Lets a snapshot go once nobody has left with it for a while, since the family may long have freed those pages.
+async fn retire(family: Weak<Family>, snapshot: Weak<Snapshot>) {
+    loop {
+        tokio::time::sleep(LINGER / 4).await;
+        let (Some(family), Some(snapshot)) = (family.upgrade(), snapshot.upgrade()) else { return };
+        let mut estate = family.estate.lock().await;
+        if estate.inherited.is_none_or(|inherited| inherited.elapsed() > LINGER) {
+            estate.latest.take_if(|latest| Rc::ptr_eq(latest, &snapshot));
+        }
     }
 }
 

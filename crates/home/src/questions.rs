@@ -38,7 +38,11 @@ async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
             Answer::Processes(job.processes.borrow().values().map(row).collect())
         }
         Question::Why(pid) => Answer::Why(why(job, &*job.record(pid)?)),
-        Question::Move(pid, destination) => Answer::Moved(move_now(job, &*job.record(pid)?, destination).await),
+        Question::Move(pid, destination) => {
+            let asked = std::time::Instant::now();
+            let moved = move_now(job, &*job.record(pid)?, destination).await;
+            Answer::Moved(moved.map(|row| MoveRow { total_ms: asked.elapsed().as_secs_f64() * 1e3, ..row }))
+        }
     })
 }
 

@@ -107,6 +107,9 @@ fn make_room(folder: &Path, bytes: u64) -> anyhow::Result<()> {
     let mut files: Vec<_> = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(describe).collect();
     files.sort_unstable();
     let mut total = bytes + files.iter().map(|(_, len, _)| len).sum::<u64>();
+    // A draft that was written to lately belongs to a fetch that is under way.
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs() as i64);
+    files.retain(|(written_s, _, path)| path.extension().is_none() || now_s - written_s > 600);
     for (_, len, path) in files {
         if total <= LIMIT_BYTES && fits()? {
             break;

@@ -1,6 +1,6 @@
 //! Gets files and templates: from the host that home names, and from home itself if that fails.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -22,13 +22,15 @@ const GONE: &str = "the link to home is gone";
 pub struct Supply {
     runner: Rc<Runner>,
     outbox: Outbox<ToHome>,
+    /// Until one has given a wrong copy.
+    trusts_relays: Cell<bool>,
     /// `None` once the link is gone.
     fetches: RefCell<Option<HashMap<FileId, mpsc::Sender<Delivery>>>>,
 }
 
 impl Supply {
     pub fn new(runner: Rc<Runner>, outbox: Outbox<ToHome>) -> Self {
-        Self { runner, outbox, fetches: RefCell::new(Some(HashMap::new())) }
+        Self { runner, outbox, trusts_relays: Cell::new(true), fetches: RefCell::new(Some(HashMap::new())) }
     }
 
     /// Other hosts may be fed from the stock meanwhile, and again once it is offered. One caller at a time for each ID.
@@ -65,7 +67,7 @@ impl Supply {
     }
 
     async fn fetch(&self, stock: &Arc<Stock>, mut deliveries: mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
-        if is_relayed(stock) {
+        if is_relayed(stock) && self.trusts_relays.get() {
             self.tell(stock, Holding::Wants);
             let source = loop {
                 if let Delivery::Source(source) = deliveries.recv().await.context(GONE)? {
@@ -79,6 +81,7 @@ impl Supply {
             }
         }
         let mut asked = stock.filled();
+        let was_relayed = asked > 0;
         while stock.filled() < stock.id.len {
             while asked < stock.id.len.min(stock.filled() + WINDOW * FILE_PIECE_BYTES) {
                 for _ in 0..roam_faults::treason::helpings() {
@@ -90,6 +93,10 @@ impl Supply {
                 Delivery::Piece { offset, bytes } => stock.append(offset, &bytes.map_err(|reason| anyhow!(reason))?)?,
                 Delivery::Source(_) => bail!("home named a source twice"),
             }
+        }
+        if was_relayed && !stock.is_true() {
+            self.trusts_relays.set(false);
+            bail!("another host passed on a wrong copy");
         }
         ensure!(stock.is_true(), "it has changed at home since it was named");
         Ok(())

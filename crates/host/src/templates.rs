@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use roam_abi::cpu::PAGE;
 use roam_image::family;
 use roam_image::script::Script;
 use roam_net::stock::{Place, Stock};
 use roam_os::tracee::{Bell, Frozen, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::image::{self, FileId};
+use roam_protocol::ranges::{self, Ranges};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
@@ -21,7 +23,7 @@ use crate::sandbox::Caller;
 use crate::session::Session;
 use crate::supply::Supply;
 
-/// How long a template that has no body waits for the next.
+/// How long a template that shares little with any body waits for the next.
 const LINGER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -45,7 +47,7 @@ impl Templates {
 
     pub fn sweep(&self, supply: &Supply) {
         self.discard(supply, |template| {
-            if Rc::strong_count(template) > 1 {
+            if template.used.get().elapsed() > LINGER && (Rc::strong_count(template) > 1 || template.is_shared()) {
                 template.used.set(Instant::now());
             }
             template.used.get().elapsed() > LINGER || template.tracee().has_final_status()
@@ -93,8 +95,19 @@ impl Template {
         &self.process.0
     }
 
+    /// Whether bodies share half its pages, by a sample. If not, it mostly takes memory that nobody has reserved.
+    fn is_shared(&self) -> bool {
+        const SAMPLES: u64 = 64;
+        let pages = self.description.ranges.iter().flat_map(|range| range.clone().step_by(PAGE as usize));
+        let stride = (self.stock.id.len / PAGE / SAMPLES).max(1) as usize;
+        let sample: Ranges = pages.step_by(stride).map(|page| page..page + PAGE).collect();
+        family::shared_pages(self.tracee(), &sample)
+            .is_ok_and(|shared| 2 * ranges::bytes(&shared) >= ranges::bytes(&sample))
+    }
+
     /// A parked body that has all the template's pages.
     pub async fn hatch(&self, session: &Session, pid: Pid, bell: &Bell) -> anyhow::Result<Rc<Caller>> {
+        self.used.set(Instant::now());
         let (_turn, flags) = (self.turn.lock().await, libc::CLONE_FILES | libc::CLONE_PARENT);
         session.sandbox.bear(self.tracee(), [flags as u64, 0, 0, 0, 0], pid, bell).await
     }

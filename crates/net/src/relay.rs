@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use roam_protocol::link::FILE_PIECE_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -14,6 +14,8 @@ use crate::stock::Stock;
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 /// Short, since giving a feeder up costs only some of home's link.
 const SILENCE: Duration = Duration::from_secs(3);
+/// A feeder may be alive but cut off from its own source, and a process is frozen meanwhile.
+const FAMINE: Duration = Duration::from_secs(6);
 
 /// Gives up when `gentle` is set: the node's owner needs it, and home can do the feeding.
 pub(crate) async fn feed(mut to: Stream, stock: &Stock, mut offset: u64, gentle: &AtomicBool) -> io::Result<()> {
@@ -33,7 +35,7 @@ pub(crate) async fn feed(mut to: Stream, stock: &Stock, mut offset: u64, gentle:
 }
 
 pub async fn draw(mut from: impl AsyncReadExt + Unpin, stock: &Stock) -> io::Result<()> {
-    let mut piece = Vec::new();
+    let (mut piece, mut fed) = (Vec::new(), Instant::now());
     while stock.filled() < stock.id.len {
         let receive = async {
             let len = u64::from(from.read_u32_le().await?);
@@ -41,7 +43,12 @@ pub async fn draw(mut from: impl AsyncReadExt + Unpin, stock: &Stock) -> io::Res
             from.read_exact(&mut piece).await
         };
         tokio::time::timeout(SILENCE, receive).await??;
-        stock.append(stock.filled(), &piece)?;
+        if !piece.is_empty() {
+            stock.append(stock.filled(), &piece)?;
+            fed = Instant::now();
+        } else if fed.elapsed() > FAMINE {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
     }
     Ok(())
 }

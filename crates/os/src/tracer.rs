@@ -91,7 +91,11 @@ impl Tracer {
         // SAFETY: `raw` is valid for the one word that is written.
         if unsafe { libc::waitpid(tid, &mut raw, libc::WNOHANG | libc::__WALL) } == tid {
             let (tracee, status) = (self.tracee(tid), decode(raw, cpu_ns));
-            if matches!(status, Status::Ended { .. }) && tracee.is_claimed() {
+            if status == Status::Exiting && !tracee.is_claimed() {
+                // Killed with its parent, which will never report it; and its process cannot end before it has.
+                let _ = tracee.resume(0);
+                return true;
+            } else if matches!(status, Status::Ended { .. }) && tracee.is_claimed() {
                 self.forget(tid);
             }
             tracee.push(status);

@@ -104,3 +104,47 @@ fn a_parent_that_is_held_sees_a_lost_child_in_time() {
         held.iter().all(|row| job.stdout().contains(&format!("{} saw 30\n", row["pid"])))
     });
 }
+
+#[test]
+fn a_pipeline_ends_on_a_home_that_another_program_has_nearly_filled() {
+    let lab = Lab::builder(1).memory("1G").automatic().up();
+    let home = lab.node(0);
+    home.install(&program("hold_memory"));
+    let other = home.spawn("exec ./hold_memory 790");
+    other.ready();
+    let job = home.run("", "bash -c 'seq 1000000 | tr 1 2 | cut -c1-3 | wc -l'");
+    assert_eq!(job.wait().ok(), "1000000");
+    other.assert_intact();
+}
+
+#[test]
+fn a_signal_that_ends_a_hold_wakes_every_thread() {
+    const THREADED: &str = "
+import os, signal, threading, time
+def work():
+    while not os.path.exists('go'):
+        time.sleep(0.05)
+    while not os.path.exists('stop'):
+        sum(range(1_000_000))
+signal.signal(signal.SIGUSR1, lambda *_: None)
+for _ in range(10):
+    if os.fork() == 0:
+        thread = threading.Thread(target=work)
+        thread.start()
+        os.write(1, b'ready 0\\n')
+        work()
+        thread.join()
+        os._exit(0)
+for _ in range(10):
+    os.wait()
+";
+    let lab = Lab::builder(1).automatic().up();
+    let home = lab.node(0);
+    home.write("threaded.py", THREADED);
+    let job = home.run("", "/usr/bin/python3 threaded.py");
+    (0..10).for_each(|_| _ = job.ready());
+    home.write("go", "");
+    let held = roam_tests::wait_for("a hold", PATIENCE, || home.ps().into_iter().find(|row| row["state"] == "held"));
+    home.shell(&format!("touch stop; kill -USR1 {}", held["pid"])).ok();
+    job.wait().ok();
+}

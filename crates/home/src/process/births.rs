@@ -16,7 +16,6 @@ use roam_protocol::listing::EventKind;
 use roam_protocol::usage::Usage;
 
 use super::{Process, Thread};
-use crate::family::Family;
 use crate::job::Job;
 use crate::privileges;
 use crate::record::{Mail, Stay};
@@ -98,7 +97,7 @@ impl Process {
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.bell), child));
         (process.pinned, process.views, process.faulting) = (self.pinned.clone(), self.views.clone(), self.faulting);
-        (process.family, process.snapshot) = (self.family.as_ref().map(Family::fork), self.snapshot.clone());
+        process.family = self.family.fork();
         Ok(Some(process))
     }
 
@@ -183,7 +182,7 @@ impl Process {
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.pinned, self.recall) = (None, None, None);
         self.sharing = Default::default();
-        (self.family, self.snapshot) = (Some(Rc::default()), None);
+        self.family = Rc::default();
         self.record.facts.borrow_mut().why = None;
         (self.record.facts.borrow_mut().summoned, self.views) = Default::default();
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));

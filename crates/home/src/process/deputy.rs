@@ -107,8 +107,8 @@ impl Process {
             script.run(&self.thread(tid)?.tracee).await?;
         }
         let mut pages = memory::own_pages(&leader, &regions)?;
-        if let Some(family) = &self.family {
-            let shared = family.share(&self.job, &leader, &mut image, &mut pages).await;
+        if !self.travels_whole {
+            let shared = self.family.share(&self.job, &leader, &mut image, &mut pages).await;
             self.snapshot =
                 shared.inspect_err(|error| tracing::debug!(pid = %self.pid, "no snapshot: {error:#}")).unwrap_or(None);
         }

@@ -63,10 +63,11 @@ struct Process {
     recall: Option<Recall>,
     doom: Option<Doom>,
     placing: Placing,
-    /// `None` if a move with an inheritance has failed, so that the next is made without.
-    family: Option<Rc<Family>>,
-    /// Kept for the hosts that it may go on to.
+    family: Rc<Family>,
+    /// The one that the move under way inherits from.
     snapshot: Option<Rc<Snapshot>>,
+    /// A move with an inheritance has failed, so the next is made without.
+    travels_whole: bool,
     sharing: Sharing,
     views: Views,
     faulting: Option<Faulting>,
@@ -137,7 +138,8 @@ impl Process {
             pinned: None,
             recall: None,
             doom: None,
-            family: Some(Rc::default()),
+            family: Rc::default(),
+            travels_whole: false,
             snapshot: None,
             sharing: Sharing::default(),
             views: Views::default(),

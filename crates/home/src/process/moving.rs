@@ -216,7 +216,7 @@ impl Process {
         let bytes = match self.custody.next() {
             Some(_) => {
                 let copied = self.copy_to_host(&image, pages, reservation).await;
-                self.family.take_if(|_| copied.is_err() && image.inheritance.is_some());
+                (self.snapshot, self.travels_whole) = (None, copied.is_err() && image.inheritance.is_some());
                 copied?
             }
             None => self.copy_home(epoch, &image).await?,
@@ -233,7 +233,7 @@ impl Process {
 
     async fn freeze(&mut self, epoch: Epoch) -> anyhow::Result<Image> {
         self.threads.values_mut().filter_map(|thread| thread.desk.as_mut()).for_each(|desk| desk.turnstile.withdraw());
-        let whole = self.custody.next().is_none() || self.family.is_none();
+        let whole = self.custody.next().is_none() || self.travels_whole;
         self.order(Order::Freeze { epoch, whole });
         let Step::Frozen(image) = self.step(epoch).await? else { bail!("its host answered out of turn") };
         roam_image::memory::check(&image)?;

@@ -9,6 +9,7 @@ use roam_stub::code;
 
 use super::{Process, accounting};
 use crate::owed::{Entry, Owed};
+use crate::record::Mail;
 
 impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
@@ -61,6 +62,8 @@ impl Process {
         }
         if is_held && Fields::of(tid.0, "status")?.number("SigCgt", 16) & roam_abi::cpu::signal_bit(signal) != 0 {
             self.placing.wake();
+            // Its other threads are resting too.
+            self.record.post(Mail::Holding);
         }
         self.proceed(tid, signal)
     }

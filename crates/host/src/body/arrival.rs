@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use roam_faults::point;
 use roam_image::script::Script;
@@ -42,10 +42,10 @@ pub fn build(berth: Berth, image: Image, limits: Limits, source: NodeId) {
             image.threads.iter().for_each(|thread| session.templates.give_up_pid(&session.supply, thread.tid));
             let files = gather_files(&session, &image);
             let Some(inheritance) = &image.inheritance else {
-                return Ok((session.sandbox.hatch(image.pid, &berth.bell).await?, files, None));
+                return Ok((session.sandbox.hatch(image.pid, &berth.bell).await?, files, Weak::new()));
             };
             let template = session.templates.get(&session, &inheritance.template).await?;
-            Ok((template.hatch(&session, image.pid, &berth.bell).await?, files, Some(template)))
+            Ok((template.hatch(&session, image.pid, &berth.bell).await?, files, Rc::downgrade(&template)))
         };
         let (leader, files, template) = match leader.await {
             Ok((caller, files, template)) => (Thread::new(caller, image.pid, image.threads[0].usage), files, template),

@@ -35,7 +35,7 @@ impl Body {
         }
         let step = match self.capture().await {
             Ok((mut image, mut pages)) => {
-                if let Some(template) = self.template.as_ref().filter(|_| !whole) {
+                if let Some(template) = self.template.upgrade().filter(|_| !whole) {
                     let (leader, candidates) = (self.threads[&self.pid].tracee(), family::candidates(&image, &pages));
                     // If the template has died, all the pages travel.
                     if let Ok(inheritance) =

@@ -19,7 +19,7 @@ mod views;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use anyhow::{Context, bail};
 use roam_faults::{Bug, point};
@@ -50,7 +50,7 @@ struct Body {
     threads: BTreeMap<Pid, Thread>,
     vdso: Vdso,
     /// What it, or its parent, was forked from.
-    template: Option<Rc<Template>>,
+    template: Weak<Template>,
     regions: Index,
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
@@ -135,7 +135,7 @@ impl Body {
             pid,
             threads,
             vdso,
-            template: None,
+            template: Weak::new(),
             regions,
             watched: Vec::new(),
             phase: Phase::Arriving,

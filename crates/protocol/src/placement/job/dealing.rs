@@ -17,6 +17,7 @@ const LINGER: Duration = Duration::from_secs(3);
 const CROWD_PATIENCE: Duration = Duration::from_millis(500);
 /// After a stall of this length, newborns are expected to be like most of their siblings, not like the largest.
 const MODEST_AFTER: Duration = Duration::from_secs(10);
+const DEADLOCKED_AFTER: Duration = Duration::from_secs(3);
 /// The longest lists of hosts in a [`Need`].
 const HOST_LIMIT: usize = 32;
 
@@ -130,7 +131,10 @@ impl Policy {
         places.sort_by(|(_, one), (_, other)| one.total_cmp(other));
         let next = &self.processes[&queue[index].birth];
         let home_is_next = places.first().is_none_or(|(place, _)| *place == Destination::Home) || next.pinned;
-        if (home_is_next || affordable_for > CROWD_PATIENCE) && self.fits_at_home(next, self.spare_home_bytes()) {
+        // A job that can only be waiting for this process may use the margin too, as it would without roam.
+        let is_deadlocked = self.stall.is_likely() && self.stall.length(now) > DEADLOCKED_AFTER;
+        let spare_bytes = if is_deadlocked { self.last_home_bytes() } else { self.spare_home_bytes() };
+        if (home_is_next || affordable_for > CROWD_PATIENCE) && self.fits_at_home(next, spare_bytes) {
             self.stall.spend(cost_bytes);
             let waiting = queue.remove(index);
             self.start(now, waiting, None, links);

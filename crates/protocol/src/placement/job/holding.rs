@@ -97,13 +97,21 @@ impl Policy {
 
     /// The memory at home that is free, less the margin and what its workers there will yet take.
     pub(super) fn spare_home_bytes(&self) -> u64 {
+        self.unclaimed_home_bytes().saturating_sub(self.home_margin_bytes())
+    }
+
+    /// The same with only an eighth of the margin.
+    pub(super) fn last_home_bytes(&self) -> u64 {
+        self.unclaimed_home_bytes().saturating_sub(self.home_margin_bytes() / 8)
+    }
+
+    fn unclaimed_home_bytes(&self) -> u64 {
         let claimed = self.processes.values().map(|process| match &process.state {
             State::Running if process.is_home() && process.worker => process.growth_bytes(&self.kinds),
             State::Moving { to: Destination::Home, .. } => process.expected_bytes(&self.kinds),
             _ => 0,
         });
-        let free = self.room.available_bytes.saturating_sub(self.home_margin_bytes());
-        claimed.fold(free, u64::saturating_sub)
+        claimed.fold(self.room.available_bytes, u64::saturating_sub)
     }
 
     pub(super) fn fits_at_home(&self, process: &Process, spare_bytes: u64) -> bool {
