@@ -10,7 +10,8 @@ use crate::{machine, median};
 const REPEATS: usize = 5;
 const SPEED_SECONDS: f64 = 5.0;
 
-/// Each run under roam follows a native run on the node that does the computing. Starting and leaving are counted.
+/// Each run under roam follows a native run on the node that does the computing. Starting and leaving are counted,
+/// and their cost is also given alone, from a process with no work to do.
 pub fn speed() -> Result<()> {
     println!("speed: one CPU-bound process of {SPEED_SECONDS} s and 1 MB; lab; median of {REPEATS} pairs of runs");
     let lab = Lab::with_nodes(2);
@@ -19,12 +20,14 @@ pub fn speed() -> Result<()> {
     let command = format!("./sweep_point 1 0 {steps} 1 >>results");
 
     for (place, node, launcher) in [("at home", 0, "roam run"), ("away", 1, "roam run --on n1")] {
-        let mut ratios = Vec::new();
+        let (mut ratios, mut empty) = (Vec::new(), Vec::new());
         for _ in 0..REPEATS {
             let native = seconds_for(lab.node(node), &command)?;
             ratios.push(native / seconds_for(lab.node(0), &format!("{launcher} {command}"))?);
+            empty.push(1000.0 * seconds_for(lab.node(0), &format!("{launcher} ./sweep_point 1 0 0 1 >/dev/null"))?);
         }
-        println!("  {place:8} {:.3} of native speed", median(ratios));
+        let (ratio, empty) = (median(ratios.clone()), median(empty));
+        println!("  {place:8} {ratio:.3} of native speed, from {ratios:.3?}; {empty:.0} ms with no work to do");
     }
     let results = lab.node(0).read("results");
     let last = results.lines().rev().take(3 * REPEATS).collect::<Vec<_>>();

@@ -88,7 +88,9 @@ impl Cluster<'_> {
         let travel = home.last_travel();
         let away = 100.0 * travel.cpu_seconds_away / travel.cpu_seconds;
         let (moves, calls) = (travel.moves, travel.calls_forwarded);
-        Ok((turnaround, format!("{moves} moves, {calls} calls forwarded, {away:.0}% of CPU time away")))
+        let busy = 100.0 * travel.cpu_seconds / (turnaround * self.cores() as f64);
+        let spread = format!("{away:.0}% of CPU time away, cores {busy:.0}% busy with the job");
+        Ok((turnaround, format!("{moves} moves, {calls} calls forwarded, {spread}")))
     }
 }
 
