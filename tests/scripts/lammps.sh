@@ -16,8 +16,8 @@ pair_coeff 1 1 1.0 1.0
 fix motion all nve
 thermo_style custom step atoms temp pe press
 thermo_modify format float %.17g
-thermo 250
-run 1500
+thermo 500
+run 6000
 compute_modify thermo_temp dynamic/dof yes
 fix reservoir all gcmc 10 100 100 1 29494 2.0 -1.25 0.5
 run 500
