@@ -24,6 +24,7 @@ The first six were suspected from reading, and each was seen to fail before it w
 | The greeting of a link that home had given up came late, and destroyed its successor with every body | links are numbered | `races::a_late_greeting…` |
 | Eight busy processes of the host's owner killed all eight guests | see `leases.md` | `races::an_owner_who_starves…` |
 | A parent was frozen for a move to a dead host, and saw its child's loss too late. The promise checker found this | give the move up after 2 s of silence | `races::a_move_to_a_silent_host…` |
+| A loss that crossed an exec ended by SIGKILL, because dealing SIGPWR needed the stub. The matrix found this in one run of two | deal it without | `races::a_loss_that_crosses_an_exec…` |
 
 ## The clock, after home's has stood still
 A host's readings follow the highest line under home's clock. A suspended home's monotonic clock stops, so that line ran

@@ -100,3 +100,26 @@ fn a_move_to_a_silent_host_does_not_keep_a_parent_from_seeing_a_loss() {
     let limit = seconds(10).saturating_sub(start.elapsed());
     wait_until("the parent to see the loss", limit, || parent.stdout().contains("status 158"));
 }
+
+#[test]
+fn a_loss_that_crosses_an_exec_still_ends_by_sigpwr() {
+    let lab = Lab::builder(2).faulty().up();
+    let home = lab.node(0);
+    home.install(&program("witness"));
+    let job = home.run("", "env --ignore-signal=PWR witness");
+    let pid = job.ready();
+    home.move_to(pid, "n1");
+    let (asked, doomed) = (Hold::arm(home, "exec-asked", pid), Hold::arm(home, "doomed", pid));
+    job.send("e");
+    asked.wait();
+    lab.node(1).crash();
+    // By then the news of the loss waits behind the call.
+    sleep(seconds(10));
+    asked.release();
+    doomed.wait();
+    // An exec that has stopped the other thread cannot be taken back.
+    let states = format!("cat /proc/{pid}/task/*/status");
+    wait_until("the exec to begin", PATIENCE, || home.shell(&states).stdout.contains("tracing stop"));
+    doomed.release();
+    assert_eq!(job.wait().signal(), Some(SIGPWR));
+}

@@ -4,14 +4,15 @@ use std::io;
 use std::time::Duration;
 
 use roam_abi::cpu::signal_bit;
-use roam_image::script::Script;
+use roam_faults::point;
+use roam_image::script::{self, Script};
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
 use roam_protocol::listing::EventKind;
 use tokio::time::Instant;
 
-use super::Process;
+use super::{Process, deputy};
 use crate::record::Mail;
 
 /// How long the parent of a dead process waits for its body's last account of CPU time.
@@ -51,6 +52,7 @@ impl Process {
     }
 
     pub(super) async fn end_by_signal(&mut self, Doom(victim, signal): Doom) -> anyhow::Result<()> {
+        point("doomed", self.pid).await;
         // One stopped thread is enough, so one that is stuck in the kernel only delays this.
         let _ = self.halt().await;
         let mut groups: Vec<_> = self.threads.values().map(|thread| thread.group).collect();
@@ -71,10 +73,18 @@ impl Process {
 
     async fn strike(&self, group: Pid, signal: i32) -> io::Result<()> {
         let thread = self.threads.values().find(|thread| thread.group == group && thread.parked);
-        let (tracee, mut script) = (&thread.ok_or(io::ErrorKind::TimedOut)?.tracee, Script::default());
-        let default_action = script.room(4);
-        script.call(libc::SYS_rt_sigaction, &[signal as u64, default_action, 0, 8]);
-        script.run(tracee).await?;
+        let tracee = &thread.ok_or(io::ErrorKind::TimedOut)?.tracee;
+        if self.deputy.is_some() {
+            let mut script = Script::default();
+            let default_action = script.room(4);
+            script.call(libc::SYS_rt_sigaction, &[signal as u64, default_action, 0, 8]);
+            script.run(tracee).await?;
+        } else {
+            // An exec that crossed the doom has taken the stub away. The new program will never need its stack.
+            let (site, stack) = (deputy::call_site(tracee).map_err(io::Error::other)?, tracee.registers()?.rsp);
+            tracee.write_words(stack, &[0; 4])?;
+            script::call_at(tracee, site, libc::SYS_rt_sigaction, [signal as u64, stack, 0, 8, 0, 0]).await?;
+        }
         tracee.set_mask(!signal_bit(signal))?;
         tracee.signal(signal)?;
         let mut passed = 0;
