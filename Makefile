@@ -40,6 +40,7 @@ check-planted-bugs: packages tools build faulty
 
 check-saturation: packages build
 	target/release/roam-check run saturation --nodes $$(($$(nproc) < 3 ? 3 : $$(nproc))) --seconds 600
+	target/release/roam-check run crowding --nodes $$(($$(nproc) < 3 ? 3 : $$(nproc))) --seconds 600
 
 fuzz: packages
 	scripts/fuzz $(JOBS) $(SECONDS) $(ONLY)

@@ -57,7 +57,7 @@ struct Conductor<'a> {
 pub fn conduct(options: &Options, folder: &Path) {
     let nodes = usize::from(options.nodes);
     let mut lab = match options.scenario {
-        Scenario::Saturation => Lab::builder(nodes).link(SATURATED_LINK),
+        Scenario::Saturation | Scenario::Crowding => Lab::builder(nodes).link(SATURATED_LINK),
         _ => Lab::builder(nodes).cpus(options.cpus),
     };
     if options.is_automatic() {
@@ -74,7 +74,7 @@ pub fn conduct(options: &Options, folder: &Path) {
         *conductor.place(node) = Some(conductor.arrive(node));
     }
     match options.scenario {
-        Scenario::Saturation => conductor.saturate(),
+        Scenario::Saturation | Scenario::Crowding => conductor.saturate(),
         _ => conductor.play(),
     }
     conductor.finish();
@@ -143,7 +143,9 @@ impl Conductor<'_> {
     /// Plays, with a hog on every node.
     fn saturate(&self) {
         let nodes: Vec<_> = self.lab.nodes().collect();
-        let hog = |index: usize| nodes[index].command(&["hog", &nodes[(index + 1) % nodes.len()].address()]).spawn();
+        let mode = if self.options.scenario == Scenario::Saturation { "spin" } else { "rest" };
+        let hog =
+            |index: usize| nodes[index].command(&["hog", &nodes[(index + 1) % nodes.len()].address(), mode]).spawn();
         let (start, hogs) = (now(), (0..nodes.len()).map(hog).collect::<Vec<_>>());
         self.play();
         for (node, hog) in nodes.iter().zip(hogs) {

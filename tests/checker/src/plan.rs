@@ -21,8 +21,10 @@ pub enum Scenario {
     HomeCrash,
     /// Daemons are killed, over and over
     DaemonRestarts,
-    /// No faults, but every core and link is full
+    /// No faults, but every link is flooded and every core is taken by its owner
     Saturation,
+    /// The same, with every core taken by guests
+    Crowding,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -99,7 +101,7 @@ impl Options {
                 add("--shuffle 300", self.workers, 8, "steady");
                 continue;
             }
-            if self.scenario == Scenario::Saturation && home == 0 {
+            if self.scenario == Scenario::Crowding && home == 0 {
                 (0..nodes).for_each(|node| add(&format!("--on n{node}"), 2, 32, "steady"));
             }
             // Many of this one's moves cross a call.
@@ -134,7 +136,7 @@ impl Options {
                     .map(|turn| Planned { at: turn as f64 / 1.4, lasts: 0.3, fault: Fault::Pause(turn % nodes) })
                     .collect()
             }
-            Scenario::Saturation => Vec::new(),
+            Scenario::Saturation | Scenario::Crowding => Vec::new(),
         }
     }
 
@@ -181,9 +183,9 @@ impl Options {
             (Fault::Crash { node: host(rng), wipe: false }, lasting(0.0, 1.0)),
             (Fault::Crash { node: host(rng), wipe: true }, lasting(0.0, 12.0)),
             (Fault::Pause(host(rng)), lasting(0.2, 2.5)),
-            (Fault::Pause(host(rng)), lasting(4.0, 9.0)),
+            (Fault::Pause(host(rng)), lasting(4.0, 11.0)),
             (Fault::Pause(host(rng)), lasting(11.0, 14.0)),
-            (partition(rng, one_way), if rng.bool() { lasting(0.5, 9.0) } else { lasting(11.0, 14.0) }),
+            (partition(rng, one_way), if rng.bool() { lasting(0.5, 11.0) } else { lasting(11.0, 14.0) }),
             (Fault::Kill(rng.usize(..nodes), Part::Daemon), 0.0),
             (Fault::Kill(rng.usize(..homes), Part::Daemon), 0.0),
             (Fault::Kill(rng.usize(..nodes), Part::Runner), 0.0),

@@ -152,7 +152,11 @@ fn outlives_its_host(history: &History, process: &Process) -> Option<String> {
             // Otherwise it had just left by an exec, and waited elsewhere without a card.
             let went_on_here = body.advances().any(|advance| advance.to > blow.mending)
                 || others().all(|other| other.gone < blow.mending);
-            was_alone && went_on_here && body.advances().any(|advance| advance.to < blow.begun)
+            let later = body.sightings.iter().filter(|(scan, _)| scan.from > blow.mended);
+            let mut returned = later.map(|(_, card)| card.slots[0].returned);
+            // One reply may have been under way all along.
+            let wrote_again = returned.next().is_some_and(|first| returned.any(|step| step > first + 1));
+            (wrote_again || was_alone && went_on_here) && body.advances().any(|advance| advance.to < blow.begun)
         };
         let body = process.bodies().filter(|body| strikes(history, process, body, blow)).find(sat_it_out)?;
         Some(format!("was neither lost nor reachable on n{} during {}", body.boot.node, history.describe(blow)))

@@ -61,6 +61,9 @@ fn a_cut_that_home_mostly_slept_through_does_not_start_the_10_s() {
 fn a_process_that_sits_out_a_long_cut_is_caught() {
     Sample::new().strike(cut(0, 1), 20.6, 25.0).breaks(&[]);
     Sample::new().strike(cut(0, 1), 20.6, 35.0).breaks(&[LossSeenInTime]);
+    let mut with_half_a_move = Sample::new().strike(cut(0, 1), 20.6, 35.0);
+    with_half_a_move.compute(2, 31, 25..26);
+    with_half_a_move.breaks(&[LossSeenInTime]);
 }
 
 #[test]
