@@ -40,11 +40,12 @@ Three things differ from `python3 -m test`, in the native run too:
 - `ThreadedVSOCKSocketStreamTest` is left out. It talks to the hypervisor from any network namespace, and hung natively.
 - `LOOPBACK_TIMEOUT` is 60 s. With 5 s, `testSendmsgDontWait` and `testSendmsgTimeout` failed once under `--shuffle`: the
   server gave up while the client was still filling a TCP buffer, 512 bytes a call.
-- `Barrier.test_thousand` is in `make check-stress`, not in the figures above. Under `--shuffle` it had not ended after five
-  minutes on the loaded machine: each of a thousand meetings waits for whichever of five processes is frozen.
+- `Barrier.test_thousand` is in `make check-stress`, not in the figures above. Its two cases pass in both modes, but
+  their time varies too much: under `--shuffle`, 29 s once, and over five minutes another time. Each of a thousand meetings
+  waits for whichever of five processes is frozen.
 
 `WithManagerTestPool.test_async_timeout` (which allows 1 s) and `WithManagerTestBarrier.test_reset` each failed once while
-`--shuffle` still starved processes, and not in the two runs since.
+`--shuffle` still starved processes, and not in the three runs since.
 
 ## Debian's programs (`tests/suite/debian_programs.rs`)
 The output is the native one in both modes. The share is the whole job's, and so counts deputies and start-up against us.
