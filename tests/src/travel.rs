@@ -49,8 +49,10 @@ impl Node<'_> {
         let job = wait_for("the job's end", PATIENCE, || self.jobs().pop().filter(|job| job["running"] == false));
         let mut reasons_for_home: Vec<String> = (self.events().iter())
             .filter(|event| event["job"] == job["job"])
-            .filter_map(|event| event["reason"].as_str().filter(|reason| reason.starts_with("it ")).map(String::from))
-            .filter(|reason| !PASSING_STATES.iter().any(|state| reason.contains(state)))
+            .filter_map(|event| Some((event["kind"] == "refused", event["reason"].as_str()?)))
+            .filter(|(refused, reason)| !refused || !PASSING_STATES.iter().any(|state| reason.contains(state)))
+            .filter(|(_, reason)| reason.starts_with("it "))
+            .map(|(_, reason)| reason.to_owned())
             .collect();
         reasons_for_home.dedup();
         let count = |field: &str| job[field].as_u64().expect("a count");

@@ -29,6 +29,5 @@ fn leave_the_native_transcript_away() {
 
 #[test]
 fn leave_the_native_transcript_when_moved_at_every_call() {
-    // One move in four goes home, where calls are quick.
-    assert!(compare_transcripts("--shuffle 0", 100, 10) > 0.03);
+    assert!(compare_transcripts("--shuffle 0", 100, 4) > 0.9);
 }

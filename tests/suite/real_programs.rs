@@ -13,8 +13,7 @@ fn gives_native_results(name: &str) {
         let outcome = home.run(options, name).wait_at_most(seconds(300));
         assert_eq!((outcome.ok(), &outcome.stderr), (native.ok(), &native.stderr), "under {options}");
         let travel = home.last_travel();
-        // As they start, awk, cmp and diff look for their stack in /proc/self/maps.
-        travel.assert_was_away(&["/maps"]);
+        travel.assert_was_away(&[]);
         match options {
             "--on n1" => assert!(travel.cpu_seconds_away > travel.cpu_seconds / 2.0, "{travel:?}"),
             _ => assert!(travel.moves >= 5, "{travel:?}"),

@@ -80,7 +80,8 @@ fn a_body_has_no_files_processes_network_or_privileges_of_its_host() {
     for descriptor in entries("fd") {
         let (path, target) = (descriptor.path(), fs::read_link(descriptor.path()).expect("a descriptor's target"));
         let (link, file) = (fs::symlink_metadata(&path).expect("a link"), fs::metadata(&path).expect("a file"));
-        let is_mapped_file = target.to_string_lossy().contains("/roam/") && file.is_file() && link.mode() & 0o200 == 0;
+        let is_mapped_file =
+            target.to_string_lossy().contains("cache/roam/") && file.is_file() && link.mode() & 0o200 == 0;
         assert!(is_mapped_file || is_private_line(file.ino()), "it holds {target:?}");
     }
 

@@ -12,16 +12,18 @@ fn passes_everywhere(name: &str, reasons_for_home: &[&str]) {
     let native = home.exec(&[&path]).ok();
     assert!(native.ends_with("passed"), "{native}");
 
-    // The shortest program makes some ten calls that only home can answer while it loads.
-    for (options, least_moves) in [("--on n1", 1), ("--shuffle 0", 4)] {
+    let [on, at_every_call, _] = ["--on n1", "--shuffle 0", "--shuffle 10"].map(|options| {
         assert_eq!(home.run(options, &path).wait().ok(), native, "under {options}");
         let travel = home.last_travel();
         travel.assert_was_away(reasons_for_home);
-        assert!(travel.moves >= least_moves, "under {options}: {travel:?}");
-    }
-    // This moves the longer programs between their calls as well. The shorter ones may end before their first move.
-    assert_eq!(home.run("--shuffle 10", &path).wait().ok(), native, "under --shuffle 10");
-    home.last_travel().assert_went_home_only_for(reasons_for_home);
+        travel
+    });
+    // The busier programs call for as long as something lasts, and get less far when they are moved all the time.
+    let least = (on.calls_forwarded / 3).min(100);
+    assert!(
+        at_every_call.calls_forwarded >= least && at_every_call.moves >= least / 2,
+        "{at_every_call:?}, but {on:?}"
+    );
 }
 
 /// A module for each folder and a test for each program. Brackets hold the reasons for which it may go home.
@@ -61,7 +63,7 @@ programs! {
         time_stamp_counter, vsyscall, wall_timers;
     processes: executing, forking, identity, orphans, other_processes ["process_vm_", "by another process"],
         proc_reading ["copying /proc"], proc_self,
-        rare_calls ["unknown system call", "lock", "io_"], resource_limits, small_state ["prctl", "personality"],
+        rare_calls ["unknown system call", "called mlock", "called munlock", "io_"], resource_limits, small_state ["prctl", "personality"],
         spawning, static_binary, vforking, waiting;
     threads: blocked_threads, condition_variables, mutexes, robust_and_inheriting_locks, thread_churn,
         thread_fates ["first thread"], thread_signals, thread_state;

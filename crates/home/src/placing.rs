@@ -135,6 +135,11 @@ impl Placing {
         }
         self.arrived = Instant::now();
         self.plan();
+        // Or it would make hundreds of calls natively before its next seat came.
+        if self.shuffles_at_calls() && self.record.host().is_none() && !forced {
+            self.due = Some(Instant::now());
+            self.hold();
+        }
     }
 
     /// The move that has just ended kept it from running for this long.

@@ -13,7 +13,7 @@ use roam_image::{process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::{self, Region};
 use roam_os::procfs::{self, Fields};
-use roam_os::tracee::Tracee;
+use roam_os::tracee::{Status, Tracee};
 use roam_os::tracer;
 use roam_protocol::Pid;
 use roam_protocol::image::{Backing, Image, Limits, Mapping, Trait, Vdso, Wait};
@@ -54,7 +54,7 @@ impl Process {
         for tid in self.tids() {
             let tracee = self.thread(tid)?.tracee.clone();
             thread::abort_sequence(&tracee, tracee.rseq()?)?;
-            step_out_of(&tracee, &vdso.range).await?;
+            step_out_of(&tracee, &vdso).await?;
         }
         let segment = self.job.post.segment_id().context("making mailboxes")?;
         script::call_at(&leader, site, libc::SYS_shmat, [segment as u64, CODE, SHM_EXEC, 0, 0, 0]).await?;
@@ -298,9 +298,10 @@ async fn start_serving(thread: &Tracee, desk: &Desk, mut script: Script) -> io::
 }
 
 /// Lets a thread finish the vDSO function that it is in, which it could not do on a host.
-async fn step_out_of(thread: &Tracee, vdso: &Range<u64>) -> anyhow::Result<()> {
+async fn step_out_of(thread: &Tracee, Vdso { range: vdso, code, entries }: &Vdso) -> anyhow::Result<()> {
     const BUSY: &str = "it is reading the clock";
-    if !vdso.contains(&thread.registers()?.rip) {
+    let rip = thread.registers()?.rip;
+    if !vdso.contains(&rip) || entries.iter().any(|entry| code + entry == rip) {
         return Ok(());
     }
     // A step ends in a SIGTRAP, and the kernel resets that signal's action if it is blocked or ignored.
@@ -311,12 +312,16 @@ async fn step_out_of(thread: &Tracee, vdso: &Range<u64>) -> anyhow::Result<()> {
     for steps in 0.. {
         thread.step(std::mem::take(&mut passed))?;
         match thread.stop().await? {
-            roam_os::tracee::Status::Signal(libc::SIGTRAP)
-                if steps > MOST_STEPS || !vdso.contains(&thread.registers()?.rip) =>
-            {
+            Status::Signal(libc::SIGTRAP) if steps > MOST_STEPS || !vdso.contains(&thread.registers()?.rip) => {
                 break;
             }
-            roam_os::tracee::Status::Signal(signal) if signal != libc::SIGTRAP => passed = signal,
+            // It asks for CPU time, and the answer would go uncorrected here.
+            Status::Seccomp => {
+                let registers = thread.registers()?;
+                thread.set_registers(registers.before_call(registers.orig_rax))?;
+                break;
+            }
+            Status::Signal(signal) if signal != libc::SIGTRAP => passed = signal,
             _ => {}
         }
     }
