@@ -30,6 +30,20 @@ fn a_crashed_node_is_down_until_it_restarts_even_if_it_was_the_first() {
 }
 
 #[test]
+fn a_node_that_boots_with_its_clock_set_back_is_up_and_heard() {
+    let lab = Lab::with_nodes(3);
+    // The lab has one wall clock, so the earlier life is given the numbers of the year 2100 instead.
+    lab.node(1).shell("printf '%20d\\n' 4102444800000 > /var/lib/roam/generation").ok();
+    restart_daemon(lab.node(1));
+    lab.nodes().for_each(|viewer| wait_for_view(viewer, &["up"; 3]));
+    lab.node(1).crash();
+    [0, 2].into_iter().for_each(|viewer| wait_for_view(lab.node(viewer), &["up", "down", "up"]));
+    lab.node(1).restart_wiped();
+    lab.node(1).exec(&["roam", "drain"]).ok();
+    lab.nodes().for_each(|viewer| wait_for_view(viewer, &["up", "draining", "up"]));
+}
+
+#[test]
 fn the_sides_of_a_partition_find_each_other_when_it_heals() {
     let lab = Lab::with_nodes(5);
     lab.partition(&[0, 1], &[2, 3, 4]);

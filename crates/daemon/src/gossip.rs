@@ -38,7 +38,16 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(200);
 pub enum Datagram {
     Swim(Vec<u8>),
     Hints(Hints),
-    Allowance { host: NodeId, key: JobKey, allowance: Allowance },
+    Allowance {
+        host: NodeId,
+        key: JobKey,
+        allowance: Allowance,
+    },
+    /// The sender knows of an earlier life of this node that had higher numbers: the node's clock has gone back.
+    Outranked {
+        generation: u64,
+        version: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -204,6 +213,10 @@ impl Daemon {
             Some(Datagram::Allowance { host, key, allowance }) => {
                 self.advise(key, Advice::Allowance(host, allowance));
             }
+            Some(Datagram::Outranked { generation, version }) => {
+                self.gossip.members.borrow_mut().outrank(generation);
+                self.placing.placer.borrow_mut().outrank(version);
+            }
             None => tracing::debug!("a datagram was malformed"),
         }
     }
@@ -215,6 +228,11 @@ impl Daemon {
             members.change_address(to);
         }
         members.meet([from.clone()], true);
+        let generation = members.get(&from.node).map_or(0, |known| known.member.generation);
+        let version = self.placing.placer.borrow().board.get(&from.node).map_or(0, |report| report.version);
+        if generation > from.generation || reports.first().is_some_and(|own| version > own.version) {
+            self.gossip.send(self.now(), from.address, &Datagram::Outranked { generation, version });
+        }
         let knows_less = members.count_up() < known_to_sender as usize;
         drop(members);
         self.settle_members();

@@ -28,7 +28,7 @@ impl Member {
     }
 
     fn successor(&self) -> Member {
-        Member { generation: unix_millis().max(self.generation + 1), ..self.clone() }
+        Member { generation: unix_millis().max(self.generation.saturating_add(1)), ..self.clone() }
     }
 }
 
@@ -131,6 +131,14 @@ impl Members {
 
     pub fn change_address(&mut self, address: SocketAddr) {
         note(self.foca.change_identity(Member { address, ..self.own().successor() }, &mut self.runtime));
+    }
+
+    /// Takes a generation above this one, unless it has it already.
+    pub fn outrank(&mut self, generation: u64) {
+        if generation > self.own().generation {
+            let own = Member { generation: generation.saturating_add(1), ..self.own().clone() };
+            note(self.foca.change_identity(own, &mut self.runtime));
+        }
     }
 
     pub fn leave(&mut self) {

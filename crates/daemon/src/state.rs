@@ -27,7 +27,7 @@ impl State {
         self.jobs.advance(1).context("numbering the job")
     }
 
-    /// A number above that of every earlier daemon of this node, even if the clock went back or the state was wiped.
+    /// A number above that of every earlier daemon of this node, if its clock or its state has held. If not, gossip tells it.
     pub fn next_generation(&self) -> Result<u64> {
         Counter::open(&self.folder.join("generation"))?.advance(unix_millis()).context("recording the generation")
     }

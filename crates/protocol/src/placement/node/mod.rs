@@ -129,6 +129,13 @@ impl Placer {
         std::mem::take(&mut self.steps)
     }
 
+    /// Others hold a report of an earlier daemon of this node with this version, and would ignore any below it.
+    pub fn outrank(&mut self, version: u64) {
+        if version > self.report.version {
+            self.report.version = version.saturating_add(1);
+        }
+    }
+
     /// The node as it is now.
     pub fn report(&mut self, now: Duration) -> &Report {
         let mut report = describe(&self.ledger, self.report.node.clone(), self.report.version, self.home.demands());
@@ -141,7 +148,7 @@ impl Placer {
             if report.demands != self.report.demands {
                 self.rivals_told.clear();
             }
-            report.version += 1;
+            report.version = report.version.saturating_add(1);
             self.board.hear(now, report.clone());
             (self.report, self.reported) = (report, now);
         }
