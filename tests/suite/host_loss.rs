@@ -54,6 +54,20 @@ fn ends_every_guest_with_sigpwr(fault: impl FnOnce(&Lab), repair: impl FnOnce(&L
     bystander.assert_intact();
 }
 
+/// The paused host's kernel delivers what its runner had sent during the cut, which is no sign of life.
+#[test]
+fn parent_sees_sigpwr_when_a_cut_heals_after_the_host_was_paused() {
+    let lab = Lab::with_nodes(2);
+    let (job, _) = lab.node(0).start_program("--on n1", "spin");
+    lab.partition(&[0], &[1]);
+    sleep(seconds(1));
+    let paused = Instant::now();
+    lab.node(1).pause();
+    sleep(seconds(4));
+    lab.heal();
+    assert_eq!(job.wait_at_most(PROMISED.saturating_sub(paused.elapsed())).signal(), Some(SIGPWR));
+}
+
 #[test]
 fn parent_sees_sigpwr_when_the_host_crashes() {
     ends_every_guest_with_sigpwr(|lab| lab.node(1).crash(), |lab| lab.node(1).restart());

@@ -14,7 +14,7 @@ use roam_os::clock::monotonic_ns;
 use roam_protocol::cpu::Class;
 use roam_protocol::handoff;
 use roam_protocol::image::FileId;
-use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, Vigil};
+use roam_protocol::lease::{Echo, LOST_AFTER_NS, RENEWAL_NS, Vigil};
 use roam_protocol::link::{Delivery, Holding, News, Order, Purpose, Step, ToHome, ToHost};
 use roam_protocol::local::Grant;
 use roam_protocol::relay::Relay;
@@ -101,7 +101,13 @@ impl Host {
         let (state, vigil) = (watch::Sender::new(State::Dialling), RefCell::new(Vigil::new(monotonic_ns())));
         let (is_weaker, outbox, tenants, lookers, looks) = Default::default();
         let host = Rc::new(Self { peer, is_weaker, outbox, state, vigil, tenants, lookers, looks });
-        let link = Link { job: job.clone(), host: host.clone(), fetches: RefCell::default(), fetched: Notify::new() };
+        let link = Link {
+            echo: RefCell::new(Echo::new(monotonic_ns())),
+            job: job.clone(),
+            host: host.clone(),
+            fetches: RefCell::default(),
+            fetched: Notify::new(),
+        };
         tokio::task::spawn_local(async move {
             let error = tokio::select! {
                 Err(error) = link.converse() => error,
@@ -146,6 +152,7 @@ impl Drop for Tenancy {
 
 /// The task behind a `Host`.
 struct Link {
+    echo: RefCell<Echo>,
     job: Rc<Job>,
     host: Rc<Host>,
     /// The pieces that the host has asked for.
@@ -191,6 +198,7 @@ impl Link {
         }
         let mut used_ns = monotonic_ns();
         self.host.vigil.replace(Vigil::new(used_ns));
+        self.echo.replace(Echo::new(used_ns));
         loop {
             tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
             let now_ns = monotonic_ns();
@@ -199,7 +207,8 @@ impl Link {
                 used_ns = now_ns;
             }
             let backlog = self.host.tenants.borrow().values().map(|record| record.inbox.borrow().len()).max();
-            if self.host.vigil.borrow_mut().is_lost(now_ns) && !Bug::NeverLost.is_planted() {
+            let is_lost = self.host.vigil.borrow_mut().is_lost(now_ns) | self.echo.borrow_mut().is_lost(now_ns);
+            if is_lost && !Bug::NeverLost.is_planted() {
                 return anyhow!("{node} has been silent for {:?}", Duration::from_nanos(LOST_AFTER_NS));
             } else if (self.host.outbox.len() + self.fetches.borrow().len()).max(backlog.unwrap_or(0)) > BACKLOG_LIMIT {
                 return anyhow!("{node} flooded its link");
@@ -272,7 +281,11 @@ impl Recipient for Link {
     fn message(&self, message: ToHome) {
         let (outbox, tenants) = (&self.host.outbox, self.host.tenants.borrow());
         match message {
-            ToHome::Renew { asked_ns } => outbox.send_urgently(ToHost::Renewed { asked_ns }),
+            ToHome::Renew { asked_ns, token } => {
+                let mut echo = self.echo.borrow_mut();
+                let asked_ns = echo.hear(token).then_some(asked_ns);
+                outbox.send_urgently(ToHost::Renewed { asked_ns, token: echo.token() })
+            }
             ToHome::Fetch { file, offset } => {
                 self.fetches.borrow_mut().push_back((file, offset));
                 self.fetched.notify_one();

@@ -26,6 +26,7 @@ const WORTHWHILE: Duration = Duration::from_millis(100);
 const BLOCKED: Duration = Duration::from_millis(1);
 /// Under `--shuffle`, one move in this many goes home, so that every kind of move is made.
 const SHUFFLE_ROUND: u64 = 4;
+const MOST_SPARED_CALLS: u32 = 16;
 /// Under `--shuffle`, a process stays this many times as long as its move froze it, or a large one would hardly run.
 const STAY_PER_FREEZE: u32 = 2;
 
@@ -46,6 +47,10 @@ pub struct Placing {
     /// Grows while attempts to be away keep coming to nothing.
     patience: Duration,
     job_stopped: bool,
+    /// For `--shuffle 0`: see `signalled`.
+    was_signalled: bool,
+    signalled_stays: u32,
+    spared_calls: u32,
 }
 
 impl Placing {
@@ -60,6 +65,9 @@ impl Placing {
             arrived,
             patience: Duration::ZERO,
             job_stopped: false,
+            was_signalled: false,
+            signalled_stays: 0,
+            spared_calls: 0,
         }
     }
 
@@ -170,13 +178,27 @@ impl Placing {
 
     /// `resumed`: an earlier move interrupted this call.
     pub fn call_begun(&mut self, resumed: bool) {
-        if self.shuffles_at_calls() && !resumed {
+        if self.shuffles_at_calls() && !resumed && self.spared_calls == 0 {
             self.due = Some(Instant::now() + BLOCKED);
         }
     }
 
+    /// A handler is about to run away. If that happens in every stay, a timer is faster than the moves, and the program
+    /// would only ever run handlers. So each further such stay is left alone for more calls.
+    pub fn signalled(&mut self) {
+        if !std::mem::replace(&mut self.was_signalled, true) {
+            self.spared_calls = self.signalled_stays;
+            self.signalled_stays = (2 * self.signalled_stays).clamp(1, MOST_SPARED_CALLS);
+        }
+    }
+
     pub fn call_answered(&mut self) {
-        if self.shuffles_at_calls() {
+        if self.spared_calls > 0 {
+            self.spared_calls -= 1;
+        } else if self.shuffles_at_calls() {
+            if !std::mem::take(&mut self.was_signalled) {
+                self.signalled_stays = 0;
+            }
             self.due = Some(Instant::now());
             self.hold();
         }

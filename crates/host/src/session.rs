@@ -41,6 +41,8 @@ pub struct Session {
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
     pub backlog: Backlog,
     lease: Cell<Lease>,
+    /// From the latest renewal, to be echoed.
+    token: Cell<u64>,
     lapsed: Cell<bool>,
     replaced: Notify,
 }
@@ -97,6 +99,7 @@ impl Session {
             slots: RefCell::default(),
             backlog: Backlog::default(),
             lease: Cell::new(Lease::new(lease_now_ns())),
+            token: Cell::new(0),
             lapsed: Cell::new(false),
             replaced: Notify::new(),
         }))
@@ -150,7 +153,7 @@ impl Session {
             for epoch in roam_faults::treason::usurped_epochs() {
                 self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
             }
-            self.outbox.send_urgently(ToHome::Renew { asked_ns });
+            self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get() });
             let reports: Vec<_> = self.slots.borrow().values().filter_map(|slot| slot.report()).collect();
             if !reports.is_empty() && !self.is_lapsed() {
                 self.outbox.send(ToHome::Reports(reports));
@@ -187,7 +190,9 @@ impl Recipient for Inbox {
     fn message(&self, message: ToHost) {
         let session = &self.0;
         match message {
-            ToHost::Renewed { asked_ns } => {
+            ToHost::Renewed { asked_ns, token } => {
+                session.token.set(token);
+                let Some(asked_ns) = asked_ns else { return };
                 session.clock.rein_in(asked_ns);
                 let mut lease = session.lease.get();
                 lease.renewed(asked_ns.min(lease_now_ns()));

@@ -14,7 +14,7 @@ use roam_os::namespaces::{self, Namespace};
 use rustix::process::{self, Gid, Pid, Signal, Uid, WaitOptions, getpgrp, getpid};
 use rustix::stdio::{stderr, stdin, stdout};
 use rustix::termios::{tcgetpgrp, tcsetpgrp};
-use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
+use rustix::thread::{CapabilitySet, set_thread_gid, set_thread_groups, set_thread_uid};
 
 use crate::lab::Node;
 use crate::{files, network};
@@ -96,6 +96,8 @@ fn log_in(seat: Seat, in_front: bool, cgroups: Vec<File>, user: Option<u32>) -> 
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     cgroups.into_iter().try_for_each(|mut file| file.write_all(b"0")).context("joining the node's cgroups")?;
     std::env::set_current_dir("/home")?;
+    // No namespace covers the wall clock, so a program that set it, as stress-ng does, would set the machine's.
+    rustix::thread::remove_capability_from_bounding_set(CapabilitySet::SYS_TIME).context("giving up the clock")?;
     if let Some(uid) = user {
         let gid = Gid::from_raw(group_of(uid).unwrap_or(uid));
         let changed = set_thread_groups(&[gid]).and(set_thread_gid(gid)).and(set_thread_uid(Uid::from_raw(uid)));

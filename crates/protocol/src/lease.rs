@@ -69,9 +69,63 @@ impl Vigil {
     }
 }
 
+/// The keeper's second test. Bytes that arrive prove nothing of *when* their runner was alive: a cut that heals lets out
+/// what a host, paused since, had sent long before. So each renewal carries a token, which the next request echoes.
+#[derive(Clone, Copy, Debug)]
+pub struct Echo {
+    /// For how long home has been awake. This is the token.
+    awake_ns: u64,
+    looked_ns: u64,
+    echoed_ns: u64,
+}
+
+impl Echo {
+    /// A little later than `LOST_AFTER_NS`, since a token is a round trip and a renewal old when it comes back.
+    const LOST_AFTER_NS: u64 = 8 * SECOND_NS;
+    /// A lease that is granted on an echo this old still lapses before the host is lost.
+    const FRESH_NS: u64 = 3 * SECOND_NS / 2;
+
+    pub fn new(now_ns: u64) -> Self {
+        Self { awake_ns: 0, looked_ns: now_ns, echoed_ns: 0 }
+    }
+
+    pub fn token(&self) -> u64 {
+        self.awake_ns
+    }
+
+    /// Says whether the request that echoed this token may be granted.
+    pub fn hear(&mut self, token: u64) -> bool {
+        self.echoed_ns = self.echoed_ns.max(token.min(self.awake_ns));
+        self.awake_ns - self.echoed_ns <= Self::FRESH_NS
+    }
+
+    /// To be asked with `Vigil::is_lost`.
+    pub fn is_lost(&mut self, now_ns: u64) -> bool {
+        self.awake_ns += now_ns.saturating_sub(self.looked_ns).min(SECOND_NS);
+        self.looked_ns = now_ns;
+        self.awake_ns - self.echoed_ns >= Self::LOST_AFTER_NS
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_that_was_held_up_neither_delays_the_loss_nor_gets_a_lease_that_outlasts_it() {
+        for arrives_ns in (0..7 * SECOND_NS).step_by(RENEWAL_NS as usize) {
+            let (mut echo, mut lease) = (Echo::new(0), Lease::new(0));
+            let is_lost = |now_ns: &u64| {
+                if *now_ns == arrives_ns && echo.hear(0) {
+                    lease.renewed(arrives_ns);
+                }
+                echo.is_lost(*now_ns)
+            };
+            let lost_ns = (0..).step_by(RENEWAL_NS as usize).find(is_lost).unwrap();
+            assert_eq!(lost_ns, Echo::LOST_AFTER_NS);
+            assert!(!lease.holds(lost_ns - SECOND_NS));
+        }
+    }
 
     #[test]
     fn the_lease_lapses_before_the_host_is_lost_even_just_after_a_pause_at_home() {

@@ -31,14 +31,18 @@ pub enum Purpose {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToHost {
-    Renewed { asked_ns: u64 },
+    /// With no time, it only brings a fresh token: see `lease::Echo`.
+    Renewed {
+        asked_ns: Option<u64>,
+        token: u64,
+    },
     Order(Epoch, Order),
     Delivery(FileId, Delivery),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToHome {
-    Renew { asked_ns: u64 },
+    Renew { asked_ns: u64, token: u64 },
     News(Epoch, News),
     Reports(Vec<(Epoch, Report)>),
     Fetch { file: FileId, offset: u64 },

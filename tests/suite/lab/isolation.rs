@@ -118,3 +118,11 @@ fn init_reaps_orphans_and_restarts_only_the_daemon() {
     node.exec(&["kill", &orphan]).ok();
     wait_until("the orphan to be reaped", PATIENCE, || node.shell(&format!("test -e /proc/{orphan}")).code != 0);
 }
+
+#[test]
+fn root_on_a_node_may_not_set_the_machines_clock() {
+    const SYS_TIME: u64 = 1 << 25;
+    let lab = Lab::with_nodes(1);
+    let held = lab.node(0).shell("awk '/^CapPrm/ { print $2 }' /proc/self/status").ok();
+    assert_eq!(u64::from_str_radix(&held, 16).expect("capabilities") & SYS_TIME, 0);
+}

@@ -62,6 +62,7 @@ impl Process {
                 Some(Recall { reason: "it gets signals faster than its link carries them".to_owned(), errand: None });
         }
         self.thread(tid)?.parked = true;
+        self.placing.signalled();
         if self.record.facts.borrow().held_away {
             self.placing.wake();
             self.record.post(Mail::Holding);
