@@ -36,3 +36,8 @@ With four hosts and a 64 MB table, home sends under 90 MB (`tests/suite/families
 ## What went wrong
 Placement let a node send two large images at a time, so the chain would never have been longer than two. A fork that has
 not run now counts as having no bytes of its own.
+
+A cold review then found three more. Each process kept its snapshot for life, so a parent that made fresh data for each child left
+625 MB in six snapshots at home, and twice its children's memory on the host. Now only a family's latest is kept, for 30 s after its
+last use; snapshots that serve one child become rarer; and a host drops a template that its bodies hardly share. And a feeder that was
+cut off from home alone went on sending signs of life, which froze a process between two healthy nodes for the whole cut.

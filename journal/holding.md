@@ -43,3 +43,9 @@ beginning after 45 s or three times its longest process, and may take only half 
 In the lab, on an overloaded machine, with 0.1 s of work each: 10 to 11 s through a pipe, 18 to 28 s polling every 20 ms, 27 to 41 s without a pause.
 The last row of the table is the price of not being able to tell waiting from work. Its other side is that a job of long processes does crowd its hosts slowly, and so makes a
 few moves in a cluster that is balanced.
+
+## Found later, from outside
+- A sleeping worker counted as working, and nothing else could start inside home's memory margin. So `seq | tr | cut | wc` hung on a
+  home that another program had filled to 77%. A job that has been stalled for 3 s may now use most of the margin.
+- A handled signal ended the hold of the thread that took it, and left the others resting for ever.
+- A held parent saw a lost child late. It now runs for 3 s when one is lost.

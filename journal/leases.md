@@ -56,3 +56,10 @@ host's word that it is frozen. The lease makes a process that its parent has see
   lease. Home does not hear them.
 - Kernels before 6.15 cannot cap the back-off. There, after a long suspension of home, a host may stay silent for more than
   7 s, and be lost. This was not tried.
+
+## Old bytes are no sign of life
+The keeper first counted silence from when bytes *arrived*. The checker then saw a loss reported 10.8 s after a pause: the host
+had been cut off just before, and when the cut healed its kernel delivered what the runner had sent long ago. Counting from the
+last proven moment alone is unsafe, since a late request would then be granted a lease that outlasts the verdict. So each renewal
+carries a token that the next request echoes; a host is also lost 8 s after its newest token, and only a request with a token under
+1.5 s old is granted. The simulator and the model do not cover this second test; a unit test and a lab test do.

@@ -37,3 +37,7 @@ Any member can thus forge another's hints; replays and revoked nodes are dealt w
 make a job's guests leave a host, or stop until they get a core again. Nothing is granted by datagram.
 
 TLS uses rustls with `ring`, which rustls now marks as deprecated because it has no post-quantum key exchange. `aws-lc-rs` was not tried.
+
+## A clock that goes back
+Generations came from the wall clock and a file. On separate machines, a node that booted with its clock set back stayed down for all
+the others, who preferred its dead, higher generation. A node that hears from such a one now tells it, and it jumps above.

@@ -26,6 +26,7 @@ const WORTHWHILE: Duration = Duration::from_millis(100);
 const BLOCKED: Duration = Duration::from_millis(1);
 /// Under `--shuffle`, one move in this many goes home, so that every kind of move is made.
 const SHUFFLE_ROUND: u64 = 4;
+const ACCESSES_PER_MOVE: u32 = 3;
 const MOST_SPARED_CALLS: u32 = 16;
 /// Under `--shuffle`, a process stays this many times as long as its move froze it, or a large one would hardly run.
 const STAY_PER_FREEZE: u32 = 2;
@@ -50,6 +51,7 @@ pub struct Placing {
     /// For `--shuffle 0`: see `signalled`.
     was_signalled: bool,
     signalled_stays: u32,
+    accesses: u32,
     spared_calls: u32,
 }
 
@@ -67,6 +69,7 @@ impl Placing {
             job_stopped: false,
             was_signalled: false,
             signalled_stays: 0,
+            accesses: 0,
             spared_calls: 0,
         }
     }
@@ -190,6 +193,13 @@ impl Placing {
             self.spared_calls = self.signalled_stays;
             self.signalled_stays = (2 * self.signalled_stays).clamp(1, MOST_SPARED_CALLS);
         }
+    }
+
+    /// A move takes a thread back to the start of a clock function, so one that stores its reading in shared memory would
+    /// never finish if each access were followed by a move.
+    pub fn accesses_shared_memory(&mut self) {
+        self.accesses = (self.accesses + 1) % ACCESSES_PER_MOVE;
+        self.spared_calls = self.spared_calls.max(u32::from(self.accesses != 0));
     }
 
     pub fn call_answered(&mut self) {

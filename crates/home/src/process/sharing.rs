@@ -25,6 +25,7 @@ impl Process {
             // The thread has gone on to other things.
             desk.remainder = None;
         }
+        self.placing.accesses_shared_memory();
         let request = match self.sharing.affords(access, self.computed_away_ns()) {
             true => Request::Packet(Packet::of_access(access, call.tid)),
             false => Request::CannotShare(sharing::HEAVY.to_owned()),
