@@ -95,7 +95,9 @@ impl Process {
         tracee.set_registers(self.job.spec.node.shown.execute(tracee.registers()?))?;
         self.thread(tid)?.parked = true;
         if let Some(faulting) = self.faulting.filter(|_| self.threads[&tid].group == self.pid) {
-            faulting.undo_force(&tracee, self.threads.len() == 1).await?;
+            // A thread that has been joined may not have been reported dead yet.
+            let is_alone = self.threads.iter().all(|(other, thread)| *other == tid || thread.tracee.is_dying());
+            faulting.undo_force(&tracee, is_alone).await?;
         }
         self.release(tid).await
     }
