@@ -4,8 +4,9 @@
 int main(void) {
     handle(SIGUSR1, count_signal, 0);
     // Timed, so that moves by the clock fall between a call and its signal wherever the process is.
+    // Counted as well, so that a slow machine tests no less.
     long end = now(CLOCK_MONOTONIC) + SECOND;
-    for (int sent = 0; now(CLOCK_MONOTONIC) < end; sent += 2) {
+    for (int sent = 0; sent < 50 || now(CLOCK_MONOTONIC) < end; sent += 2) {
         OK(kill(getpid(), SIGUSR1));
         EQ(handled, sent + 1);
         change_mask(SIG_BLOCK, SIGUSR1);
