@@ -6,6 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
 use roam_abi::cpu::{Registers, SignalInfo};
 use tokio::sync::Notify;
@@ -16,6 +17,8 @@ const GET_SIGNAL_MASK: u32 = 0x420a;
 const SET_SIGNAL_MASK: u32 = 0x420b;
 /// Larger than any CPU's XSAVE area.
 const XSAVE_LIMIT: usize = 16 << 10;
+/// How often a thread that is slow to stop is checked for having died without a word.
+const ZOMBIE_LOOK: Duration = Duration::from_secs(1);
 
 /// Wakes the task that looks after a process.
 pub type Bell = Rc<Notify>;
@@ -145,6 +148,10 @@ impl Tracee {
         self.has_final_status() || crate::procfs::Stat::of_thread(self.tid()).map_or(true, is_doomed)
     }
 
+    fn is_zombie(&self) -> bool {
+        crate::procfs::Stat::of_thread(self.tid()).is_ok_and(|stat| stat.state == 'Z')
+    }
+
     pub fn take_status(&self) -> Option<Status> {
         self.0.statuses.borrow_mut().pop_front()
     }
@@ -166,7 +173,11 @@ impl Tracee {
                 return Ok(status);
             }
             let bell = self.0.bell.borrow().clone().ok_or_else(gone)?;
-            bell.notified().await;
+            // A request that crosses a SIGKILL can let a leader out of its `Exiting` stop unseen. Its end is then
+            // reported only after that of the other threads, which wait in that stop for our caller.
+            if tokio::time::timeout(ZOMBIE_LOOK, bell.notified()).await.is_err() && self.is_zombie() {
+                return Err(gone());
+            }
         }
     }
 

@@ -163,4 +163,21 @@ mod tests {
         assert_eq!(leader.signal_process(0).unwrap_err().raw_os_error(), Some(libc::ESRCH));
         shell.wait().unwrap();
     }
+
+    #[tokio::test]
+    async fn nobody_waits_for_the_stop_of_a_leader_that_has_died_before_its_threads() {
+        let program = "import ctypes, threading; threading.Thread(target=threading.Event().wait).start(); \
+            print(flush=True); input(); ctypes.CDLL(None).syscall(60, 0)";
+        let mut python = Command::new("python3");
+        python.args(["-c", program]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut python = python.spawn().unwrap();
+        BufReader::new(python.stdout.take().unwrap()).lines().next();
+        let leader = Tracer::new().unwrap().seize(python.id() as i32, &Bell::default()).unwrap();
+
+        python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        let stopped = tokio::time::timeout(std::time::Duration::from_secs(120), leader.stop()).await;
+        python.kill().unwrap();
+        python.wait().unwrap();
+        assert_eq!(stopped.expect("an end to the wait").unwrap_err().raw_os_error(), Some(libc::ESRCH));
+    }
 }
