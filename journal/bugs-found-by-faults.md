@@ -25,6 +25,8 @@ The first six were suspected from reading, and each was seen to fail before it w
 | Eight busy processes of the host's owner killed all eight guests | see `leases.md` | `races::an_owner_who_starves…` |
 | A parent was frozen for a move to a dead host, and saw its child's loss too late. The promise checker found this | give the move up after 2 s of silence | `races::a_move_to_a_silent_host…` |
 | A loss that crossed an exec ended by SIGKILL, because dealing SIGPWR needed the stub. The matrix found this in one run of two | deal it without | `races::a_loss_that_crosses_an_exec…` |
+| A threaded process was killed as it moved home, and was never seen to end. The checker's `crowding` run found this, once in 1,334 processes. The leader was a zombie and the other threads stood in their exit stops, so a request must have crossed the SIGKILL and let the leader out of its own. That cause is read from the remains; the race was not reproduced | a wait for a stop gives up on a zombie | `tracer::tests::nobody_waits_…` |
+| A wait on a shared futex gave EFAULT, in one run of 55 of `shared_futexes`. It was frozen before the runner had taken its notice, passed for an interrupted wait, and went on in the host's kernel. Stops, and 16 threads that waited all the time, did not reproduce it; a wait just after a fork did within a second | look at a wait again before resuming it | `shared_memory::a_wait_that_is_frozen_…` |
 
 ## The clock, after home's has stood still
 A host's readings follow the highest line under home's clock. A suspended home's monotonic clock stops, so that line ran

@@ -92,6 +92,18 @@ fn a_file_that_nobody_writes_is_read_away_at_full_speed_until_somebody_does() {
     }
 }
 
+/// Some of the freezes fall between the start of the call and the runner's first look at it.
+#[test]
+fn a_wait_that_is_frozen_as_it_begins_still_finds_the_shared_futex() {
+    let lab = Lab::builder(3).cpus(2).up();
+    let home = lab.node(0);
+    let (job, pid) = home.start_program("--shuffle 0", "try_futex");
+    wait_until("enough moves", PATIENCE, || !job.is_running() || home.jobs()[0]["moves"].as_u64() > Some(600));
+    home.shell(&format!("kill -USR1 {pid}"));
+    job.wait().ok();
+    home.last_travel().assert_was_away(&[]);
+}
+
 const WRITER: &str = r#"
 import ctypes, os, sys
 libc, file = ctypes.CDLL(None), os.open("table", os.O_RDWR)

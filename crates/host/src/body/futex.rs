@@ -80,9 +80,14 @@ impl Body {
 
     /// Points a parked thread at the stub. It counts as inside the call from now on.
     pub(super) fn enter_wait(&mut self, tid: Pid, mut wait: Wait) -> anyhow::Result<()> {
-        let (tracee, clock) = (self.tracee(tid)?, &self.session.clock);
+        let tracee = self.tracee(tid)?;
         let registers = tracee.registers()?;
         let mut args = registers.args();
+        // A call that was stopped before its notice was taken looks like an interrupted wait, but nobody has seen it yet.
+        if self.forward_futex(tid, args)? {
+            return Ok(());
+        }
+        let clock = &self.session.clock;
         let is_valid = |[seconds, ns]: &[u64; 2]| (*seconds as i64) >= 0 && *ns < NS_PER_S;
         // The kernel is left to refuse a timeout that is not valid.
         let timeout = (args[TIMEOUT] != 0).then(|| tracee.read_words(args[TIMEOUT]).ok().filter(is_valid)).flatten();
