@@ -173,6 +173,11 @@ impl Node<'_> {
     }
 
     #[track_caller]
+    pub fn daemon(&self) -> Process {
+        self.processes().into_iter().find(|process| process.command_line == "roam daemon").expect("a daemon")
+    }
+
+    #[track_caller]
     pub fn crash(&self) {
         self.fault(&["crash"]);
     }

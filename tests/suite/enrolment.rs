@@ -4,7 +4,7 @@ use roam_tests::{Lab, Node, PATIENCE, SIGPWR, seconds, wait_until};
 
 /// Takes away all that the lab gave a node to be a member. Its init goes on trying to start a daemon.
 fn forget_cluster(node: Node) {
-    let daemon = node.processes().into_iter().find(|process| process.command_line == "roam daemon").expect("a daemon");
+    let daemon = node.daemon();
     let forget = "cd /etc/roam && rm -rf *.pem *.key charter authority && sed -i /^peers/d roam.toml";
     node.shell(&format!("{forget} && kill -9 {}", daemon.pid)).ok();
     wait_until("its daemon to say what to do", PATIENCE, || node.log().contains("roam join"));

@@ -23,3 +23,4 @@ mod small_programs;
 mod split;
 mod stress_ng;
 mod terminal;
+mod upgrade;

@@ -1,18 +1,25 @@
 //! Asking this node's daemon. Plain blocking calls, since `roam run` may have no threads and must be quick.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use roam_net::frame;
-use roam_net::local::MESSAGE_LIMIT_BYTES;
+use roam_net::local::{self, MESSAGE_LIMIT_BYTES};
 use roam_protocol::local::{Hello, Reply, Request};
 
 /// A socket that nobody listens on was left by a daemon, which may be restarting.
 const RESTART_PATIENCE: Duration = Duration::from_secs(1);
 const HUNG_UP: &str = "the daemon stopped before it had answered; try again when it is back";
+
+/// Once a command has had a reply, it is too late to start it over.
+static HAS_BEEN_ANSWERED: AtomicBool = AtomicBool::new(false);
 
 pub struct Client(UnixStream);
 
@@ -32,21 +39,35 @@ impl Client {
                 }
             }
         };
-        socket.write_all(&frame::encode(&Hello::Command(request))?).map_err(|_| anyhow!(HUNG_UP))?;
+        socket.write_all(&local::opening(&Hello::Command(request))?).map_err(|_| anyhow!(HUNG_UP))?;
         Ok(Client(socket))
     }
 
     /// The next reply. The daemon's refusal is an error.
     pub fn reply(&mut self) -> Result<Reply> {
-        let body = self.read_frame().map_err(|_| anyhow!(HUNG_UP))?;
+        let mut program = None;
+        let body = self.read_frame(&mut program).map_err(|_| anyhow!(HUNG_UP))?;
+        if !HAS_BEEN_ANSWERED.swap(true, Ordering::Relaxed)
+            && let Some(program) = program
+            && rustix::net::sockopt::socket_peercred(&self.0)?.uid.is_root()
+        {
+            return Err(start_over_as(&program)).context("becoming the daemon's version of roam");
+        }
         let reply = frame::decode::<Result<Reply, String>>(&body);
-        reply.context("the daemon is of another version; restart it")?.map_err(anyhow::Error::msg)
+        reply.context("the daemon is of another version now; run the command again")?.map_err(anyhow::Error::msg)
     }
 
-    fn read_frame(&mut self) -> io::Result<Vec<u8>> {
+    fn read_frame(&mut self, descriptor: &mut Option<OwnedFd>) -> io::Result<Vec<u8>> {
         let mut header = [0; frame::HEADER_BYTES];
-        self.0.read_exact(&mut header)?;
+        let begun = local::receive(self.0.as_fd(), &mut header, descriptor)?;
+        self.0.read_exact(&mut header[begun..])?;
         let mut body = vec![0; frame::length(header, MESSAGE_LIMIT_BYTES)?];
         self.0.read_exact(&mut body).map(|()| body)
     }
+}
+
+/// An upgrade replaces the file before the daemon, which meanwhile lends its own program to commands.
+fn start_over_as(program: &OwnedFd) -> io::Error {
+    let (path, mut words) = (format!("/proc/self/fd/{}", program.as_raw_fd()), std::env::args_os());
+    roam_os::inherit::exec(Command::new(path).arg0(words.next().unwrap_or_default()).args(words))
 }

@@ -94,7 +94,8 @@ fn nodes(out: &mut impl Write, rows: Vec<NodeRow>) -> io::Result<()> {
     let headings = ["NAME", "ADDRESS", "STATE", ">SLOTS", ">LOAD", ">GUESTS", ">FREE MEMORY"];
     let cells = |row: NodeRow| {
         let (slots, load, guests) = (row.slots.to_string(), format!("{:.2}", row.load), row.guests.to_string());
-        [row.name.0, row.address.to_string(), word(&row.state), slots, load, guests, bytes(row.free_memory_bytes)]
+        let state = row.other_protocol.map_or_else(|| word(&row.state), |other| format!("other protocol ({other})"));
+        [row.name.0, row.address.to_string(), state, slots, load, guests, bytes(row.free_memory_bytes)]
     };
     table::print(out, headings, rows.into_iter().map(cells))
 }

@@ -11,12 +11,13 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
+use roam_net::version::Protocol;
 use roam_protocol::local::{Destination, Request};
 use roam_protocol::{NodeId, Pid};
 
 /// Runs ordinary programs on your own workstation while their processes spread over idle machines.
 #[derive(Parser)]
-#[command(name = "roam", version)]
+#[command(name = "roam", version = concat!(env!("CARGO_PKG_VERSION"), " protocol ", env!("ROAM_PROTOCOL")))]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -82,6 +83,8 @@ struct Format {
 }
 
 fn main() -> ExitCode {
+    // Kept as text, so that a test can make a program of another protocol by editing this one.
+    std::hint::black_box(env!("ROAM_PROTOCOL")).parse::<Protocol>().expect("eight digits").speak();
     let command = match Cli::try_parse() {
         Ok(cli) => cli.command,
         // Any other status of `roam run` could be taken for the command's own.

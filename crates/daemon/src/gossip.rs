@@ -201,6 +201,11 @@ impl Daemon {
             Opened::Answer(to, sealed) => self.gossip.send_sealed(to, &sealed),
             // A node that has met nobody does not know its own address.
             Opened::Outdated(peer) => drop(spawn_local(self.clone().fetch_charter(Peer { address: from, ..peer }))),
+            Opened::Foreign(peer, protocol) => {
+                if self.note_foreigner(Peer { address: from, ..peer }, protocol) {
+                    self.gossip.send_sealed(from, &self.gossip.seal.borrow().name_protocol(&own));
+                }
+            }
             Opened::Nothing => tracing::debug!(%from, "a datagram was not from this cluster, or not fresh"),
         }
     }

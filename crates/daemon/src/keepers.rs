@@ -34,6 +34,10 @@ struct Keeper {
 }
 
 impl Keepers {
+    pub fn is_empty(&self) -> bool {
+        self.connected.is_empty() && self.starting.is_empty()
+    }
+
     pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
     }

@@ -21,6 +21,7 @@ mod settings;
 mod spawn;
 mod state;
 mod trust;
+mod upgrade;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -29,6 +30,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 pub use enrolment::Enrolment;
 use roam_net::identity::Identity;
+use roam_net::version::Protocol;
 use roam_protocol::NodeId;
 use roam_protocol::local::NodeSpec;
 pub use settings::{DEFAULT_SOCKET, Settings};
@@ -49,6 +51,7 @@ struct Daemon {
     settings: Settings,
     identity: Identity,
     trust: trust::Trust,
+    versions: upgrade::Versions,
     started: Instant,
     state: state::State,
     gossip: gossip::Gossip,
@@ -69,9 +72,13 @@ impl Daemon {
     }
 }
 
-/// Serves until SIGTERM or SIGINT. `flags` take precedence over the settings file.
+/// Serves until SIGTERM or SIGINT, and on SIGHUP starts anew. `flags` take precedence over the settings file.
 pub fn run(flags: Settings) -> Result<()> {
     let settings = flags.with_file()?;
+    if settings.check {
+        println!("The settings are good. This program speaks protocol {}", Protocol::own());
+        return Ok(());
+    }
     ensure!(rustix::process::geteuid().is_root(), "the daemon must run as root, to trace every user's jobs");
     raise_descriptor_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -79,6 +86,8 @@ pub fn run(flags: Settings) -> Result<()> {
 }
 
 async fn serve(settings: Settings) -> Result<()> {
+    let hangups = signal(SignalKind::hangup())?;
+    upgrade::reap_inherited_children();
     let identity = Identity::load(&settings.identity())
         .context("this node is in no cluster; found one with `roam init`, or `roam join` one")?;
     let node = identity.node().clone();
@@ -100,6 +109,7 @@ async fn serve(settings: Settings) -> Result<()> {
         started: Instant::now(),
         gossip: gossip::Gossip::bind(&settings, &identity, generation).await?,
         trust: trust::Trust::new(&identity),
+        versions: upgrade::Versions::new()?,
         identity,
         peers: peers::Peers::default(),
         placing: placing::Placing::new(&settings, &node, generation, state.is_draining())?,
@@ -109,7 +119,8 @@ async fn serve(settings: Settings) -> Result<()> {
         state,
         settings,
     });
-    tracing::info!(%node, address = %daemon.gossip.members.borrow().own().address, "the daemon is up");
+    let address = daemon.gossip.members.borrow().own().address;
+    tracing::info!(%node, %address, version = %env!("CARGO_PKG_VERSION"), protocol = %Protocol::own(), "the daemon is up");
 
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     daemon.placing.tell(|placer| placer.set_cpu(daemon.spec.cpu.class().tag()));
@@ -120,6 +131,10 @@ async fn serve(settings: Settings) -> Result<()> {
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
+        () = daemon.successor_is_due(hangups) => {
+            daemon.leave_cluster();
+            return Err(daemon.versions.become_installed());
+        }
     }
     daemon.leave_cluster();
     Ok(())

@@ -20,6 +20,9 @@ impl Daemon {
     /// Where a node is, or last was.
     pub async fn find_member(&self, node: &NodeId) -> Result<Peer, String> {
         loop {
+            if let Some(reason) = self.foreignness(node) {
+                return Err(reason);
+            }
             if let Some(known) = self.gossip.members.borrow().get(node) {
                 return Ok(known.member.peer());
             }
@@ -37,6 +40,11 @@ impl Daemon {
         let (members, placer) = (self.gossip.members.borrow(), self.placing.placer.borrow());
         let all = members.others().map(|known| (&known.member, known.up)).chain([(members.own(), true)]);
         let mut rows: Vec<_> = all.map(|(member, up)| self.row(member, up, placer.board.get(&member.node))).collect();
+        for (node, &(address, _)) in self.versions.foreigners.borrow().iter() {
+            if members.get(node).is_none() {
+                rows.push(self.row(&Member { node: node.clone(), address, generation: 0 }, false, None));
+            }
+        }
         // n2 comes before n10.
         rows.sort_by_cached_key(|row| (row.name.0.len(), row.name.clone()));
         rows
@@ -62,6 +70,7 @@ impl Daemon {
             guests: report.map_or(0, |report| report.guests),
             free_memory_bytes: report.map_or(0, |report| report.free_memory_bytes),
             this_node: member.node == *self.node(),
+            other_protocol: self.versions.foreigners.borrow().get(&member.node).map(|(_, other)| other.to_string()),
         }
     }
 }

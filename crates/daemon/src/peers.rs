@@ -6,7 +6,6 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use roam_net::charter::SignedCharter;
 use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
 use roam_protocol::cpu::Class;
@@ -31,7 +30,6 @@ pub enum Request {
     Reserve(Ask, Report, Class),
     Release(JobKey, u64),
     Members,
-    Charter,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +37,6 @@ pub enum Response {
     Reserved(Result<u64, Refusal>, Report),
     Released,
     Members(Vec<Member>, Vec<Report>),
-    Charter(SignedCharter),
 }
 
 /// One connection to each node that was asked lately. Requests take turns on it.
@@ -106,7 +103,6 @@ impl Daemon {
                     self.settle(&node, key, reservation);
                     Response::Released
                 }
-                Request::Charter => Response::Charter(self.identity.register().signed()),
                 Request::Members => {
                     let reports =
                         self.placing.placer.borrow().board.reports().map(|(report, _)| report.clone()).collect();

@@ -105,7 +105,9 @@ impl Daemon {
 
     pub fn member_changed(&self, node: &NodeId, up: bool) {
         self.peers.close(node);
-        if !up {
+        if up {
+            self.versions.foreigners.borrow_mut().remove(node);
+        } else {
             self.placing.placer.borrow_mut().board.forget(node);
         }
     }

@@ -38,6 +38,10 @@ pub struct Runner {
 }
 
 impl Runners {
+    pub fn is_empty(&self) -> bool {
+        self.connected.is_empty() && self.starting.is_empty()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Runner> {
         self.connected.values()
     }

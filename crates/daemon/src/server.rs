@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roam_net::link::{self, Knock, Tag};
-use roam_net::local;
+use roam_net::local::{self, Greeting};
+use roam_net::version::Protocol;
 use roam_protocol::local::Hello;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::spawn_local;
@@ -65,6 +66,12 @@ impl Daemon {
         let credentials = socket.peer_cred()?;
         let caller = Caller { uid: credentials.uid(), pid: credentials.pid().unwrap_or(0) };
         let (mut reader, writer) = local::split(socket);
+        let (greeting, _): (Greeting, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
+        if greeting.protocol != Protocol::own() && (greeting.is_command || caller.uid == 0) {
+            timeout(HELLO_TIMEOUT, reader.recv::<()>(HELLO_LIMIT_BYTES)).await??;
+            drop(place);
+            return self.serve_foreigner(caller, greeting, reader, writer).await;
+        }
         let (hello, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
         drop(place);
         match hello {
@@ -84,14 +91,13 @@ impl Daemon {
         match link::read_knock(socket).await? {
             (Knock::Runner(tag), socket) => self.hand_to_runner(tag, socket).await,
             (Knock::Invitation(tag), socket) => self.admit(tag, socket).await,
-            (Knock::Daemon(tag), _) if tag != Tag::of_cluster(&self.identity) => {
-                Err(io::Error::other("it is not from this cluster"))
-            }
-            (Knock::Daemon(_), socket) => {
+            (Knock::Charter(tag), socket) if tag == Tag::of_cluster(&self.identity) => self.give_charter(socket).await,
+            (Knock::Daemon(tag), socket) if tag == Tag::of_daemons(&self.identity) => {
                 let (stream, node) = link::accept(&self.identity, socket).await?;
                 drop(place);
                 self.serve_peer(node, stream).await
             }
+            _ => Err(io::Error::other("it is not from this cluster, or speaks another protocol")),
         }
     }
 }

@@ -19,6 +19,10 @@ pub struct Settings {
     #[arg(long, value_name = "FILE")]
     #[serde(skip)]
     pub config: Option<PathBuf>,
+    /// Only check the settings, and print the protocol
+    #[arg(long)]
+    #[serde(skip)]
+    pub check: bool,
     /// This node's name, which must be the one in its certificate
     #[arg(long)]
     pub name: Option<String>,
@@ -78,6 +82,7 @@ impl Settings {
         let file: Settings = toml::from_str(&text).with_context(|| format!("reading {}", path.display()))?;
         Ok(Settings {
             config: self.config,
+            check: self.check,
             name: self.name.or(file.name),
             peers: if self.peers.is_empty() { file.peers } else { self.peers },
             address: self.address.or(file.address),

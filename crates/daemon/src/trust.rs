@@ -8,13 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use roam_net::enrolment;
 use roam_net::identity::Identity;
-use roam_net::link::Tag;
+use roam_net::link::{self, Door, Tag};
+use roam_net::{charter, enrolment, frame};
 use roam_protocol::Peer;
+use tokio::time::timeout;
 
 use crate::Daemon;
-use crate::peers::{Request, Response};
 
 /// A newcomer is told of this many members besides the one that invited it.
 const SEEDS: usize = 7;
@@ -52,14 +52,22 @@ impl Daemon {
         }
     }
 
+    pub async fn give_charter(&self, socket: OwnedFd) -> io::Result<()> {
+        let (mut stream, _) = link::accept(&self.identity, socket).await?;
+        timeout(FETCH_PATIENCE, frame::write(&mut stream, &self.identity.register().signed())).await?
+    }
+
     /// Asks a node that claims to have a later charter. Only a member gets an answer, and only the authority's is taken.
     pub async fn fetch_charter(self: Rc<Self>, peer: Peer) {
         let fetching = &self.trust.fetching;
         if fetching.borrow().len() >= FETCH_LIMIT || !fetching.borrow_mut().insert(peer.clone()) {
             return;
         }
-        match self.ask_peer(&peer, &Request::Charter, FETCH_PATIENCE).await {
-            Ok(Response::Charter(charter)) => {
+        let fetch = async {
+            frame::read(&mut link::dial(&self.identity, &peer, Door::Charter).await?, charter::LIMIT_BYTES).await
+        };
+        match timeout(FETCH_PATIENCE, fetch).await {
+            Ok(Ok(charter)) => {
                 if let Err(error) = self.identity.register().adopt(charter) {
                     tracing::warn!(node = ?peer.node.0, "taking up its charter: {error:#}");
                 }

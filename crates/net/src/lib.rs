@@ -12,6 +12,7 @@ pub mod pages;
 pub mod relay;
 pub mod seal;
 pub mod stock;
+pub mod version;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 

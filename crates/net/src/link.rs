@@ -14,11 +14,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::charter::Fingerprint;
 use crate::guarded::Guarded;
 use crate::identity::{self, Identity};
+use crate::version::Protocol;
 
 /// An authenticated, encrypted connection. It buffers, so flush after writing.
 pub type Stream = tokio_rustls::TlsStream<Guarded>;
 
-/// Raised whenever a message between nodes changes.
+/// Of the knock itself. The protocol that follows is bound into the tags.
 const VERSION: u8 = 1;
 const MAGIC: &[u8; 4] = b"roam";
 const TAG_BYTES: usize = 16;
@@ -37,6 +38,8 @@ const PAUSES_BEFORE_RETRY: [Duration; 2] = [Duration::from_millis(10), Duration:
 pub enum Door {
     Daemon,
     Runner(JobKey),
+    /// The daemon, for its charter alone, whatever protocol it speaks.
+    Charter,
 }
 
 /// Names a secret to anyone listening without giving it away.
@@ -51,7 +54,12 @@ impl Tag {
         Self(std::array::from_fn(|index| hash[index]))
     }
 
-    /// What the members of this node's cluster knock on each other's daemons with.
+    /// What the members of this node's cluster that speak its protocol knock on each other's daemons with.
+    pub fn of_daemons(identity: &Identity) -> Self {
+        Self::derive("roam daemon tag", &[&identity.register.current().first_key()[..], &Protocol::own().0].concat())
+    }
+
+    /// What all the members have.
     pub fn of_cluster(identity: &Identity) -> Self {
         Self::derive("roam cluster tag", identity.register.current().first_key())
     }
@@ -59,7 +67,7 @@ impl Tag {
 
 impl From<JobKey> for Tag {
     fn from(key: JobKey) -> Self {
-        Self::derive("roam job tag", &key.0)
+        Self::derive("roam job tag", &[&key.0[..], &Protocol::own().0].concat())
     }
 }
 
@@ -75,6 +83,7 @@ pub enum Knock {
     Daemon(Tag),
     Runner(JobTag),
     Invitation(Tag),
+    Charter(Tag),
 }
 
 /// Connects to `peer`, which must prove that it is the node named.
@@ -82,7 +91,7 @@ pub async fn dial(identity: &Identity, peer: &Peer, door: Door) -> io::Result<St
     let attempts = async {
         for pause in PAUSES_BEFORE_RETRY {
             match dial_once(identity, peer, door).await {
-                Err(error) if door != Door::Daemon && hung_up(&error) => tokio::time::sleep(pause).await,
+                Err(error) if matches!(door, Door::Runner(_)) && hung_up(&error) => tokio::time::sleep(pause).await,
                 outcome => return outcome,
             }
         }
@@ -99,7 +108,8 @@ async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<S
     tune(&socket)?;
     let mut tcp = socket.connect(peer.address).await?;
     let asked = match door {
-        Door::Daemon => Knock::Daemon(Tag::of_cluster(identity)),
+        Door::Daemon => Knock::Daemon(Tag::of_daemons(identity)),
+        Door::Charter => Knock::Charter(Tag::of_cluster(identity)),
         Door::Runner(key) => Knock::Runner(key.into()),
     };
     knock(&mut tcp, asked).await?;
@@ -112,6 +122,7 @@ pub(crate) async fn knock(tcp: &mut TcpStream, knock: Knock) -> io::Result<()> {
         Knock::Daemon(tag) => (0, tag),
         Knock::Runner(tag) => (1, tag),
         Knock::Invitation(tag) => (2, tag),
+        Knock::Charter(tag) => (3, tag),
     };
     tcp.write_all(&[&MAGIC[..], &[VERSION, kind], &tag].concat()).await
 }
@@ -126,6 +137,7 @@ pub async fn read_knock(mut tcp: TcpStream) -> io::Result<(Knock, OwnedFd)> {
         (MAGIC, VERSION, 0) => Knock::Daemon(Tag(tag)),
         (MAGIC, VERSION, 1) => Knock::Runner(Tag(tag)),
         (MAGIC, VERSION, 2) => Knock::Invitation(Tag(tag)),
+        (MAGIC, VERSION, 3) => Knock::Charter(Tag(tag)),
         (MAGIC, ..) => return refuse(format!("the peer speaks version {version}, and this node {VERSION}")),
         _ => return refuse("the peer is not roam".to_owned()),
     };

@@ -16,11 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::charter::Register;
 use crate::identity::Identity;
+use crate::version::Protocol;
 
 /// Long enough to be drawn at random by every node for the life of a key.
 const NONCE_BYTES: usize = 24;
 const TAG_BYTES: usize = 16;
-const ENVELOPE_BYTES: usize = 29;
+const ENVELOPE_BYTES: usize = 33;
 /// What sealing adds to a datagram.
 pub const OVERHEAD_BYTES: usize = ENVELOPE_BYTES + TAG_BYTES + NONCE_BYTES + size_of::<u16>();
 /// The datagrams that can still be sent again: so many, for so long.
@@ -31,12 +32,14 @@ const RUN_LIMIT: usize = 16_384;
 
 type Run = [u8; 8];
 
+/// The same in every protocol.
 #[derive(Serialize, Deserialize)]
 enum Envelope<'a> {
     Letter {
         from: Run,
         to: Run,
         number: u64,
+        protocol: Protocol,
         contents: &'a [u8],
     },
     /// Run `from` did not take that letter of run `to`, because it was addressed to another.
@@ -47,6 +50,8 @@ enum Envelope<'a> {
     },
     /// This node has a later charter than the one under which the datagram is sealed.
     Outdated(Peer),
+    /// This node cannot read the other's letters.
+    Foreign(Peer, Protocol),
 }
 
 /// What a datagram comes to.
@@ -57,6 +62,8 @@ pub enum Opened {
     Answer(SocketAddr, Vec<u8>),
     /// That node claims to have a later charter.
     Outdated(Peer),
+    /// That node claims to speak another protocol.
+    Foreign(Peer, Protocol),
     /// It is forged, damaged, replayed, or from a later edition.
     Nothing,
 }
@@ -104,6 +111,10 @@ impl Seal {
                 Opened::Answer(source, self.encrypt(edition, &Envelope::Outdated(own.clone())))
             }
             _ if !is_current => Opened::Nothing,
+            Ok(Envelope::Letter { protocol, .. }) if protocol != Protocol::own() => {
+                Opened::Answer(source, self.name_protocol(own))
+            }
+            Ok(Envelope::Foreign(peer, protocol)) if protocol != Protocol::own() => Opened::Foreign(peer, protocol),
             Ok(Envelope::Letter { from, to, number, .. }) if to != self.run => {
                 Opened::Answer(source, self.encrypt(edition, &Envelope::Returned { from: self.run, to: from, number }))
             }
@@ -127,9 +138,15 @@ impl Seal {
         self.encrypt(edition, &Envelope::Outdated(own.clone()))
     }
 
+    /// Tells a node of another protocol which one `own` speaks.
+    pub fn name_protocol(&self, own: &Peer) -> Vec<u8> {
+        self.encrypt(self.register.current().edition(), &Envelope::Foreign(own.clone(), Protocol::own()))
+    }
+
     fn letter(&self, sent: &Sent) -> Vec<u8> {
         let to = self.runs.get(&sent.to).copied().unwrap_or_default();
-        let letter = Envelope::Letter { from: self.run, to, number: sent.number, contents: &sent.contents };
+        let (from, protocol) = (self.run, Protocol::own());
+        let letter = Envelope::Letter { from, to, number: sent.number, protocol, contents: &sent.contents };
         self.encrypt(self.register.current().edition(), &letter)
     }
 

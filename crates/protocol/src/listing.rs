@@ -91,6 +91,8 @@ pub struct NodeRow {
     pub free_memory_bytes: u64,
     /// Whether it is the node that made the listing.
     pub this_node: bool,
+    /// What it spoke when it was last heard, if that is why it counts as down.
+    pub other_protocol: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

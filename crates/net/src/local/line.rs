@@ -118,7 +118,7 @@ async fn connect(path: &Path, hello: &Hello) -> io::Result<(Reader, Writer)> {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     let (reader, mut writer) = split(socket);
-    writer.send(hello, None).await?;
+    writer.send_frame(&super::opening(hello)?, None).await?;
     Ok((reader, writer))
 }
 

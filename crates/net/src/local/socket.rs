@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
@@ -41,16 +41,7 @@ impl Reader {
     async fn fill_to(&mut self, length: usize) -> io::Result<()> {
         self.frame.resize(length.max(self.frame.len()), 0);
         while self.filled < length {
-            let receive = || {
-                let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-                let mut control = RecvAncillaryBuffer::new(&mut space);
-                let buffer = &mut [IoSliceMut::new(&mut self.frame[self.filled..length])];
-                let received = recvmsg(&*self.socket, buffer, &mut control, RecvFlags::CMSG_CLOEXEC)?;
-                if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = control.drain().next() {
-                    self.descriptor = descriptors.next();
-                }
-                Ok(received.bytes)
-            };
+            let receive = || receive(self.socket.as_fd(), &mut self.frame[self.filled..length], &mut self.descriptor);
             match self.socket.async_io(Interest::READABLE, receive).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 bytes => self.filled += bytes,
@@ -58,6 +49,17 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// One read, which keeps any descriptor that comes with it.
+pub fn receive(socket: BorrowedFd, buffer: &mut [u8], descriptor: &mut Option<OwnedFd>) -> io::Result<usize> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let received = recvmsg(socket, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
+    if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = control.drain().next() {
+        *descriptor = descriptors.next();
+    }
+    Ok(received.bytes)
 }
 
 pub struct Writer {

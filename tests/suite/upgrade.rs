@@ -1,0 +1,110 @@
+//! Installing another version of roam under running jobs.
+
+use roam_tests::{Lab, Node, PATIENCE, SIGPWR, wait_until};
+
+const OTHER: &str = "0dd0dd00";
+
+/// Puts a copy of roam in the place of the node's own, as a package would.
+fn install(node: Node, protocol: Option<&str>) {
+    let script = format!(
+        "own=$(roam --version | cut -d' ' -f4); place=$(command -v roam)
+         perl -0777 -pe \"s/$own/{}/g\" $place >/home/next && chmod 755 /home/next && mount --bind /home/next $place",
+        protocol.unwrap_or("$own")
+    );
+    node.shell(&script).ok();
+}
+
+fn signal_daemon(node: Node, signal: &str) {
+    node.shell(&format!("kill -{signal} {}", node.daemon().pid)).ok();
+}
+
+fn starts(node: Node) -> usize {
+    node.log().matches("the daemon is up").count()
+}
+
+#[track_caller]
+fn wait_for_start(node: Node, number: usize) {
+    wait_until("the next daemon", PATIENCE, || starts(node) == number);
+}
+
+fn is_foreign_to(viewer: Node, other: Node) -> bool {
+    viewer.nodes().iter().any(|row| row["name"] == other.name() && row["other_protocol"].is_string())
+}
+
+#[test]
+fn a_program_of_the_same_protocol_takes_over_running_jobs_at_once() {
+    let lab = Lab::with_nodes(3);
+    let home = lab.node(0);
+    let (job, pid) = home.start_program("--on n1", "hold_memory 1");
+    for node in lab.nodes() {
+        install(node, None);
+        signal_daemon(node, "HUP");
+        wait_for_start(node, 2);
+    }
+    wait_until("n0 to hear of n2 again", PATIENCE, || home.nodes().len() == 3);
+    for place in ["n2", "n1", "home"] {
+        home.move_to(pid, place);
+        job.assert_intact();
+    }
+    drop(job);
+    wait_until("the old keeper to be reaped", PATIENCE, || !home.shell("ps -eo comm").ok().contains("roam-keeper"));
+}
+
+#[test]
+fn a_reload_with_a_bad_setting_leaves_the_daemon_as_it_was() {
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    node.shell("echo 'reserve = \"plenty\"' >>/etc/roam/roam.toml").ok();
+    signal_daemon(node, "HUP");
+    wait_until("the complaint", PATIENCE, || node.log().contains("'plenty' is not a size"));
+    assert_eq!((node.run("", "echo ran").wait().ok().as_str(), starts(node)), ("ran", 1));
+}
+
+#[test]
+fn a_program_of_another_protocol_waits_for_the_jobs_and_meanwhile_lends_its_commands() {
+    let lab = Lab::with_nodes(3);
+    let (home, idle) = (lab.node(0), lab.node(2));
+    let (job, pid) = home.start_program("--on n1", "hold_memory 1");
+    for node in [home, idle] {
+        install(node, Some(OTHER));
+        signal_daemon(node, "HUP");
+    }
+    wait_until("n0 to put it off", PATIENCE, || home.log().contains("starts when no job is left"));
+    wait_for_start(idle, 2);
+    wait_until("both to say so", PATIENCE, || is_foreign_to(home, idle) && is_foreign_to(idle, home));
+    assert!(home.exec(&["roam", "nodes"]).ok().contains(&format!("other protocol ({OTHER})")));
+    assert!(home.mover(pid, "n2").finish().failure().contains(&format!("n2 speaks protocol {OTHER}")));
+    assert!(idle.run_on(0, "true").wait().failure().contains("install the same version"));
+
+    assert!(home.exec(&["roam", "--version"]).ok().ends_with(OTHER));
+    assert_eq!(home.command_as(1001, &["roam", "run", "--on", "n1", "id", "-u"]).finish().ok(), "1001");
+    home.move_to(pid, "home");
+    home.move_to(pid, "n1");
+    job.assert_intact();
+    assert_eq!(starts(home), 1);
+
+    drop(job);
+    wait_for_start(home, 2);
+    wait_until("n0 and n2 to meet", PATIENCE, || home.run_on(2, "true").wait().code == 0);
+    let (job, pid) = home.start_program("--on n2", "hold_memory 1");
+    assert_eq!(home.place_of(pid).as_deref(), Some("n2"));
+    job.assert_intact();
+}
+
+#[test]
+fn jobs_outlive_a_restart_into_another_protocol_and_revocations_cross_it() {
+    let lab = Lab::with_nodes(3);
+    let (first, upgraded) = (lab.node(0), lab.node(1));
+    let (hosted, _) = first.start_program("--on n1", "hold_memory 1");
+    let (its_own, _) = upgraded.start_program("--on n2", "hold_memory 1");
+    install(upgraded, Some(OTHER));
+    signal_daemon(upgraded, "TERM");
+    wait_until("it to notice both", PATIENCE, || upgraded.log().matches("a job of another protocol").count() == 2);
+    hosted.assert_intact();
+    its_own.assert_intact();
+
+    first.exec(&["roam", "revoke", "n2"]).ok();
+    wait_until("n1 to hear", PATIENCE, || upgraded.log().contains("has been revoked"));
+    assert_eq!(its_own.wait().signal(), Some(SIGPWR));
+    hosted.assert_intact();
+}
