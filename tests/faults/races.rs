@@ -123,3 +123,14 @@ fn a_loss_that_crosses_an_exec_still_ends_by_sigpwr() {
     doomed.release();
     assert_eq!(job.wait().signal(), Some(SIGPWR));
 }
+
+/// About one kill in sixty crosses a request to the leader, and lets it out of its last stop unseen.
+#[test]
+fn threaded_processes_that_are_killed_as_they_move_are_all_seen_to_end() {
+    let lab = Lab::builder(2).cpus(2).up();
+    let home = lab.node(0);
+    home.install(&program("kill_threads"));
+    let killers = [(); 4].map(|()| home.spawn("/home/kill_threads 50 roam run --shuffle 0 --"));
+    killers.iter().for_each(|killer| drop(killer.wait().ok()));
+    assert!(home.jobs().iter().all(|job| job["moves"].as_u64() > Some(50) && job["lost"] == 0));
+}

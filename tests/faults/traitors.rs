@@ -28,7 +28,10 @@ fn run_garbled(lab: &Lab, traitor: Node) {
     for (seed, name) in (0..seeds).zip(PROGRAMS.iter().cycle()) {
         traitor.write("garbler", seed.to_string());
         let place = if (seed / PROGRAMS.len()).is_multiple_of(2) { "--on=n1" } else { "--shuffle=0" };
-        let (job, start) = (home.command_as(VICTIM, &["roam", "run", place, name]).spawn(), Instant::now());
+        // On a busy machine logging in can take seconds, and until then the kill would miss it.
+        let job = home.command_as(VICTIM, &["sh", "-c", &format!("echo in; exec roam run {place} {name}")]).spawn();
+        job.next_line();
+        let start = Instant::now();
         while job.is_running() && start.elapsed() < seconds(1) {
             std::thread::sleep(millis(5));
         }

@@ -17,15 +17,18 @@ const LOG_TAIL_LINES: usize = 40;
 
 /// `$ROAM_BIN`, or what `make build` leaves.
 pub fn roam_binary() -> PathBuf {
-    let built = || Path::new(env!("CARGO_MANIFEST_DIR")).join("../target/release/roam");
-    let path = env::var_os("ROAM_BIN").map_or_else(built, PathBuf::from);
-    path.canonicalize().unwrap_or_else(|error| panic!("{}: {error}; run `make build`", path.display()))
+    binary("ROAM_BIN", "release/roam", "build")
 }
 
-/// What `make faulty` leaves.
+/// `$ROAM_FAULTY_BIN`, or what `make faulty` leaves.
 pub fn faulty_binary() -> PathBuf {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../target/faulty/release/roam");
-    path.canonicalize().unwrap_or_else(|error| panic!("{}: {error}; run `make faulty`", path.display()))
+    binary("ROAM_FAULTY_BIN", "faulty/release/roam", "faulty")
+}
+
+fn binary(variable: &str, in_target: &str, goal: &str) -> PathBuf {
+    let built = || Path::new(env!("CARGO_MANIFEST_DIR")).join("../target").join(in_target);
+    let path = env::var_os(variable).map_or_else(built, PathBuf::from);
+    path.canonicalize().unwrap_or_else(|error| panic!("{}: {error}; run `make {goal}`", path.display()))
 }
 
 /// The options of `roam lab up`. Moves are manual unless [`LabBuilder::automatic`] is called.

@@ -67,6 +67,21 @@ fn only_root_drains_a_node_and_that_outlasts_its_daemon() {
 }
 
 #[test]
+fn a_node_that_is_off_is_still_known_after_the_daemon_restarts() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    wait_until("n1 to be noted", PATIENCE, || home.shell("grep -q n1 /var/lib/roam/roster").code == 0);
+    lab.node(1).crash();
+    restart_daemon(home);
+
+    let (job, pid) = home.start_program("--on n1", "hold_memory 1");
+    assert!(home.mover(pid, "n1").finish().failure().contains("down"));
+    lab.node(1).restart();
+    home.move_to(pid, "n1");
+    job.assert_intact();
+}
+
+#[test]
 fn job_numbers_go_on_after_the_daemon_restarts() {
     let lab = Lab::with_nodes(1);
     let home = lab.node(0);

@@ -15,6 +15,7 @@ mod nodes;
 mod peers;
 mod placing;
 mod reservations;
+mod roster;
 mod runners;
 mod server;
 mod settings;
@@ -127,6 +128,7 @@ async fn serve(settings: Settings) -> Result<()> {
     daemon.measure(0);
     spawn_local(daemon.clone().place());
     spawn_local(daemon.clone().gossip());
+    spawn_local(daemon.clone().keep_roster());
     spawn_local(daemon.clone().serve(listeners));
     tokio::select! {
         _ = terminate.recv() => {}

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roam_os::cgroup::Cgroup;
+use roam_os::clock::{Cpu, process_cpu_ns};
 use roam_protocol::placement::{GuestSample, Limits, NodeSample};
 
 use crate::Settings;
@@ -105,7 +106,9 @@ impl Machine {
 
     /// The CPU time that the daemon and the runners have used since the last call.
     fn time_serving(&mut self, runners: impl Iterator<Item = i32>) -> Duration {
-        let servants = runners.chain([std::process::id() as i32]).filter_map(|pid| Some((pid, activity(pid)?.running)));
+        // The process's clock, since a sum over its threads falls when one of them ends.
+        let time = |pid| Some((pid, Duration::from_nanos(process_cpu_ns(pid, Cpu::Total).ok()?)));
+        let servants = runners.chain([std::process::id() as i32]).filter_map(time);
         let before = std::mem::replace(&mut self.servants, servants.collect());
         let since = |(pid, time): (&i32, &Duration)| time.saturating_sub(before.get(pid).copied().unwrap_or_default());
         self.servants.iter().map(since).sum()

@@ -27,7 +27,8 @@ impl Daemon {
                 return Ok(known.member.peer());
             }
             if self.now() > YOUTH {
-                return Err(format!("unknown node {node}; `roam nodes` lists those that there are"));
+                let unknown = || format!("unknown node {node}; `roam nodes` lists those that there are");
+                return self.recall_member(node).ok_or_else(unknown);
             }
             sleep(Duration::from_millis(20)).await;
         }

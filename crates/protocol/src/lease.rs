@@ -71,7 +71,7 @@ impl Vigil {
 
 /// The keeper's second test. Bytes that arrive prove nothing of *when* their runner was alive: a cut that heals lets out
 /// what a host, paused since, had sent long before. So each renewal carries a token, which the next request echoes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Echo {
     /// For how long home has been awake. This is the token.
     awake_ns: u64,

@@ -1,6 +1,6 @@
 //! Every order of events within small bounds, for the hand-off and for the lease.
 
-use roam_protocol::lease::{Lease, Vigil};
+use roam_protocol::lease::{Echo, Lease, RENEWAL_NS, Vigil};
 use roam_sim::custody::{Event, Flaw, World};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -83,6 +83,7 @@ fn each_flaw_in_the_hand_off_is_found() {
 /// Twice the real period, which only makes the runner slower to notice.
 const TICK_NS: u64 = 500_000_000;
 const TICKS: u64 = 36;
+const ECHO_TICKS: u64 = 28;
 const PROMISED_TICKS: u64 = 20;
 /// The host's clock runs slow by twice what NTP may slew, which makes its lease last longer.
 const HOST_TICK_NS: u64 = TICK_NS - TICK_NS / 1000;
@@ -170,4 +171,110 @@ fn bodies_are_frozen_before_they_are_declared_lost() {
     let checker = Leasing.checker().threads(2).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
+}
+
+/// The keeper's second test, against a network that may deliver any old request at any time, and that keeps the first
+/// test from ever speaking. A request that is granted counts as made, and answered, at that very moment.
+struct Echoing {
+    grants_all: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Echoed {
+    tick: u64,
+    echo: Echo,
+    has_looked: bool,
+    lost: bool,
+    runner: Runner,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+enum Runner {
+    Alive(Lease),
+    /// With the newest token that it can have had, and the ticks at which home has been awake since.
+    Stopped {
+        token: u64,
+        looks: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Happening {
+    Tick,
+    Look,
+    Hear { token: u64 },
+    Stop,
+}
+
+impl Model for Echoing {
+    type State = Echoed;
+    type Action = Happening;
+
+    fn init_states(&self) -> Vec<Echoed> {
+        vec![Echoed {
+            tick: 0,
+            echo: Echo::new(0),
+            has_looked: true,
+            lost: false,
+            runner: Runner::Alive(Lease::new(0)),
+        }]
+    }
+
+    fn actions(&self, state: &Echoed, actions: &mut Vec<Happening>) {
+        if state.lost {
+            return;
+        }
+        actions.extend((state.tick < ECHO_TICKS).then_some(Happening::Tick));
+        actions.extend((!state.has_looked).then_some(Happening::Look));
+        let newest = match state.runner {
+            Runner::Alive(_) => state.echo.token(),
+            Runner::Stopped { token, .. } => token,
+        };
+        actions.extend((0..=newest).step_by(TICK_NS as usize).map(|token| Happening::Hear { token }));
+        actions.extend(matches!(state.runner, Runner::Alive(_)).then_some(Happening::Stop));
+    }
+
+    fn next_state(&self, state: &Echoed, happening: Happening) -> Option<Echoed> {
+        let mut next = state.clone();
+        match happening {
+            Happening::Tick => (next.tick, next.has_looked) = (next.tick + 1, false),
+            Happening::Look => {
+                (next.lost, next.has_looked) = (next.echo.is_lost(next.tick * TICK_NS), true);
+                if let Runner::Stopped { looks, .. } = &mut next.runner {
+                    *looks += 1;
+                }
+            }
+            Happening::Hear { token } => {
+                if let (true, Runner::Alive(lease)) = (next.echo.hear(token) || self.grants_all, &mut next.runner) {
+                    lease.renewed(next.tick * HOST_TICK_NS);
+                }
+            }
+            Happening::Stop => next.runner = Runner::Stopped { token: next.echo.token(), looks: 0 },
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("frozen before lost", |_, state| match state.runner {
+                // The runner has looked within the last `RENEWAL_NS`.
+                Runner::Alive(lease) => !state.lost || !lease.holds(state.tick * HOST_TICK_NS - RENEWAL_NS),
+                Runner::Stopped { .. } => true,
+            }),
+            Property::<Self>::always("lost in time, whatever old bytes arrive", |_, state| {
+                !matches!(state.runner, Runner::Stopped { looks: PROMISED_TICKS.., .. })
+            }),
+            Property::<Self>::sometimes("lost", |_, state| state.lost),
+        ]
+    }
+}
+
+#[test]
+fn old_requests_neither_delay_a_loss_nor_get_a_lease_that_outlasts_it() {
+    let checker = Echoing { grants_all: false }.checker().threads(2).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+
+    let flawed = Echoing { grants_all: true }.checker().finish_when(HasDiscoveries::AnyFailures);
+    flawed.spawn_dfs().join().assert_any_discovery("frozen before lost");
 }

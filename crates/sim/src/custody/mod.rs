@@ -24,6 +24,9 @@ pub enum Flaw {
     OldCopyRuns,
     FinishedCallForgotten,
     AnyGreetingWins,
+    /// These two are of the lease, so only `timed` has them.
+    OldBytesCount,
+    OldRequestGranted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

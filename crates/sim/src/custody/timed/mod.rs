@@ -7,9 +7,9 @@ mod wire;
 use fastrand::Rng;
 use libc::CLOCK_MONOTONIC;
 use roam_protocol::clock::Stamp;
-use roam_protocol::lease::Lease;
+use roam_protocol::lease::{Echo, Lease};
 use weather::{Climate, Weather};
-use wire::{Wire, stamp};
+use wire::{Answer, Ask, Wire, stamp};
 
 use super::{Event, Flaw, HOSTS, Order, World};
 
@@ -75,7 +75,10 @@ impl Run {
         if is_stormy && self.random.u8(..100) == 0 {
             self.weather.begin_outage(self.climate, &mut self.random);
         }
-        (0..self.wires.len()).for_each(|link| self.keep_lease(link, span_ns));
+        for link in 0..self.wires.len() {
+            self.keep_lease(link);
+            self.keep_watch(link, span_ns);
+        }
         if is_stormy && self.random.u8(..10) == 0 {
             self.pick(World::wishes);
         }
@@ -121,12 +124,10 @@ impl Run {
                 let reading_ns = self.wires[place.link].clock.read_ns(CLOCK_MONOTONIC, self.host_ns(place.link));
                 self.read_clock(reading_ns.expect("a clock that is kept"));
             }
-            Event::Greet(link) => self.wires[link].lease = Lease::new(self.host_ns(link)),
-            Event::TakeNews(link) => {
-                // A host's death counts from its last word, which a cut may have held up on the way.
-                self.wires[link].vigil.heard();
-                self.wires[link].dead_for_ns = 0;
+            Event::Greet(link) => {
+                (self.wires[link].lease, self.wires[link].echo) = (Lease::new(self.host_ns(link)), Echo::new(home_ns))
             }
+            Event::TakeNews(link) => self.wires[link].vigil.heard(),
             Event::TakeOrder(link) => {
                 let (host_ns, wire) = (self.host_ns(link), &mut self.wires[link]);
                 wire.clock.observe(&stamp(wire.sent_ns.pop_front().expect("a stamp")), host_ns);
@@ -154,39 +155,56 @@ impl Run {
         self.last_reading_ns = reading_ns;
     }
 
-    fn keep_lease(&mut self, link: usize, span_ns: u64) {
-        let (host, host_ns, home_ns) = (self.world.links[link].host, self.host_ns(link), self.weather.clocks_ns[HOME]);
-        if self.world.links[link].session.is_some() && self.weather.is_awake(host) {
-            let arrives = self.weather.reaches(HOME, host) && self.random.f64() < self.delivery;
-            let wire = &mut self.wires[link];
-            let answer = wire.answers.pop_front_if(|_| arrives);
-            if let Some((asked_ns, stamped_ns)) = answer {
-                wire.clock.observe(&stamp(stamped_ns), host_ns);
+    /// The runner's side of the lease.
+    fn keep_lease(&mut self, link: usize) {
+        let (host, host_ns) = (self.world.links[link].host, self.host_ns(link));
+        if self.world.links[link].session.is_none() || !self.weather.is_awake(host) {
+            return;
+        }
+        let arrives = self.weather.reaches(HOME, host) && self.random.f64() < self.delivery;
+        let wire = &mut self.wires[link];
+        wire.dead_for_ns = 0;
+        let answer = wire.answers.pop_front_if(|_| arrives);
+        if let Some(Answer { asked_ns, token, stamped_ns }) = answer {
+            wire.clock.observe(&stamp(stamped_ns), host_ns);
+            wire.token = token;
+            if let Some(asked_ns) = asked_ns {
                 wire.clock.rein_in(asked_ns - (host_ns - asked_ns) / 8, host_ns);
                 wire.lease.renewed(asked_ns);
             }
-            let rings = wire.runner_timer.rings(host_ns);
-            wire.asks.extend(rings.then_some(host_ns));
-            if rings || answer.is_some() {
-                self.check_lease(link);
-            }
         }
-        if self.world.links[link].lost || !self.weather.is_awake(HOME) {
+        let rings = wire.runner_timer.rings(host_ns);
+        wire.asks.extend(rings.then_some(Ask { asked_ns: host_ns, token: wire.token }));
+        if rings || answer.is_some() {
+            self.check_lease(link);
+        }
+    }
+
+    /// The keeper's side. What a runner sent before it died or was paused may arrive at any time after.
+    fn keep_watch(&mut self, link: usize, span_ns: u64) {
+        let (state, wire, home_ns) = (&self.world.links[link], &mut self.wires[link], self.weather.clocks_ns[HOME]);
+        if state.lost || !self.weather.is_awake(HOME) {
             return;
         }
-        let (state, wire) = (&self.world.links[link], &mut self.wires[link]);
-        // A host that is gone sends nothing again.
-        if state.greeted && state.session.is_none() {
+        let (host, is_greeted) = (state.host, state.greeted);
+        if is_greeted && (state.session.is_none() || !self.weather.is_awake(host)) {
             wire.dead_for_ns += span_ns;
-            wire.asks.clear();
             self.tally.slowest_verdict_ns = self.tally.slowest_verdict_ns.max(wire.dead_for_ns);
-        } else if self.weather.reaches(host, HOME) && self.random.f64() < self.delivery {
+        }
+        if self.weather.reaches(host, HOME) && self.random.f64() < self.delivery {
+            let answer = |Ask { asked_ns, token }| {
+                wire.vigil.heard();
+                let is_granted = wire.echo.hear(token) || self.world.has(Flaw::OldRequestGranted);
+                Answer { asked_ns: is_granted.then_some(asked_ns), token: wire.echo.token(), stamped_ns: home_ns }
+            };
             // Of the answers that are queued together, only the last leaves.
-            let asked_ns = std::mem::take(&mut wire.asks).pop_back().inspect(|_| wire.vigil.heard());
-            wire.answers.extend(asked_ns.map(|asked_ns| (asked_ns, home_ns)));
+            let last = wire.asks.drain(..).map(answer).reduce(|_, later| later);
+            wire.answers.extend(last);
         }
         let is_late = wire.dead_for_ns > PROMISED_NS;
-        if wire.keeper_timer.rings(home_ns) && wire.vigil.is_lost(home_ns) {
+        let heeds_echo = is_greeted && !self.world.has(Flaw::OldBytesCount);
+        if wire.keeper_timer.rings(home_ns) && wire.vigil.is_lost(home_ns) | (wire.echo.is_lost(home_ns) && heeds_echo)
+        {
             if !self.weather.is_awake(host) {
                 // Its bodies are paused with it, and this is the first thing that its runner does on waking.
                 self.check_lease(link);

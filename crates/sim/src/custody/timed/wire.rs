@@ -3,28 +3,44 @@
 use std::collections::VecDeque;
 
 use roam_protocol::clock::{HomeClock, Stamp};
-use roam_protocol::lease::{Lease, RENEWAL_NS, Vigil};
+use roam_protocol::lease::{Echo, Lease, RENEWAL_NS, Vigil};
 
 pub struct Wire {
     pub vigil: Vigil,
+    pub echo: Echo,
     pub lease: Lease,
+    /// The latest that the runner has had.
+    pub token: u64,
     pub clock: HomeClock,
     /// When each order on the link was sent, by home's clock.
     pub sent_ns: VecDeque<u64>,
-    /// Requests for renewal on their way home, and answers on their way back, with their stamps.
-    pub asks: VecDeque<u64>,
-    pub answers: VecDeque<(u64, u64)>,
+    /// Requests for renewal on their way home, and answers on their way back.
+    pub asks: VecDeque<Ask>,
+    pub answers: VecDeque<Answer>,
     pub keeper_timer: Timer,
     pub runner_timer: Timer,
-    /// For how long home has been awake since the session ended.
+    /// For how long home has been awake since the runner last ran.
     pub dead_for_ns: u64,
+}
+
+pub struct Ask {
+    pub asked_ns: u64,
+    pub token: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Answer {
+    /// `None` if the request was too old to be granted.
+    pub asked_ns: Option<u64>,
+    pub token: u64,
+    pub stamped_ns: u64,
 }
 
 impl Wire {
     pub fn new(home_ns: u64) -> Self {
         let (clock, sent_ns, asks, answers, keeper_timer, runner_timer, dead_for_ns) = Default::default();
-        let (vigil, lease) = (Vigil::new(home_ns), Lease::new(0));
-        Self { vigil, lease, clock, sent_ns, asks, answers, keeper_timer, runner_timer, dead_for_ns }
+        let (vigil, echo, lease) = (Vigil::new(home_ns), Echo::new(home_ns), Lease::new(0));
+        Self { vigil, echo, lease, token: 0, clock, sent_ns, asks, answers, keeper_timer, runner_timer, dead_for_ns }
     }
 }
 

@@ -1,0 +1,53 @@
+//! The nodes that this one has ever met, kept on disk. Gossip tells a new daemon only of those that are up, and a node
+//! that is off must not pass for a typing mistake.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_protocol::{NodeId, Peer};
+
+use crate::Daemon;
+
+const FILE: &str = "roster";
+/// The list grows fast at first, and then hardly changes.
+const PERIODS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
+
+type Roster = BTreeMap<NodeId, SocketAddr>;
+
+impl Daemon {
+    pub async fn keep_roster(self: Rc<Self>) {
+        let (path, mut count) = (self.settings.state().join(FILE), 0);
+        loop {
+            tokio::time::sleep(self.now().clamp(PERIODS.0, PERIODS.1)).await;
+            let members = self.gossip.members.borrow();
+            if members.others().count() != count {
+                let mut roster = read(&path);
+                roster.extend(members.others().map(|known| (known.member.node.clone(), known.member.address)));
+                // On a full disk the old list stays, and this is tried again.
+                if write(&path, &roster).is_ok() {
+                    count = members.others().count();
+                }
+            }
+        }
+    }
+
+    /// Where an earlier daemon knew this node to be.
+    pub fn recall_member(&self, node: &NodeId) -> Option<Peer> {
+        let address = *read(&self.settings.state().join(FILE)).get(node)?;
+        Some(Peer { node: node.clone(), address })
+    }
+}
+
+fn read(path: &Path) -> Roster {
+    fs::read(path).ok().and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default()
+}
+
+fn write(path: &Path, roster: &Roster) -> std::io::Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, serde_json::to_vec(roster)?)?;
+    fs::rename(draft, path)
+}
