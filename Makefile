@@ -1,6 +1,8 @@
 # Everything is built in the release profile: the tests drive the binary that users get.
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:/usr/sbin:/sbin
+# Tests lose hundreds of processes, of which this terminal need not hear.
+export ROAM_QUIET = 1
 
 # A test keeps about two cores busy, and two tests can share the smallest machine.
 TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))

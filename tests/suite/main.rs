@@ -24,3 +24,4 @@ mod split;
 mod stress_ng;
 mod terminal;
 mod upgrade;
+mod watching;

@@ -3,14 +3,13 @@
 use std::io::{self, BufWriter, Write};
 
 use anyhow::{Result, bail};
-use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use roam_protocol::listing::{Event, JobRow, MoveRow, NodeRow, NodeState, ProcessRow};
+use roam_protocol::listing::{Event, JobRow, MoveRow, NodeRow, NodeState, ProcessRow, printable};
 use roam_protocol::local::{Reply, Request};
 use serde::Serialize;
 
 use crate::client::Client;
-use crate::table::{self, bytes, seconds};
+use crate::table::{self, bytes, seconds, word};
 
 pub fn print(request: Request, json: bool) -> Result<()> {
     let endless = matches!(request, Request::Events { follow: true });
@@ -43,7 +42,7 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         Reply::Moved(row) => line(out, &row),
         Reply::Why(reason) => line(out, &serde_json::json!({ "reason": reason })),
         Reply::Events(events) => events.iter().try_for_each(|event| line(out, event)),
-        Reply::Seized { .. } | Reply::InJob | Reply::Done => Ok(()),
+        Reply::Seized { .. } | Reply::InJob | Reply::Done | Reply::Overview(_) | Reply::Timeline(_) => Ok(()),
     }
 }
 
@@ -59,12 +58,12 @@ fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
                 "moved {pid} from {from} to {to} in {total_ms:.1} ms: frozen for {frozen_ms:.1} ms, {sent} sent"
             )
         }
-        Reply::Why(reason) => writeln!(out, "{}", table::printable(&reason)),
+        Reply::Why(reason) => writeln!(out, "{}", printable(&reason)),
         Reply::Events(events) => {
             let zone = TimeZone::system();
             events.iter().try_for_each(|one| event(out, one, &zone))
         }
-        Reply::Seized { .. } | Reply::InJob | Reply::Done => Ok(()),
+        Reply::Seized { .. } | Reply::InJob | Reply::Done | Reply::Overview(_) | Reply::Timeline(_) => Ok(()),
     }
 }
 
@@ -79,13 +78,28 @@ fn processes(out: &mut impl Write, rows: Vec<ProcessRow>) -> io::Result<()> {
 }
 
 fn jobs(out: &mut impl Write, rows: Vec<JobRow>) -> io::Result<()> {
-    let headings = [">JOB", "USER", "STATE", ">PROCESSES", ">FINISHED", ">LOST", ">MOVES", ">CPU", ">AWAY", "COMMAND"];
+    let headings = [
+        ">JOB",
+        "USER",
+        "STATE",
+        ">PROCESSES",
+        ">FINISHED",
+        ">LOST",
+        ">MOVES",
+        ">CPU",
+        ">AWAY",
+        ">TIME",
+        ">LEFT",
+        "COMMAND",
+    ];
     let cells = |row: JobRow| {
         let counts = [row.job, row.processes, row.finished, row.lost, row.moves];
         let [job, processes, finished, lost, moves] = counts.map(|count| count.to_string());
         let state = if row.running { "running" } else { "ended" }.to_owned();
         let (cpu, away) = (seconds(row.cpu_seconds), seconds(row.cpu_seconds_away));
-        [job, row.user, state, processes, finished, lost, moves, cpu, away, row.command]
+        let (time, left) =
+            (seconds(row.progress.seconds), if row.running { table::time_left(&row) } else { "-".into() });
+        [job, row.user, state, processes, finished, lost, moves, cpu, away, time, left, row.command]
     };
     table::print(out, headings, rows.into_iter().map(cells))
 }
@@ -101,15 +115,10 @@ fn nodes(out: &mut impl Write, rows: Vec<NodeRow>) -> io::Result<()> {
 }
 
 fn event(out: &mut impl Write, event: &Event, zone: &TimeZone) -> io::Result<()> {
-    let time = zone.to_datetime(Timestamp::from_millisecond((event.time * 1000.0) as i64).unwrap_or_default());
+    let time = table::local_time(event.time, zone);
     write!(out, "{}  {:<7} {}", time.strftime("%F %T%.3f"), word(&event.kind), event.pid)?;
     for (preposition, node) in [("from", &event.from), ("to", &event.to)] {
         node.iter().try_for_each(|node| write!(out, " {preposition} {node}"))?;
     }
-    writeln!(out, ": {}", table::printable(&event.reason))
-}
-
-/// A state or kind, spelt as in JSON.
-fn word(value: &impl Serialize) -> String {
-    serde_json::to_string(value).unwrap_or_default().trim_matches('"').to_owned()
+    writeln!(out, ": {}", printable(&event.reason))
 }

@@ -5,6 +5,8 @@ mod listings;
 mod run;
 mod service;
 mod table;
+mod top;
+mod trace;
 
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
@@ -27,6 +29,8 @@ struct Cli {
 enum Command {
     /// Become a command whose processes may move to other nodes
     Run(run::Run),
+    /// Watch the cluster and your jobs
+    Top(top::Top),
     /// List the processes of this home's jobs
     Ps(Format),
     /// List this home's running and recent jobs
@@ -39,7 +43,7 @@ enum Command {
         #[command(flatten)]
         format: Format,
     },
-    /// Say why a process is where it is
+    /// Say why a process is where it is, what holds or slows it, or how it was lost
     Why {
         pid: i32,
         #[command(flatten)]
@@ -50,9 +54,14 @@ enum Command {
         /// Go on with each new event
         #[arg(long, short)]
         follow: bool,
+        /// List only the processes that were lost, each with its host and the cause
+        #[arg(long, conflicts_with = "follow")]
+        lost: bool,
         #[command(flatten)]
         format: Format,
     },
+    /// Write a job's timeline, for https://ui.perfetto.dev
+    Trace(trace::Trace),
     /// List the cluster as this node sees it
     Nodes(Format),
     /// Print how many processes can compute at once, for `make -j$(roam slots)`
@@ -106,6 +115,7 @@ fn main() -> ExitCode {
 fn carry_out(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run(run) => return Ok(run.become_command()),
+        Command::Top(top) => top.show()?,
         Command::Ps(format) => listings::print(Request::Processes, format.json)?,
         Command::Jobs(format) => listings::print(Request::Jobs, format.json)?,
         Command::Move { pid, node, format } => {
@@ -113,7 +123,9 @@ fn carry_out(command: Command) -> Result<ExitCode> {
             listings::print(Request::Move(Pid(pid), destination), format.json)?;
         }
         Command::Why { pid, format } => listings::print(Request::Why(Pid(pid)), format.json)?,
-        Command::Events { follow, format } => listings::print(Request::Events { follow }, format.json)?,
+        Command::Events { lost: true, format, .. } => listings::print(Request::Losses, format.json)?,
+        Command::Events { follow, format, .. } => listings::print(Request::Events { follow }, format.json)?,
+        Command::Trace(trace) => trace.write()?,
         Command::Nodes(format) => listings::print(Request::Nodes, format.json)?,
         Command::Slots(_) => listings::print_slots()?,
         Command::Drain => listings::print(Request::Drain(true), false)?,

@@ -26,6 +26,9 @@ pub struct Run {
     /// Test transparency: move each process every MS milliseconds, or with 0 at every forwarded call
     #[arg(long, value_name = "MS")]
     shuffle: Option<u64>,
+    /// Say nothing on the terminal when a process is lost
+    #[arg(long, short, env = "ROAM_QUIET", value_parser = clap::builder::FalseyValueParser::new())]
+    quiet: bool,
     #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
     command: Vec<OsString>,
 }
@@ -48,7 +51,7 @@ impl Run {
             return Ok(());
         }
         let command = self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
-        let options = RunOptions { on: self.on.clone().map(NodeId), shuffle_ms: self.shuffle };
+        let options = RunOptions { on: self.on.clone().map(NodeId), shuffle_ms: self.shuffle, quiet: self.quiet };
         // The keeper insists on it. A user namespace's root, to whom / does not belong, is an ordinary user.
         if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {
             rustix::thread::set_no_new_privs(true)?;

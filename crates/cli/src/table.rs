@@ -1,6 +1,12 @@
-//! Tables for people.
+//! Tables for people, and the words and numbers in them.
 
 use std::io::{self, Write};
+
+use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
+use roam_protocol::listing::{JobRow, printable};
+use serde::Serialize;
 
 /// Prints rows under their headings. The column of a heading that starts with `>` is aligned to the right.
 pub fn print<const N: usize>(
@@ -23,11 +29,6 @@ pub fn print<const N: usize>(
     Ok(())
 }
 
-/// Command lines are other users' words, and must not drive this user's terminal.
-pub fn printable(text: &str) -> String {
-    text.chars().map(|character| if character.is_control() { ' ' } else { character }).collect()
-}
-
 pub fn bytes(count: u64) -> String {
     match count {
         ..0x10_0000 => format!("{}K", count >> 10),
@@ -43,4 +44,29 @@ pub fn seconds(count: f64) -> String {
         60..3600 => format!("{}m{:02}s", whole / 60, whole % 60),
         _ => format!("{}h{:02}m", whole / 3600, whole / 60 % 60),
     }
+}
+
+/// The same without fractions of a second.
+pub fn duration(count: f64) -> String {
+    if count < 60.0 { format!("{}s", count as u64) } else { seconds(count) }
+}
+
+/// An estimate, and so no more exact than it deserves.
+pub fn time_left(job: &JobRow) -> String {
+    match job.progress.seconds_left {
+        _ if !job.running => "ended".to_owned(),
+        None => "?".to_owned(),
+        Some(left @ ..99.0) => format!("~{:.0}s", left.ceil()),
+        Some(left @ ..5970.0) => format!("~{:.0}m", left / 60.0),
+        Some(left) => format!("~{:.1$}h", left / 3600.0, usize::from(left < 36_000.0)),
+    }
+}
+
+pub fn local_time(unix_seconds: f64, zone: &TimeZone) -> DateTime {
+    zone.to_datetime(Timestamp::from_millisecond((unix_seconds * 1000.0) as i64).unwrap_or_default())
+}
+
+/// A state or kind, spelt as in JSON.
+pub fn word(value: &impl Serialize) -> String {
+    serde_json::to_string(value).unwrap_or_default().trim_matches('"').to_owned()
 }

@@ -12,10 +12,11 @@ use roam_protocol::local::{Answer, Destination, KeeperSpec, Question, Reply, Req
 use roam_protocol::{JobKey, Pid};
 use tokio::time::timeout;
 
+use crate::nodes::POLL_LIMIT;
 use crate::{Daemon, spawn};
 
 /// A listing leaves out a keeper that is silent for this long.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The process at the other end of the socket, as the kernel tells it.
 #[derive(Clone, Copy)]
@@ -48,13 +49,20 @@ impl Daemon {
                     _ = gone => Ok(()),
                 };
             }
-            Request::Events { follow: false } => Ok(self.events_for(caller, self.history.borrow().events())),
+            Request::Events { follow: false } => {
+                Ok(Reply::Events(self.events_for(caller, self.history.borrow().events())))
+            }
+            Request::Losses => {
+                Ok(Reply::Events(self.events_for(caller, self.history.borrow().losses().cloned().collect())))
+            }
+            Request::Overview { everyone, first } => Ok(Reply::Overview(self.overview(caller, everyone, first).await)),
+            Request::Timeline(job) => self.timeline(caller, job).await.map(Reply::Timeline),
             Request::Run { command, options } => self.run(caller, command, options).await,
             Request::Processes => Ok(self.processes().await),
-            Request::Jobs => Ok(self.jobs().await),
+            Request::Jobs => Ok(Reply::Jobs(self.jobs().await)),
             Request::Move(pid, destination) => self.move_process(caller, pid, destination).await,
-            Request::Why(pid) => self.locate(caller, pid).await.map(|(_, why)| Reply::Why(why)),
-            Request::Nodes => Ok(Reply::Nodes(self.nodes().await)),
+            Request::Why(pid) => self.why(caller, pid).await.map(Reply::Why),
+            Request::Nodes => Ok(Reply::Nodes(self.nodes(POLL_LIMIT).await)),
             Request::Drain(_) if caller.uid != 0 => Err("only root can drain or undrain a node; use sudo".into()),
             Request::Drain(draining) => {
                 self.drain(draining).map(|()| Reply::Done).map_err(|error| format!("{error:#}"))
@@ -89,12 +97,12 @@ impl Daemon {
         Reply::Processes(rows)
     }
 
-    async fn jobs(&self) -> Reply {
+    pub async fn jobs(&self) -> Vec<JobRow> {
         // Each keeper either answers, which renews its row, or ends, which leaves its last word in the history.
         self.ask_all(Question::Job).await;
         let (keepers, history) = (self.keepers.borrow(), self.history.borrow());
         let rows: BTreeMap<u64, &JobRow> = keepers.rows().chain(history.finished()).map(|row| (row.job, row)).collect();
-        Reply::Jobs(rows.into_values().cloned().collect())
+        rows.into_values().cloned().collect()
     }
 
     async fn move_process(&self, caller: Caller, pid: Pid, destination: Destination) -> Result<Reply, String> {
@@ -110,7 +118,7 @@ impl Daemon {
     }
 
     /// The job of one of the caller's processes, and why the process is where it is.
-    async fn locate(&self, caller: Caller, pid: Pid) -> Result<(JobKey, String), String> {
+    pub async fn locate(&self, caller: Caller, pid: Pid) -> Result<(JobKey, String), String> {
         let mut answers = self.ask_all(Question::Why(pid)).await.into_iter();
         match answers.find(|(_, answer)| matches!(answer, Answer::Why(_))) {
             Some((job, _)) if caller.uid != 0 && caller.uid != job.uid => {
@@ -131,7 +139,7 @@ impl Daemon {
     }
 
     /// A reason may name a process's files, which are only for its own user to see.
-    fn events_for(&self, caller: Caller, mut events: Vec<Event>) -> Reply {
+    pub fn events_for(&self, caller: Caller, mut events: Vec<Event>) -> Vec<Event> {
         if caller.uid != 0 {
             let (name, keepers, history) = (caller.user_name(), self.keepers.borrow(), self.history.borrow());
             let jobs = keepers.rows().chain(history.finished());
@@ -139,11 +147,11 @@ impl Daemon {
             let others = events.iter_mut().filter(|event| !own.contains(&event.job));
             others.for_each(|event| event.reason = "only its user or root may see why".to_owned());
         }
-        Reply::Events(events)
+        events
     }
 
     async fn follow_events(&self, caller: Caller, writer: &mut Writer) -> io::Result<()> {
-        let mut reply = Ok(self.events_for(caller, self.history.borrow().events()));
+        let mut reply = Ok(Reply::Events(self.events_for(caller, self.history.borrow().events())));
         let mut coming = self.history.borrow_mut().follow();
         loop {
             writer.send::<Result<Reply, &str>>(&reply, None).await?;
@@ -151,7 +159,7 @@ impl Daemon {
                 return Ok(());
             }
             let event = coming.recv().await.map_err(|_| "events came faster than they were read, and some were missed");
-            reply = event.map(|event| self.events_for(caller, vec![event]));
+            reply = event.map(|event| Reply::Events(self.events_for(caller, vec![event])));
         }
     }
 }

@@ -2,10 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use roam_protocol::listing::{Event, JobRow};
+use roam_protocol::listing::{Event, EventKind, JobRow};
+use roam_protocol::timeline::Timeline;
 use tokio::sync::broadcast;
 
 const EVENT_LIMIT: usize = 20_000;
+/// Losses are also kept apart, so that a night of moves does not push them out.
+const LOSS_LIMIT: usize = 4_096;
+/// For the timelines of jobs that have ended. One of 2,000 processes takes about half a megabyte.
+const TIMELINE_LIMIT_BYTES: usize = 8 << 20;
 const FINISHED_JOB_LIMIT: usize = 1_000;
 /// A follower that is further behind than this is told so, and dropped.
 const FOLLOWER_LAG_LIMIT: usize = 4_096;
@@ -13,7 +18,10 @@ const FOLLOWER_LAG_LIMIT: usize = 4_096;
 #[derive(Default)]
 pub struct History {
     events: VecDeque<Event>,
+    losses: VecDeque<Event>,
     finished: BTreeMap<u64, JobRow>,
+    /// In the order of their ends, each with its user's ID and its size.
+    timelines: VecDeque<(u32, usize, Timeline)>,
     /// Made for the first follower, since its buffer is allocated at once.
     followers: Option<broadcast::Sender<Event>>,
 }
@@ -23,10 +31,31 @@ impl History {
         if self.followers.as_ref().is_some_and(|followers| followers.send(event.clone()).is_err()) {
             self.followers = None;
         }
-        if self.events.len() == EVENT_LIMIT {
-            self.events.pop_front();
+        if event.kind == EventKind::Lost {
+            push(&mut self.losses, event.clone(), LOSS_LIMIT);
         }
-        self.events.push_back(event);
+        push(&mut self.events, event, EVENT_LIMIT);
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = &Event> {
+        self.events.iter().rev()
+    }
+
+    pub fn losses(&self) -> impl DoubleEndedIterator<Item = &Event> {
+        self.losses.iter()
+    }
+
+    pub fn keep_timeline(&mut self, uid: u32, timeline: Timeline) {
+        push(&mut self.timelines, (uid, timeline.bytes(), timeline), FINISHED_JOB_LIMIT);
+        let mut bytes: usize = self.timelines.iter().map(|(_, bytes, _)| bytes).sum();
+        while let Some((_, freed, _)) = self.timelines.pop_front_if(|_| bytes > TIMELINE_LIMIT_BYTES) {
+            bytes -= freed;
+        }
+    }
+
+    /// Each with its user's ID.
+    pub fn timelines(&self) -> impl Iterator<Item = (u32, &Timeline)> {
+        self.timelines.iter().map(|(uid, _, timeline)| (*uid, timeline))
     }
 
     pub fn events(&self) -> Vec<Event> {
@@ -48,4 +77,11 @@ impl History {
     pub fn finished(&self) -> impl Iterator<Item = &JobRow> {
         self.finished.values()
     }
+}
+
+fn push<T>(queue: &mut VecDeque<T>, item: T, limit: usize) {
+    if queue.len() == limit {
+        queue.pop_front();
+    }
+    queue.push_back(item);
 }

@@ -168,6 +168,7 @@ impl Daemon {
                     }
                 }
             }
+            FromKeeper::Timeline(timeline) => self.history.borrow_mut().keep_timeline(job.uid, timeline),
             FromKeeper::Finished(row) => self.history.borrow_mut().finish(row),
         }
     }

@@ -23,6 +23,7 @@ mod spawn;
 mod state;
 mod trust;
 mod upgrade;
+mod watching;
 
 use std::cell::RefCell;
 use std::rc::Rc;

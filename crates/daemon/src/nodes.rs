@@ -12,7 +12,7 @@ use crate::Daemon;
 use crate::members::Member;
 
 /// A listing asks this many nodes for a fresh report.
-const POLL_LIMIT: usize = 128;
+pub const POLL_LIMIT: usize = 128;
 /// A daemon younger than this may not have heard of a node yet.
 const YOUTH: Duration = Duration::from_secs(3);
 
@@ -35,8 +35,8 @@ impl Daemon {
     }
 
     /// The rows of `roam nodes`. Gossip is seconds old, so the nodes with the oldest news are asked first.
-    pub async fn nodes(&self) -> Vec<NodeRow> {
-        self.poll_members(self.stalest()).await;
+    pub async fn nodes(&self, polled: usize) -> Vec<NodeRow> {
+        self.poll_members(self.stalest(polled)).await;
         self.own_report();
         let (members, placer) = (self.gossip.members.borrow(), self.placing.placer.borrow());
         let all = members.others().map(|known| (&known.member, known.up)).chain([(members.own(), true)]);
@@ -51,12 +51,12 @@ impl Daemon {
         rows
     }
 
-    fn stalest(&self) -> Vec<Member> {
+    fn stalest(&self, count: usize) -> Vec<Member> {
         let placer = self.placing.placer.borrow();
         let heard: HashMap<_, _> = placer.board.reports().map(|(report, heard)| (&report.node, heard)).collect();
         let mut up: Vec<Member> = self.gossip.members.borrow().up().cloned().collect();
         up.sort_by_key(|member| heard.get(&member.node));
-        up.truncate(POLL_LIMIT);
+        up.truncate(count);
         up
     }
 

@@ -209,7 +209,10 @@ impl Link {
             let backlog = self.host.tenants.borrow().values().map(|record| record.inbox.borrow().len()).max();
             let is_lost = self.host.vigil.borrow_mut().is_lost(now_ns) | self.echo.borrow_mut().is_lost(now_ns);
             if is_lost && !Bug::NeverLost.is_planted() {
-                return anyhow!("{node} has been silent for {:?}", Duration::from_nanos(LOST_AFTER_NS));
+                return anyhow!(
+                    "{node} has been silent for {:?}, so it is down or cut off",
+                    Duration::from_nanos(LOST_AFTER_NS)
+                );
             } else if (self.host.outbox.len() + self.fetches.borrow().len()).max(backlog.unwrap_or(0)) > BACKLOG_LIMIT {
                 return anyhow!("{node} flooded its link");
             } else if now_ns - used_ns > IDLE_NS {

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use roam_net::identity::Identity;
@@ -12,14 +12,18 @@ use roam_net::pages::Carrier;
 use roam_os::tracer::Tracer;
 use roam_protocol::listing::{Event, EventKind, JobRow};
 use roam_protocol::local::{FromKeeper, Grant, KeeperSpec};
+use roam_protocol::timeline::Timeline;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::{Notify, oneshot};
 
 use crate::balancing::Balancer;
+use crate::chronicle::{Chronicle, unix_seconds};
+use crate::condolence::Condolences;
 use crate::files::Files;
 use crate::hosts::{Hosts, Seat};
 use crate::mailbox::PostOffice;
 use crate::placing::JobPlacing;
+use crate::progress::{self, Tracker};
 use crate::record::Record;
 use crate::stamp::Stamper;
 use crate::watches::Watches;
@@ -45,6 +49,9 @@ pub struct Job {
     pub processes: RefCell<BTreeMap<Pid, Rc<Record>>>,
     /// Its times and local calls cover the processes that have ended; `row` adds the living.
     pub totals: RefCell<JobRow>,
+    pub chronicle: RefCell<Chronicle>,
+    pub tracker: RefCell<Tracker>,
+    pub condolences: Condolences,
     reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Grant, String>>>>,
     last_number: Cell<u64>,
     emptied: Notify,
@@ -67,6 +74,9 @@ impl Job {
             balancer: Balancer::new(&spec),
             processes: RefCell::default(),
             totals: RefCell::new(JobRow { job, user, command, running: true, ..JobRow::default() }),
+            chronicle: RefCell::new(Chronicle::new(&spec)),
+            tracker: RefCell::default(),
+            condolences: Condolences::default(),
             reservations: RefCell::default(),
             last_number: Cell::new(0),
             emptied: Notify::new(),
@@ -100,9 +110,18 @@ impl Job {
     }
 
     pub fn row(&self) -> JobRow {
-        let mut row = self.totals.borrow().clone();
-        self.processes.borrow().values().for_each(|record| record.count_into(&mut row, record.cpu_ns_at_home()));
-        row
+        let (mut row, processes) = (self.totals.borrow().clone(), self.processes.borrow());
+        let living: Vec<_> = processes
+            .values()
+            .map(|record| (&**record, record.count_into(&mut row, record.cpu_ns_at_home())))
+            .collect();
+        JobRow { progress: progress::of(self, &living, row.cpu_seconds), ..row }
+    }
+
+    pub fn timeline(&self) -> Timeline {
+        self.chronicle
+            .borrow_mut()
+            .timeline(self.processes.borrow().values().map(|record| (&**record, record.cpu_ns())))
     }
 
     pub fn next_epoch(&self) -> Epoch {
@@ -133,7 +152,7 @@ impl Job {
 
     pub fn announce(&self, kind: EventKind, pid: Pid, from: Option<NodeId>, to: Option<NodeId>, reason: String) {
         tracing::debug!(?kind, %pid, ?from, ?to, reason);
-        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let time = unix_seconds();
         self.daemon.send(FromKeeper::Event(Event { time, kind, job: self.spec.job, pid, from, to, reason }));
     }
 

@@ -5,6 +5,8 @@
 //! the job has a task (see `process`), and each link to a host has one.
 
 mod balancing;
+mod chronicle;
+mod condolence;
 mod desk;
 mod family;
 mod files;
@@ -16,12 +18,14 @@ mod owed;
 mod placing;
 mod privileges;
 mod process;
+mod progress;
 mod questions;
 mod record;
 mod sharing;
 mod stamp;
 mod views;
 mod watches;
+mod why;
 
 use std::io;
 use std::rc::Rc;
@@ -60,6 +64,7 @@ async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> 
         outcome = job.tracer.run() => outcome.context("waiting for the job's processes")?,
         () = job.over() => {}
     }
+    job.daemon.send(FromKeeper::Timeline(job.timeline()));
     job.daemon.send(FromKeeper::Finished(job.row()));
     Ok(())
 }

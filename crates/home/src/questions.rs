@@ -8,8 +8,8 @@ use roam_protocol::local::{Answer, Destination, FromKeeper, Question, ToKeeper};
 use tokio::sync::oneshot;
 
 use crate::job::Job;
-use crate::obstacles;
 use crate::record::{Mail, MoveOrder, Record};
+use crate::why;
 
 pub type Receiver = LineReceiver<ToKeeper>;
 
@@ -37,31 +37,15 @@ async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
             let row = |record: &Rc<Record>| record.row(job, job.tracer.is_job_stopped(record.pid.0));
             Answer::Processes(job.processes.borrow().values().map(row).collect())
         }
-        Question::Why(pid) => Answer::Why(why(job, &*job.record(pid)?)),
+        Question::Why(pid) => Answer::Why(why::place(job, &*job.record(pid)?)),
+        Question::Pace(pid) => Answer::Pace(why::pace(job, &*job.record(pid)?).await),
+        Question::Timeline => Answer::Timeline(job.timeline()),
         Question::Move(pid, destination) => {
             let asked = std::time::Instant::now();
             let moved = move_now(job, &*job.record(pid)?, destination).await;
             Answer::Moved(moved.map(|row| MoveRow { total_ms: asked.elapsed().as_secs_f64() * 1e3, ..row }))
         }
     })
-}
-
-fn why(job: &Job, record: &Record) -> String {
-    let (pid, why) = (record.pid, record.facts.borrow().why.clone());
-    let waiting = job.balancer.consult(|policy, now| policy.why_waiting(now, pid)).flatten();
-    let (place, why) = match record.host() {
-        Some(host) => (format!("on {host}"), why.or_else(|| Some("it was born there".to_owned()))),
-        None => {
-            let obstacle = obstacles::at_a_glance(pid).err().map(|obstacle| obstacle.to_string());
-            (format!("at home, on {},", job.home()), obstacle.or(why))
-        }
-    };
-    match (why, waiting) {
-        (Some(why), Some(waiting)) => format!("Process {pid} is {place} because {why}; {waiting}."),
-        (Some(why), None) => format!("Process {pid} is {place} because {why}."),
-        (None, Some(waiting)) => format!("Process {pid} is {}; {waiting}.", place.trim_end_matches(',')),
-        (None, None) => format!("Process {pid} is {place} because it has had no reason to leave."),
-    }
 }
 
 async fn move_now(job: &Rc<Job>, record: &Record, destination: Destination) -> Result<MoveRow, String> {

@@ -10,12 +10,15 @@ use roam_os::tracee::Bell;
 use roam_protocol::link::{News, Report};
 use roam_protocol::listing::{JobRow, MoveRow, ProcessRow, ProcessState};
 use roam_protocol::placement::Sample;
+use roam_protocol::timeline::Doing;
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::oneshot;
 
+use crate::chronicle::Story;
 use crate::hosts::Seat;
 use crate::job::Job;
+use crate::why::CallTally;
 
 const NS_PER_S: f64 = 1e9;
 /// Dead children are looked at when there are this many, so that the list stays short.
@@ -27,6 +30,8 @@ pub struct Record {
     pub bell: Bell,
     pub inbox: RefCell<VecDeque<Mail>>,
     pub facts: RefCell<Facts>,
+    pub story: RefCell<Story>,
+    pub calls: CallTally,
 }
 
 pub enum Mail {
@@ -57,6 +62,11 @@ pub struct Facts {
     pub moves: u64,
     /// Why it is where it is, as a clause.
     pub why: Option<String>,
+    /// Why it must stay at home until its next exec.
+    pub pinned: Option<String>,
+    /// How often it has had to come home since its last exec, and the latest reason.
+    pub recalls: u64,
+    pub last_recall: Option<String>,
     /// Why another process needs it at home until its next exec.
     pub summoned: Option<String>,
     /// All that it had used at its latest move.
@@ -82,10 +92,22 @@ pub struct Stay {
 }
 
 impl Facts {
+    pub fn doing(&self) -> Doing {
+        match () {
+            () if self.moving => Doing::Moving,
+            () if self.held_away || (self.held && self.stay.is_none()) => Doing::Held,
+            () => Doing::Running,
+        }
+    }
+
     /// All the use that the home kernel has not seen.
     pub fn away(&self) -> Usage {
         self.used_away
             + self.stay.as_ref().map_or_else(Usage::default, |stay| stay.report.usage - stay.usage_on_arrival)
+    }
+
+    pub fn forget_program(&mut self) {
+        (self.why, self.pinned, self.summoned, self.recalls, self.last_recall) = Default::default();
     }
 
     pub fn end_stay(&mut self, final_usage: Option<Usage>) {
@@ -119,7 +141,8 @@ impl Facts {
 
 impl Record {
     pub fn new(pid: Pid, parent: Option<Pid>) -> Self {
-        Self { pid, parent, bell: Bell::default(), inbox: RefCell::default(), facts: RefCell::default() }
+        let (bell, inbox, facts, story, calls) = Default::default();
+        Self { pid, parent, bell, inbox, facts, story, calls }
     }
 
     pub fn post(&self, mail: Mail) {
@@ -133,6 +156,11 @@ impl Record {
 
     pub fn cpu_ns_at_home(&self) -> u64 {
         clock::process_cpu_ns(self.pid.0, Cpu::Total).unwrap_or(0)
+    }
+
+    /// Wherever it was spent.
+    pub fn cpu_ns(&self) -> u64 {
+        self.cpu_ns_at_home().saturating_add(self.facts.borrow().away().cpu_ns)
     }
 
     pub fn resident_bytes(&self) -> u64 {
@@ -164,11 +192,14 @@ impl Record {
         }
     }
 
-    pub fn count_into(&self, totals: &mut JobRow, cpu_ns_at_home: u64) {
+    /// Returns its own CPU seconds.
+    pub fn count_into(&self, totals: &mut JobRow, cpu_ns_at_home: u64) -> f64 {
         let away = self.facts.borrow().away();
-        totals.cpu_seconds += cpu_ns_at_home.saturating_add(away.cpu_ns) as f64 / NS_PER_S;
+        let cpu_seconds = cpu_ns_at_home.saturating_add(away.cpu_ns) as f64 / NS_PER_S;
+        totals.cpu_seconds += cpu_seconds;
         totals.cpu_seconds_away += away.cpu_ns as f64 / NS_PER_S;
         totals.calls_local = totals.calls_local.saturating_add(away.local_calls);
+        cpu_seconds
     }
 
     pub fn row(&self, job: &Job, job_stopped: bool) -> ProcessRow {
@@ -177,12 +208,12 @@ impl Record {
             Some(stay) => stay.report.runnable,
             None => Stat::of_thread(self.pid.0).is_ok_and(|stat| matches!(stat.state, 'R' | 't')),
         };
-        let state = match () {
-            () if facts.moving => ProcessState::Moving,
-            () if job_stopped => ProcessState::Stopped,
-            () if facts.held_away || (facts.held && facts.stay.is_none()) => ProcessState::Held,
-            () if runnable => ProcessState::Running,
-            () => ProcessState::Sleeping,
+        let state = match facts.doing() {
+            Doing::Moving => ProcessState::Moving,
+            _ if job_stopped => ProcessState::Stopped,
+            Doing::Held => ProcessState::Held,
+            _ if runnable => ProcessState::Running,
+            _ => ProcessState::Sleeping,
         };
         ProcessRow {
             pid: self.pid,
@@ -191,7 +222,7 @@ impl Record {
             command: procfs::command_line(self.pid.0),
             node: self.host().unwrap_or_else(|| job.home().clone()),
             state,
-            cpu_seconds: self.cpu_ns_at_home().saturating_add(facts.away().cpu_ns) as f64 / NS_PER_S,
+            cpu_seconds: self.cpu_ns() as f64 / NS_PER_S,
             memory_bytes: self.resident_bytes(),
             moves: facts.moves,
         }

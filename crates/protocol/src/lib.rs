@@ -3,6 +3,7 @@
 pub mod access;
 pub mod clock;
 pub mod cpu;
+pub mod forecast;
 pub mod handoff;
 pub mod ids;
 pub mod image;
@@ -14,6 +15,7 @@ pub mod marshal;
 pub mod placement;
 pub mod ranges;
 pub mod relay;
+pub mod timeline;
 pub mod usage;
 pub mod views;
 

@@ -1,5 +1,6 @@
 //! The rows that roam's listings print. Scripts depend on the field names: add to them, never rename them.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,35 @@ pub struct JobRow {
     pub calls_local: u64,
     pub calls_forwarded: u64,
     pub running: bool,
+    pub progress: Progress,
+}
+
+/// How far a job has come. It counts the processes that do the work, and not their launchers and helpers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub done: u64,
+    pub working: u64,
+    pub moving: u64,
+    pub held: u64,
+    /// How many are working on each node.
+    pub places: BTreeMap<NodeId, u32>,
+    /// Its CPU seconds a second, since it was last looked at.
+    pub cores: f64,
+    /// Since its start, or from its start to its end.
+    pub seconds: f64,
+    /// An estimate, once some processes have ended.
+    pub seconds_left: Option<f64>,
+    /// It starts processes as others end, like `make -j`, so there is no knowing how many it will have.
+    pub more_to_come: bool,
+}
+
+/// One screen of `roam top`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overview {
+    pub nodes: Vec<NodeRow>,
+    pub jobs: Vec<JobRow>,
+    /// The latest, oldest first. Holds are left out, since a large job has thousands at once.
+    pub events: Vec<Event>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,4 +133,9 @@ pub enum NodeState {
     Draining,
     OwnerActive,
     Down,
+}
+
+/// Command lines and reasons are the words of other users and machines, and must not drive this user's terminal.
+pub fn printable(text: &str) -> String {
+    text.chars().map(|character| if character.is_control() { ' ' } else { character }).collect()
 }

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::Cpu;
-use crate::listing::{Event, JobRow, MoveRow, NodeRow, ProcessRow};
+use crate::listing::{Event, JobRow, MoveRow, NodeRow, Overview, ProcessRow};
 use crate::placement::{Allowance, Need, Offer, Room};
+use crate::timeline::Timeline;
 use crate::{JobKey, NodeId, Peer, Pid};
 
 /// The options of `roam run`.
@@ -14,6 +15,7 @@ use crate::{JobKey, NodeId, Peer, Pid};
 pub struct RunOptions {
     pub on: Option<NodeId>,
     pub shuffle_ms: Option<u64>,
+    pub quiet: bool,
 }
 
 /// What keepers and runners need to know of their node.
@@ -83,6 +85,14 @@ pub enum Request {
     },
     Nodes,
     Drain(bool),
+    Losses,
+    /// Of the caller's jobs, or everyone's. A `first` one asks more nodes for fresh news.
+    Overview {
+        everyone: bool,
+        first: bool,
+    },
+    /// Of this job, or of the caller's latest.
+    Timeline(Option<u64>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +109,8 @@ pub enum Reply {
     Events(Vec<Event>),
     Nodes(Vec<NodeRow>),
     Done,
+    Overview(Overview),
+    Timeline(Timeline),
 }
 
 /// Where a user wants a process.
@@ -139,6 +151,8 @@ pub enum FromKeeper {
     /// The job could not link to this host, though its daemon answered.
     Avoid(NodeId),
     Need(Need),
+    /// Comes just before the last word.
+    Timeline(Timeline),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,6 +176,8 @@ pub enum Question {
     Processes,
     Why(Pid),
     Move(Pid, Destination),
+    Pace(Pid),
+    Timeline,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -172,6 +188,8 @@ pub enum Answer {
     Moved(Result<MoveRow, String>),
     /// The process is not in this job.
     Unknown,
+    Pace(Option<String>),
+    Timeline(Timeline),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

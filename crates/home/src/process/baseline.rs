@@ -50,7 +50,7 @@ impl Process {
                 self.faulting =
                     Some(Faulting { handler: if is_ignored { IGNORE } else { DEFAULT }, is_one_shot: false });
             }
-            Err(_) => self.pinned = Some("it could not be shown the baseline CPU".to_owned()),
+            Err(_) => self.pin("it could not be shown the baseline CPU".to_owned()),
         }
         self.release(self.pid).await
     }

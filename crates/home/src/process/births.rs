@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
-use roam_os::procfs::Fields;
+use roam_os::procfs::{self, Fields};
 use roam_os::tracee::Tracee;
 use roam_os::tracer;
 use roam_protocol::Pid;
@@ -42,6 +42,7 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     // It may have changed between the look and the seizing.
     privileges::check_first(pid, job.spec.uid)?;
     process.threads.insert(pid, Thread::new(tracee, pid));
+    process.record.story.borrow_mut().begin_program("roam run");
     job.totals.borrow_mut().processes += 1;
     process.spawn();
     Ok(())
@@ -96,7 +97,9 @@ impl Process {
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.bell), child));
-        (process.pinned, process.views, process.faulting) = (self.pinned.clone(), self.views.clone(), self.faulting);
+        (process.views, process.faulting) = (self.views.clone(), self.faulting);
+        process.record.facts.borrow_mut().pinned = self.pinned();
+        process.record.story.borrow_mut().begin_program(self.record.story.borrow().command());
         process.family = self.family.fork();
         Ok(Some(process))
     }
@@ -180,11 +183,11 @@ impl Process {
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.bell);
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
-        (self.deputy, self.pinned, self.recall) = (None, None, None);
+        (self.deputy, self.recall, self.views) = Default::default();
         self.sharing = Default::default();
         self.family = Rc::default();
-        self.record.facts.borrow_mut().why = None;
-        (self.record.facts.borrow_mut().summoned, self.views) = Default::default();
+        self.record.facts.borrow_mut().forget_program();
+        self.record.story.borrow_mut().begin_program(&procfs::command_line(self.pid.0));
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();
         self.show_baseline().await

@@ -110,6 +110,7 @@ impl Process {
             thread.entry.began_ns = Some(roam_os::clock::monotonic_ns());
         }
         self.job.totals.borrow_mut().calls_forwarded += u64::from(!is_resumed);
+        self.record.calls.add(nr);
         self.placing.call_begun(is_resumed);
         Ok(())
     }

@@ -39,6 +39,8 @@ impl Process {
     /// The body is gone, or out of reach for good.
     pub(super) fn lose(&mut self, reason: String) {
         self.order(Order::End(self.pid));
+        self.job.condolences.offer(&self.job, &self.record, &reason);
+        self.job.chronicle.borrow_mut().note_loss(&self.record, &reason);
         self.job.announce(EventKind::Lost, self.pid, self.record.host(), None, reason);
         self.job.totals.borrow_mut().lost += 1;
         self.custody.abort().inspect(|next| next.order(Order::End(self.pid)));
@@ -125,7 +127,11 @@ impl Process {
         }
         self.end_body().await;
         self.placing.ended(cpu_ns);
-        self.record.count_into(&mut self.job.totals.borrow_mut(), cpu_ns);
+        let cpu_seconds = self.record.count_into(&mut self.job.totals.borrow_mut(), cpu_ns);
+        self.job.chronicle.borrow_mut().close(&self.record, (cpu_seconds * 1e9) as u64);
+        if !self.record.story.borrow().is_lost() {
+            self.job.tracker.borrow_mut().ended(cpu_seconds, self.job.totals.borrow().processes);
+        }
         let mut facts = self.record.facts.borrow_mut();
         let away = facts.away() + facts.children_away();
         if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)).filter(|_| away.cpu_ns > 0)

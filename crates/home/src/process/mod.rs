@@ -58,8 +58,6 @@ struct Process {
     deputy: Option<Deputy>,
     /// Threads that stop are kept parked.
     halting: bool,
-    /// Why it must stay at home until its next exec.
-    pinned: Option<String>,
     recall: Option<Recall>,
     doom: Option<Doom>,
     placing: Placing,
@@ -135,7 +133,6 @@ impl Process {
             custody: Custody::new(None),
             deputy: None,
             halting: false,
-            pinned: None,
             recall: None,
             doom: None,
             family: Rc::default(),
@@ -152,6 +149,7 @@ impl Process {
     fn spawn(mut self) {
         tokio::task::spawn_local(async move {
             while !self.threads.is_empty() {
+                self.keep_story();
                 if let Err(error) = self.turn().await {
                     self.stumble(&error);
                 }
@@ -237,6 +235,21 @@ impl Process {
         if let Some(body) = self.custody.live() {
             body.order(order);
         }
+    }
+
+    /// Brings the job's timeline up to date with the facts.
+    fn keep_story(&self) {
+        if self.record.story.borrow().is_behind(&self.record.facts.borrow()) {
+            self.job.chronicle.borrow_mut().note(&self.record);
+        }
+    }
+
+    fn pin(&self, reason: String) {
+        self.record.facts.borrow_mut().pinned = Some(reason);
+    }
+
+    fn pinned(&self) -> Option<String> {
+        self.record.facts.borrow().pinned.clone()
     }
 
     fn is_held(&self) -> bool {

@@ -56,7 +56,7 @@ impl Process {
             any(|thread, _| thread.has_errand).then(|| "it is making a call that works only at home".to_owned());
         let lends = any(|thread, pid| thread.group != pid).then(|| "it is in the middle of a vfork".to_owned());
         let is_lost = (self.deputy.is_some() && self.custody.live().is_none()).then(|| "it is ending".to_owned());
-        let pinned = self.pinned.clone().or(self.record.facts.borrow().summoned.clone());
+        let pinned = self.pinned().or(self.record.facts.borrow().summoned.clone());
         pinned.or(self.sharing.bond(Instant::now())).or(has_errand).or(lends).or(is_lost)
     }
 
@@ -102,6 +102,8 @@ impl Process {
                     thread.has_errand = true;
                 }
                 self.placing.moved(false, true);
+                let mut facts = self.record.facts.borrow_mut();
+                (facts.recalls, facts.last_recall) = (facts.recalls + 1, Some(reason));
             }
             Err(refusal) => {
                 self.refuse(Some(self.job.home().clone()), format!("{refusal:#}"), false);
@@ -118,7 +120,7 @@ impl Process {
         self.placing.refused();
         let is_news = self.record.facts.borrow().why.as_ref() != Some(&reason);
         // A vfork or an errand is over in a moment, and a death needs no explaining.
-        let is_passing = self.pinned.is_none() && self.bond().is_some()
+        let is_passing = self.pinned().is_none() && self.bond().is_some()
             || self.threads.values().all(|thread| thread.tracee.is_dying());
         if asked || is_news && !is_passing {
             let from = self.record.host().unwrap_or_else(|| self.job.home().clone());
@@ -146,6 +148,7 @@ impl Process {
         // It may have exec'd, or pinned itself, on the way to the halt.
         let from = check(self)?;
         self.record.facts.borrow_mut().moving = true;
+        self.keep_story();
         let outcome = self.hand_off(seat).await;
         let mut facts = self.record.facts.borrow_mut();
         facts.moving = false;

@@ -96,7 +96,8 @@ impl Process {
         if let Some(body) = self.custody.live().filter(|body| signal == libc::SIGILL && body.host.is_weaker.get()) {
             // A program that was built for its home's CPU does not ask what there is.
             let reason = format!("it uses an instruction that {} does not have", body.node());
-            (self.pinned, self.recall) = (Some(reason.clone()), Some(Recall { reason, errand: None }));
+            self.pin(reason.clone());
+            self.recall = Some(Recall { reason, errand: None });
         } else if handled & signal_bit(signal) != 0 {
             let mut script = Script::default();
             let details = script.data(&info.0);

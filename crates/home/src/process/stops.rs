@@ -74,9 +74,9 @@ impl Process {
         let registers = thread.tracee.registers()?;
         let (nr, args) = (registers.orig_rax, registers.args());
         if !thread.tracee.is_in_native_call()? {
-            self.pinned = Some("it makes 32-bit system calls".to_owned());
+            self.pin("it makes 32-bit system calls".to_owned());
         } else if let Route::Pin(reason) = table::route(nr, &args) {
-            self.pinned = Some(format!("it called {}, which {reason}", table::name(nr)));
+            self.pin(format!("it called {}, which {reason}", table::name(nr)));
         } else if nr == libc::SYS_prctl as u64 {
             self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {

@@ -1,0 +1,79 @@
+//! What `roam top`, `roam trace` and `roam why` are told. Reasons and timelines are for a job's own user and root.
+
+use std::collections::HashSet;
+
+use roam_protocol::Pid;
+use roam_protocol::listing::{Event, EventKind, JobRow, Overview};
+use roam_protocol::local::{Answer, Question};
+use roam_protocol::timeline::Timeline;
+use tokio::time::timeout;
+
+use crate::Daemon;
+use crate::commands::{ANSWER_TIMEOUT, Caller};
+use crate::nodes::POLL_LIMIT;
+
+/// `roam top` may be left on all night, so each screen asks only a few nodes, and relies on gossip for the rest.
+const POLLS_PER_SCREEN: usize = 32;
+const EVENTS_PER_SCREEN: usize = 100;
+const ENDED_JOBS_PER_SCREEN: usize = 5;
+
+impl Daemon {
+    pub async fn overview(&self, caller: Caller, everyone: bool, first: bool) -> Overview {
+        let (nodes, jobs) = tokio::join!(self.nodes(if first { POLL_LIMIT } else { POLLS_PER_SCREEN }), self.jobs());
+        let name = caller.user_name();
+        let chosen = jobs.into_iter().rev().filter(|job| everyone || job.user == name);
+        let (mut jobs, ended): (Vec<JobRow>, Vec<JobRow>) = chosen.partition(|job| job.running);
+        jobs.extend(ended.into_iter().take(ENDED_JOBS_PER_SCREEN));
+
+        let shown: HashSet<u64> = jobs.iter().map(|job| job.job).collect();
+        let is_shown = |event: &&Event| event.kind != EventKind::Held && shown.contains(&event.job);
+        let history = self.history.borrow();
+        let mut events: Vec<Event> = history.newest_first().filter(is_shown).take(EVENTS_PER_SCREEN).cloned().collect();
+        // The latest loss stays in sight, however many moves have followed.
+        if events.iter().all(|event| event.kind != EventKind::Lost) {
+            events.extend(history.losses().rfind(is_shown).cloned());
+        }
+        events.reverse();
+        Overview { nodes, jobs, events: self.events_for(caller, events) }
+    }
+
+    pub async fn timeline(&self, caller: Caller, job: Option<u64>) -> Result<Timeline, String> {
+        let running = self.keepers.borrow().specs();
+        let mut known: Vec<(u64, u32)> = running.iter().map(|spec| (spec.job, spec.uid)).collect();
+        known.extend(self.history.borrow().timelines().map(|(uid, timeline)| (timeline.job, uid)));
+        let is_meant = |&(number, uid): &(u64, u32)| job.map_or(uid == caller.uid, |job| job == number);
+        let forgotten = "there is no timeline of such a job; this node keeps those of the latest in `roam jobs`";
+        let (job, uid) = known.into_iter().filter(is_meant).max().ok_or(forgotten)?;
+        if caller.uid != 0 && caller.uid != uid {
+            return Err(format!("job {job} belongs to another user; only that user or root may trace it"));
+        }
+        // A keeper that ends before it answers has left its timeline in the history.
+        if let Some(spec) = running.iter().find(|spec| spec.job == job)
+            && let Ok(Some(Answer::Timeline(timeline))) =
+                timeout(ANSWER_TIMEOUT, self.ask_keeper(spec.key, Question::Timeline)).await
+        {
+            return Ok(timeline);
+        }
+        let history = self.history.borrow();
+        let kept = history.timelines().find(|(_, timeline)| timeline.job == job);
+        kept.map(|(_, timeline)| timeline.clone()).ok_or_else(|| format!("the keeper of job {job} did not answer"))
+    }
+
+    pub async fn why(&self, caller: Caller, pid: Pid) -> Result<String, String> {
+        let (key, place) = match self.locate(caller, pid).await {
+            Ok(found) => found,
+            Err(refusal) => return self.obituary(caller, pid).ok_or(refusal),
+        };
+        Ok(match timeout(ANSWER_TIMEOUT, self.ask_keeper(key, Question::Pace(pid))).await {
+            Ok(Some(Answer::Pace(Some(pace)))) => format!("{place} {pace}"),
+            _ => place,
+        })
+    }
+
+    fn obituary(&self, caller: Caller, pid: Pid) -> Option<String> {
+        let loss = self.history.borrow().losses().rfind(|loss| loss.pid == pid)?.clone();
+        let Event { job, from, reason, .. } = self.events_for(caller, vec![loss]).pop()?;
+        let host = from.map(|host| format!(" on {host}")).unwrap_or_default();
+        Some(format!("Process {pid} of job {job} was lost{host}, and ended by SIGPWR: {reason}."))
+    }
+}

@@ -1,0 +1,81 @@
+//! Telling a user that a process is lost, and where and why.
+//!
+//! The job's own descriptors are never touched, so its files and pipes get nothing of roam's. The line goes to the
+//! process's controlling terminal, as one from `write`(1) would, and to nobody if it has none.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::time::{Duration, Instant};
+
+use roam_os::procfs::Stat;
+use roam_protocol::link::News;
+use roam_protocol::listing::printable;
+use roam_protocol::{NodeId, Pid};
+use rustix::fs::{Mode, OFlags, major, minor, open};
+
+use crate::job::Job;
+use crate::record::{Mail, Record};
+
+/// One line speaks for all that a host takes with it within this time.
+const SAME_EVENT: Duration = Duration::from_secs(2);
+/// After so many, the user has got the idea.
+const LINE_LIMIT: usize = 10;
+const REASON_LIMIT_BYTES: usize = 300;
+const PSEUDO_TERMINALS: u32 = 136;
+const CONSOLES: u32 = 4;
+
+#[derive(Default)]
+pub struct Condolences(RefCell<Vec<(NodeId, Instant)>>);
+
+impl Condolences {
+    /// To be called while the process is still listed on its host.
+    pub fn offer(&self, job: &Job, record: &Record, reason: &str) {
+        let (mut told, Some(host)) = (self.0.borrow_mut(), record.host()) else { return };
+        let is_told = told.iter().any(|(node, when)| *node == host && when.elapsed() < SAME_EVENT);
+        if job.spec.options.quiet || is_told || told.len() == LINE_LIMIT {
+            return;
+        }
+        told.push((host.clone(), Instant::now()));
+        let is_next = |other: &Record| {
+            let has_died = |mail: &Mail| matches!(mail, Mail::News(_, News::Died(_)));
+            other.pid != record.pid && other.host().as_ref() == Some(&host) && other.inbox.borrow().iter().any(has_died)
+        };
+        let others = match job.processes.borrow().values().filter(|other| is_next(other)).count() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        let (story, reason) = (record.story.borrow(), &reason[..reason.floor_char_boundary(REASON_LIMIT_BYTES)]);
+        let sequel = if told.len() == LINE_LIMIT { "From now on, see" } else { "See" };
+        let line = format!(
+            "roam: job {} lost process {} ({}){others} on {host}: {reason}. {sequel} `roam events --lost`.",
+            job.spec.job,
+            record.pid,
+            story.command()
+        );
+        let line = format!("\r{}\r\n", printable(&line));
+        if let Err(error) = terminal(record.pid, job.spec.uid).and_then(|mut it| it.write(line.as_bytes())) {
+            tracing::debug!(%error, "no terminal was told of a loss");
+        }
+    }
+}
+
+/// The keeper is root, so it opens nothing until it has seen that this is the very device, and the user's own.
+fn terminal(pid: Pid, uid: u32) -> io::Result<File> {
+    let device = Stat::of_thread(pid.0)?.field(7);
+    let path = match major(device) {
+        PSEUDO_TERMINALS => format!("/dev/pts/{}", minor(device)),
+        CONSOLES => format!("/dev/tty{}", minor(device)),
+        _ => return Err(io::ErrorKind::NotFound.into()),
+    };
+    let found = File::from(open(format!("/proc/{pid}/root{path}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+    let facts = found.metadata()?;
+    if !facts.file_type().is_char_device() || facts.rdev() != device || (uid != 0 && facts.uid() != uid) {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    // A terminal that is stopped or full must not hold up the loss.
+    let flags = OFlags::WRONLY | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(open(format!("/proc/self/fd/{}", found.as_raw_fd()), flags, Mode::empty())?.into())
+}
