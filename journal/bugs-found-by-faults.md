@@ -28,6 +28,21 @@ The first six were suspected from reading, and each was seen to fail before it w
 | A threaded process was killed as it moved home, and was never seen to end. The checker's `crowding` run found this, once in 1,334 processes. The leader was a zombie and the other threads stood in their exit stops, so a request must have crossed the SIGKILL and let the leader out of its own. That cause is read from the remains; the race was not reproduced | a wait for a stop gives up on a zombie | `tracer::tests::nobody_waits_…` |
 | A wait on a shared futex gave EFAULT, in one run of 55 of `shared_futexes`. It was frozen before the runner had taken its notice, passed for an interrupted wait, and went on in the host's kernel. Stops, and 16 threads that waited all the time, did not reproduce it; a wait just after a fork did within a second | look at a wait again before resuming it | `shared_memory::a_wait_that_is_frozen_…` |
 
+## Idle nodes that took themselves for busy
+In storms on 20 nodes, work waited up to 40 s beside an idle node, and 27 s on a quiet machine. All five suspects were in gossip:
+nodes declared down, reports forgotten, invitations sent to unreachable homes. **All five were wrong.** With each host's ledger
+logged three times a second, every long wait looked the same: the idle node knew of the hungry homes, and they of it, but it
+counted its own core as taken.
+
+| what took the core | for how long | the fix | the test |
+|---|---|---|---|
+| a reservation for `--shuffle`, `--on` or `roam move`, whose move was then refused or stalled | 10 s each, and they overlapped | these come however busy the host is, so they reserve memory and no core | `spreading::a_stream_of_guests_that_only_sleep…` |
+| any newcomer, until it had computed for 20 ms. Most of the storm's only sleep | 2 s each, and one came every second | only a guest that was granted a core is taken to need one | the same |
+| a guest on its way in from a home that had crashed. Found by reading, once the above were known | until the runner gave up: 600 s | not once the lease has lapsed | `spreading::a_guest_whose_home_died…` |
+| granted cores that went to one sleeper after another, or to a process on a host that was cut off | 2 to 10 s each, in chains | a host counts the time for which a core has been idle on trust. After 4 s it believes only what it measures or is receiving, and keeps a core reserved for 1 s | `placement::reservations_that_nobody_uses…` in the simulator |
+
+Every presumption had a limit; their sum had none. The simulator could not have shown it, since none of its moves fails.
+
 ## The clock, after home's has stood still
 A host's readings follow the highest line under home's clock. A suspended home's monotonic clock stops, so that line ran
 ahead by the length of the suspension, for good, and a return would have set time back. An answer to a renewal bounds home's

@@ -114,19 +114,21 @@ impl Machine {
         self.servants.iter().map(since).sum()
     }
 
-    /// What a body has done since it was last sampled. The first time there is nothing to say.
+    /// What a body has done since it was last sampled, or the first time, what it is doing.
     pub fn sample_body(&mut self, now: Duration, pid: i32) -> Option<GuestSample> {
         let current = activity(pid)?;
         let first_seen = self.bodies.get(&pid).map_or(now, |body| body.first_seen);
         let before = self.bodies.insert(pid, Body { first_seen, sampled: now, activity: current });
-        let Body { sampled: then, activity: earlier, .. } = before.filter(|body| body.sampled < now)?;
-        let starting = current.running < START.0 && now < first_seen + START.1;
+        let (starting, memory_bytes) = (current.running < START.0 && now < first_seen + START.1, current.memory_bytes);
+        let Some(Body { sampled: then, activity: earlier, .. }) = before.filter(|body| body.sampled < now) else {
+            return Some(GuestSample { runnable: current.runnable_now as f32, starting, loading: false, memory_bytes });
+        };
         let busy = (current.running + current.queued).saturating_sub(earlier.running + earlier.queued);
         // Time in the queue is counted only when it ends, so a starved body shows just by never having slept.
         let unbroken = if current.sleeps == earlier.sleeps { current.runnable_now } else { 0 };
         let threads = current.runnable_now.max(earlier.runnable_now).max(1) as f32;
         let runnable = busy.div_duration_f32(now - then).clamp(unbroken as f32, threads);
-        Some(GuestSample { runnable, starting, memory_bytes: current.memory_bytes })
+        Some(GuestSample { runnable, starting, loading: false, memory_bytes })
     }
 
     /// Forgets the bodies that were not sampled at `now`.

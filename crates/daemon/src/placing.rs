@@ -81,8 +81,8 @@ impl Daemon {
                 runners.iter().flat_map(|runner| runner.guests.iter().map(move |guest| (runner, guest)))
             {
                 if let Some(sample) = machine.sample_body(now, guest.host_pid) {
-                    let starting = sample.starting || runner.fetching || guest.arriving_under.is_some();
-                    placer.ledger.observe_guest(runner.key, guest.pid, GuestSample { starting, ..sample });
+                    let loading = (runner.fetching || guest.arriving_under.is_some()) && !runner.lapsed;
+                    placer.ledger.observe_guest(runner.key, guest.pid, GuestSample { loading, ..sample });
                 }
             }
             machine.forget_gone_bodies(now);
@@ -119,11 +119,12 @@ impl Daemon {
     }
 
     pub fn set_guests(&self, key: JobKey, home: &NodeId, guests: &[Guest]) {
-        guests
-            .iter()
-            .filter_map(|guest| guest.arriving_under)
-            .for_each(|reservation| self.settle(home, key, reservation));
-        self.placing.tell(|placer| placer.set_guests(self.now(), key, home, guests.iter().map(|guest| guest.pid)));
+        self.placing.tell(|placer| {
+            for guest in guests {
+                guest.arriving_under.inspect(|&reservation| placer.ledger.admit(key, reservation, guest.pid));
+            }
+            placer.set_guests(self.now(), key, home, guests.iter().map(|guest| guest.pid));
+        });
     }
 
     pub fn set_need(&self, job: &KeeperSpec, need: Need) {

@@ -82,7 +82,7 @@ impl Daemon {
         ready.inspect_err(|_| self.settle(home, ask.key, reservation)).map(|()| reservation).map_err(Refusal::Failed)
     }
 
-    /// Ends a reservation here, if it is that home's: a body has taken the room, or none will.
+    /// Ends a reservation here, if it is that home's.
     pub fn settle(&self, home: &NodeId, key: JobKey, reservation: u64) {
         self.placing.tell(|placer| {
             if placer.ledger.home_of(key) == Some(home) {

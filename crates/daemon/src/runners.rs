@@ -33,6 +33,7 @@ pub struct Runner {
     pub pid: i32,
     pub guests: Vec<Guest>,
     pub fetching: bool,
+    pub lapsed: bool,
     home: NodeId,
     door: mpsc::Sender<OwnedFd>,
 }
@@ -108,7 +109,8 @@ impl Daemon {
     ) -> io::Result<()> {
         let (key, tag) = (spec.key, JobTag::from(spec.key));
         let (door, mut arrivals) = mpsc::channel(DOOR_LIMIT);
-        let runner = Runner { key, pid, guests: Vec::new(), fetching: false, home: spec.home.clone(), door };
+        let runner =
+            Runner { key, pid, guests: Vec::new(), fetching: false, lapsed: false, home: spec.home.clone(), door };
         self.runners.borrow_mut().connected.insert(tag, runner);
         self.runners.borrow_mut().starting.remove(&tag);
 
@@ -126,11 +128,11 @@ impl Daemon {
         let listening = async {
             loop {
                 let (message, _) = reader.recv(MESSAGE_LIMIT_BYTES).await?;
-                if let FromRunner::Guests(guests) = &message {
+                if let FromRunner::Guests { guests, .. } = &message {
                     self.set_guests(key, &spec.home, guests);
                 }
                 self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| match message {
-                    FromRunner::Guests(guests) => runner.guests = guests,
+                    FromRunner::Guests { guests, lapsed } => (runner.guests, runner.lapsed) = (guests, lapsed),
                     FromRunner::Fetching(fetching) => runner.fetching = fetching,
                 });
             }

@@ -121,7 +121,7 @@ impl Session {
 
     pub fn list_guests(&self) {
         let guests = self.slots.borrow().values().filter_map(|slot| slot.guest()).collect();
-        self.runner.daemon.send(FromRunner::Guests(guests));
+        self.runner.daemon.send(FromRunner::Guests { guests, lapsed: self.is_lapsed() });
     }
 
     /// To be told of each call before it is queued.
@@ -167,6 +167,7 @@ impl Session {
         let lapsed = !self.lease.get().holds(lease_now_ns());
         if self.lapsed.replace(lapsed) != lapsed {
             self.clock.set_unread(lapsed);
+            self.list_guests();
             self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
         }
     }

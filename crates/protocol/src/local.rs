@@ -194,8 +194,9 @@ pub enum Answer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromRunner {
-    /// Every body that the runner has now. Sent when that changes, and on reconnecting.
-    Guests(Vec<Guest>),
+    /// Every body that the runner has now, and whether their lease has lapsed, so that none is about to need a core.
+    /// Sent when either changes, and on reconnecting.
+    Guests { guests: Vec<Guest>, lapsed: bool },
     /// Whether any file is on its way from home. A body that waits for one is about to need its core.
     Fetching(bool),
 }

@@ -83,8 +83,8 @@ impl World {
                 let process = &job.processes[pid];
                 let sample = GuestSample {
                     runnable: process.is_runnable(now).into(),
-                    starting: false,
                     memory_bytes: process.memory_bytes,
+                    ..GuestSample::default()
                 };
                 node.placer.ledger.observe_guest(job.key, *pid, sample);
             }

@@ -174,7 +174,7 @@ impl World {
         let place = if to == job.home { Destination::Home } else { Destination::Node(name_of(to)) };
         job.policy.moved(self.now, pid, place, Arrival::Ordered);
         if let Some(grant) = grant {
-            self.nodes[to].stir().ledger.settle(job.key, grant.reservation);
+            self.nodes[to].stir().ledger.admit(job.key, grant.reservation, pid);
         }
         self.list_guests(index, from);
         self.list_guests(index, to);

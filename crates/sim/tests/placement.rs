@@ -1,5 +1,7 @@
 //! Placement's promises, each under several seeds and with a tenth of all datagrams lost.
 
+use roam_protocol::placement::{Ask, Claim};
+use roam_protocol::{JobKey, NodeId};
 use roam_sim::{Behaviour, Cluster, Workload, World};
 
 const PROMISE_SECONDS: f64 = 30.0;
@@ -110,5 +112,18 @@ fn guests_leave_an_owner_or_a_draining_node_for_other_hosts() {
             assert_eq!([host, 0].map(|node| world.jobs[0].running_on(node)), [0, 1]);
             assert!(world.measure_cores(1.0)[0] > 2.99);
         }
+    }
+}
+
+#[test]
+fn reservations_that_nobody_uses_keep_a_core_idle_for_seconds_only() {
+    let ask = Ask { key: JobKey([9; 16]), memory_bytes: 1, claim: Claim::Spare };
+    for mut world in worlds(2) {
+        // A home that is cut off from its processes asks first, twice running.
+        let asked = [(); 2].map(|()| {
+            world.nodes[1].placer.reserve(world.now, &NodeId("n9".into()), ask).unwrap();
+            world.run_until(PROMISE_SECONDS, |world| world.nodes[1].placer.ledger.spare_cores() == 1).unwrap()
+        });
+        assert!(asked.iter().sum::<f64>() < 7.0, "{asked:?}");
     }
 }

@@ -109,3 +109,26 @@ fn a_process_that_turns_to_shifting_bytes_comes_home() {
     wait_until("it to come home", PATIENCE, || !is_away());
     assert_nothing_moves(home);
 }
+
+#[test]
+fn a_stream_of_guests_that_only_sleep_keeps_no_work_from_an_idle_core() {
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    let _sleepers = home.run_on(1, "sh -c 'while :; do sleep 1 & sleep 0.3; done'");
+    wait_until("them to come", PATIENCE, || total(home, "moves") >= 3.0);
+    let _job = start_spinners(home, 0, 2);
+    wait_until("work on n1", PROMISED, || spinners(home, "running") == ["n0", "n1"]);
+}
+
+#[test]
+fn a_guest_whose_home_died_on_its_way_in_keeps_no_work_from_an_idle_core() {
+    // On such links, the C library alone takes many seconds.
+    let lab = Lab::builder(3).link("500kbit").automatic().up();
+    let (doomed, host, other) = (lab.node(0), lab.node(1), lab.node(2));
+    other.exec(&["roam", "drain"]).ok();
+    let _first = start_spinners(doomed, 0, 2);
+    wait_until("a guest on its way in", PATIENCE, || host.nodes()[1]["guests"] == 1);
+    doomed.crash();
+    let _second = start_spinners(other, 0, 2);
+    wait_until("other work on its way", PROMISED, || host.nodes()[1]["guests"] == 2);
+}

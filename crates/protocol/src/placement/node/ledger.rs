@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::guest::{Guest, GuestSample, Trust};
 use super::owner::Owner;
 use super::shares::Shares;
 use crate::listing::NodeState;
-use crate::placement::{Allowance, Ask, BUSY, Claim, OVERLOAD, Pressure, Refusal, SPARE, next_load};
+use crate::placement::{Allowance, Ask, BUSY, Claim, OVERLOAD, Pressure, Refusal, SPARE};
 use crate::{JobKey, NodeId, Pid};
 
 const RESERVATION_LIFE: Duration = Duration::from_secs(10);
+/// A host that has lost its trust keeps a core for only this much of that.
+const SHORT_LIFE: Duration = Duration::from_secs(1);
 const RESERVATION_LIMIT: usize = 4096;
-/// A program that is starting mostly waits for home, which says nothing of how it will go on.
-const GRACE_SAMPLES: u32 = 3;
 /// The part of the guests' limit that is never granted, for processes that grow more than was expected.
 const MARGIN_DIVISOR: u64 = 10;
 
@@ -43,21 +44,13 @@ pub struct NodeSample {
     pub available_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct GuestSample {
-    /// The threads that were running or waiting to, on average since the last sample.
-    pub runnable: f32,
-    /// It may be waiting for its image or its libraries.
-    pub starting: bool,
-    pub memory_bytes: u64,
-}
-
 pub struct Ledger {
     limits: Limits,
     draining: bool,
     sample: NodeSample,
     is_home: bool,
     owner: Owner,
+    trust: Trust,
     tenants: BTreeMap<JobKey, Tenant>,
     reservations: BTreeMap<u64, Reservation>,
     next_reservation: u64,
@@ -67,22 +60,16 @@ pub struct Ledger {
 struct Tenant {
     home: NodeId,
     guests: BTreeMap<Pid, Guest>,
-    /// What its next guest will grow to.
-    expected_bytes: u64,
-}
-
-struct Guest {
-    load: f32,
-    /// For this many more samples its load does not fall.
-    grace: u32,
-    memory_bytes: u64,
+    /// What its latest guest was to grow to, which also goes for those that are born here.
     expected_bytes: u64,
 }
 
 struct Reservation {
     key: JobKey,
+    /// A process that comes however busy the node is, and that may well be asleep, is granted memory alone.
+    has_core: bool,
     memory_bytes: u64,
-    expires: Duration,
+    granted: Duration,
 }
 
 impl Ledger {
@@ -94,6 +81,7 @@ impl Ledger {
             sample: NodeSample::default(),
             is_home: false,
             owner: Owner::default(),
+            trust: Trust::default(),
             tenants: BTreeMap::new(),
             reservations: BTreeMap::new(),
             next_reservation: first_reservation,
@@ -110,20 +98,19 @@ impl Ledger {
         let own_load = self.sample.own_load + (sample.own_load - self.sample.own_load) * weight;
         (self.sample, self.is_home) = (NodeSample { own_load, ..sample }, is_home);
         self.owner.observe(now, if is_home { 0.0 } else { own_load });
-        self.reservations.retain(|_, reservation| now < reservation.expires);
+        let certain_load = own_load + self.guests().map(Guest::certain_load).sum::<f32>();
+        self.trust.observe(sample.interval, self.spare_cores() == 0 && self.spare_beside(certain_load) > 0);
+        self.reservations.retain(|_, reservation| {
+            reservation.has_core &= !self.trust.is_lost() || now < reservation.granted + SHORT_LIFE;
+            now < reservation.granted + RESERVATION_LIFE
+        });
         let reserved = |key: &JobKey| self.reservations.values().any(|reservation| reservation.key == *key);
         self.tenants.retain(|key, tenant| !tenant.guests.is_empty() || reserved(key));
     }
 
     pub fn observe_guest(&mut self, key: JobKey, pid: Pid, sample: GuestSample) {
         if let Some(guest) = self.tenants.get_mut(&key).and_then(|tenant| tenant.guests.get_mut(&pid)) {
-            guest.grace = match sample {
-                GuestSample { starting: true, .. } => GRACE_SAMPLES,
-                GuestSample { runnable: BUSY.., .. } => 0,
-                _ => guest.grace.saturating_sub(1),
-            };
-            guest.load = next_load(guest.load, sample.runnable).max(if guest.grace > 0 { guest.load } else { 0.0 });
-            guest.memory_bytes = sample.memory_bytes;
+            guest.observe(sample, &self.trust);
         }
     }
 
@@ -132,8 +119,16 @@ impl Ledger {
         let tenant = self.tenant(key, home);
         let mut before = std::mem::take(&mut tenant.guests);
         let expected_bytes = tenant.expected_bytes;
-        let newcomer = || Guest { load: 1.0, grace: GRACE_SAMPLES, memory_bytes: 0, expected_bytes };
+        let newcomer = || Guest::new(false, expected_bytes);
         tenant.guests = pids.map(|pid| (pid, before.remove(&pid).unwrap_or_else(newcomer))).collect();
+    }
+
+    /// A guest takes the room that a reservation of its job has kept.
+    pub fn admit(&mut self, key: JobKey, reservation: u64, pid: Pid) {
+        if let (Some(room), Some(tenant)) = (self.take_reservation(key, reservation), self.tenants.get_mut(&key)) {
+            tenant.expected_bytes = room.memory_bytes;
+            tenant.guests.insert(pid, Guest::new(room.has_core, room.memory_bytes));
+        }
     }
 
     pub(super) fn reserve(&mut self, now: Duration, home: &NodeId, ask: Ask, shares: &Shares) -> Result<u64, Refusal> {
@@ -142,12 +137,12 @@ impl Ledger {
             NodeState::OwnerActive if ask.claim != Claim::Insist => return Err(Refusal::OwnerActive),
             _ => {}
         }
-        let has_core = match ask.claim {
+        let is_welcome = match ask.claim {
             Claim::Spare => self.spare_cores() > 0,
             Claim::Share => self.spare_cores() > 0 || self.would_displace(home, ask.key, shares),
             Claim::Crowd { .. } | Claim::Insist => true,
         };
-        if !has_core || self.reservations.len() >= RESERVATION_LIMIT {
+        if !is_welcome || self.reservations.len() >= RESERVATION_LIMIT {
             return Err(Refusal::Busy);
         }
         let kept_bytes = if ask.claim == (Claim::Crowd { likely: false }) { self.limits.guest_bytes() / 2 } else { 0 };
@@ -157,17 +152,20 @@ impl Ledger {
         }
         self.tenant(ask.key, home);
         self.next_reservation += 1;
-        let reservation = Reservation { key: ask.key, memory_bytes: ask.memory_bytes, expires: now + RESERVATION_LIFE };
+        let has_core = ask.claim != Claim::Insist;
+        let reservation = Reservation { key: ask.key, has_core, memory_bytes: ask.memory_bytes, granted: now };
         self.reservations.insert(self.next_reservation, reservation);
         Ok(self.next_reservation)
     }
 
-    /// Ends a reservation of the job: a guest has taken the room, or none will.
+    /// Ends a reservation of the job that no guest will use.
     pub fn settle(&mut self, key: JobKey, reservation: u64) {
-        if let Some(found) = self.reservations.get(&reservation).filter(|found| found.key == key) {
-            self.tenants.entry(key).and_modify(|tenant| tenant.expected_bytes = found.memory_bytes);
-            self.reservations.remove(&reservation);
-        }
+        self.take_reservation(key, reservation);
+    }
+
+    fn take_reservation(&mut self, key: JobKey, number: u64) -> Option<Reservation> {
+        self.reservations.get(&number).filter(|found| found.key == key)?;
+        self.reservations.remove(&number)
     }
 
     /// The home of a job that has guests or reservations here.
@@ -201,7 +199,7 @@ impl Ledger {
     }
 
     pub fn load(&self) -> f32 {
-        self.sample.own_load + self.guests().map(|guest| guest.load).sum::<f32>() + self.reservations.len() as f32
+        self.sample.own_load + self.guests().map(Guest::load).sum::<f32>() + self.cores_reserved() as f32
     }
 
     pub fn guest_count(&self) -> u32 {
@@ -209,7 +207,11 @@ impl Ledger {
     }
 
     pub fn spare_cores(&self) -> u32 {
-        if self.state() == NodeState::Up { (self.limits.slots as f32 - self.load() + 1.0 - SPARE) as u32 } else { 0 }
+        self.spare_beside(self.load())
+    }
+
+    fn spare_beside(&self, load: f32) -> u32 {
+        if self.state() == NodeState::Up { (self.limits.slots as f32 - load + 1.0 - SPARE) as u32 } else { 0 }
     }
 
     pub fn free_memory_bytes(&self) -> u64 {
@@ -281,12 +283,16 @@ impl Ledger {
             tenant.load() >= BUSY && shares.of_job(&tenant.home, *other).should_yield_to(asker)
         };
         // One at a time, so that the job which lost a core is not still thought to have it.
-        self.reservations.is_empty() && self.tenants.iter().any(richer)
+        self.cores_reserved() == 0 && self.tenants.iter().any(richer)
     }
 
     fn tenant(&mut self, key: JobKey, home: &NodeId) -> &mut Tenant {
         let new = || Tenant { home: home.clone(), guests: BTreeMap::new(), expected_bytes: 0 };
         self.tenants.entry(key).or_insert_with(new)
+    }
+
+    fn cores_reserved(&self) -> usize {
+        self.reservations.values().filter(|reservation| reservation.has_core).count()
     }
 
     fn guests(&self) -> impl Iterator<Item = &Guest> {
@@ -310,6 +316,6 @@ impl Ledger {
 
 impl Tenant {
     fn load(&self) -> f32 {
-        self.guests.values().map(|guest| guest.load).sum()
+        self.guests.values().map(Guest::load).sum()
     }
 }

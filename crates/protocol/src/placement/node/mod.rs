@@ -2,6 +2,7 @@
 //! its jobs. This file joins the two, and keeps the node's own report.
 
 mod board;
+mod guest;
 mod home;
 mod ledger;
 mod owner;
@@ -12,8 +13,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use board::Board;
+pub use guest::GuestSample;
 use home::Home;
-pub use ledger::{GuestSample, Ledger, Limits, NodeSample};
+pub use ledger::{Ledger, Limits, NodeSample};
 use seeking::Seeker;
 use shares::Shares;
 
