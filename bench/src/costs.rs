@@ -1,4 +1,4 @@
-//! What the split itself costs: in speed, for each forwarded call, and for each move.
+//! What the split itself costs: in speed, and for each forwarded call.
 
 use anyhow::Result;
 use roam_tests::{Lab, Outcome};
@@ -51,31 +51,5 @@ pub fn call() {
         let away = microseconds(home.run_on(1, &format!("round_trip {call}")).wait());
         home.last_travel().assert_was_away(&[]);
         println!("  forwarded {call}     {away:6.1} us, {:.1} times bare TCP; natively {native:.1} us", away / tcp);
-    }
-}
-
-pub fn moves(link: &str) {
-    const ROUTE: [(&str, &str); 3] = [("home to host", "n1"), ("host to host", "n2"), ("host to home", "n0")];
-    let mut links = vec!["unshaped", link];
-    links.dedup();
-    for link in links {
-        println!("move: a process with incompressible memory; lab, {link} links, cold caches; median of 3");
-        for megabytes in [1, 800] {
-            let trips: Vec<_> = (0..3)
-                .map(|_| {
-                    let lab = machine::with_link(Lab::builder(3), link).up();
-                    let (job, pid) = lab.node(0).start_program("", &format!("hold_memory {megabytes}"));
-                    let moves = ROUTE.map(|(_, to)| lab.node(0).move_to(pid, to));
-                    job.assert_intact();
-                    moves
-                })
-                .collect();
-            for (leg, (name, _)) in ROUTE.iter().enumerate() {
-                let of =
-                    |field| median(trips.iter().map(|trip| trip[leg][field].as_f64().expect("a number")).collect());
-                let (total, frozen, sent) = (of("total_ms"), of("frozen_ms"), of("bytes_sent") / 1048576.0);
-                println!("  {megabytes:3} MB, {name} {total:8.1} ms, frozen {frozen:8.1} ms, {sent:6.1} MB sent");
-            }
-        }
     }
 }

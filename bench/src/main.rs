@@ -6,6 +6,7 @@ mod costs;
 mod demo;
 mod efficiency;
 mod machine;
+mod moves;
 mod timed;
 mod workload;
 
@@ -29,7 +30,7 @@ enum Part {
     Speed,
     /// A forwarded call beside a bare TCP round trip
     Call,
-    /// Moves of 1 MB and 800 MB
+    /// Moves of 1 MB and 800 MB, beside a bare copy
     Move,
     /// Children forked from one large table
     Farm,
@@ -82,7 +83,7 @@ fn main() -> Result<()> {
         match part {
             Part::Speed => costs::speed()?,
             Part::Call => costs::call(),
-            Part::Move => costs::moves(&size.link),
+            Part::Move => moves::measure(&size.link),
             Part::Farm => scores.push(efficiency::measure(Workload::Farm, &size)?),
             Part::Pool => scores.push(efficiency::measure(Workload::Pool, &size)?),
             Part::Chatty => scores.push(efficiency::measure(Workload::Chatty, &size)?),

@@ -32,12 +32,16 @@ impl<'lab> Subject<'lab> {
         if case.from != HOME {
             home.move_to(pid, &lab.node(case.from).name());
         }
+        if case.operation == Operation::Draft {
+            job.send("g");
+            job.line_starting("grown");
+        }
         Self { case, job, pid, hold: Hold::arm(lab.node(case.held), case.point, pid), mover: None, ended: None }
     }
 
     fn set_off(&mut self, lab: &Lab) {
         match self.case.operation {
-            Operation::Move => {
+            Operation::Move | Operation::Draft => {
                 self.mover = Some(lab.node(HOME).mover(self.pid, &lab.node(self.case.to).name()).spawn())
             }
             Operation::Fork => self.job.send("f"),
@@ -74,7 +78,8 @@ impl<'lab> Subject<'lab> {
                 require(may_go_on, "it was not declared lost in time")?;
                 require(outcome.code == 0, &format!("it failed: {outcome:?}"))?;
                 require(outcome.stdout.ends_with(&format!("\n{written}\n")), "its log is not what it wrote")?;
-                require(births == usize::from(self.case.operation != Operation::Move), "its fork or exec is missing")
+                let is_birth = matches!(self.case.operation, Operation::Fork | Operation::Exec);
+                require(births == usize::from(is_birth), "its fork or exec is missing")
             }
         }
     }

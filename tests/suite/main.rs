@@ -5,6 +5,7 @@ mod blocking_calls;
 mod clocks;
 mod cpython;
 mod debian_programs;
+mod drafts;
 mod enrolment;
 mod families;
 mod host_loss;

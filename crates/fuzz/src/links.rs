@@ -66,7 +66,7 @@ pub fn to_host(input: &[u8]) -> Option<()> {
         input,
         |stamp| use_stamp(&stamp),
         |message| match message {
-            ToHost::Order(_, Order::Build { image, .. }) => use_image(&image),
+            ToHost::Order(_, Order::Build(plan)) => use_image(&plan.image),
             ToHost::Order(_, Order::Reply { outcome: Outcome::Done { outputs, .. }, .. }) => use_outputs(&outputs),
             _ => {}
         },
@@ -83,7 +83,7 @@ pub fn to_home(input: &[u8]) -> Option<()> {
                 _ => {}
             }
         }
-        ToHome::News(_, News::Step(_, Step::Frozen(image))) => use_image(&image),
+        ToHome::News(_, News::Step(_, Step::Frozen(image, _))) => use_image(&image),
         ToHome::News(_, News::Ended(usage)) => use_usage(usage),
         ToHome::Reports(reports) => reports.iter().for_each(|(_, report)| use_usage(report.usage)),
         _ => {}
@@ -148,6 +148,10 @@ fn use_image(image: &Image) {
     }
     memory::unmap_all_but(&mut script, image.mappings.iter().map(|mapping| mapping.range.clone()));
     family::carve(&mut script, image);
+    if let Some(revision) = &image.revision {
+        roam_image::draft::extend(&mut script, &revision.kept, &image.mappings);
+        roam_image::draft::drop_pages(&mut script, revision);
+    }
     process::restore(&mut script, &image.state);
     for thread in &image.threads {
         use_usage(thread.usage);
@@ -176,7 +180,7 @@ pub fn pages(input: &[u8]) -> Option<()> {
     const ROOM: std::ops::Range<u64> = 2..100;
     let _ = block_on(frame::read::<Transfer>(&mut &*input, 64));
     let file = File::from(memfd_create("body", MemfdFlags::CLOEXEC).expect("a file in memory"));
-    let memory = pages::Memory { file, ranges: vec![ROOM] };
+    let memory = pages::Memory::new(file, vec![ROOM]);
     // Headings of the right length are too rare to wait for.
     let framed = input.chunks(4).flat_map(|heading| [&[heading.len() as u8, 0, 0, 0], heading].concat());
     let received =

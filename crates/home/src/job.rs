@@ -41,6 +41,8 @@ pub struct Job {
     pub files: Files,
     /// One of its processes adopts orphans, and so would adopt a snapshot.
     pub has_subreaper: Cell<bool>,
+    /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
+    pub shares_descriptors: Cell<bool>,
     pub watches: Watches,
     pub post: PostOffice,
     pub stamper: Stamper,
@@ -67,6 +69,7 @@ impl Job {
             hosts: Hosts::default(),
             files: Files::default(),
             has_subreaper: Cell::new(false),
+            shares_descriptors: Cell::new(false),
             watches: Watches::default(),
             post: PostOffice::new(spec.uid),
             stamper: Stamper::new(),

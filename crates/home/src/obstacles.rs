@@ -12,7 +12,7 @@ use roam_stub::layout::ZONE;
 
 use crate::views::ProcFile;
 
-const MAPPING_FLAGS: [(&str, &str); 8] = [
+const MAPPING_FLAGS: [(&str, &str); 7] = [
     ("io", "it maps a device"),
     ("pf", "it maps a device"),
     ("ht", "it maps reserved huge pages"),
@@ -20,7 +20,6 @@ const MAPPING_FLAGS: [(&str, &str); 8] = [
     ("sl", "it has sealed memory"),
     ("gu", "it has guard regions"),
     ("um", "it handles its own page faults"),
-    ("uw", "it handles its own page faults"),
 ];
 
 /// What can be seen without stopping the process.

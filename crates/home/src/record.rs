@@ -14,6 +14,7 @@ use roam_protocol::timeline::Doing;
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::chronicle::Story;
 use crate::hosts::Seat;
@@ -60,6 +61,8 @@ pub struct Facts {
     /// The same for a body, which its runner keeps parked.
     pub held_away: bool,
     pub moves: u64,
+    /// When it last lost a child with its host.
+    pub bereaved: Option<Instant>,
     /// Why it is where it is, as a clause.
     pub why: Option<String>,
     /// Why it must stay at home until its next exec.

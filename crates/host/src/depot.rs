@@ -62,7 +62,7 @@ mod tests {
 
     #[test]
     fn a_port_is_for_one_node_one_direction_and_one_filling() {
-        let memory = || Memory { file: std::fs::File::open("/dev/null").unwrap(), ranges: Vec::new() };
+        let memory = || Memory::new(std::fs::File::open("/dev/null").unwrap(), Vec::new());
         let (ports, named, other) = (Ports::default(), NodeId("n1".into()), NodeId("n2".into()));
         let _filled = ports.expect(Epoch(1), named.clone(), memory());
         ports.offer(Epoch(2), named.clone(), Arc::new(memory()));

@@ -201,10 +201,10 @@ impl Recipient for Inbox {
                 session.check_lease();
             }
             ToHost::Delivery(id, delivery) => session.supply.arrived(id, delivery),
-            ToHost::Order(epoch, Order::Build { image, limits, reservation, source }) => {
+            ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
                 let berth = Berth::open(session, epoch);
-                berth.arriving_under.set(Some(reservation));
-                body::build(berth, *image, limits, source);
+                berth.arriving_under.set(Some(plan.reservation));
+                body::build(berth, plan);
             }
             ToHost::Order(epoch, order) => {
                 // Orders for a forked child may follow at once, before its parent's task has got to it.

@@ -9,6 +9,7 @@ use roam_net::pages::Memory;
 use roam_os::maps::{self, Region};
 use roam_os::tracee::Tracee;
 use roam_protocol::image::{Backing, Image, Mapping, Trait};
+use roam_protocol::ranges::{self, Ranges};
 use roam_stub::layout::ZONE;
 
 use crate::script::Script;
@@ -42,25 +43,33 @@ pub fn describe(region: &Region, backing: Backing) -> Mapping {
     Mapping { range: region.range.clone(), protection: region.protection, backing, traits }
 }
 
-/// The pages that mapping the regions afresh would not bring back.
-pub fn own_pages(thread: &Tracee, regions: &[Region]) -> io::Result<Memory> {
+/// The pages that mapping the image afresh would not bring back.
+pub fn own_pages(thread: &Tracee, image: &Image, regions: &[Region]) -> io::Result<Memory> {
     let tid = thread.live_tid()?;
     let (pagemap, mut ranges) = (File::open(format!("/proc/{tid}/pagemap"))?, Vec::new());
     for region in regions.iter().filter(|region| region.has_own_pages && !region.shared) {
         ranges.extend(maps::own_pages(&pagemap, region.range.clone())?);
     }
-    Ok(Memory { file: File::open(format!("/proc/{tid}/mem"))?, ranges })
+    // A deputy keeps the top of its stack.
+    let is_blank =
+        |mapping: &&Mapping| mapping.backing == Backing::Anonymous && !mapping.traits.contains(&Trait::GrowsDown);
+    let blank = image.mappings.iter().filter(is_blank).map(|mapping| mapping.range.clone()).collect();
+    Ok(Memory { blank, ..Memory::new(File::open(format!("/proc/{tid}/mem"))?, ranges) })
 }
 
-/// Where the image's pages may land.
-pub fn room_for_pages(thread: &Tracee, image: &Image) -> io::Result<Memory> {
+/// The mappings that can have pages of their own.
+pub fn private(image: &Image) -> Ranges {
     let private = image
         .mappings
         .iter()
         .filter(|mapping| !matches!(mapping.backing, Backing::File { shared: true, .. } | Backing::Shared(_)));
-    let ranges = private.map(|mapping| mapping.range.clone()).filter(|range| !overlaps(range, &image.vdso.range));
+    private.map(|mapping| mapping.range.clone()).filter(|range| !overlaps(range, &image.vdso.range)).collect()
+}
+
+/// Where the image's pages may land.
+pub fn room_for_pages(thread: &Tracee, image: &Image) -> io::Result<Memory> {
     let file = File::options().write(true).open(format!("/proc/{}/mem", thread.live_tid()?))?;
-    Ok(Memory { file, ranges: ranges.collect() })
+    Ok(Memory::new(file, private(image)))
 }
 
 /// An image comes from another machine, so nothing about it is taken for granted.
@@ -75,6 +84,14 @@ pub fn check(image: &Image) -> io::Result<()> {
     }
     if !image.inheritance.as_ref().is_none_or(crate::family::is_sound) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the image's inheritance is malformed"));
+    }
+    let is_within = |part: &Ranges| {
+        ranges::are_sound(part)
+            && part.iter().all(|range| (range.start | range.end).is_multiple_of(PAGE))
+            && ranges::subtract(part, &private(image)).is_empty()
+    };
+    if !image.revision.as_ref().is_none_or(|revision| is_within(&revision.kept) && is_within(&revision.dropped)) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the image's revision is malformed"));
     }
     match image.threads.first() {
         Some(leader) if leader.tid == image.pid => Ok(()),

@@ -17,6 +17,7 @@ pub mod tcp;
 pub mod tracee;
 pub mod tracer;
 pub mod writers;
+pub mod writes;
 
 /// The result of a C call that reports failure as -1.
 fn check(result: i64) -> std::io::Result<i64> {

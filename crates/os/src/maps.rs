@@ -122,25 +122,50 @@ impl Index {
     }
 }
 
-/// The pages in `range` that a fresh mapping would not reproduce: present or swapped, and neither a file's nor zero.
-pub fn own_pages(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    const FILE_OR_ZERO: u64 = 1 << 2 | 1 << 5;
-    const PRESENT_OR_SWAPPED: u64 = 1 << 3 | 1 << 4;
+/// What the kernel can tell of a page.
+pub(crate) mod kind {
+    pub const GUARDABLE: u64 = 1 << 0;
+    pub const WRITTEN: u64 = 1 << 1;
+    pub const FILE: u64 = 1 << 2;
+    pub const PRESENT: u64 = 1 << 3;
+    pub const SWAPPED: u64 = 1 << 4;
+    pub const ZERO: u64 = 1 << 5;
+}
+
+/// Asks for the pages that are of `all` these kinds, of `any` of those, and of `none` of the last.
+pub(crate) struct Query {
+    pub all: u64,
+    pub any: u64,
+    pub none: u64,
+    /// Guards them too: see `writes`.
+    pub guards: bool,
+}
+
+impl Query {
+    pub const OWN: Self =
+        Self { all: 0, any: kind::PRESENT | kind::SWAPPED, none: kind::FILE | kind::ZERO, guards: false };
+}
+
+pub(crate) fn scan(pagemap: &File, range: Range<u64>, query: Query) -> io::Result<Vec<Range<u64>>> {
     let mut found = [[0u64; 3]; 256];
-    let (mut runs, mut from) = (Vec::new(), range.start);
+    let (mut runs, mut from, Query { all, any, none, guards }) = (Vec::new(), range.start, query);
     while from < range.end {
         let (vector, room) = (found.as_mut_ptr() as u64, found.len() as u64);
-        let mut scan =
-            [96, 0, from, range.end, 0, vector, room, 0, FILE_OR_ZERO, FILE_OR_ZERO, PRESENT_OR_SWAPPED, FILE_OR_ZERO];
+        let mut scan = [96, guards.into(), from, range.end, 0, vector, room, 0, none, all | none, any, none];
         // SAFETY: `scan` is a whole `pm_scan_arg`, whose vector is `found` with its true length.
-        match crate::check(unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &mut scan) }.into()) {
-            Ok(count) => runs.extend(found[..count as usize].iter().map(|&[start, end, _]| start..end)),
-            Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => return own_pages_slowly(pagemap, range),
-            Err(error) => return Err(error),
-        }
+        let count = crate::check(unsafe { libc::ioctl(pagemap.as_raw_fd(), PAGEMAP_SCAN, &mut scan) }.into())?;
+        runs.extend(found[..count as usize].iter().map(|&[start, end, _]| start..end));
         from = scan[4];
     }
     Ok(runs)
+}
+
+/// The pages in `range` that a fresh mapping would not reproduce: present or swapped, and neither a file's nor zero.
+pub fn own_pages(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    match scan(pagemap, range.clone(), Query::OWN) {
+        Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => own_pages_slowly(pagemap, range),
+        found => found,
+    }
 }
 
 /// For kernels before 6.7: one word for every page.

@@ -1,7 +1,8 @@
 //! Home's record of which copy of a process lives, and of which calls it has let in.
 //!
 //! A move is: freeze the old copy, build the new one, hear that it is ready, commit. Nothing but the commit changes
-//! which copy lives, so any failure before it leaves the process where it was.
+//! which copy lives, so any failure before it leaves the process where it was. In between, the old copy may be thawed
+//! while a draft of its memory is sent, and frozen again.
 
 use crate::Epoch;
 
@@ -27,6 +28,7 @@ struct HandOff<B> {
 enum Stage {
     Freezing,
     Copying,
+    Drafting,
     Ready,
 }
 
@@ -49,7 +51,11 @@ impl<B: Body> Custody<B> {
 
     /// Whether a call from this copy may be carried out.
     pub fn admits(&self, epoch: Epoch) -> bool {
-        self.hand_off.is_none() && self.is_live(epoch)
+        (self.hand_off.is_none() || self.is_drafting()) && self.is_live(epoch)
+    }
+
+    pub fn is_drafting(&self) -> bool {
+        self.hand_off.as_ref().is_some_and(|hand_off| hand_off.stage == Stage::Drafting)
     }
 
     pub fn begin(&mut self, next: Option<B>) {
@@ -59,6 +65,14 @@ impl<B: Body> Custody<B> {
 
     pub fn frozen(&mut self) {
         self.advance(Stage::Freezing, Stage::Copying);
+    }
+
+    pub fn thawed(&mut self) {
+        self.advance(Stage::Copying, Stage::Drafting);
+    }
+
+    pub fn freeze_again(&mut self) {
+        self.advance(Stage::Drafting, Stage::Freezing);
     }
 
     pub fn ready(&mut self) {
@@ -139,7 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn no_copy_is_heard_during_a_move_and_only_one_after_it() {
+    fn no_copy_is_heard_while_frozen_and_only_one_otherwise() {
         let heard = |custody: &Custody<Epoch>| [1, 2, 3].map(|epoch| custody.admits(Epoch(epoch)));
         let mut custody = Custody::new(Some(Epoch(1)));
         custody.begin(Some(Epoch(2)));
@@ -147,6 +161,11 @@ mod tests {
         assert_eq!(custody.abort(), Some(Epoch(2)));
         assert_eq!(heard(&custody), [true, false, false]);
         custody.begin(Some(Epoch(3)));
+        custody.frozen();
+        custody.thawed();
+        assert_eq!(heard(&custody), [true, false, false]);
+        custody.freeze_again();
+        assert_eq!(heard(&custody), [false; 3]);
         custody.frozen();
         custody.ready();
         assert_eq!(custody.commit(), Some(Epoch(1)));

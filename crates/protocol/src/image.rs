@@ -19,6 +19,7 @@ pub struct Image {
     /// In order of address.
     pub mappings: Vec<Mapping>,
     pub inheritance: Option<Inheritance>,
+    pub revision: Option<Revision>,
     pub vdso: Vdso,
     pub state: ProcessState,
     /// The leader comes first.
@@ -35,6 +36,15 @@ pub struct Inheritance {
     pub template: Template,
     /// Those of the template's that it still has.
     pub ranges: Ranges,
+}
+
+/// How to go on from the draft that earlier images of the same move have left at the destination.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revision {
+    /// What stays mapped, with its pages.
+    pub kept: Ranges,
+    /// The pages that the process has given back since.
+    pub dropped: Ranges,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ pub mod link;
 pub mod listing;
 pub mod local;
 pub mod marshal;
+pub mod passes;
 pub mod placement;
 pub mod ranges;
 pub mod relay;

@@ -71,13 +71,8 @@ pub enum Delivery {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Makes a body that does not run yet. Answered by `Built`, and by `Ready` once its pages have come from `source`.
-    Build {
-        image: Box<Image>,
-        limits: Limits,
-        reservation: u64,
-        source: NodeId,
-    },
+    /// Makes a body that does not run yet, or revises its draft. Answered by `Built`, and by `Ready` once its pages have come.
+    Build(Box<Plan>),
     /// Starts a new body, or thaws one whose move was given up.
     Run,
     /// Keeps the body from running another instruction, whatever it is told next. A `Freeze` will follow.
@@ -88,6 +83,14 @@ pub enum Order {
         epoch: Epoch,
         whole: bool,
     },
+    /// Thaws a frozen body whose pages are to be sent while it runs. Answered by `Drafting`. It is slowed down if it
+    /// writes much more than `slack_bytes` meanwhile.
+    Draft {
+        epoch: Epoch,
+        slack_bytes: u64,
+    },
+    /// The move is given up while the body runs.
+    Stay,
     SendPages {
         to: Peer,
         epoch: Epoch,
@@ -119,6 +122,17 @@ pub enum Order {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub image: Image,
+    /// The process still runs, so another image will follow.
+    pub is_draft: bool,
+    pub limits: Limits,
+    pub reservation: u64,
+    /// Where the pages will come from.
+    pub source: NodeId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub enum News {
     Call(Call),
     /// A CPU timer has expired.
@@ -137,7 +151,10 @@ pub enum News {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Step {
-    Frozen(Box<Image>),
+    /// With the size of the pages that go with it.
+    Frozen(Box<Image>, u64),
+    /// If not, the body is still frozen.
+    Drafting(bool),
     Built,
     Ready {
         bytes: u64,

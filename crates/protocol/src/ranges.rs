@@ -36,6 +36,14 @@ pub fn subtract(from: &[Range<u64>], taken: &[Range<u64>]) -> Ranges {
     intersect(from, &starts.zip(ends).map(|(start, end)| start..end).collect::<Ranges>())
 }
 
+/// Neighbours are joined.
+pub fn union(one: &[Range<u64>], other: &[Range<u64>]) -> Ranges {
+    let (mut parts, mut joined) = ([one, &subtract(other, one)].concat(), Ranges::new());
+    parts.sort_by_key(|range| range.start);
+    parts.into_iter().for_each(|range| append(&mut joined, range));
+    joined
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -51,6 +59,7 @@ mod tests {
         for (one, other) in (0..=u8::MAX).flat_map(|one| (0..=u8::MAX).map(move |other| (one, other))) {
             assert_eq!(intersect(&of_bits(one), &of_bits(other)), of_bits(one & other));
             assert_eq!(subtract(&of_bits(one), &of_bits(other)), of_bits(one & !other));
+            assert_eq!(union(&of_bits(one), &of_bits(other)), of_bits(one | other));
         }
     }
 }

@@ -1,7 +1,8 @@
 // Leaves evidence of every copy of itself that runs. One thread appends 1, 2, 3, ... to the file `log.PID`. Another needs
 // nothing from home, and notes the time at each of its ticks in memory that tests read from outside.
 //
-// Input: `f` forks, `e` execs, `m` maps the file `large` while the other thread computes between its ticks.
+// Input: `f` forks, `e` execs, `m` maps the file `large` while the other thread computes between its ticks, and
+// `g` makes it large enough to be copied while it runs.
 // At the end of its input the program prints the last number written.
 #include <linux/futex.h>
 
@@ -51,6 +52,7 @@ int main(int argc, char **argv) {
         if (OK(read(STDIN_FILENO, &command, 1)) == 0) break;
         if (command == 'f') reap(IN_CHILD(put(log, "born\n")));
         if (command == 'e') OK(execl("./witness", argv[0], text, NULL));
+        if (command == 'g') memset(map_anonymous(4 * MB), 1, 4 * MB), put(STDOUT_FILENO, "grown\n");
         if (command == 'm') map_while_computing();
     }
     CHECK(is_filled(memory, MB, getpid()));

@@ -66,7 +66,7 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
             // Huge pages are not counted against the guests' memory.
             _ if nr == __NR_mmap => Decision::when(has!(3: MAP_HUGETLB), guest.clone(), ALLOW),
             _ if GATE_CALLS.contains(&nr) => ALLOW,
-            _ if nr == __NR_clone3 || nr == __NR_seccomp => TRACE,
+            _ if [__NR_clone3, __NR_seccomp, __NR_userfaultfd].contains(&nr) => TRACE,
             _ if nr == __NR_prctl => Decision::when(
                 is!(0: PR_SET_MM, PR_GET_TID_ADDRESS, PR_SET_NAME, PR_SET_TSC, PR_SET_THP_DISABLE),
                 ALLOW,

@@ -94,6 +94,7 @@ impl Process {
             self.threads.insert(child, Thread::new(tracee, if flags & THREAD != 0 { group } else { child }));
             return Ok(None);
         }
+        self.job.shares_descriptors.update(|before| before || flags & libc::CLONE_FILES as u64 != 0);
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.bell), child));
@@ -183,7 +184,7 @@ impl Process {
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.bell);
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
-        (self.deputy, self.recall, self.views) = Default::default();
+        (self.deputy, self.recall, self.views, self.draft) = Default::default();
         self.sharing = Default::default();
         self.family = Rc::default();
         self.record.facts.borrow_mut().forget_program();

@@ -49,6 +49,7 @@ impl Process {
         self.doom = Some(Doom(self.pid, libc::SIGPWR));
         if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)) {
             self.job.balancer.tell(|policy, now| policy.bereaved(now, parent.pid));
+            parent.facts.borrow_mut().bereaved = Some(Instant::now());
             parent.post(Mail::Holding);
         }
     }

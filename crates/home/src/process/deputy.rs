@@ -9,7 +9,7 @@ use roam_abi::cpu::{PAGE, signal_bit};
 use roam_abi::table::{self, Duty, Route};
 use roam_image::memory::{self, overlaps, span};
 use roam_image::script::{self, Script};
-use roam_image::{process, thread};
+use roam_image::{draft, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::{self, Region};
 use roam_os::procfs::{self, Fields};
@@ -85,6 +85,7 @@ impl Process {
             pid: self.pid,
             mappings,
             inheritance: None,
+            revision: None,
             vdso,
             state,
             threads: Vec::new(),
@@ -106,8 +107,10 @@ impl Process {
             self.give_desk(tid, &mut script)?;
             script.run(&self.thread(tid)?.tracee).await?;
         }
-        let mut pages = memory::own_pages(&leader, &regions)?;
-        if !self.travels_whole {
+        let mut pages = memory::own_pages(&leader, &image, &regions)?;
+        if let Some(draft) = &self.draft {
+            draft.revise(&mut image, &mut pages)?;
+        } else if !self.travels_whole {
             let shared = self.family.share(&self.job, &leader, &mut image, &mut pages).await;
             self.snapshot =
                 shared.inspect_err(|error| tracing::debug!(pid = %self.pid, "no snapshot: {error:#}")).unwrap_or(None);
@@ -167,14 +170,14 @@ impl Process {
         let (kept, fresh): (Vec<_>, Vec<_>) =
             image.mappings.iter().partition(|mapping| mapping.backing != Backing::Anonymous || is_regrown(mapping));
         let mut script = Script::default();
-        memory::unmap_all_but(
-            &mut script,
-            kept.iter().map(|mapping| mapping.range.clone()).chain([deputy.vdso.clone()]),
-        );
+        let drafted = image.revision.as_ref().map(|revision| revision.kept.clone()).unwrap_or_default();
+        let in_place = kept.iter().map(|mapping| mapping.range.clone()).chain([deputy.vdso.clone()]);
+        memory::unmap_all_but(&mut script, in_place.chain(drafted.iter().cloned()));
         for mapping in kept.iter().filter(|mapping| !overlaps(&mapping.range, &deputy.vdso)) {
             memory::refresh(&mut script, mapping);
         }
-        fresh.iter().for_each(|mapping| memory::map(&mut script, mapping, -1));
+        draft::extend(&mut script, &drafted, fresh).iter().for_each(|mapping| memory::map(&mut script, mapping, -1));
+        image.revision.iter().for_each(|revision| draft::drop_pages(&mut script, revision));
         script.run(&leader).await?;
         Ok(memory::room_for_pages(&leader, image)?)
     }

@@ -9,8 +9,10 @@ mod baseline;
 mod births;
 mod calls;
 mod copies;
+mod copying;
 mod deaths;
 mod deputy;
+mod drafting;
 mod looking;
 mod moving;
 mod parking;
@@ -22,6 +24,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use roam_abi::cpu::Registers;
+use roam_image::draft::Draft;
 use roam_image::vectors::ForeignFrame;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::handoff::Custody;
@@ -66,6 +69,8 @@ struct Process {
     snapshot: Option<Rc<Snapshot>>,
     /// A move with an inheritance has failed, so the next is made without.
     travels_whole: bool,
+    /// Set while it is being copied from home as it runs.
+    draft: Option<Box<Draft>>,
     sharing: Sharing,
     views: Views,
     faulting: Option<Faulting>,
@@ -138,6 +143,7 @@ impl Process {
             family: Rc::default(),
             travels_whole: false,
             snapshot: None,
+            draft: None,
             sharing: Sharing::default(),
             views: Views::default(),
             faulting: None,
@@ -167,7 +173,7 @@ impl Process {
             self.end_by_signal(doom).await
         } else if let Some((tid, result)) = self.finished_call() {
             self.on_result(tid, result).await
-        } else if let Some(recall) = self.recall.take() {
+        } else if let Some(recall) = self.recall.take_if(|_| !self.custody.is_drafting()) {
             self.come_home(recall).await
         } else if let Some(mail) = self.next_mail() {
             match mail {
@@ -177,9 +183,11 @@ impl Process {
                 Mail::Limited => self.heed_limits(),
                 Mail::Holding => self.hold_or_release().await,
             }
-        } else if self.placing.due.is_some_and(|due| due <= Instant::now()) {
+        } else if self.next_move().is_some_and(|due| due <= Instant::now()) {
             self.consider_moving().await
-        } else if self.wait_for_bell(self.next_alarm().into_iter().chain(self.placing.due).min()).await {
+        } else if self.draft.as_mut().is_some_and(|draft| draft.must_rest()) {
+            self.rest().await
+        } else if self.wait_for_bell(self.next_wake()).await {
             Ok(())
         } else {
             Ok(self.on_alarm()?)
@@ -202,7 +210,20 @@ impl Process {
     }
 
     fn next_mail(&self) -> Option<Mail> {
-        self.record.inbox.borrow_mut().pop_front()
+        let mut inbox = self.record.inbox.borrow_mut();
+        let at = inbox.iter().position(|mail| !self.waits_for_draft(mail))?;
+        inbox.remove(at)
+    }
+
+    fn next_move(&self) -> Option<Instant> {
+        self.placing.due.filter(|_| !self.custody.is_drafting())
+    }
+
+    fn next_wake(&self) -> Option<Instant> {
+        [self.next_alarm(), self.next_move(), self.draft.as_ref().map(|draft| draft.due().into())]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns false if the deadline came first.

@@ -4,20 +4,19 @@
 //! the process running where it was.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use roam_faults::point;
 use roam_image::script::Script;
-use roam_net::pages::Memory;
 use roam_protocol::image::Image;
-use roam_protocol::link::{News, Order, Report, Step, Transfer};
+use roam_protocol::link::{News, Order, Report};
 use roam_protocol::listing::{EventKind, MoveRow};
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::time::Instant;
 
-use super::{Process, deputy};
+use super::Process;
+use super::copying::Trip;
 use crate::desk::Progress;
 use crate::hosts::Seat;
 use crate::owed::{Owed, Remainder};
@@ -25,8 +24,6 @@ use crate::record::{Mail, MoveOrder, Stay};
 
 /// How long a body waits before it asks again for a return that failed.
 const RECALL_RETRY: Duration = Duration::from_millis(100);
-/// A host's readings pass home's only if its clock is broken, or home was suspended.
-const CLOCK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The process has to come home.
 pub(super) struct Recall {
@@ -49,7 +46,7 @@ impl Process {
     }
 
     /// What ties the process to where it is, of the things that only the keeper knows.
-    fn bond(&self) -> Option<String> {
+    pub(super) fn bond(&self) -> Option<String> {
         let any =
             |is_bound: fn(&super::Thread, Pid) -> bool| self.threads.values().any(|thread| is_bound(thread, self.pid));
         let has_errand =
@@ -65,7 +62,7 @@ impl Process {
         let MoveOrder { seat, reason, asker } = order;
         let to = seat.as_ref().ok().map(|seat| self.node_of(seat.as_ref()));
         let outcome = match seat {
-            Ok(seat) => self.relocate(seat, reason).await,
+            Ok(seat) => self.relocate(seat, reason, false).await,
             Err(refusal) => Err(refusal),
         };
         match &outcome {
@@ -87,7 +84,7 @@ impl Process {
             return Ok(());
         }
         self.record.facts.borrow_mut().held = false;
-        match self.relocate(None, reason.clone()).await {
+        match self.relocate(None, reason.clone(), true).await {
             Ok(_) => {
                 // If a signal came first, its handler runs next, and the call will bring the process home again.
                 let is_next = |thread: &&mut super::Thread| {
@@ -131,48 +128,52 @@ impl Process {
         }
     }
 
-    /// Leaves the threads parked, whatever the outcome.
-    async fn relocate(&mut self, seat: Option<Seat>, reason: String) -> anyhow::Result<MoveRow> {
+    /// Must be followed by `release_all`, whatever the outcome.
+    async fn relocate(&mut self, seat: Option<Seat>, reason: String, is_recall: bool) -> anyhow::Result<MoveRow> {
         let (started, to) = (Instant::now(), self.node_of(seat.as_ref()));
-        let check = |process: &Self| {
-            let from = process.record.host().unwrap_or_else(|| process.job.home().clone());
-            ensure!(from != to, "it is on {to} already");
-            match process.bond() {
-                Some(bond) if seat.is_some() || process.custody.live().is_none() => Err(anyhow!(bond)),
-                _ => Ok(from),
-            }
-        };
-        check(self)?;
+        self.check_move(&to)?;
         point("seated", self.pid).await;
+        let mut trip = Trip::new(self.job.next_epoch(), seat.as_ref().map_or(0, |seat| seat.reservation), is_recall);
         self.halt_for_move().await?;
         // It may have exec'd, or pinned itself, on the way to the halt.
-        let from = check(self)?;
+        let from = self.check_move(&to)?;
         self.record.facts.borrow_mut().moving = true;
         self.keep_story();
-        let outcome = self.hand_off(seat).await;
+        let outcome = Box::pin(self.hand_off(seat, &mut trip)).await;
         let mut facts = self.record.facts.borrow_mut();
         facts.moving = false;
-        let bytes_sent = outcome?;
+        outcome?;
         let to = facts.stay.as_ref().map_or(self.job.home(), |stay| &stay.node).clone();
         (facts.moves, facts.why) = (facts.moves + 1, Some(reason.clone()));
         self.job.totals.borrow_mut().moves += 1;
         self.job.announce(EventKind::Moved, self.pid, Some(from.clone()), Some(to.clone()), reason);
-        let frozen_ms = started.elapsed().as_secs_f64() * 1e3;
-        Ok(MoveRow { pid: self.pid, from, to, total_ms: frozen_ms, frozen_ms, bytes_sent })
+        let [total_ms, frozen_ms] = [started.elapsed(), trip.longest_freeze].map(|time| time.as_secs_f64() * 1e3);
+        Ok(MoveRow { pid: self.pid, from, to, total_ms, frozen_ms, bytes_sent: trip.bytes })
     }
 
-    async fn hand_off(&mut self, seat: Option<Seat>) -> anyhow::Result<u64> {
-        // The body would wait for ever for a call that was dropped here.
-        self.settle_calls().await.inspect_err(|error| self.stumble(error))?;
+    /// Returns where it would move from.
+    pub(super) fn check_move(&self, to: &NodeId) -> anyhow::Result<NodeId> {
+        let from = self.record.host().unwrap_or_else(|| self.job.home().clone());
+        ensure!(from != *to, "it is on {to} already");
+        match self.bond() {
+            Some(bond) if to != self.job.home() || self.custody.live().is_none() => Err(anyhow!(bond)),
+            _ => Ok(from),
+        }
+    }
+
+    async fn hand_off(&mut self, seat: Option<Seat>, trip: &mut Trip) -> anyhow::Result<()> {
+        self.settle_calls().await?;
         point("halted", self.pid).await;
         // A call that has just been answered may have left it something that only home can serve.
         let seat = seat.filter(|_| self.recall.is_none());
-        let (epoch, reservation) = (self.job.next_epoch(), seat.as_ref().map_or(0, |seat| seat.reservation));
-        self.custody.begin(seat.map(|seat| seat.host.admit(&self.record, epoch)));
-        let (image, bytes) = match self.copy(epoch, reservation).await {
-            Ok(copied) => copied,
+        self.custody.begin(seat.map(|seat| seat.host.admit(&self.record, trip.epoch)));
+        let copied = self.copy(trip).await;
+        // Taking the guards off takes time, which should not be the frozen process's.
+        let _draft = self.draft.take();
+        let image = match copied {
+            Ok(image) => image,
             Err(error) => {
-                self.give_up().await;
+                self.give_up(trip).await;
                 return Err(error);
             }
         };
@@ -181,16 +182,21 @@ impl Process {
         if let Some(old) = old {
             old.order(Order::End(self.pid));
         }
-        if let Err(error) = self.take_effect(&image).await {
+        if let Err(error) = self.take_effect(&image, trip).await {
             self.stumble(&error);
             return Err(error);
         }
         point("moved", self.pid).await;
-        Ok(bytes)
+        Ok(())
     }
 
     /// Answers the calls that the parked deputy threads have finished, and withdraws the rest.
-    async fn settle_calls(&mut self) -> anyhow::Result<()> {
+    pub(super) async fn settle_calls(&mut self) -> anyhow::Result<()> {
+        // The body would wait for ever for a call that was dropped here.
+        self.settle_each_call().await.inspect_err(|error| self.stumble(error))
+    }
+
+    async fn settle_each_call(&mut self) -> anyhow::Result<()> {
         for tid in self.tids() {
             let thread = self.thread(tid)?;
             let Some(desk) = &mut thread.desk else { continue };
@@ -208,99 +214,31 @@ impl Process {
         Ok(())
     }
 
-    /// Returns once the new copy is ready, with the bytes that it took.
-    async fn copy(&mut self, epoch: Epoch, reservation: u64) -> anyhow::Result<(Image, u64)> {
-        let (image, pages) = match self.custody.live() {
-            None => self.attach().await.map(|(image, pages)| (image, Some(pages)))?,
-            Some(_) => (self.freeze(epoch).await?, None),
-        };
-        self.custody.frozen();
-        point("frozen", self.pid).await;
-        let bytes = match self.custody.next() {
-            Some(_) => {
-                let copied = self.copy_to_host(&image, pages, reservation).await;
-                (self.snapshot, self.travels_whole) = (None, copied.is_err() && image.inheritance.is_some());
-                copied?
-            }
-            None => self.copy_home(epoch, &image).await?,
-        };
-        point("ready", self.pid).await;
-        // A host that was lost just after it said so would take a healthy process with it.
-        let next = Vec::from_iter(self.custody.next().map(|next| next.epoch));
-        if let Some((_, News::Died(reason) | News::Step(_, Step::Failed(reason)))) = self.take_answer(&next) {
-            bail!(reason);
-        }
-        self.custody.ready();
-        Ok((image, bytes))
-    }
-
-    async fn freeze(&mut self, epoch: Epoch) -> anyhow::Result<Image> {
-        self.threads.values_mut().filter_map(|thread| thread.desk.as_mut()).for_each(|desk| desk.turnstile.withdraw());
-        let whole = self.custody.next().is_none() || self.travels_whole;
-        self.order(Order::Freeze { epoch, whole });
-        let Step::Frozen(image) = self.step(epoch).await? else { bail!("its host answered out of turn") };
-        roam_image::memory::check(&image)?;
-        ensure!(!whole || image.inheritance.is_none(), "its host left pages out");
-        Ok(*image)
-    }
-
-    async fn copy_to_host(&self, image: &Image, pages: Option<Memory>, reservation: u64) -> anyhow::Result<u64> {
-        let next = self.custody.next().context("no destination")?;
-        let source = self.record.host().unwrap_or_else(|| self.job.home().clone());
-        let limits = deputy::limits(&self.any_thread()?)?;
-        next.order(Order::Build { image: Box::new(image.clone()), limits, reservation, source });
-        ensure!(matches!(self.step(next.epoch).await?, Step::Built), "{} answered out of turn", next.node());
-        point("built", self.pid).await;
-        let (to, epoch) = (next.host.peer.clone(), next.epoch);
-        let sent = async {
-            match pages {
-                Some(pages) => drop(self.job.carrier.carry(to, Transfer::Put(epoch), Arc::new(pages)).await?),
-                None => self.order(Order::SendPages { to, epoch }),
-            }
-            anyhow::Ok(())
-        };
-        match tokio::try_join!(sent, self.step(epoch))? {
-            ((), Step::Ready { bytes }) => Ok(bytes),
-            _ => bail!("{} answered out of turn", next.node()),
-        }
-    }
-
-    async fn copy_home(&mut self, epoch: Epoch, image: &Image) -> anyhow::Result<u64> {
-        let last_ns = image.last_readings.reading_ns(libc::CLOCK_MONOTONIC);
-        let lead = || Duration::from_nanos(last_ns.saturating_sub(roam_os::clock::monotonic_ns()));
-        ensure!(lead() < CLOCK_PATIENCE, "its clock is ahead of home's, which has to catch up first");
-        let fetched = async {
-            let room = Arc::new(self.make_room(image).await?);
-            point("built", self.pid).await;
-            let body = self.custody.live().context("no body")?;
-            tokio::select! {
-                bytes = self.job.carrier.carry(body.host.peer.clone(), Transfer::Get(body.epoch), room) => Ok(bytes?),
-                Err(error) = self.step(epoch) => Err(error),
-            }
-        };
-        let bytes = fetched.await;
-        if bytes.is_err() {
-            self.empty(image, Script::default()).await?;
-        }
-        if bytes.is_ok() && !lead().is_zero() {
-            tokio::time::sleep(lead()).await;
-        }
-        bytes
-    }
-
-    async fn give_up(&mut self) {
+    async fn give_up(&mut self, trip: &mut Trip) {
+        let was_running = self.custody.is_drafting();
         if let Some(next) = self.custody.abort() {
             next.order(Order::End(self.pid));
         }
-        if self.custody.live().is_some() {
-            self.order(Order::Run);
-        } else if let Err(error) = self.detach().await {
-            self.stumble(&error);
-        }
+        let undone = match self.custody.live() {
+            // The return that comes next will freeze it again, and it may not run before.
+            Some(_) if self.recall.is_some() || was_running => self.clear_room(trip, Order::Stay).await,
+            Some(_) => self.clear_room(trip, Order::Run).await,
+            None if trip.is_attached => self.detach().await,
+            None => Ok(()),
+        };
+        undone.unwrap_or_else(|error| self.stumble(&error));
+    }
+
+    /// Tells the body to go on, and takes out of the deputy what has come of it.
+    async fn clear_room(&mut self, trip: &mut Trip, order: Order) -> anyhow::Result<()> {
+        self.order(order);
+        let Some(image) = trip.room.take() else { return Ok(()) };
+        while self.halt().await.is_err() && self.custody.live().is_some() {}
+        if self.custody.live().is_some() { self.empty(&image, Script::default()).await } else { Ok(()) }
     }
 
     /// What follows the commit.
-    async fn take_effect(&mut self, image: &Image) -> anyhow::Result<()> {
+    async fn take_effect(&mut self, image: &Image, trip: &mut Trip) -> anyhow::Result<()> {
         let was_away = self.record.host().is_some();
         let resident_bytes = self.record.resident_bytes();
         self.record.facts.borrow_mut().end_stay(Some(image.usage));
@@ -319,31 +257,15 @@ impl Process {
         }
         self.record.facts.borrow_mut().threads_at_move = threads_at_move;
         self.record.facts.borrow_mut().at_move = image.usage;
-        let Some(body) = self.custody.live() else { return self.become_process(image).await };
+        let Some(body) = self.custody.live() else {
+            return self.become_process(image).await.map(|()| trip.note_thaw());
+        };
         body.order(Order::Run);
+        trip.note_thaw();
         let report = Report { usage: image.usage, resident_bytes, runnable: true };
         let stay = Stay { node: body.node().clone(), epoch: body.epoch, usage_on_arrival: image.usage, report };
         self.record.facts.borrow_mut().stay = Some(stay);
         if was_away { Ok(()) } else { self.become_deputy(image).await }
-    }
-
-    /// The next step's answer from either end of the move. A failure at either end, or the deputy's death, is an error.
-    async fn step(&self, epoch: Epoch) -> anyhow::Result<Step> {
-        let epochs: Vec<_> =
-            self.custody.live().into_iter().chain(self.custody.next()).map(|body| body.epoch).collect();
-        loop {
-            match self.take_answer(&epochs) {
-                Some((_, News::Step(of, Step::Failed(reason)))) if of == epoch => bail!(reason),
-                Some((_, News::Step(of, step))) if of == epoch => return Ok(step),
-                Some((epoch, News::Died(reason))) => {
-                    self.record.post(Mail::News(epoch, News::Died(reason.clone())));
-                    bail!(reason)
-                }
-                Some(_) => {}
-                None if self.threads.values().any(|thread| thread.tracee.has_final_status()) => bail!("it has ended"),
-                None => drop(self.wait_for_bell(None).await),
-            }
-        }
     }
 
     /// Takes from the inbox the first news of these bodies that is not of their own making.

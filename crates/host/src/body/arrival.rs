@@ -4,19 +4,21 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::rc::{Rc, Weak};
 
+use anyhow::ensure;
 use roam_faults::point;
 use roam_image::script::Script;
-use roam_image::{family, memory, process, thread};
+use roam_image::{draft, family, memory, process, thread};
 use roam_os::sandbox::set_soft_limit;
 use roam_os::tracee::Tracee;
-use roam_protocol::NodeId;
+use roam_protocol::Epoch;
 use roam_protocol::image::{Backing, FileId, Image, Limits};
-use roam_protocol::link::{News, Step};
+use roam_protocol::link::{News, Plan, Step};
 use rustix::process::Resource;
 use tokio::task::JoinSet;
 
 use super::{Body, Phase, Thread};
 use crate::berth::Berth;
+use crate::meter::{Meter, Tally};
 use crate::sandbox::Lent;
 use crate::session::Session;
 
@@ -27,20 +29,15 @@ const THREAD: i32 = libc::CLONE_VM
     | libc::CLONE_THREAD
     | libc::CLONE_SYSVSEM;
 
-/// Starts the task of a body whose pages will come from `source`.
-pub fn build(berth: Berth, image: Image, limits: Limits, source: NodeId) {
+/// Starts the task of a new body.
+pub fn build(berth: Berth, plan: Box<Plan>) {
     tokio::task::spawn_local(async move {
-        let (epoch, session) = (berth.epoch, berth.session.clone());
-        let failed =
-            |error| Some(News::Step(epoch, Step::Failed(format!("on {}: {error:#}", session.runner.spec.node.node))));
+        let (image, epoch, session) = (&plan.image, berth.epoch, berth.session.clone());
+        let failed = |error| failure(&session, epoch, &error);
         let leader = async {
             point("building", image.pid).await;
-            memory::check(&image)?;
-            anyhow::ensure!(!session.sandbox.is_full(), "the job has as many PIDs there as a host allows");
-            let fit = image.threads.iter().all(|thread| roam_image::vectors::fit(&thread.vector_state));
-            anyhow::ensure!(fit, "it uses registers that this CPU lacks");
-            image.threads.iter().for_each(|thread| session.templates.give_up_pid(&session.supply, thread.tid));
-            let files = gather_files(&session, &image);
+            make_way(&session, image)?;
+            let files = gather_files(&session, image);
             let Some(inheritance) = &image.inheritance else {
                 return Ok((session.sandbox.hatch(image.pid, &berth.bell).await?, files, Weak::new()));
             };
@@ -53,11 +50,22 @@ pub fn build(berth: Berth, image: Image, limits: Limits, source: NodeId) {
         };
         let Ok(mut body) = Body::new(berth, image.pid, leader, image.vdso.clone(), image.usage) else { return };
         body.template = template;
-        match body.furnish(&image, files, limits, source).await {
-            Ok(()) => body.live().await,
-            Err(error) => body.berth.last_word = failed(error),
-        }
+        body.berth.last_word = body.furnish(plan, files).await.err().and_then(failed);
+        body.live().await;
     });
+}
+
+fn make_way(session: &Session, image: &Image) -> anyhow::Result<()> {
+    memory::check(image)?;
+    ensure!(!session.sandbox.is_full(), "the job has as many PIDs there as a host allows");
+    let fit = image.threads.iter().all(|thread| roam_image::vectors::fit(&thread.vector_state));
+    ensure!(fit, "it uses registers that this CPU lacks");
+    image.threads.iter().for_each(|thread| session.templates.give_up_pid(&session.supply, thread.tid));
+    Ok(())
+}
+
+fn failure(session: &Session, epoch: Epoch, error: &anyhow::Error) -> Option<News> {
+    Some(News::Step(epoch, Step::Failed(format!("on {}: {error:#}", session.runner.spec.node.node))))
 }
 
 pub(super) fn set_limits(body: &Tracee, limits: Limits) -> io::Result<()> {
@@ -85,10 +93,37 @@ fn gather_files(session: &Rc<Session>, image: &Image) -> Fetches {
 }
 
 impl Body {
-    async fn furnish(&mut self, image: &Image, files: Fetches, limits: Limits, source: NodeId) -> anyhow::Result<()> {
+    /// Takes the next image of a process whose draft this is.
+    pub(super) async fn revise(&mut self, plan: Box<Plan>) -> anyhow::Result<()> {
+        ensure!(matches!(self.phase, Phase::Drafted) && plan.image.pid == self.pid, "a body was ordered twice");
+        point("revising", self.pid).await;
+        let (session, image) = (self.session.clone(), &plan.image);
+        let revised = match make_way(&session, image) {
+            Ok(()) => {
+                let leader = self.thread(self.pid)?;
+                leader.tally = Tally::new(image.threads[0].usage);
+                let meter = Meter::new(self.pid, self.tracee(self.pid)?, image.usage);
+                self.berth.meter.replace(Some(meter));
+                let files = gather_files(&session, image);
+                self.furnish(plan, files).await
+            }
+            refusal => refusal,
+        };
+        self.berth.last_word = revised.err().and_then(|error| failure(&session, self.berth.epoch, &error));
+        Ok(())
+    }
+
+    async fn furnish(&mut self, plan: Box<Plan>, files: Fetches) -> anyhow::Result<()> {
         let files = files.join_all().await.into_iter().collect::<anyhow::Result<HashMap<_, _>>>()?;
-        let (leader, mut script) = (self.tracee(self.pid)?, Script::default());
-        for mapping in family::carve(&mut script, image) {
+        let (image, leader, mut script) = (&plan.image, self.tracee(self.pid)?, Script::default());
+        let missing = match &image.revision {
+            Some(revision) => {
+                memory::unmap_all_but(&mut script, revision.kept.iter().cloned());
+                draft::extend(&mut script, &revision.kept, &image.mappings)
+            }
+            None => family::carve(&mut script, image).into_iter().cloned().collect(),
+        };
+        for mapping in &missing {
             let descriptor = match mapping.backing {
                 Backing::File { file, .. } => files[&file].descriptor(),
                 Backing::Anonymous => -1,
@@ -96,6 +131,32 @@ impl Body {
             };
             memory::map(&mut script, mapping, descriptor);
         }
+        image.revision.iter().for_each(|revision| draft::drop_pages(&mut script, revision));
+        if plan.is_draft {
+            self.phase = Phase::Drafted;
+            self.session.runner.watchdog.hurry(script.run(&leader)).await?;
+        } else {
+            self.phase = Phase::Arriving;
+            self.complete(image, plan.limits, script).await?;
+        }
+
+        point("furnished", self.pid).await;
+        let (epoch, session, pid) = (self.berth.epoch, self.session.clone(), self.pid);
+        let filled = session.runner.ports.expect(epoch, plan.source.clone(), memory::room_for_pages(&leader, image)?);
+        self.berth.tell(News::Step(epoch, Step::Built));
+        tokio::task::spawn_local(async move {
+            if let Ok(bytes) = filled.await {
+                point("filled", pid).await;
+                session.tell(epoch, News::Step(epoch, Step::Ready { bytes }));
+            }
+        });
+        Ok(())
+    }
+
+    /// Adds all that is not plain memory, and runs `script`.
+    async fn complete(&mut self, image: &Image, limits: Limits, mut script: Script) -> anyhow::Result<()> {
+        let leader = self.tracee(self.pid)?;
+        self.vdso = image.vdso.clone();
         self.map_stand_ins(&mut script, &image.mappings).await?;
         process::restore(&mut script, &image.state);
         for captured in &image.threads {
@@ -113,29 +174,19 @@ impl Body {
         }
         set_limits(&leader, limits)?;
         self.session.clock.not_before(&image.last_readings);
-
-        point("furnished", self.pid).await;
-        let (epoch, session, pid) = (self.berth.epoch, self.session.clone(), self.pid);
-        let filled = session.runner.ports.expect(epoch, source, memory::room_for_pages(&leader, image)?);
-        self.berth.tell(News::Step(epoch, Step::Built));
-        tokio::task::spawn_local(async move {
-            if let Ok(bytes) = filled.await {
-                point("filled", pid).await;
-                session.tell(epoch, News::Step(epoch, Step::Ready { bytes }));
-            }
-        });
         Ok(())
     }
 
     /// Home has committed the move that brought the body, or given up the one that was to take it.
     pub(super) async fn run(&mut self) -> anyhow::Result<()> {
         point("starting", self.pid).await;
+        ensure!(!matches!(self.phase, Phase::Drafted), "home asked for a draft to run");
         if matches!(std::mem::replace(&mut self.phase, Phase::Running), Phase::Arriving) {
             for arrived in self.threads.values() {
                 arrived.rseq.map_or(Ok(()), |rseq| thread::suspend_rseq(arrived.tracee(), rseq))?;
             }
         }
-        self.session.runner.ports.close(self.berth.epoch);
+        self.stay();
         if self.berth.arriving_under.take().is_some() {
             self.session.list_guests();
         }

@@ -2,21 +2,26 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use roam_faults::point;
+use roam_image::draft::{Draft, REST, SLICE};
 use roam_image::{family, memory, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::Region;
 use roam_protocol::image::{Backing, Image, Mapping, ThreadImage};
 use roam_protocol::link::{News, Step, Transfer};
-use roam_protocol::{Epoch, Peer};
+use roam_protocol::{Epoch, Peer, ranges};
 use tokio::task::JoinSet;
 
 use super::{Body, Phase};
 use crate::meter::Meter;
 
 pub(super) struct Departure {
+    /// That of the move.
+    epoch: Epoch,
+    image: Image,
     pages: Arc<Memory>,
+    draft: Option<Draft>,
     /// Ends with the departure.
     sending: JoinSet<()>,
 }
@@ -24,7 +29,7 @@ pub(super) struct Departure {
 impl Body {
     pub(super) async fn pause(&mut self) -> anyhow::Result<()> {
         point("freezing", self.pid).await;
-        self.phase = Phase::Frozen(None);
+        self.phase = Phase::Frozen;
         self.park_all().await
     }
 
@@ -33,33 +38,100 @@ impl Body {
         for tid in self.tids() {
             self.withdraw(tid).await?;
         }
-        let step = match self.capture().await {
-            Ok((mut image, mut pages)) => {
-                if let Some(template) = self.template.upgrade().filter(|_| !whole) {
-                    let (leader, candidates) = (self.threads[&self.pid].tracee(), family::candidates(&image, &pages));
-                    // If the template has died, all the pages travel.
-                    if let Ok(inheritance) =
-                        family::inheritance(leader, &candidates, template.tracee(), &template.description)
-                    {
-                        family::bequeath(&mut image, &mut pages, inheritance);
-                    }
-                }
-                let (pages, runner) = (Arc::new(pages), &self.session.runner);
-                runner.ports.offer(self.berth.epoch, runner.spec.home.clone(), pages.clone());
-                self.phase = Phase::Frozen(Some(Departure { pages, sending: JoinSet::new() }));
-                Step::Frozen(Box::new(image))
+        let draft = self.departure.take().filter(|earlier| earlier.epoch == epoch).and_then(|earlier| earlier.draft);
+        let captured = self.capture().await.and_then(|(mut image, mut pages)| {
+            match &draft {
+                Some(draft) => draft.revise(&mut image, &mut pages)?,
+                None if whole => {}
+                None => self.leave_out_inheritance(&mut image, &mut pages),
             }
-            Err(error) => Step::Failed(format!("on {}: {error:#}", self.session.runner.spec.node.node)),
+            Ok((image, pages))
+        });
+        let step = match captured {
+            Ok((image, pages)) => {
+                let (step, pages) =
+                    (Step::Frozen(Box::new(image.clone()), ranges::bytes(&pages.ranges)), self.offer(pages));
+                self.departure = Some(Box::new(Departure { epoch, image, pages, draft, sending: JoinSet::new() }));
+                step
+            }
+            Err(error) => self.failure(&error),
         };
         point("captured", self.pid).await;
         self.berth.tell(News::Step(epoch, step));
         Ok(())
     }
 
-    pub(super) fn send_pages(&mut self, to: Peer, epoch: Epoch) -> anyhow::Result<()> {
-        let Phase::Frozen(Some(departure)) = &mut self.phase else {
-            bail!("home asked for the pages of a running body")
+    fn leave_out_inheritance(&self, image: &mut Image, pages: &mut Memory) {
+        let Some(template) = self.template.upgrade() else { return };
+        let (leader, candidates) = (self.threads[&self.pid].tracee(), family::candidates(image, pages));
+        // If the template has died, all the pages travel.
+        if let Ok(inheritance) = family::inheritance(leader, &candidates, template.tracee(), &template.description) {
+            family::bequeath(image, pages, inheritance);
+        }
+    }
+
+    fn offer(&self, pages: Memory) -> Arc<Memory> {
+        let (pages, runner) = (Arc::new(pages), &self.session.runner);
+        runner.ports.offer(self.berth.epoch, runner.spec.home.clone(), pages.clone());
+        pages
+    }
+
+    fn failure(&self, error: &anyhow::Error) -> Step {
+        Step::Failed(format!("on {}: {error:#}", self.session.runner.spec.node.node))
+    }
+
+    /// Lets the frozen body go on while its pages are sent, if that can be done.
+    pub(super) async fn start_pass(&mut self, epoch: Epoch, slack_bytes: u64) -> anyhow::Result<()> {
+        point("thawing", self.pid).await;
+        let is_frozen = matches!(self.phase, Phase::Frozen);
+        let mut departure = self.departure.take().filter(|_| is_frozen).context("home thawed a running body")?;
+        let (leader, runner) = (self.tracee(self.pid)?, self.session.runner.clone());
+        // An owner who needs every core leaves the body no time to run in.
+        if departure.draft.is_none() && !runner.carrier.is_gentle() {
+            departure.draft = runner.watchdog.hurry(Draft::begin(&leader)).await.ok();
+        }
+        let Departure { image, pages, draft, .. } = &mut *departure;
+        let step = match draft.as_mut().map(|draft| draft.start_pass(image, pages, slack_bytes)) {
+            Some(Ok(running)) => {
+                (*pages, self.phase) = (self.offer(running), Phase::Running);
+                Step::Drafting(true)
+            }
+            Some(Err(error)) => self.failure(&error.into()),
+            None => Step::Drafting(false),
         };
+        self.departure = Some(departure);
+        self.berth.tell(News::Step(epoch, step));
+        self.release_all().await
+    }
+
+    /// Waits for the bell, but keeps a running body from outrunning its draft.
+    pub(super) async fn keep_pace(&mut self) -> anyhow::Result<()> {
+        let draft = self.departure.as_mut().and_then(|departure| departure.draft.as_mut());
+        let Some(draft) = draft.filter(|_| matches!(self.phase, Phase::Running)) else {
+            self.berth.bell.notified().await;
+            return Ok(());
+        };
+        if !draft.must_rest() {
+            let _ = tokio::time::timeout_at(draft.due().into(), self.berth.bell.notified()).await;
+            return Ok(());
+        }
+        self.park_all().await?;
+        tokio::time::sleep(REST).await;
+        self.lapsed = self.session.is_lapsed();
+        self.release_all().await?;
+        // No timer of the runtime's is this fine.
+        std::thread::sleep(SLICE);
+        Ok(())
+    }
+
+    /// Forgets the move that was to take the body.
+    pub(super) fn stay(&mut self) {
+        self.departure = None;
+        self.session.runner.ports.close(self.berth.epoch);
+    }
+
+    pub(super) fn send_pages(&mut self, to: Peer, epoch: Epoch) -> anyhow::Result<()> {
+        let departure = self.departure.as_mut().context("home asked for the pages of a body that is not leaving")?;
         let (session, own, pid, pages) = (self.session.clone(), self.berth.epoch, self.pid, departure.pages.clone());
         departure.sending.spawn_local(async move {
             point("sending", pid).await;
@@ -93,13 +165,15 @@ impl Body {
             pid: self.pid,
             mappings,
             inheritance: None,
+            revision: None,
             vdso: self.vdso.clone(),
             state,
             threads,
             usage,
             last_readings,
         };
-        Ok((image, memory::own_pages(&leader, &regions)?))
+        let pages = memory::own_pages(&leader, &image, &regions)?;
+        Ok((image, pages))
     }
 
     fn describe(&self, region: &Region) -> anyhow::Result<Mapping> {

@@ -21,7 +21,7 @@ use std::io;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use roam_faults::{Bug, point};
 use roam_os::maps::Index;
 use roam_os::seccomp::Notice;
@@ -55,6 +55,7 @@ struct Body {
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
     phase: Phase,
+    departure: Option<Box<Departure>>,
     /// Its threads are parked because the lease has lapsed.
     lapsed: bool,
     /// They are parked because this one has asked for an exec, which none of them may outlive.
@@ -62,10 +63,12 @@ struct Body {
 }
 
 enum Phase {
+    /// Only memory so far, of a process that still runs elsewhere.
+    Drafted,
     /// Built, but home has not committed the move.
     Arriving,
     Running,
-    Frozen(Option<Departure>),
+    Frozen,
 }
 
 struct Thread {
@@ -139,6 +142,7 @@ impl Body {
             regions,
             watched: Vec::new(),
             phase: Phase::Arriving,
+            departure: None,
             lapsed: false,
             execing: None,
         })
@@ -173,6 +177,8 @@ impl Body {
             self.on_stop(tid, status).await
         } else if let Some((tid, notice)) = self.next_notice() {
             self.on_call(tid, notice).await
+        } else if self.departure.is_some() {
+            self.keep_pace().await
         } else {
             self.berth.bell.notified().await;
             Ok(())
@@ -181,16 +187,19 @@ impl Body {
 
     async fn obey(&mut self, order: Order, child: Option<Berth>) -> anyhow::Result<()> {
         match order {
-            Order::Build { .. } => bail!("a body was ordered twice"),
+            Order::Build(plan) => self.revise(plan).await,
             Order::Run => self.run().await,
             Order::Pause => self.pause().await,
             Order::Freeze { epoch, whole } => {
                 self.session.clone().runner.watchdog.hurry(self.freeze(epoch, whole)).await
             }
-            Order::SendPages { to, epoch } => self.send_pages(to, epoch),
-            Order::End(_) if Bug::OldCopyRuns.is_planted() && matches!(self.phase, Phase::Frozen(_)) => {
-                self.run().await
+            Order::Draft { epoch, slack_bytes } => self.start_pass(epoch, slack_bytes).await,
+            Order::Stay => {
+                self.stay();
+                Ok(())
             }
+            Order::SendPages { to, epoch } => self.send_pages(to, epoch),
+            Order::End(_) if Bug::OldCopyRuns.is_planted() && matches!(self.phase, Phase::Frozen) => self.run().await,
             Order::End(pid) if pid == self.pid => {
                 point("ending", pid).await;
                 self.berth.last_word = Some(News::Ended(self.meter(Meter::all)));

@@ -1,0 +1,141 @@
+//! Letting a process run while its memory is copied: see `roam_image::draft`.
+//!
+//! To the process, each freeze but the last is a move that was given up. Its task serves it as usual in between.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use roam_faults::point;
+use roam_image::draft::{Draft, REST, SLICE};
+use roam_net::pages::Memory;
+use roam_protocol::image::Image;
+use roam_protocol::link::{Call, News, Order, Request, Step};
+use tokio::time::Instant;
+
+use super::Process;
+use super::copying::Trip;
+use crate::record::Mail;
+
+/// How long the end of a pass waits for that of a vfork, during which no move can be made.
+const VFORK_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Process {
+    /// Says whether the frozen process is to run again while these pages are sent. If so, `thaw` must follow.
+    pub(super) async fn start_pass(
+        &mut self,
+        trip: &mut Trip,
+        image: &Image,
+        pages: &mut Option<Memory>,
+        bytes: u64,
+    ) -> anyhow::Result<bool> {
+        let is_held = self.is_held() || self.record.facts.borrow().held_away;
+        let is_stopped = self.threads.values().all(|thread| thread.tracee.is_job_stopped());
+        if is_held || is_stopped || trip.is_recall || self.recall.is_some() || !trip.passes.want_another(bytes) {
+            return Ok(false);
+        }
+        let slack_bytes = trip.passes.slack_bytes();
+        let Some(pages) = pages else {
+            self.order(Order::Draft { epoch: trip.epoch, slack_bytes });
+            let Step::Drafting(is_draft) = self.step(trip).await? else { bail!("its host answered out of turn") };
+            is_draft.then(|| trip.note_thaw());
+            return Ok(is_draft);
+        };
+        if self.draft.is_none() && !self.job.shares_descriptors.get() {
+            self.draft = Draft::begin(&self.any_thread()?).await.ok().map(Box::new);
+        }
+        let Some(draft) = &mut self.draft else { return Ok(false) };
+        *pages = draft.start_pass(image, pages, slack_bytes)?;
+        Ok(true)
+    }
+
+    pub(super) async fn thaw(&mut self, trip: &mut Trip) -> anyhow::Result<()> {
+        if std::mem::take(&mut trip.is_attached) {
+            self.detach().await.inspect_err(|error| self.stumble(error))?;
+        }
+        self.custody.thawed();
+        self.release_all().await.inspect_err(|error| self.stumble(error))?;
+        trip.note_thaw();
+        point("thawed", self.pid).await;
+        Ok(())
+    }
+
+    /// Serves the running process for a turn. It is an error if the move can no longer be made.
+    pub(super) async fn attend(&mut self) -> anyhow::Result<()> {
+        self.check_draft()?;
+        if let Err(error) = Box::pin(self.turn()).await {
+            self.stumble(&error);
+        }
+        self.check_draft()
+    }
+
+    fn check_draft(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.custody.is_drafting() && self.doom.is_none() && self.threads.contains_key(&self.pid),
+            "it has ended"
+        );
+        let facts = self.record.facts.borrow();
+        if let Some(reason) = facts.pinned.as_ref().or(facts.summoned.as_ref())
+            && self.custody.next().is_some()
+        {
+            bail!(reason.clone());
+        }
+        ensure!(self.custody.live().is_some() || self.draft.is_some(), "it has ended, or begun another program");
+        match &self.recall {
+            Some(recall) if self.custody.next().is_some() => bail!(recall.reason.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Halts the process for its next image.
+    pub(super) async fn end_pass(&mut self, trip: &mut Trip) -> anyhow::Result<()> {
+        point("drafted", self.pid).await;
+        let (deadline, bell) = (Instant::now() + VFORK_PATIENCE, self.record.bell.clone());
+        let is_lent = |process: &Self| process.threads.values().any(|thread| thread.group != process.pid);
+        if is_lent(self) {
+            tokio::task::spawn_local(async move {
+                tokio::time::sleep_until(deadline).await;
+                bell.notify_one();
+            });
+        }
+        while is_lent(self) && Instant::now() < deadline {
+            self.heed_failures(trip)?;
+            self.attend().await?;
+        }
+        trip.frozen_since = Some(Instant::now());
+        self.halt_for_move().await?;
+        self.check_draft()?;
+        self.check_move(self.custody.next().map_or(self.job.home(), |next| next.node()))?;
+        self.settle_calls().await?;
+        // Calls have been dropped, so a freeze has to follow in any case.
+        self.custody.freeze_again();
+        Ok(())
+    }
+
+    /// Keeps a process at home from outrunning its draft.
+    pub(super) async fn rest(&mut self) -> anyhow::Result<()> {
+        // A thread that cannot be stopped is not writing either.
+        if self.halt().await.is_ok() {
+            tokio::time::sleep(REST).await;
+        }
+        self.release_all().await?;
+        // No timer of the runtime's is this fine.
+        std::thread::sleep(SLICE);
+        Ok(())
+    }
+
+    /// Whether the mail has to stay in the inbox for now.
+    pub(super) fn waits_for_draft(&self, mail: &Mail) -> bool {
+        let changes_mappings = |call: &Call| match &call.request {
+            Request::Packet(packet) => [libc::SYS_mmap, libc::SYS_munmap].contains(&(packet.nr() as i64)),
+            Request::Clone { flags } => flags & libc::CLONE_VM as u64 == 0,
+            _ => false,
+        };
+        self.custody.is_drafting()
+            && match mail {
+                Mail::Move(_) | Mail::News(_, News::Step(..)) => true,
+                // A draft on its way home lands in the deputy.
+                Mail::News(_, News::Call(call)) => self.custody.next().is_none() && changes_mappings(call),
+                _ => false,
+            }
+    }
+}

@@ -1,0 +1,171 @@
+//! Copying a process's memory while it runs.
+//!
+//! Such a copy is a *draft*, made in *passes*. Each pass starts from a whole image, captured in a short freeze like any
+//! other, so nothing has to follow the program's `mmap`, `mremap` or `brk`. A page is left out of an image if it has
+//! been guarded (see `roam_os::writes`) ever since an earlier pass sent it. The last image is the one after which the
+//! process stays frozen.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use roam_abi::cpu::{PAGE, USER_END};
+use roam_net::pages::Memory;
+use roam_os::tracee::Tracee;
+use roam_os::writes::{self, Guards};
+use roam_protocol::image::{Backing, Image, Mapping, Revision, Trait};
+use roam_protocol::ranges::{self, Ranges};
+
+use crate::memory::{self, span};
+use crate::process;
+use crate::script::Script;
+
+/// A process that outruns its link is stopped for this long at a time, and runs for a `SLICE` in between.
+pub const REST: Duration = Duration::from_millis(50);
+pub const SLICE: Duration = Duration::from_micros(150);
+/// About as fast as a thread can take guards off.
+const FASTEST_BYTES_PER_S: f64 = 2e9;
+/// Looking for written pages may take one part in this many of the tracer's time.
+const PAUSE_PER_LOOK: u32 = 8;
+
+/// What the source knows of a draft.
+pub struct Draft {
+    guards: Guards,
+    pagemap: File,
+    /// Those of the latest pass.
+    mappings: Vec<Mapping>,
+    /// The only pages at the destination that may differ from a fresh mapping's.
+    touched: Ranges,
+    /// How much the process may write during this pass.
+    allowance_bytes: u64,
+    /// `None` once it has written more, until the end of the move.
+    next_look: Option<Instant>,
+}
+
+impl Draft {
+    /// The process has a descriptor more for a moment, so all its threads must be parked.
+    pub async fn begin(thread: &Tracee) -> io::Result<Self> {
+        let mut script = Script::default();
+        let asked = script.call(libc::SYS_userfaultfd, &[writes::FLAGS]);
+        let number = script.run(thread).await?.result(asked);
+        let borrowed = thread.live_tid().and_then(|pid| roam_os::sandbox::borrow_descriptor(pid, number as i32));
+        Script::one(thread, libc::SYS_close, &[number as u64]).await?;
+        Ok(Self {
+            guards: Guards::new(borrowed?)?,
+            pagemap: File::open(format!("/proc/{}/pagemap", thread.live_tid()?))?,
+            mappings: Vec::new(),
+            touched: Ranges::new(),
+            allowance_bytes: 0,
+            next_look: Some(Instant::now()),
+        })
+    }
+
+    /// Takes out of a new image's `pages` what the destination has already.
+    pub fn revise(&self, image: &mut Image, pages: &mut Memory) -> io::Result<()> {
+        let mut kept = Ranges::new();
+        let mut unchanged = Ranges::new();
+        for common in image.mappings.iter().flat_map(|new| common_parts(&self.mappings, new)) {
+            let found = writes::unchanged(&self.pagemap, common.clone())?;
+            kept.extend((!found.is_empty()).then_some(common));
+            unchanged.extend(found);
+        }
+        // The keeper writes to a deputy's arguments, draft or not.
+        let unchanged = ranges::subtract(&unchanged, &[process::argument_pages(&image.state)]);
+        let private = memory::private(image);
+        let dropped = ranges::intersect(&ranges::subtract(&self.touched, &pages.ranges), &private);
+        pages.ranges = ranges::subtract(&pages.ranges, &ranges::intersect(&unchanged, &self.touched));
+        pages.blank = ranges::subtract(&pages.blank, &self.touched);
+        image.revision = Some(Revision { kept, dropped });
+        Ok(())
+    }
+
+    /// Readies `pages` to be sent while the process runs, which it must not have done since the image was taken.
+    /// Writing up to `slack_bytes` meanwhile never slows it down.
+    pub fn start_pass(&mut self, image: &Image, pages: &Memory, slack_bytes: u64) -> io::Result<Memory> {
+        let (private, mut guarded) = (memory::private(image), Ranges::new());
+        for mapping in &private {
+            match self.guards.guard(&self.pagemap, mapping.clone()) {
+                Ok(found) => guarded.extend(found),
+                // A kind of mapping that cannot be guarded, and so goes with the last image.
+                Err(error) if matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EPERM)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let inherited = image.inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
+        // Whatever has just been guarded will pass for sent.
+        let due = ranges::intersect(&ranges::union(&pages.ranges, &ranges::subtract(&guarded, inherited)), &private);
+        let blank = ranges::subtract(&pages.blank, &self.touched);
+        self.touched = ranges::union(&ranges::union(&self.touched, inherited), &due);
+        self.mappings = image.mappings.clone();
+        self.allowance_bytes = slack_bytes.max(ranges::bytes(&due) / 2);
+        self.next_look = self.next_look.map(|_| Instant::now() + time_to_write(self.allowance_bytes));
+        Ok(Memory { file: pages.file.try_clone()?, ranges: due, blank, guards: Some(self.pagemap.try_clone()?) })
+    }
+
+    /// When `must_rest` should be asked next.
+    pub fn due(&self) -> Instant {
+        self.next_look.unwrap_or_else(Instant::now)
+    }
+
+    /// Whether the process writes so much that the passes would not get shorter.
+    pub fn must_rest(&mut self) -> bool {
+        let start = Instant::now();
+        if self.next_look.is_some_and(|due| due <= start) {
+            let written = writes::written(&self.pagemap, 0..USER_END).map_or(0, |found| ranges::bytes(&found));
+            let pause = |left_bytes| time_to_write(left_bytes).max(PAUSE_PER_LOOK * start.elapsed());
+            self.next_look = self.allowance_bytes.checked_sub(written).map(|left_bytes| start + pause(left_bytes));
+        }
+        self.next_look.is_none()
+    }
+}
+
+fn time_to_write(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / FASTEST_BYTES_PER_S).max(Duration::from_millis(2))
+}
+
+/// The parts of `new` in which an earlier image had the same kind of memory.
+fn common_parts(earlier: &[Mapping], new: &Mapping) -> impl Iterator<Item = Range<u64>> {
+    let near = earlier[earlier.partition_point(|old| old.range.end <= new.range.start)..].iter();
+    near.take_while(|old| old.range.start < new.range.end).filter_map(|old| {
+        let common = old.range.start.max(new.range.start)..old.range.end.min(new.range.end);
+        let [old, new] = [old, new].map(|mapping| part_of(mapping, common.clone()));
+        (old.backing == new.backing && old.traits == new.traits).then_some(common)
+    })
+}
+
+fn part_of(mapping: &Mapping, range: Range<u64>) -> Mapping {
+    let mut part = Mapping { range, ..mapping.clone() };
+    if let Backing::File { offset, .. } = &mut part.backing {
+        *offset = offset.wrapping_add(part.range.start - mapping.range.start);
+    }
+    part
+}
+
+/// Brings what a draft keeps of `mappings` up to date, once all else is unmapped. Returns what is still to be mapped.
+pub fn extend<'a>(script: &mut Script, kept: &Ranges, mappings: impl IntoIterator<Item = &'a Mapping>) -> Vec<Mapping> {
+    let mut missing = Vec::new();
+    for mapping in mappings {
+        let whole = std::slice::from_ref(&mapping.range);
+        for part in ranges::intersect(whole, kept) {
+            memory::refresh(script, &part_of(mapping, part));
+        }
+        for gap in ranges::subtract(whole, kept) {
+            if gap.start == mapping.range.start || mapping.traits.contains(&Trait::GrowsDown) {
+                missing.push(part_of(mapping, gap));
+            } else {
+                // A mapping beside it might leave a seam, across which the program's own `mremap` would fail.
+                script.call(libc::SYS_mremap, &[gap.start - PAGE, PAGE, gap.end - gap.start + PAGE, 0]);
+            }
+        }
+    }
+    missing
+}
+
+/// Empties the pages of a draft that the process no longer has.
+pub fn drop_pages(script: &mut Script, revision: &Revision) {
+    for range in &revision.dropped {
+        let [start, len] = span(range);
+        script.call(libc::SYS_madvise, &[start, len, libc::MADV_DONTNEED_LOCKED as u64]);
+    }
+}

@@ -1,0 +1,187 @@
+//! Pages on the wire.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use roam_os::writes;
+use roam_protocol::ranges::{self, Ranges};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::frame;
+
+pub const HEADING_LIMIT_BYTES: usize = 64;
+const PAGE: usize = 4096;
+const PIECE_BYTES: u64 = 256 << 10;
+/// A transfer that moves no piece for this long has failed.
+const STALL: Duration = Duration::from_secs(8);
+/// Sending at 1 Gbit/s takes a tenth of a core. A gentle sender rests this many times as long as it works, which
+/// still gets 800 MB away within a minute.
+const REST_PER_WORK: u32 = 55;
+const LONGEST_REST: Duration = Duration::from_millis(200);
+
+/// A process's memory (its `/proc/PID/mem`), and the parts of it to send or to allow writes to.
+pub struct Memory {
+    pub file: File,
+    pub ranges: Ranges,
+    /// Where the receiver has zeros already.
+    pub blank: Ranges,
+    /// The `pagemap` of a process that is running. A page that has lost its guard would only be sent again.
+    pub guards: Option<File>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    /// Followed by the bytes.
+    Bytes { address: u64, len: u64 },
+    /// Tells a whole image from a truncated one.
+    End { total_bytes: u64 },
+    /// A sign of life from a sender that has long found nothing worth sending.
+    Nothing,
+}
+
+impl Memory {
+    pub fn new(file: File, ranges: Ranges) -> Self {
+        Self { file, ranges, blank: Ranges::new(), guards: None }
+    }
+
+    /// Reads what is worth sending of `piece` into its place in `bytes`, and says which parts those are.
+    fn read(&self, piece: &Range<u64>, bytes: &mut [u8]) -> io::Result<Ranges> {
+        let unchanged = |range: &Range<u64>| match &self.guards {
+            Some(pagemap) => writes::perhaps_unchanged(pagemap, range.clone()),
+            None => Ok(vec![range.clone()]),
+        };
+        let (mut parts, mut due) = (Ranges::new(), unchanged(piece)?);
+        while let Some(part) = due.pop() {
+            let bytes = &mut bytes[within(piece, &part)];
+            // Not `process_vm_readv`, which would unshare a forked child's pages.
+            if let Err(error) = self.file.read_exact_at(bytes, part.start) {
+                // Some of it may just have been unmapped.
+                let left = unchanged(&part)?;
+                if ranges::bytes(&left) == bytes.len() as u64 {
+                    return Err(error);
+                }
+                due.extend(left);
+                continue;
+            }
+            let mut zeros = Ranges::new();
+            for (page, at) in bytes.as_chunks::<PAGE>().0.iter().zip((part.start..).step_by(PAGE)) {
+                if *page == [0; PAGE] {
+                    ranges::append(&mut zeros, at..at + PAGE as u64);
+                }
+            }
+            parts.extend(ranges::subtract(&[part], &ranges::intersect(&zeros, &self.blank)));
+        }
+        Ok(parts)
+    }
+}
+
+fn within(piece: &Range<u64>, part: &Range<u64>) -> Range<usize> {
+    (part.start - piece.start) as usize..(part.end - piece.start) as usize
+}
+
+fn pieces(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let piece = |start: u64| (start < range.end).then(|| start..range.end.min((start / PIECE_BYTES + 1) * PIECE_BYTES));
+    std::iter::successors(piece(range.start), move |last| piece(last.end))
+}
+
+pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle: &AtomicBool) -> io::Result<u64> {
+    let (mut wire, mut bytes, mut worked) = (Vec::new(), vec![0; PIECE_BYTES as usize], thread_time());
+    let (mut total_bytes, mut looked_at) = (0, 0);
+    for piece in memory.ranges.iter().flat_map(pieces).collect::<Vec<_>>() {
+        for part in memory.read(&piece, &mut bytes)? {
+            let len = part.end - part.start;
+            wire.extend(frame::encode(&Piece::Bytes { address: part.start, len })?);
+            wire.extend(&bytes[within(&piece, &part)]);
+            total_bytes += len;
+        }
+        looked_at += piece.end - piece.start;
+        if looked_at >= PIECE_BYTES {
+            if wire.is_empty() {
+                wire = frame::encode(&Piece::Nothing)?;
+            }
+            in_time(to.write_all(&wire)).await?;
+            wire.clear();
+            looked_at = 0;
+            tokio::task::yield_now().await;
+            if gentle.load(Ordering::Relaxed) {
+                let before = std::mem::replace(&mut worked, thread_time());
+                tokio::time::sleep(((worked - before) * REST_PER_WORK).min(LONGEST_REST)).await;
+            }
+        }
+    }
+    wire.extend(frame::encode(&Piece::End { total_bytes })?);
+    in_time(to.write_all(&wire)).await?;
+    in_time(to.flush()).await?;
+    Ok(total_bytes)
+}
+
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+pub async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) -> io::Result<u64> {
+    let invalid = |reason| io::Error::new(io::ErrorKind::InvalidData, reason);
+    let (mut bytes, mut received) = (Vec::new(), 0);
+    loop {
+        match in_time(frame::read(from, HEADING_LIMIT_BYTES)).await? {
+            Piece::End { total_bytes } if total_bytes == received => return Ok(received),
+            Piece::End { .. } => return Err(invalid("the image is truncated")),
+            Piece::Nothing => {}
+            Piece::Bytes { address, len } => {
+                let range = memory.ranges.get(memory.ranges.partition_point(|range| range.end <= address));
+                if len > PIECE_BYTES || !range.is_some_and(|range| range.start <= address && len <= range.end - address)
+                {
+                    return Err(invalid("the image has pages outside its mappings"));
+                }
+                bytes.resize(len as usize, 0);
+                in_time(from.read_exact(&mut bytes)).await?;
+                memory.file.write_all_at(&bytes, address)?;
+                received += len;
+            }
+        }
+    }
+}
+
+pub async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    match tokio::time::timeout(STALL, step).await {
+        Err(_) => Err(io::Error::new(io::ErrorKind::TimedOut, "the transfer of its memory stalled")),
+        Ok(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            Err(io::Error::new(error.kind(), "the connection closed, and the image is truncated"))
+        }
+        Ok(outcome) => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn memory(bytes: &[u8], range: Range<u64>) -> Memory {
+        let file = File::from(rustix::fs::memfd_create("test", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+        file.write_all_at(bytes, 0).unwrap();
+        Memory::new(file, vec![range])
+    }
+
+    #[tokio::test]
+    async fn only_a_whole_image_within_its_mappings_is_accepted() {
+        let (bytes, range) = ((0..600_000u32).map(|at| (at % 251) as u8).collect::<Vec<_>>(), 4096..600_000);
+        let mut wire = Vec::new();
+        send(&mut wire, &memory(&bytes, range.clone()), &false.into()).await.unwrap();
+
+        let sink = memory(&[], range.clone());
+        assert_eq!(receive(&mut &wire[..], &sink).await.unwrap(), 600_000 - 4096);
+        let mut arrived = vec![0; 600_000 - 4096];
+        sink.file.read_exact_at(&mut arrived, 4096).unwrap();
+        assert!(arrived == bytes[4096..]);
+
+        for len in [0, 9, wire.len() / 2, wire.len() - 1] {
+            assert!(receive(&mut &wire[..len], &sink).await.unwrap_err().to_string().contains("truncated"));
+        }
+        assert!(receive(&mut &wire[..], &memory(&[], 8192..600_000)).await.is_err());
+    }
+}

@@ -1,0 +1,73 @@
+//! How often a process's memory is copied while it runs, before it is frozen for the rest.
+
+use std::time::Duration;
+
+/// What is left to send should keep the process frozen for no longer than this.
+const FREEZE: Duration = Duration::from_millis(25);
+/// Until a pass has measured the link: that much at 1 Gbit/s.
+const FIRST_SLACK_BYTES: u64 = 3 << 20;
+/// A stack and the arguments are always left.
+const LEAST_SLACK_BYTES: u64 = 128 << 10;
+const MOST_PASSES: u32 = 12;
+/// No move sends more than this many times the size of the process's first image before its last.
+const MOST_COPIES: u64 = 2;
+
+#[derive(Default)]
+pub struct Passes {
+    count: u32,
+    first_bytes: u64,
+    sent_bytes: u64,
+    /// The best so far, since short passes and skipped pages make a link look slower than it is.
+    bytes_per_s: Option<f64>,
+}
+
+impl Passes {
+    /// Whether an image with this much to send should be sent while the process runs.
+    pub fn want_another(&mut self, bytes: u64) -> bool {
+        if !self.have_begun() {
+            self.first_bytes = bytes;
+        }
+        bytes > self.slack_bytes() && self.count < MOST_PASSES && self.sent_bytes / MOST_COPIES <= self.first_bytes
+    }
+
+    /// How much may be left for the last image.
+    pub fn slack_bytes(&self) -> u64 {
+        let carried = |rate: f64| LEAST_SLACK_BYTES.max((rate * FREEZE.as_secs_f64()) as u64);
+        self.bytes_per_s.map_or(FIRST_SLACK_BYTES, carried)
+    }
+
+    pub fn have_begun(&self) -> bool {
+        self.count > 0
+    }
+
+    pub fn carried(&mut self, bytes: u64, time: Duration) {
+        self.count += 1;
+        self.sent_bytes = self.sent_bytes.saturating_add(bytes);
+        self.bytes_per_s = Some(self.bytes_per_s.unwrap_or(0.0).max(bytes as f64 / time.as_secs_f64()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the bytes sent while running, and the seconds frozen.
+    fn move_800_mb(link_per_s: f64, written_per_s: f64) -> (f64, f64) {
+        let (mut passes, mut left, mut sent) = (Passes::default(), 800e6, 0.0);
+        while passes.want_another(left as u64) {
+            let time = left / link_per_s;
+            passes.carried(left as u64, Duration::from_secs_f64(time));
+            (sent, left) = (sent + left, (time * written_per_s).min(800e6));
+        }
+        (sent, left / link_per_s)
+    }
+
+    #[test]
+    fn the_freeze_is_short_on_any_link_that_keeps_up_and_passes_end_on_one_that_does_not() {
+        for link_per_s in [12e6, 120e6, 1200e6] {
+            let (sent, frozen) = move_800_mb(link_per_s, link_per_s / 10.0);
+            assert!(sent < 900e6 && frozen <= FREEZE.as_secs_f64(), "{sent} {frozen}");
+            assert!(move_800_mb(link_per_s, 2.0 * link_per_s).0 <= 3.0 * 800e6);
+        }
+    }
+}
