@@ -26,8 +26,7 @@ const MOURNING_PATIENCE: Duration = Duration::from_secs(1);
 pub(super) struct Trip {
     pub epoch: Epoch,
     reservation: u64,
-    /// The process cannot go on where it is.
-    pub is_recall: bool,
+    pub manner: Manner,
     pub bytes: u64,
     pub passes: Passes,
     /// `None` while the process runs.
@@ -39,11 +38,20 @@ pub(super) struct Trip {
     pub room: Option<Image>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Manner {
+    /// For most of the copy, if that is long.
+    Running,
+    Frozen,
+    /// It cannot go on where it is.
+    Recalled,
+}
+
 impl Trip {
-    pub fn new(epoch: Epoch, reservation: u64, is_recall: bool) -> Self {
+    pub fn new(epoch: Epoch, reservation: u64, manner: Manner) -> Self {
         let (frozen_since, (bytes, passes, longest_freeze, is_attached, room)) =
             (Some(Instant::now()), Default::default());
-        Self { epoch, reservation, is_recall, bytes, passes, frozen_since, longest_freeze, is_attached, room }
+        Self { epoch, reservation, manner, bytes, passes, frozen_since, longest_freeze, is_attached, room }
     }
 
     pub fn note_thaw(&mut self) {
@@ -215,8 +223,12 @@ impl Process {
     async fn bide(&mut self, trip: &Trip) -> anyhow::Result<()> {
         let Some(frozen) = trip.frozen_since else { return self.attend().await };
         ensure!(!self.threads.values().any(|thread| thread.tracee.has_final_status()), "it has ended");
-        let bereaved =
-            self.record.facts.borrow().bereaved.filter(|at| !trip.is_recall && frozen < *at + MOURNING_PATIENCE);
+        let bereaved = self
+            .record
+            .facts
+            .borrow()
+            .bereaved
+            .filter(|at| trip.manner != Manner::Recalled && frozen < *at + MOURNING_PATIENCE);
         let deadline = bereaved.map(|at| at.max(frozen) + MOURNING_PATIENCE);
         ensure!(self.wait_for_bell(deadline).await, "it has lost a child, and must not be kept from seeing that");
         Ok(())

@@ -13,7 +13,7 @@ use roam_protocol::link::{Call, News, Order, Request, Step};
 use tokio::time::Instant;
 
 use super::Process;
-use super::copying::Trip;
+use super::copying::{Manner, Trip};
 use crate::record::Mail;
 
 /// How long the end of a pass waits for that of a vfork, during which no move can be made.
@@ -28,9 +28,9 @@ impl Process {
         pages: &mut Option<Memory>,
         bytes: u64,
     ) -> anyhow::Result<bool> {
-        let is_held = self.is_held() || self.record.facts.borrow().held_away;
-        let is_stopped = self.threads.values().all(|thread| thread.tracee.is_job_stopped());
-        if is_held || is_stopped || trip.is_recall || self.recall.is_some() || !trip.passes.want_another(bytes) {
+        let is_stopped =
+            self.record.facts.borrow().held_away || self.threads.values().all(|thread| thread.tracee.is_job_stopped());
+        if trip.manner != Manner::Running || is_stopped || self.recall.is_some() || !trip.passes.want_another(bytes) {
             return Ok(false);
         }
         let slack_bytes = trip.passes.slack_bytes();

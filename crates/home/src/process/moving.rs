@@ -16,7 +16,7 @@ use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::time::Instant;
 
 use super::Process;
-use super::copying::Trip;
+use super::copying::{Manner, Trip};
 use crate::desk::Progress;
 use crate::hosts::Seat;
 use crate::owed::{Owed, Remainder};
@@ -58,11 +58,13 @@ impl Process {
     }
 
     pub(super) async fn obey(&mut self, order: MoveOrder) -> anyhow::Result<()> {
+        // One that waits for a core would gain nothing by being let run. `--shuffle 0` wants a move between two calls.
+        let waits = self.is_held() || self.job.spec.options.shuffle_ms == Some(0);
         self.placing.answered(&order);
         let MoveOrder { seat, reason, asker } = order;
         let to = seat.as_ref().ok().map(|seat| self.node_of(seat.as_ref()));
         let outcome = match seat {
-            Ok(seat) => self.relocate(seat, reason, false).await,
+            Ok(seat) => self.relocate(seat, reason, if waits { Manner::Frozen } else { Manner::Running }).await,
             Err(refusal) => Err(refusal),
         };
         match &outcome {
@@ -84,7 +86,7 @@ impl Process {
             return Ok(());
         }
         self.record.facts.borrow_mut().held = false;
-        match self.relocate(None, reason.clone(), true).await {
+        match self.relocate(None, reason.clone(), Manner::Recalled).await {
             Ok(_) => {
                 // If a signal came first, its handler runs next, and the call will bring the process home again.
                 let is_next = |thread: &&mut super::Thread| {
@@ -129,11 +131,11 @@ impl Process {
     }
 
     /// Must be followed by `release_all`, whatever the outcome.
-    async fn relocate(&mut self, seat: Option<Seat>, reason: String, is_recall: bool) -> anyhow::Result<MoveRow> {
+    async fn relocate(&mut self, seat: Option<Seat>, reason: String, manner: Manner) -> anyhow::Result<MoveRow> {
         let (started, to) = (Instant::now(), self.node_of(seat.as_ref()));
         self.check_move(&to)?;
         point("seated", self.pid).await;
-        let mut trip = Trip::new(self.job.next_epoch(), seat.as_ref().map_or(0, |seat| seat.reservation), is_recall);
+        let mut trip = Trip::new(self.job.next_epoch(), seat.as_ref().map_or(0, |seat| seat.reservation), manner);
         self.halt_for_move().await?;
         // It may have exec'd, or pinned itself, on the way to the halt.
         let from = self.check_move(&to)?;
