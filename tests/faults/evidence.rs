@@ -1,7 +1,7 @@
 //! What every copy of every `witness` has done, read from its memory on whichever node it is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 use std::sync::mpsc::{RecvTimeoutError, channel};
@@ -88,5 +88,10 @@ pub fn is_copy(machine_pid: i32) -> bool {
 fn read(machine_pid: i32) -> Option<Vec<u64>> {
     let mut bytes = vec![0; 8 * WORDS];
     File::open(format!("/proc/{machine_pid}/mem")).ok()?.read_exact_at(&mut bytes, ADDRESS).ok()?;
-    Some(bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect())
+    // A family's template has memory at every address.
+    let is_template = fs::read_to_string(format!("/proc/{machine_pid}/maps")).ok()?.lines().any(|line| {
+        let bounds: Vec<_> = line.split(['-', ' ']).take(2).flat_map(|word| u64::from_str_radix(word, 16)).collect();
+        bounds[0] <= ADDRESS && bounds[1] > 2 * ADDRESS
+    });
+    (!is_template).then(|| bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect())
 }

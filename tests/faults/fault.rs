@@ -78,6 +78,17 @@ impl Fault {
         matches!(self, Self::Crash(HOME) | Self::Restart(HOME) | Self::KillTracers(HOME) | Self::KillProcesses(HOME))
     }
 
+    /// Whether it strikes this node itself, and not just a path that leads round home.
+    pub fn touches(self, node: usize) -> bool {
+        match self {
+            Self::Crash(struck) | Self::Pause(struck) | Self::Cut(struck) | Self::Restart(struck) => struck == node,
+            Self::Deafen(struck) | Self::Mute(struck) | Self::PauseBriefly(struck) => struck == node,
+            Self::CutBriefly(struck) | Self::KillDaemon(struck) | Self::KillTracers(struck) => struck == node,
+            Self::SuspendHome => node == HOME,
+            Self::KillProcesses(_) | Self::StopProcesses | Self::CutBetweenHosts => false,
+        }
+    }
+
     /// Whether a last word from a host still reaches home.
     pub fn lets_hosts_speak(self) -> bool {
         matches!(self, Self::Deafen(SOURCE | DESTINATION) | Self::Mute(HOME) | Self::KillProcesses(_))

@@ -3,6 +3,7 @@
 mod cases;
 mod evidence;
 mod fault;
+mod kin;
 mod matrix;
 mod races;
 mod traitors;

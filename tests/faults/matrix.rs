@@ -12,6 +12,7 @@ use crate::Hold;
 use crate::cases::{Case, DESTINATION, HOME, Operation, SOURCE};
 use crate::evidence::{Evidence, read_log};
 use crate::fault::Fault;
+use crate::kin::{self, Kin};
 
 const PROMISED: Duration = seconds(10);
 
@@ -91,14 +92,17 @@ fn at_every_point(fault: Fault) {
     let copies = || lab.nodes().flat_map(|node| evidence.look_at(node)).count();
     let mut subjects: Vec<_> = Case::all().into_iter().map(|case| Subject::start(&lab, case)).collect();
     wait_until("a sight of every witness", PATIENCE, || copies() == subjects.len());
+    let mut families: Vec<_> = (0..kin::POINTS.len()).map(|index| Kin::start(&lab, index)).collect();
     subjects.iter_mut().for_each(|subject| subject.set_off(&lab));
     subjects.iter().for_each(|subject| subject.hold.wait());
     lab.nodes().for_each(|node| _ = evidence.look_at(node));
+    families.iter_mut().for_each(|family| family.set_off(&lab));
 
     evidence.gather_during(&lab, || {
         let (start, struck) = (Instant::now(), SystemTime::now());
         fault.strike(&lab);
         subjects.iter().for_each(|subject| subject.hold.release());
+        families.iter().for_each(Kin::release);
         if let Some(duration) = fault.duration() {
             sleep(duration.saturating_sub(start.elapsed()));
             fault.repair(&lab);
@@ -112,6 +116,7 @@ fn at_every_point(fault: Fault) {
         // Nothing may wait for the repair: no process, and no `roam move`.
         subjects.iter().for_each(|subject| subject.wait_for_progress(home));
         subjects.iter().flat_map(|subject| &subject.mover).for_each(|mover| _ = mover.wait());
+        families.iter().for_each(Kin::wait_for_moves);
         if fault.ends_jobs() {
             sleep(seconds(1));
             let is_late = |subject: &&Subject| evidence.of(subject.pid).last_tick() > struck + PROMISED;
@@ -128,7 +133,8 @@ fn at_every_point(fault: Fault) {
     wait_until("one copy of each living process, and no other", PATIENCE, || copies() == alive());
     subjects.iter().for_each(|subject| subject.job.close_input());
     let judge = |subject: &Subject| Some((subject.case, subject.judge(home, fault, &evidence).err()?));
-    let broken: Vec<_> = subjects.iter().filter_map(judge).map(|verdict| format!("{verdict:?}")).collect();
+    let mut broken: Vec<_> = subjects.iter().filter_map(judge).map(|verdict| format!("{verdict:?}")).collect();
+    broken.extend(families.iter().filter_map(|family| family.judge(fault)));
     let losses: Vec<_> = home.events().into_iter().filter(|event| event["kind"] == "lost").collect();
     assert!(broken.is_empty(), "{}\n{losses:?}", broken.join("\n"));
 

@@ -134,3 +134,41 @@ fn threaded_processes_that_are_killed_as_they_move_are_all_seen_to_end() {
     killers.iter().for_each(|killer| drop(killer.wait().ok()));
     assert!(home.jobs().iter().all(|job| job["moves"].as_u64() > Some(50) && job["lost"] == 0));
 }
+
+/// As when the cache's disk is swapped for a copy. The body once mapped that copy unchecked, and died of SIGSEGV.
+#[test]
+fn a_file_that_is_replaced_while_it_is_fetched_is_not_mapped() {
+    let lab = Lab::builder(2).faulty().up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    home.install(&program("hold_memory"));
+    // The padding gives the program a size by which its fetch can be held.
+    home.shell("truncate --size 20M hold_memory").ok();
+    let (job, pid) = home.start_program("", "hold_memory 1");
+    let stocked = Hold::arm(host, "stocked", 20);
+    let mover = home.mover(pid, "n1").spawn();
+    stocked.wait();
+    host.shell("draft=$(find /var/cache/roam -size 20M) && rm $draft && truncate --size 20M $draft").ok();
+    stocked.release();
+
+    mover.wait();
+    job.assert_intact();
+    home.move_to(pid, "n1");
+    job.assert_intact();
+}
+
+#[test]
+fn a_long_move_does_not_keep_a_parent_from_seeing_a_loss() {
+    let lab = Lab::builder(3).faulty().up();
+    let home = lab.node(0);
+    home.install(&program("spin"));
+    let parent = home.run("", "bash -c 'spin; echo status $?; read'");
+    home.move_to(parent.ready(), "n1");
+    let filled = Hold::arm(lab.node(2), "filled", parent.pid());
+    let _mover = home.mover(parent.pid(), "n2").spawn();
+    filled.wait();
+
+    let start = Instant::now();
+    lab.node(1).crash();
+    let limit = seconds(10).saturating_sub(start.elapsed());
+    wait_until("the parent to see the loss", limit, || parent.stdout().contains("status 158"));
+}

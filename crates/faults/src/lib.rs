@@ -30,6 +30,11 @@ pub async fn point(name: &str, pid: Pid) {
     }
 }
 
+/// A point in the passing on of a file or a template, whose size to the nearest megabyte stands for the PID.
+pub async fn stock_point(name: &str, len: u64) {
+    point(name, Pid((len >> 19).div_ceil(2) as i32)).await;
+}
+
 /// Each breaks one promise. `$ROAM_PLANTED_BUG` names the one that is planted.
 #[derive(Clone, Copy, Debug)]
 pub enum Bug {

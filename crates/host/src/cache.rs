@@ -41,17 +41,14 @@ impl Cache {
     /// Opens the file for reading, fetching it if need be. One caller at a time for each file.
     pub async fn open(&self, supply: &Supply, id: FileId) -> anyhow::Result<File> {
         let path = self.folder.join(id.to_string());
-        let kept = path.clone();
-        let check = move || open_if_intact(&kept, id);
-        let (file, stock) =
-            match if id.len <= SMALL_BYTES { check() } else { tokio::task::spawn_blocking(check).await? } {
-                Ok(found) => found,
-                Err(_) => {
-                    let draft = path.with_extension(std::process::id().to_string());
-                    let fetched = self.fetch(supply, id, &draft, &path).await;
-                    fetched.inspect_err(|_| drop(fs::remove_file(&draft))).context("fetching a file that it maps")?
-                }
-            };
+        let (file, stock) = match check(&path, id).await {
+            Ok(found) => found,
+            Err(_) => {
+                let draft = path.with_extension(std::process::id().to_string());
+                let fetched = self.fetch(supply, id, &draft, &path).await;
+                fetched.inspect_err(|_| drop(fs::remove_file(&draft))).context("fetching a file that it maps")?
+            }
+        };
         if is_relayed(&stock) {
             let mut offered = self.offered.borrow_mut();
             supply.offer(&stock);
@@ -76,12 +73,24 @@ impl Cache {
             Ok(()) | Err(Errno::OPNOTSUPP) => file.set_len(id.len)?,
             Err(error) => return Err(error.into()),
         }
+        let written = identity(&file)?;
         let stock = Arc::new(Stock::empty(id, Place::file(file, id.len))?);
         supply.fill(&stock).await?;
-        let read_only = File::open(draft)?;
         fs::rename(draft, path)?;
-        Ok((read_only, stock))
+        // Only the file that was written has been checked, and the name may lead to another by now.
+        let read_only = File::open(path)?;
+        if identity(&read_only)? == written { Ok((read_only, stock)) } else { Ok(check(path, id).await?) }
     }
+}
+
+fn identity(file: &File) -> io::Result<(u64, u64)> {
+    file.metadata().map(|status| (status.dev(), status.ino()))
+}
+
+async fn check(path: &Path, id: FileId) -> io::Result<(File, Arc<Stock>)> {
+    let path = path.to_owned();
+    let open = move || open_if_intact(&path, id);
+    if id.len <= SMALL_BYTES { open() } else { tokio::task::spawn_blocking(open).await? }
 }
 
 fn open_if_intact(path: &Path, id: FileId) -> io::Result<(File, Arc<Stock>)> {

@@ -111,6 +111,7 @@ impl Runner {
             match tokio::time::timeout(GREETING_PATIENCE, frame::read(&mut stream, GREETING_LIMIT_BYTES)).await?? {
                 Purpose::Pages => self.carrier.serve(stream, peer, self.ports.clone()),
                 Purpose::Relay(id, offset) => {
+                    roam_faults::stock_point("feeding", id.len).await;
                     self.carrier.feed(stream, self.shelf.get(id).context("a host asked for what is not here")?, offset)
                 }
                 Purpose::Link { number, cpu } => {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
+use roam_faults::stock_point;
 use roam_net::channel::Outbox;
 use roam_net::stock::Stock;
 use roam_protocol::image::FileId;
@@ -68,17 +69,20 @@ impl Supply {
 
     async fn fetch(&self, stock: &Arc<Stock>, mut deliveries: mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
         if is_relayed(stock) && self.trusts_relays.get() {
+            stock_point("wanting", stock.id.len).await;
             self.tell(stock, Holding::Wants);
             let source = loop {
                 if let Delivery::Source(source) = deliveries.recv().await.context(GONE)? {
                     break source;
                 }
             };
+            stock_point("drawing", stock.id.len).await;
             if let Some(peer) = source
                 && let Err(error) = self.runner.carrier.draw(peer.clone(), stock.clone()).await
             {
                 tracing::debug!(node = %peer.node, %error, "a relay failed");
             }
+            stock_point("drawn", stock.id.len).await;
         }
         let mut asked = stock.filled();
         let was_relayed = asked > 0;
@@ -99,6 +103,7 @@ impl Supply {
             bail!("another host passed on a wrong copy");
         }
         ensure!(stock.is_true(), "it has changed at home since it was named");
+        stock_point("stocked", stock.id.len).await;
         Ok(())
     }
 

@@ -88,7 +88,8 @@ impl Carrier {
     pub async fn draw(&self, peer: Peer, stock: Arc<Stock>) -> io::Result<()> {
         let (shared, mut task) = (self.0.clone(), JoinSet::new());
         let draw = async move {
-            let mut stream = link::dial(&shared.identity, &peer, Door::Runner(shared.key)).await?;
+            let dial = link::dial(&shared.identity, &peer, Door::Runner(shared.key));
+            let mut stream = tokio::time::timeout(relay::SILENCE, dial).await??;
             frame::write(&mut stream, &Purpose::Relay(stock.id, stock.filled())).await?;
             relay::draw(stream, &stock).await
         };

@@ -13,7 +13,7 @@ use crate::stock::Stock;
 /// A feeder that is itself waiting says so this often, so that only the host next to a dead one turns to home.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 /// Short, since giving a feeder up costs only some of home's link.
-const SILENCE: Duration = Duration::from_secs(3);
+pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 /// A feeder may be alive but cut off from its own source, and a process is frozen meanwhile.
 const FAMINE: Duration = Duration::from_secs(6);
 

@@ -1,0 +1,70 @@
+//! The matrix's families. The source has each one's template, and is to pass it on to the destination.
+//!
+//! No move of theirs can be committed to a node after it has been struck for good, so none of them may ever be lost.
+
+use roam_tests::{Job, Lab};
+
+use crate::Hold;
+use crate::cases::{DESTINATION, HOME, SOURCE};
+use crate::fault::Fault;
+
+/// In the order in which they are set off: a feeder that is held for long is given up.
+pub const POINTS: [(&str, usize); 6] = [
+    ("wanting", DESTINATION),
+    ("drawing", DESTINATION),
+    ("drawn", DESTINATION),
+    ("stocked", DESTINATION),
+    ("frozen", HOME),
+    ("feeding", SOURCE),
+];
+
+pub struct Kin<'lab> {
+    point: &'static str,
+    job: Job,
+    /// The first child's, whose body keeps the template on the source, and the second's.
+    holds: [Hold<'lab>; 2],
+    second: i32,
+    movers: Vec<Job>,
+}
+
+impl<'lab> Kin<'lab> {
+    pub fn start(lab: &'lab Lab, index: usize) -> Self {
+        // Its size names it at a host's points, and is none that a library has.
+        let (home, (point, held), megabytes) = (lab.node(HOME), POINTS[index], 4 + index as i32);
+        let (job, _) = home.start_program("", &format!("family {megabytes}"));
+        let [first, second] = [(); 2].map(|()| {
+            job.send("fork\n");
+            job.ready()
+        });
+        let furnished = Hold::arm(lab.node(SOURCE), "furnished", first);
+        let movers = vec![home.mover(first, &lab.node(SOURCE).name()).spawn()];
+        furnished.wait();
+        let hold = Hold::arm(lab.node(held), point, if held == HOME { second } else { megabytes });
+        Self { point, job, holds: [furnished, hold], second, movers }
+    }
+
+    pub fn set_off(&mut self, lab: &Lab) {
+        self.movers.push(lab.node(HOME).mover(self.second, &lab.node(DESTINATION).name()).spawn());
+        self.holds[1].wait();
+    }
+
+    pub fn release(&self) {
+        self.holds.iter().for_each(Hold::release);
+    }
+
+    pub fn wait_for_moves(&self) {
+        self.movers.iter().for_each(|mover| _ = mover.wait());
+    }
+
+    /// What went wrong, if anything.
+    pub fn judge(&self, fault: Fault) -> Option<String> {
+        self.job.close_input();
+        let (outcome, moved) = (self.job.wait(), self.movers[1].wait());
+        // A busy machine can keep the destination itself silent for too long.
+        let may_fail = fault.touches(HOME) || fault.touches(DESTINATION) || moved.stderr.contains("n2 does not answer");
+        if !fault.ends_jobs() && !outcome.stdout.ends_with("passed\n") {
+            return Some(format!("the family at {} failed: {outcome:?}", self.point));
+        }
+        (moved.code != 0 && !may_fail).then(|| format!("the relay at {} cost more than time: {moved:?}", self.point))
+    }
+}
