@@ -52,7 +52,7 @@ check-stress: packages tools build
 		--ignore-default-filter --success-output final stress_ng:: cpython::long_cases::
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
-bench: packages build
+bench: packages build faulty
 	cargo run --quiet --locked --package roam-bench -- $(BENCH)
 
 demo:

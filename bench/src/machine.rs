@@ -1,6 +1,6 @@
 //! What this machine has to offer, and the programs built on it for a lab to run.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, thread};
 
@@ -20,13 +20,18 @@ pub fn with_link(lab: LabBuilder, rate: &str) -> LabBuilder {
     if rate == "unshaped" { lab } else { lab.link(rate) }
 }
 
-/// Builds the workloads, and puts them on this node alone.
-pub fn install_workloads(node: Node) {
+/// Returns the folder that has them.
+pub fn build_workloads() -> PathBuf {
     let bench = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut make = Command::new("make");
     make.current_dir(bench.join("workloads")).arg("--silent").env_remove("MAKEFLAGS");
     Launch::new(make).finish().ok();
-    for file in fs::read_dir(bench.join("../target/workloads")).expect("list the workloads") {
+    bench.join("../target/workloads")
+}
+
+/// Builds the workloads, and puts them on this node alone.
+pub fn install_workloads(node: Node) {
+    for file in fs::read_dir(build_workloads()).expect("list the workloads") {
         node.install(&file.expect("list the workloads").path());
     }
 }

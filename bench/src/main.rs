@@ -7,6 +7,9 @@ mod demo;
 mod efficiency;
 mod machine;
 mod moves;
+mod machines;
+mod night;
+mod shift;
 mod timed;
 mod workload;
 
@@ -22,6 +25,17 @@ struct Options {
     parts: Vec<Part>,
     #[command(flatten)]
     size: Size,
+    #[command(flatten)]
+    night: night::Options,
+    #[command(subcommand)]
+    elsewhere: Option<Elsewhere>,
+}
+
+#[derive(clap::Subcommand)]
+enum Elsewhere {
+    /// One machine's part of a benchmark on separate machines
+    #[command(subcommand)]
+    Machines(machines::Step),
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -42,6 +56,12 @@ enum Part {
     ChattyAppends,
     /// Independent programs started by a shell loop
     Sweep,
+    /// Many researchers at once, on nodes with a fraction of a core
+    Night,
+    /// The same with placement at birth only. Needs `make faulty`
+    NightAtBirth,
+    /// The night, with owners coming back to a fifth of the nodes
+    Morning,
     /// A Monte Carlo job on one node alone, and then under roam
     Demo,
 }
@@ -72,13 +92,16 @@ struct Size {
 }
 
 fn main() -> Result<()> {
-    let Options { mut parts, size } = Options::parse();
+    let Options { mut parts, size, night, elsewhere } = Options::parse();
+    if let Some(Elsewhere::Machines(step)) = elsewhere {
+        return step.take();
+    }
     if parts.is_empty() {
         parts.extend(Part::value_variants().iter().filter(|part| **part != Part::Demo));
     }
     timed::end_on_interrupt()?;
 
-    let mut scores = Vec::new();
+    let (mut scores, mut nights) = (Vec::new(), Vec::new());
     for part in parts {
         match part {
             Part::Speed => costs::speed()?,
@@ -89,8 +112,14 @@ fn main() -> Result<()> {
             Part::Chatty => scores.push(efficiency::measure(Workload::Chatty, &size)?),
             Part::ChattyAppends => scores.push(efficiency::measure(Workload::ChattyAppends, &size)?),
             Part::Sweep => scores.push(efficiency::measure(Workload::Sweep, &size)?),
+            Part::Night => nights.push(night::Kind::Night),
+            Part::NightAtBirth => nights.push(night::Kind::AtBirth),
+            Part::Morning => nights.push(night::Kind::Morning),
             Part::Demo => demo::run()?,
         }
+    }
+    if !nights.is_empty() {
+        night::measure(&nights, &size, &night)?;
     }
     efficiency::summarise(&scores);
     ensure!(scores.iter().all(|score| score.worst > 0.0), "a run failed or gave wrong results: see above");

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A multiprocessing.Pool of AT_ONCE workers gets through TASKS numpy tasks: SEED TASKS STEPS MB AT_ONCE."""
 import multiprocessing
+import os
 import sys
 import zlib
 
@@ -8,6 +9,7 @@ import numpy
 
 BATCH = 1000
 seed, tasks, steps, megabytes, workers = map(int, sys.argv[1:])
+part, parts = int(os.getenv("PART", "0")), int(os.getenv("PARTS", "1"))
 
 
 def simulate(index):
@@ -24,5 +26,5 @@ def simulate(index):
 
 
 with multiprocessing.Pool(workers) as pool, open("results", "a", buffering=1) as results:
-    for line in pool.imap_unordered(simulate, range(tasks)):
+    for line in pool.imap_unordered(simulate, range(part, tasks, parts)):
         print(line, file=results)

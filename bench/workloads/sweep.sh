@@ -10,9 +10,10 @@ lengths=$(awk -v seed="$seed" -v count="$processes" -v mean="$steps" 'BEGIN {
     for (i = 0; i < count; i++) printf "%.0f\n", mean * factor[i] * count / sum
 }')
 
-index=0
+index=0 started=0
 for length in $lengths; do
-    if ((index >= at_once)); then wait -n; fi
+    if ((index % ${PARTS-1} != ${PART-0})); then index=$((index + 1)); continue; fi
+    if ((started++ >= at_once)); then wait -n; fi
     ./sweep_point "$seed" "$index" "$length" "$megabytes" >>results &
     index=$((index + 1))
 done

@@ -1,7 +1,8 @@
 // What the C workloads share: their arguments, a table of random numbers, and a Monte Carlo kernel that samples it.
 //
 // Every workload is started as `NAME SEED PROCESSES STEPS MB AT_ONCE` and appends lines to the file `results`, each
-// beginning with the number of the process that wrote it. A step is a fixed amount of work.
+// beginning with the number of the process that wrote it. A step is a fixed amount of work. So that many machines can
+// share a native run, $PARTS and $PART leave only the processes whose number, divided by the one, leaves the other.
 #pragma once
 
 #include <err.h>
@@ -88,7 +89,8 @@ static inline void reap(void) {
 // Returns in each child with its index. The parent waits for them all and exits.
 static inline long fork_children(Size size) {
     long running = 0;
-    for (long index = 0; index < size.processes; index++, running++) {
+    long part = atol(getenv("PART") ?: "0"), parts = atol(getenv("PARTS") ?: "1");
+    for (long index = part; index < size.processes; index += parts, running++) {
         if (running == size.at_once) reap(), running--;
         pid_t child = fork();
         if (child < 0) err(1, "fork");

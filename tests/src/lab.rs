@@ -38,6 +38,7 @@ pub struct LabBuilder {
     manual: bool,
     options: Vec<String>,
     faulty: bool,
+    planted: Option<String>,
 }
 
 impl LabBuilder {
@@ -86,6 +87,11 @@ impl LabBuilder {
         self
     }
 
+    /// The same, with one of `roam_faults::Bug` planted.
+    pub fn planted(self, bug: &str) -> Self {
+        Self { planted: Some(bug.into()), ..self.faulty() }
+    }
+
     #[track_caller]
     pub fn up(self) -> Lab {
         let mut lab = Lab::not_up(self.nodes);
@@ -94,7 +100,7 @@ impl LabBuilder {
         let mut words = vec!["up", "--nodes", &count];
         words.extend(self.manual.then_some("--manual"));
         words.extend(self.options.iter().map(String::as_str));
-        lab.command(&words).finish().ok();
+        self.planted.iter().fold(lab.command(&words), |up, bug| up.env("ROAM_PLANTED_BUG", bug)).finish().ok();
         lab
     }
 
@@ -121,7 +127,7 @@ impl Lab {
     }
 
     pub fn builder(nodes: usize) -> LabBuilder {
-        LabBuilder { nodes, manual: true, options: Vec::new(), faulty: false }
+        LabBuilder { nodes, manual: true, options: Vec::new(), faulty: false, planted: None }
     }
 
     /// Only the folder, for tests of `roam lab up` itself.

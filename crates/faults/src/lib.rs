@@ -50,6 +50,8 @@ pub enum Bug {
     NeverLost,
     /// No process moves unless its user says so.
     NeverSpread,
+    /// No process is stopped or moved once it has begun its work. Benchmarks use it to show what preemption buys.
+    AtBirthOnly,
 }
 
 impl Bug {

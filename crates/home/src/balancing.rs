@@ -10,7 +10,7 @@ use roam_faults::Bug;
 use roam_protocol::Pid;
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::{Advice, FromKeeper, Grant, KeeperSpec};
-use roam_protocol::placement::{Order, Policy, Reason};
+use roam_protocol::placement::{Claim, Order, Policy, Reason};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -45,6 +45,8 @@ impl Balancer {
 
     pub fn advise(&self, advice: Advice) {
         self.tell(|policy, now| match advice {
+            Advice::Allowance(..) if Bug::AtBirthOnly.is_planted() => {}
+            Advice::Offer(offer) if Bug::AtBirthOnly.is_planted() && offer.claim == Claim::Share => policy.decline(offer),
             Advice::Offer(offer) => policy.offered(offer),
             Advice::Room(room) => policy.set_room(room),
             Advice::Allowance(host, allowance) => policy.allowed(now, host, allowance),

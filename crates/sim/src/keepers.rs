@@ -10,6 +10,7 @@ use roam_protocol::{JobKey, Pid};
 use crate::daemons::{Message, index_of, name_of};
 use crate::physics::{FRESH_BYTES, MOVE_OVERHEAD, Process, Transfer};
 use crate::scenario::native_seconds;
+use crate::score::Outcome;
 use crate::{Variant, Workload, World};
 
 const LAUNCHER: Pid = Pid(1);
@@ -25,6 +26,7 @@ pub struct Job {
     pub native_seconds: f64,
     pub started: Duration,
     pub ended: Option<Duration>,
+    pub outcome: Outcome,
     pub(crate) key: JobKey,
     pub(crate) workload: Workload,
     pub(crate) processes: BTreeMap<Pid, Process>,
@@ -53,6 +55,13 @@ impl Job {
             native_seconds: native_seconds(&unborn, world.cluster.cores * world.cluster.nodes as u32),
             started: now,
             ended: None,
+            outcome: Outcome {
+                start: now.as_secs_f64(),
+                work: unborn.iter().sum(),
+                longest: unborn.iter().copied().fold(0.0, f64::max),
+                correct: true,
+                ..Outcome::default()
+            },
             key: JobKey(u128::from(number).to_le_bytes()),
             workload,
             processes: BTreeMap::new(),
@@ -85,7 +94,10 @@ impl Job {
         {
             let pid = Pid(2 + self.unborn.len() as i32);
             let program = if variant == Variant::NoSiblings { format!("program {pid}") } else { "program".to_owned() };
-            self.policy.exec(now, pid, Some(LAUNCHER), &program, Duration::ZERO);
+            match self.workload.inherits {
+                true => self.policy.born(now, pid, Some(LAUNCHER), Destination::Home),
+                false => self.policy.exec(now, pid, Some(LAUNCHER), &program, Duration::ZERO),
+            }
             let held = self.policy.is_held(pid);
             self.processes.insert(pid, Process { held, ..Process::new(self.home, length) });
             self.stirred = true;
@@ -152,10 +164,16 @@ impl World {
                 let process = job.processes.get_mut(&pid).expect("a launcher is never moved");
                 let to = grant.as_ref().map_or(home, |grant| index_of(&grant.host.node));
                 assert!(to != process.node && process.transfer.is_none(), "{pid} was ordered to make a senseless move");
-                process.transfer =
-                    Some(Transfer { to, grant, bytes_left: process.memory_bytes as f64, overhead_left: MOVE_OVERHEAD });
+                let (mut bytes, mut overhead_left) = (process.memory_bytes, MOVE_OVERHEAD);
+                if job.workload.inherits {
+                    // The family's memory comes from another host, unless a sibling has brought it already.
+                    let family_bytes = if self.nodes[to].guests.contains_key(&index) { 0 } else { job.workload.memory_bytes };
+                    overhead_left += Duration::from_secs_f64(family_bytes as f64 / self.cluster.link_bytes_per_second);
+                    bytes = bytes.min(job.workload.memory_bytes / 5);
+                }
+                process.transfer = Some(Transfer { to, grant, bytes_left: bytes as f64, overhead_left });
                 self.counts.moves += 1;
-                self.counts.bytes_moved += process.memory_bytes;
+                self.counts.bytes_moved += bytes;
             }
             Order::Return(grant) => {
                 self.nodes[home].stir().returned(self.now, &grant.host.node);
@@ -184,7 +202,8 @@ impl World {
         let job = &mut self.jobs[index];
         let Some(process) = job.processes.remove(&pid) else { return };
         job.policy.ended(pid, Duration::from_secs_f64(process.cpu));
-        job.stirred = true;
+        (job.stirred, job.outcome.end) = (true, self.now.as_secs_f64());
+        job.outcome.ends.push(job.outcome.end);
         if job.processes.is_empty() && !job.is_launching() {
             job.ended = Some(self.now);
             self.nodes[job.home].stir().end_job(job.key);
@@ -198,6 +217,7 @@ impl World {
         if node != job.home {
             let pids = job.processes.iter().filter(|(_, process)| process.node == node).map(|(pid, _)| *pid);
             self.nodes[node].guests.insert(index, pids.clone().collect());
+            self.nodes[node].guests.retain(|_, pids| !pids.is_empty());
             self.nodes[node].stir().set_guests(self.now, job.key, &name_of(job.home), pids);
         }
     }

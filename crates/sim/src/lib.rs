@@ -8,8 +8,11 @@
 pub mod custody;
 mod daemons;
 mod keepers;
+pub mod night;
 mod physics;
+mod playing;
 mod scenario;
+pub mod score;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -2,19 +2,21 @@
 
 use std::time::Duration;
 
+use roam_sim::night::{Night, Program};
 use roam_sim::{Behaviour, Cluster, Variant, Workload, World};
 
 const VARIANTS: [Variant; 5] =
     [Variant::Full, Variant::NoSiblings, Variant::NoInvitations, Variant::AtBirthOnly, Variant::TwoPerCore];
 
 fn main() {
-    let experiments: [(&str, fn()); 6] = [
+    let experiments: [(&str, fn()); 7] = [
         ("sweep", sweep),
         ("shares", shares),
         ("memory", memory),
         ("barrier", barrier),
         ("herd", herd),
         ("wide", wide),
+        ("x", x),
     ];
     let chosen: Vec<String> = std::env::args().skip(1).collect();
     for (name, run) in
@@ -127,4 +129,23 @@ fn wide() {
             .max(world.jobs[0].native_seconds);
         println!("    all done after {:.1?}, where {ideal:.1} s would be perfect; {:?}", world.now, world.counts);
     }
+}
+
+fn x() {
+    let var = |name: &str, default: f64| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let (nodes, cores) = (var("NODES", 600.0) as usize, var("CORES", 8.0) as u32);
+    std::thread::scope(|scope| for seed in 1..=var("SEEDS", 1.0) as u64 { scope.spawn(move || {
+        let variant = if var("BIRTH", 0.0) > 0.0 { Variant::AtBirthOnly } else { Variant::Full };
+        let night = Night { cores: nodes * cores as usize, researchers: var("JOBS", 40.0) as usize, seconds: var("LEN", 600.0), megabytes: var("MB", 800.0) as usize, seed };
+        let step = Duration::from_millis(var("STEP", 500.0) as u64);
+        let mut world = World::new(Cluster { cores, memory_bytes: 16 << 30, step, variant, ..Cluster::of(nodes, seed) });
+        let t = std::time::Instant::now();
+        let score = world.play(&night, var("MORNING", 0.0) > 0.0);
+        let mut out = String::new();
+        for program in [Program::Farm, Program::Sweep, Program::Pool, Program::Chatty] {
+            let e: Vec<_> = night.bookings().iter().zip(&score.efficiencies).filter(|(b, _)| b.program == program).map(|(_, e)| *e).collect();
+            out += &format!("\n   {program:?} {e:.2?}");
+        }
+        println!("{seed}: {score}; {:.0?} {:?} in {:.0?}{out}", world.now, world.counts, t.elapsed());
+    });});
 }

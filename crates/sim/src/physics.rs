@@ -132,6 +132,10 @@ impl World {
                 if transfer.bytes_left > 0.0 {
                     transfer.bytes_left -=
                         self.cluster.link_bytes_per_second * step.as_secs_f64() / sending[process.node];
+                    // A step may be much longer than a whole move.
+                    if transfer.bytes_left <= 0.0 && 2 * transfer.overhead_left < step {
+                        arrived.push((index, *pid));
+                    }
                 } else if transfer.overhead_left > step {
                     transfer.overhead_left -= step;
                 } else {

@@ -42,7 +42,7 @@ pub enum Variant {
     NoSiblings,
     /// Homes learn of idle cores by gossip alone.
     NoInvitations,
-    /// A process that has begun its work is never moved or stopped.
+    /// A process that has begun its work is never moved or stopped, and no job claims a core that is in use.
     AtBirthOnly,
     /// Each core is given a second process, so that it never waits for the next.
     TwoPerCore,
@@ -69,13 +69,15 @@ pub struct Workload {
     pub seconds: f64,
     pub sigma: f64,
     pub memory_bytes: u64,
+    /// They are forked with all their memory, and rewrite a fifth of it.
+    pub inherits: bool,
     pub behaviour: Behaviour,
 }
 
 impl Workload {
     /// The benchmark's sweep, with processes of 50 MB.
     pub fn sweep(processes: usize, seconds: f64) -> Workload {
-        Workload { processes, seconds, sigma: 0.6, memory_bytes: 50 << 20, behaviour: Behaviour::Compute }
+        Workload { processes, seconds, sigma: 0.6, memory_bytes: 50 << 20, inherits: false, behaviour: Behaviour::Compute }
     }
 
     /// Processes that outlast any experiment.

@@ -233,6 +233,11 @@ impl Policy {
         self.offers.push(offer);
     }
 
+    pub fn decline(&mut self, offer: Offer) {
+        self.offers_seen += 1;
+        self.orders.push(Order::Return(offer.grant));
+    }
+
     /// The daemon is a new one, and knows nothing of the job.
     pub fn reconnected(&mut self) {
         self.told = None;

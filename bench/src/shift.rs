@@ -1,0 +1,157 @@
+//! One job among many, as the lab's night and separate machines both need it: its native run, and its results as they come.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hasher};
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use roam_sim::night::{Night, Program};
+use roam_sim::score::Outcome;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+use crate::workload::{Plan, Workload};
+
+/// Near enough to size a job. Its score rests on the CPU time that it really took.
+const STEPS_PER_SECOND: f64 = 1e6;
+/// The first researcher. The others follow.
+pub const FIRST_USER: u32 = 5000;
+
+/// A hash of what each process appended, in its own order.
+pub type Digests = BTreeMap<String, u64>;
+
+pub struct Shift {
+    pub start: f64,
+    pub plan: Plan,
+}
+
+/// What a native run of a job, or of a part of it, gave.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Native {
+    pub cpu_seconds: f64,
+    pub digests: Digests,
+}
+
+/// What a run under roam gave, with times since the night began.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Played {
+    pub start: f64,
+    pub end: f64,
+    pub succeeded: bool,
+    pub digests: Digests,
+    pub ends: Vec<f64>,
+}
+
+impl Shift {
+    pub fn new(workload: Workload, seed: u32, processes: usize, cpu_seconds: f64, megabytes: usize) -> Shift {
+        let steps = (cpu_seconds * STEPS_PER_SECOND) as u64;
+        Shift { start: 0.0, plan: Plan { workload, seed, processes, megabytes, steps, steps_per_second: STEPS_PER_SECOND } }
+    }
+
+    /// The jobs of a night whose slots are this part of a core.
+    pub fn of_night(night: &Night, share: f64) -> Vec<Shift> {
+        let shift = |(job, booking): (usize, roam_sim::night::Booking)| {
+            let workload = match booking.program {
+                Program::Farm => Workload::Farm,
+                Program::Sweep => Workload::Sweep,
+                Program::Pool => Workload::Pool,
+                Program::Chatty => Workload::Chatty,
+            };
+            let (seed, cpu_seconds) = ((night.seed as u32 % 1_000_000) * 1000 + job as u32, booking.seconds * share);
+            Shift { start: booking.start, ..Shift::new(workload, seed, booking.processes, cpu_seconds, booking.megabytes) }
+        };
+        night.bookings().into_iter().enumerate().map(shift).collect()
+    }
+
+    /// Runs every `parts`th process here, `at_once` at a time.
+    pub fn run_natively(&self, part: usize, parts: usize, at_once: usize) -> Result<Native> {
+        let folder = folder_with_workloads()?;
+        let script = format!("TIMEFORMAT='%3U %3S'; time {}", self.plan.command("", at_once));
+        let output = bash(folder.path(), &script).envs([("PART", part.to_string()), ("PARTS", parts.to_string())]).output()?;
+        let errors = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`{script}` failed: {errors}");
+        let times = errors.lines().last().context("read the shell's stopwatch")?.split(' ').map(str::parse::<f64>);
+        let digests = Follower::new(folder.path()).finish(0.0, 0.0, true).digests;
+        Ok(Native { cpu_seconds: times.sum::<Result<f64, _>>()?, digests })
+    }
+
+    /// The part of the job's work that each process has, in order of birth.
+    pub fn portions(&self) -> Result<Vec<f64>> {
+        let count = self.plan.processes;
+        if self.plan.workload != Workload::Sweep {
+            return Ok(vec![1.0 / count as f64; count]);
+        }
+        // The sweep itself says, if its program only repeats its arguments.
+        let folder = folder_with_workloads()?;
+        bash(folder.path(), &format!("ln -sf /bin/echo sweep_point; {}", self.plan.command("", 1))).status()?;
+        let results = fs::read_to_string(folder.path().join("results"))?;
+        let steps = results.lines().map(|line| line.split(' ').nth(2)?.parse::<f64>().ok());
+        let portions = steps.map(|steps| Some(steps? / (self.plan.steps as f64 * count as f64)));
+        portions.collect::<Option<_>>().context("read the sweep's lengths")
+    }
+
+    /// For slots that are `share` of a core.
+    pub fn outcome(&self, native: &Native, played: &Played, share: f64) -> Result<Outcome> {
+        ensure!(native.digests.len() == self.plan.processes, "the native run gave {} results", native.digests.len());
+        let (work, mut ends) = (native.cpu_seconds / share, played.ends.clone());
+        ends.resize(self.plan.processes, played.end);
+        let longest = work * self.portions()?.into_iter().fold(0.0, f64::max);
+        let correct = played.succeeded && played.digests == native.digests;
+        Ok(Outcome { start: played.start, end: played.end, work, longest, ends, correct })
+    }
+}
+
+/// Reads a job's `results` as they grow, and notes when each process was last heard of.
+pub struct Follower {
+    path: PathBuf,
+    file: Option<File>,
+    unread: Vec<u8>,
+    processes: BTreeMap<String, (DefaultHasher, f64)>,
+}
+
+impl Follower {
+    pub fn new(folder: &Path) -> Follower {
+        Follower { path: folder.join("results"), file: None, unread: Vec::new(), processes: BTreeMap::new() }
+    }
+
+    /// Returns the number of new lines.
+    pub fn look(&mut self, now: f64) -> usize {
+        self.file = self.file.take().or_else(|| File::open(&self.path).ok());
+        let _ = self.file.as_mut().map(|file| file.read_to_end(&mut self.unread));
+        let whole = self.unread.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
+        let lines: Vec<u8> = self.unread.drain(..whole).collect();
+        let note = |line: &str| {
+            let (process, rest) = line.split_once(' ').unwrap_or((line, ""));
+            let (hasher, heard) = self.processes.entry(process.into()).or_default();
+            hasher.write(rest.as_bytes());
+            *heard = now;
+        };
+        String::from_utf8_lossy(&lines).split_inclusive('\n').map(note).count()
+    }
+
+    pub fn finish(&mut self, start: f64, end: f64, succeeded: bool) -> Played {
+        self.look(end);
+        let digests = self.processes.iter().map(|(process, (hasher, _))| (process.clone(), hasher.finish())).collect();
+        let ends = self.processes.values().map(|(_, heard)| *heard).collect();
+        Played { start, end, succeeded: succeeded && self.unread.is_empty(), digests, ends }
+    }
+}
+
+/// A new folder in which any user can run the workloads, which must have been built.
+pub fn folder_with_workloads() -> Result<TempDir> {
+    let folder = tempfile::Builder::new().prefix("roam-job-").tempdir_in("/var/tmp")?;
+    fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o777))?;
+    let built = concat!(env!("CARGO_MANIFEST_DIR"), "/../target/workloads/.");
+    ensure!(Command::new("cp").arg("-r").arg(built).arg(folder.path()).status()?.success(), "run `make -C bench/workloads`");
+    Ok(folder)
+}
+
+pub fn bash(folder: &Path, script: &str) -> Command {
+    let mut command = Command::new("bash");
+    command.current_dir(folder).env("OPENBLAS_NUM_THREADS", "1").args(["-c", script]);
+    command
+}

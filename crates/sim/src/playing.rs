@@ -1,0 +1,37 @@
+//! A [`Night`] in the simulator.
+
+use crate::night::{Night, Program};
+use crate::score::Score;
+use crate::{Workload, World};
+
+/// A night that lasts for more mean process lengths than this hangs.
+const HANG_LENGTHS: f64 = 40.0;
+
+impl World {
+    /// The first nodes are the homes. In a `morning`, owners come back to the last fifth, and use all their cores.
+    pub fn play(&mut self, night: &Night, morning: bool) -> Score {
+        let mut bookings = night.bookings().into_iter().enumerate().peekable();
+        let mut supply = vec![(0.0, night.cores as f64)];
+        while bookings.peek().is_some() || self.jobs.iter().any(|job| job.ended.is_none()) {
+            let now = self.now.as_secs_f64();
+            while let Some((home, booking)) = bookings.next_if(|(_, booking)| booking.start <= now) {
+                let workload = Workload {
+                    // Even equal work takes a little longer on some machines than on others.
+                    sigma: if booking.program == Program::Sweep { 0.6 } else { 0.03 },
+                    memory_bytes: (booking.megabytes as u64) << 20,
+                    inherits: booking.program == Program::Farm,
+                    ..Workload::sweep(booking.processes, booking.seconds)
+                };
+                self.start(home, &format!("user {home}"), workload);
+            }
+            if morning && supply.len() == 1 && now >= night.morning() {
+                let owned = self.nodes.len() / 5;
+                self.nodes.iter_mut().rev().take(owned).for_each(|node| node.owner_threads = self.cluster.cores);
+                supply.push((now, (night.cores - owned * self.cluster.cores as usize) as f64));
+            }
+            assert!(now < HANG_LENGTHS * night.seconds, "the night hangs");
+            self.step();
+        }
+        Score::of(&self.jobs.iter().map(|job| job.outcome.clone()).collect::<Vec<_>>(), &supply)
+    }
+}
