@@ -155,6 +155,7 @@ impl Daemon {
                 });
             }
             FromKeeper::Need(need) => self.set_need(job, need),
+            FromKeeper::Lost(host) => self.placing.tell(|placer| placer.lost(self.now(), &host)),
             FromKeeper::Avoid(host) => self.placing.tell(|placer| placer.avoid(self.now(), &host)),
             FromKeeper::Release(grant) => self.release(key, grant),
             FromKeeper::Event(event) => self.history.borrow_mut().record(event),

@@ -16,7 +16,7 @@ use roam_protocol::handoff;
 use roam_protocol::image::FileId;
 use roam_protocol::lease::{Echo, LOST_AFTER_NS, RENEWAL_NS, Vigil};
 use roam_protocol::link::{Delivery, Holding, News, Order, Purpose, Step, ToHome, ToHost};
-use roam_protocol::local::Grant;
+use roam_protocol::local::{FromKeeper, Grant};
 use roam_protocol::relay::Relay;
 use roam_protocol::views::{Sight, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
@@ -274,6 +274,9 @@ impl Link {
             relay.lacks(&self.host.peer);
             !relay.is_empty()
         });
+        if !self.host.tenants.borrow().is_empty() {
+            self.job.daemon.send(FromKeeper::Lost(self.host.peer.node.clone()));
+        }
         for (epoch, record) in &*self.host.tenants.borrow() {
             record.post(Mail::News(*epoch, News::Died(reason.clone())));
         }

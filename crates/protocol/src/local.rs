@@ -150,6 +150,8 @@ pub enum FromKeeper {
     Release(Grant),
     /// The job could not link to this host, though its daemon answered.
     Avoid(NodeId),
+    /// The job had processes on this host when it was lost.
+    Lost(NodeId),
     Need(Need),
     /// Comes just before the last word.
     Timeline(Timeline),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roam_protocol::local::Destination;
-use roam_protocol::placement::{Arrival, Order, Policy, Sample};
+use roam_protocol::placement::{Arrival, Claim, Order, Policy, Sample};
 use roam_protocol::{JobKey, Pid};
 
 use crate::daemons::{Message, index_of, name_of};
@@ -179,7 +179,14 @@ impl World {
                 self.nodes[home].stir().returned(self.now, &grant.host.node);
                 self.send(index_of(&grant.host.node), Duration::ZERO, Message::Return(key, grant.reservation));
             }
-            Order::Tell(need) => self.nodes[home].stir().set_need(key, index as u64, &job.user, need),
+            Order::Tell(mut need) => {
+                let variant = self.cluster.variant;
+                need.closing &= ![Variant::NoLoans, Variant::SharesOnly].contains(&variant);
+                need.crowd.take_if(|(claim, _)| {
+                    *claim == Claim::Turn && [Variant::NoTurns, Variant::SharesOnly, Variant::AtBirthOnly].contains(&variant)
+                });
+                self.nodes[home].stir().set_need(key, index as u64, &job.user, need);
+            }
         }
     }
 

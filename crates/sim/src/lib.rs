@@ -43,6 +43,8 @@ pub struct Counts {
     pub holds: u64,
     /// The largest part of its memory that any node has used. Above 1 a real one would have killed something.
     pub fullest: f64,
+    /// How long the owners who came back in a morning had guests.
+    pub eviction: Duration,
 }
 
 impl World {

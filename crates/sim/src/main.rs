@@ -1,22 +1,27 @@
-//! Prints the comparisons of `journal/placement.md` and `journal/holding.md`. Arguments choose among them by name.
+//! Prints the comparisons of `journal/placement.md`, `journal/holding.md` and `journal/night.md`.
+//! Arguments choose among them by name.
 
 use std::time::Duration;
 
-use roam_sim::night::{Night, Program};
+use roam_sim::night::Night;
 use roam_sim::{Behaviour, Cluster, Variant, Workload, World};
 
 const VARIANTS: [Variant; 5] =
     [Variant::Full, Variant::NoSiblings, Variant::NoInvitations, Variant::AtBirthOnly, Variant::TwoPerCore];
 
 fn main() {
-    let experiments: [(&str, fn()); 7] = [
+    let experiments: [(&str, fn()); 11] = [
         ("sweep", sweep),
         ("shares", shares),
         ("memory", memory),
         ("barrier", barrier),
         ("herd", herd),
         ("wide", wide),
-        ("x", x),
+        ("waves", waves),
+        ("evening", evening),
+        ("night", night),
+        ("lab", lab),
+        ("campus", campus),
     ];
     let chosen: Vec<String> = std::env::args().skip(1).collect();
     for (name, run) in
@@ -131,21 +136,79 @@ fn wide() {
     }
 }
 
-fn x() {
-    let var = |name: &str, default: f64| std::env::var(name).map_or(default, |text| text.parse().unwrap());
-    let (nodes, cores) = (var("NODES", 600.0) as usize, var("CORES", 8.0) as u32);
-    std::thread::scope(|scope| for seed in 1..=var("SEEDS", 1.0) as u64 { scope.spawn(move || {
-        let variant = if var("BIRTH", 0.0) > 0.0 { Variant::AtBirthOnly } else { Variant::Full };
-        let night = Night { cores: nodes * cores as usize, researchers: var("JOBS", 40.0) as usize, seconds: var("LEN", 600.0), megabytes: var("MB", 800.0) as usize, seed };
-        let step = Duration::from_millis(var("STEP", 500.0) as u64);
-        let mut world = World::new(Cluster { cores, memory_bytes: 16 << 30, step, variant, ..Cluster::of(nodes, seed) });
-        let t = std::time::Instant::now();
-        let score = world.play(&night, var("MORNING", 0.0) > 0.0);
-        let mut out = String::new();
-        for program in [Program::Farm, Program::Sweep, Program::Pool, Program::Chatty] {
-            let e: Vec<_> = night.bookings().iter().zip(&score.efficiencies).filter(|(b, _)| b.program == program).map(|(_, e)| *e).collect();
-            out += &format!("\n   {program:?} {e:.2?}");
+/// One job of equal processes that do not fill their last wave.
+fn waves() {
+    for (processes, seconds) in [(30, 20.0), (30, 600.0), (54, 20.0), (54, 600.0), (126, 600.0)] {
+        for variant in [Variant::Full, Variant::NoTurns] {
+            let mut world = World::new(Cluster { variant, step: Duration::from_millis(20), ..Cluster::of(24, 1) });
+            world.start(0, "ada", Workload { sigma: 0.0, ..Workload::sweep(processes, seconds) });
+            let efficiency = world.finish(1e4).map_or(0.0, |seconds| world.jobs[0].native_seconds / seconds);
+            println!("  {processes} x {seconds} s on 24 cores, {variant:?}: {efficiency:.3}, {} moves", world.counts.moves);
         }
-        println!("{seed}: {score}; {:.0?} {:?} in {:.0?}{out}", world.now, world.counts, t.elapsed());
-    });});
+    }
+}
+
+/// Half the researchers on a sixth of the desktops, which is quick enough to compare policies.
+fn evening() {
+    let nights = [1, 2, 3].map(|seed| Night { researchers: 20, cores: 800, ..Night::full_size(seed) });
+    for variant in [Variant::Full, Variant::NoLoans, Variant::NoTurns, Variant::SharesOnly, Variant::AtBirthOnly] {
+        play_together(nights.map(|night| (night, desktops(&night, variant), false)));
+    }
+}
+
+fn night() {
+    let plays = [(Variant::Full, false), (Variant::SharesOnly, false), (Variant::AtBirthOnly, false), (Variant::Full, true)];
+    for night in (1..=3).map(Night::full_size) {
+        play_together(plays.map(|(variant, morning)| (night, desktops(&night, variant), morning)));
+    }
+}
+
+/// What `make bench BENCH="night night-at-birth morning --nodes N --night-seed 1"` plays.
+fn lab() {
+    for nodes in [60, 600] {
+        let night = Night { seed: 1, researchers: nodes / 15, cores: nodes, seconds: 15.0, megabytes: 8 };
+        let cluster = |variant| Cluster { variant, step: Duration::from_millis(20), ..Cluster::of(nodes, 1) };
+        let plays = [(Variant::Full, false), (Variant::AtBirthOnly, false), (Variant::Full, true)];
+        play_together(plays.map(|(variant, morning)| (night, cluster(variant), morning)));
+    }
+}
+
+/// Ever more desktops, with a researcher for every fifteen. Each wants more than there is.
+fn campus() {
+    for nodes in [600, 2500, 10_000] {
+        let mut world = World::new(desktops(&Night { cores: 8 * nodes, ..Night::full_size(1) }, Variant::Full));
+        let (began, jobs) = (std::time::Instant::now(), nodes / 15);
+        let mut in_use = Vec::new();
+        for (homes, seconds) in [(0..jobs - 1, 30.0), (jobs - 1..jobs, 30.0)] {
+            homes.for_each(|home| _ = world.start(home, &format!("user {home}"), Workload::sweep(200, 600.0)));
+            world.run_for(seconds - 2.0);
+            in_use = world.measure_cores(2.0);
+        }
+        let (busy, last) = (in_use.iter().sum::<f64>() / (8 * nodes) as f64, in_use[jobs - 1]);
+        let known = world.nodes[nodes - 1].placer.board.homes(world.now).count();
+        println!("  {nodes} nodes: {busy:.3} of the cores busy; a host knows {known} of {jobs} homes");
+        println!("    a latecomer has {last:.0} of its 120 cores after 30 s; {:?}; took {:.0?}", world.counts, began.elapsed());
+    }
+}
+
+fn desktops(night: &Night, variant: Variant) -> Cluster {
+    let step = Duration::from_millis(500);
+    Cluster { cores: 8, memory_bytes: 16 << 30, step, variant, ..Cluster::of(night.cores / 8, night.seed) }
+}
+
+fn play_together(plays: impl IntoIterator<Item = (Night, Cluster, bool)>) {
+    let play = |(night, cluster, morning): (Night, Cluster, bool)| {
+        let mut world = World::new(cluster);
+        let score = world.play(&night, morning);
+        let (Cluster { nodes, variant, seed, .. }, counts) = (world.cluster, world.counts);
+        println!(
+            "  {nodes} nodes, seed {seed}, {variant:?}{}: {score}; {} moves, {} GB, {} stopped, fullest {:.2}",
+            if morning { format!(", morning (guests gone in {:.0?})", counts.eviction) } else { String::new() },
+            counts.moves,
+            counts.bytes_moved >> 30,
+            counts.holds,
+            counts.fullest
+        );
+    };
+    std::thread::scope(|scope| plays.into_iter().for_each(|one| _ = scope.spawn(move || play(one))));
 }

@@ -29,6 +29,9 @@ impl World {
                 self.nodes.iter_mut().rev().take(owned).for_each(|node| node.owner_threads = self.cluster.cores);
                 supply.push((now, (night.cores - owned * self.cluster.cores as usize) as f64));
             }
+            if self.nodes.iter().any(|node| node.owner_threads > 0 && !node.guests.is_empty()) {
+                self.counts.eviction += self.cluster.step;
+            }
             assert!(now < HANG_LENGTHS * night.seconds, "the night hangs");
             self.step();
         }

@@ -44,6 +44,12 @@ pub enum Variant {
     NoInvitations,
     /// A process that has begun its work is never moved or stopped, and no job claims a core that is in use.
     AtBirthOnly,
+    /// No job lends cores to one that is in its last wave.
+    NoLoans,
+    /// No process makes way for a sibling on a host.
+    NoTurns,
+    /// Neither of those.
+    SharesOnly,
     /// Each core is given a second process, so that it never waits for the next.
     TwoPerCore,
 }

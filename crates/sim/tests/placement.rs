@@ -2,6 +2,7 @@
 
 use roam_protocol::placement::{Ask, Claim};
 use roam_protocol::{JobKey, NodeId};
+use roam_sim::night::Night;
 use roam_sim::{Behaviour, Cluster, Workload, World};
 
 const PROMISE_SECONDS: f64 = 30.0;
@@ -125,5 +126,34 @@ fn reservations_that_nobody_uses_keep_a_core_idle_for_seconds_only() {
             world.run_until(PROMISE_SECONDS, |world| world.nodes[1].placer.ledger.spare_cores() == 1).unwrap()
         });
         assert!(asked.iter().sum::<f64>() < 7.0, "{asked:?}");
+    }
+}
+
+#[test]
+fn equal_processes_take_turns_rather_than_leave_a_last_wave_half_empty() {
+    for mut world in worlds(8) {
+        world.start(0, "ada", Workload { sigma: 0.0, memory_bytes: 1 << 20, ..Workload::sweep(18, 20.0) });
+        let efficiency = world.jobs[0].native_seconds / world.finish(100.0).unwrap();
+        assert!(efficiency > 0.88, "{efficiency}, where three whole waves give 0.75");
+    }
+}
+
+#[test]
+fn a_small_night_is_close_to_the_fluid() {
+    let night = Night { seed: 1, researchers: 12, cores: 240, seconds: 60.0, megabytes: 100 };
+    let step = std::time::Duration::from_millis(100);
+    let score = World::new(Cluster { cores: 8, loss: 0.1, step, ..Cluster::of(30, 1) }).play(&night, false);
+    assert!(score.median() > 0.9 && score.goodput > 0.95, "{score}");
+}
+
+#[test]
+fn a_host_that_has_lost_processes_is_used_only_when_no_other_is_idle() {
+    for (mut world, suspect) in worlds(6).zip(1..) {
+        world.nodes[0].placer.lost(world.now, &NodeId(format!("n{suspect}")));
+        world.start(0, "ada", Workload::endless(5));
+        world.run_for(10.0);
+        assert_eq!((world.jobs[0].running_on(suspect), world.measure_cores(1.0)[0].round()), (0, 5.0));
+        world.start(0, "ada", Workload::endless(1));
+        world.run_until(PROMISE_SECONDS, |world| world.nodes[suspect].placer.ledger.guest_count() == 1).unwrap();
     }
 }

@@ -37,6 +37,8 @@ pub struct Demand {
     pub cores: u32,
     /// Processes that could run, and have no core.
     pub waiting: u32,
+    /// See [`Need::closing`].
+    pub closing: bool,
 }
 
 impl Demand {
@@ -73,6 +75,8 @@ pub enum Claim {
     /// Beside the job's own processes, which may be waiting for this one. Unless that is `likely`, half of the host's
     /// memory stays free for other jobs.
     Crowd { likely: bool },
+    /// In place of one of the job's own processes, which it will stop.
+    Turn,
     /// A user chose this host, however busy it is.
     Insist,
 }
@@ -118,6 +122,8 @@ pub struct Need {
     pub cores: u32,
     /// Its processes that could use a core elsewhere.
     pub waiting: u32,
+    /// It will soon need no cores at all, so the others can lend it some.
+    pub closing: bool,
     /// How many of those it could start to move now.
     pub wanted: u32,
     /// The offers that it had seen when it said so.

@@ -23,7 +23,7 @@ const HOST_LIMIT: usize = 32;
 
 impl Policy {
     pub(super) fn deal(&mut self, now: Duration) -> Need {
-        for offer in self.offers.iter().filter(|offer| !matches!(offer.claim, Claim::Crowd { .. })) {
+        for offer in self.offers.iter().filter(|offer| !matches!(offer.claim, Claim::Crowd { .. } | Claim::Turn)) {
             // What the host said before it made the offer is out of date.
             self.allowances.remove(&offer.grant.host.node);
         }
@@ -33,11 +33,14 @@ impl Policy {
         }
         self.fill_home(now, &mut queue, &mut links);
         self.fetch_homesick(now, &queue, &mut links);
-        let crowd = self.break_stall(now, &mut queue, &mut links);
+        let crowd = self.break_stall(now, &mut queue, &mut links).or_else(|| self.plan_turn(now, &mut queue, &mut links));
         self.need(now, &queue, links, crowd)
     }
 
     fn take_offer(&mut self, now: Duration, offer: Offer, queue: &mut Vec<Waiting>, links: &mut Links) {
+        if offer.claim == Claim::Turn {
+            return self.take_turn(now, offer.grant, queue, links);
+        }
         let host = Destination::Node(offer.grant.host.node.clone());
         // It may have grown since the job asked, which the host's margin allows for.
         let fits = |bytes: u64| bytes <= offer.memory_bytes * 2 + (64 << 20);
@@ -121,7 +124,7 @@ impl Policy {
             sizes.sort_unstable();
             self.kinds[kind].expected_bytes = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
         }
-        let affordable_for = self.stall.go_on(now, self.cores_in_use(), 2 * polling >= busy, cost_bytes)?;
+        let affordable_for = self.stall.go_on(now, self.cores_in_use(), self.lengths.longest, 2 * polling >= busy, cost_bytes)?;
 
         let depth = |(place, load): (&Destination, f32)| {
             let cores = self.cores_at(place).map_or(load.round(), |cores| cores as f32);
@@ -148,7 +151,7 @@ impl Policy {
     }
 
     /// Lets a process run under `grant`, or at home.
-    fn start(&mut self, now: Duration, waiting: Waiting, grant: Option<Grant>, links: &mut Links) {
+    pub(super) fn start(&mut self, now: Duration, waiting: Waiting, grant: Option<Grant>, links: &mut Links) {
         let Some(process) = self.processes.get_mut(&waiting.birth) else { return };
         let to = grant.as_ref().map_or(Destination::Home, |grant| Destination::Node(grant.host.node.clone()));
         process.worker |= matches!(waiting.reason, Reason::Newborn | Reason::Load);
@@ -187,6 +190,7 @@ impl Policy {
                 held_on.entry(host).or_insert_with(|| process.growth_bytes(&self.kinds));
             }
         }
+        need.closing = self.is_closing(cores);
         need.held_on = held_on.into_iter().map(|(host, bytes)| (host.clone(), bytes)).collect();
         need
     }
@@ -203,7 +207,7 @@ impl Policy {
 }
 
 /// A launcher that was stopped for lack of memory stays, since its children would only have to come back to exec.
-fn may_move(now: Duration, process: &Process) -> bool {
+pub(super) fn may_move(now: Duration, process: &Process) -> bool {
     let launches_here = process.is_home() && !process.worker && process.last_fork.is_some();
     !process.pinned && !launches_here && now >= process.stays_until
 }

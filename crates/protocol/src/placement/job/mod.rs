@@ -1,6 +1,7 @@
 //! A keeper's part in placement: which of its job's processes run at home, are held, or leave. This file takes in what
 //! happens; `holding` decides who must wait, and `dealing` who gets the room that there is.
 
+mod closing;
 mod dealing;
 mod holding;
 mod kinds;
@@ -9,10 +10,12 @@ mod queue;
 mod reason;
 mod sampling;
 mod stall;
+mod turns;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use closing::Lengths;
 use kinds::{KindId, Kinds};
 pub use process::Sample;
 use process::{Process, State};
@@ -70,6 +73,7 @@ pub struct Policy {
     /// Grants under which a process went on in place. They go back once the host has seen it run.
     lingering: Vec<(Pid, Duration, Grant)>,
     stall: Stall,
+    lengths: Lengths,
     /// The process that last got a trial because its parent might be waiting for it, and when the next may.
     awaited: Option<Pid>,
     next_awaited_trial: Duration,
@@ -96,6 +100,7 @@ impl Policy {
             offers_seen: 0,
             lingering: Vec::new(),
             stall: Stall::default(),
+            lengths: Lengths::default(),
             awaited: None,
             next_awaited_trial: now,
             home_cpu: Duration::ZERO,
@@ -135,7 +140,7 @@ impl Policy {
             let unseen =
                 if process.is_home() { cpu.saturating_sub(process.last.cpu).min(TICK) } else { Duration::ZERO };
             self.home_cpu += unseen;
-            self.stall.note_lifetime(cpu);
+            self.lengths.note(cpu);
         }
         self.remove(pid, cpu);
     }

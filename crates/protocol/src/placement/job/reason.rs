@@ -11,6 +11,8 @@ pub enum Reason {
     /// Its node has more to run than cores.
     Load,
     Share,
+    /// It was far ahead of a sibling that had no core.
+    Turn,
     Memory,
     Owner,
     Drain,
@@ -34,6 +36,7 @@ impl fmt::Display for Reason {
             Reason::Newborn => "as a newborn it needed a core of its own",
             Reason::Load => "its node had more to run than cores",
             Reason::Share => "its core was due to another job",
+            Reason::Turn => "it was a sibling's turn on its core",
             Reason::Memory => "its node was short of memory",
             Reason::Owner => "its host's owner was at work",
             Reason::Drain => "its host was draining",

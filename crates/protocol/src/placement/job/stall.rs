@@ -22,17 +22,12 @@ pub(super) struct Stall {
     likely: bool,
     /// Since when the credit has been enough, and unspent.
     affordable_since: Option<Duration>,
-    longest_lifetime: Duration,
 }
 
 impl Stall {
     /// A held process has got a core, or none is waiting for one.
     pub fn end(&mut self, now: Duration) {
         (self.since, self.checked, self.credit_bytes, self.affordable_since) = (now, now, 0.0, None);
-    }
-
-    pub fn note_lifetime(&mut self, cpu: Duration) {
-        self.longest_lifetime = self.longest_lifetime.max(cpu);
     }
 
     pub fn length(&self, now: Duration) -> Duration {
@@ -44,9 +39,10 @@ impl Stall {
         self.likely
     }
 
-    /// Earns credit towards a process of `cost_bytes`, and says for how long it has been able to afford that.
-    pub fn go_on(&mut self, now: Duration, cores: u32, look_waiting: bool, cost_bytes: u64) -> Option<Duration> {
-        let (rate, delay) = if look_waiting { LIKELY } else { (UNLIKELY.0, UNLIKELY.1.max(3 * self.longest_lifetime)) };
+    /// Earns credit towards a process of `cost_bytes`, and says for how long it has been able to afford that. No
+    /// process of the job has yet lasted for more than `longest`.
+    pub fn go_on(&mut self, now: Duration, cores: u32, longest: Duration, look_waiting: bool, cost_bytes: u64) -> Option<Duration> {
+        let (rate, delay) = if look_waiting { LIKELY } else { (UNLIKELY.0, UNLIKELY.1.max(3 * longest)) };
         let interval = now.saturating_sub(std::mem::replace(&mut self.checked, now));
         self.likely = look_waiting || self.length(now) > DESPAIR;
         if self.credit_bytes < cost_bytes.max(LEAST_COST_BYTES) as f64 {

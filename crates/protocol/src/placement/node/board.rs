@@ -110,5 +110,5 @@ impl Board {
 
 /// An upper bound on the encoded size, for a machine with fewer than 16,384 cores, guests or gigabytes.
 fn most_bytes(report: &Report) -> usize {
-    report.node.0.len() + 33 + 16 * report.demands.len()
+    report.node.0.len() + 33 + 17 * report.demands.len()
 }

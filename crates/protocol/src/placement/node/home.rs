@@ -141,13 +141,14 @@ impl Home {
             cores: job.need.cores + job.unseen(),
             // Only a short queue's exact length matters to anyone.
             waiting: coarse(job.need.waiting.saturating_sub(job.unseen()).into()) as u32,
+            closing: job.need.closing,
         };
         let mut all: Vec<Demand> =
             self.jobs.iter().map(demand).filter(|demand| demand.cores + demand.waiting > 0).collect();
         all.sort_by_key(|demand| Reverse(demand.cores + demand.waiting));
         let mut others: BTreeMap<u32, Demand> = BTreeMap::new();
         for Demand { user, cores, waiting, .. } in all.split_off(all.len().min(NAMED_JOBS)) {
-            let sum = others.entry(user).or_insert(Demand { job: Demand::OTHER_JOBS, user, cores: 0, waiting: 0 });
+            let sum = others.entry(user).or_insert(Demand { job: Demand::OTHER_JOBS, user, cores: 0, waiting: 0, closing: false });
             (sum.cores, sum.waiting) = (sum.cores + cores, sum.waiting + waiting);
         }
         all.extend(others.into_values().take(NAMED_JOBS));

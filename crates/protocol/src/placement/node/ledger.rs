@@ -140,7 +140,7 @@ impl Ledger {
         let is_welcome = match ask.claim {
             Claim::Spare => self.spare_cores() > 0,
             Claim::Share => self.spare_cores() > 0 || self.would_displace(home, ask.key, shares),
-            Claim::Crowd { .. } | Claim::Insist => true,
+            Claim::Crowd { .. } | Claim::Turn | Claim::Insist => true,
         };
         if !is_welcome || self.reservations.len() >= RESERVATION_LIMIT {
             return Err(Refusal::Busy);

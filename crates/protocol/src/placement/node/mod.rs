@@ -108,7 +108,10 @@ impl Placer {
             self.invite_soon(now);
         }
         self.report(now);
-        self.refresh_shares(now);
+        // Most hosts have no use for the shares most of the time.
+        if !self.ledger.allowances(&self.shares).is_empty() {
+            self.refresh_shares(now);
+        }
         let allowances = self.ledger.allowances(&self.shares).into_iter();
         self.steps.extend(allowances.map(|(home, key, allowance)| Step::Allow { home, key, allowance }));
         if !self.home.is_empty() {
@@ -215,6 +218,11 @@ impl Placer {
     /// A job could not use `host` at all.
     pub fn avoid(&mut self, now: Duration, host: &NodeId) {
         self.seeker.avoid(now, host);
+    }
+
+    /// A job lost processes with `host`.
+    pub fn lost(&mut self, now: Duration, host: &NodeId) {
+        self.seeker.lost(now, host);
     }
 
     fn refresh_shares(&mut self, now: Duration) {

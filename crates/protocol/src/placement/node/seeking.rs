@@ -26,6 +26,9 @@ const ROUND: Duration = Duration::from_secs(2);
 const TOLERANCE: f32 = 0.1;
 const CLAIMS_AT_ONCE: u32 = 8;
 const MISSES_PER_ROUND: u32 = 64;
+/// A host that has lost processes is the last choice until it has lost none for this long. It cannot be shunned
+/// altogether, since no work may wait for long beside an idle node.
+const GRUDGE: Duration = Duration::from_secs(3600);
 
 pub(super) struct Seeker {
     node: NodeId,
@@ -35,6 +38,8 @@ pub(super) struct Seeker {
     /// Hosts that are not to be asked until a time: for anything, and for a core that is in use.
     resting: BTreeMap<NodeId, Duration>,
     unyielding: BTreeMap<NodeId, Duration>,
+    /// How often each has lost processes, and when that is forgiven.
+    losses: BTreeMap<NodeId, (u32, Duration)>,
 }
 
 struct Open {
@@ -45,12 +50,13 @@ struct Open {
 
 impl Seeker {
     pub fn new(node: NodeId, salt: u64) -> Seeker {
-        Seeker { node, salt, open: Vec::new(), resting: BTreeMap::new(), unyielding: BTreeMap::new() }
+        Seeker { node, salt, open: Vec::new(), resting: BTreeMap::new(), unyielding: BTreeMap::new(), losses: BTreeMap::new() }
     }
 
     pub fn seek(&mut self, now: Duration, home: &mut Home, board: &Board, shares: &Shares, steps: &mut Vec<Step>) {
         self.resting.retain(|_, until| now < *until);
         self.unyielding.retain(|_, until| now < *until);
+        self.losses.retain(|_, (_, until)| now < *until);
         let mut jobs: Vec<_> =
             home.jobs.iter_mut().map(|(key, job)| (*key, job, shares.of_job(&self.node, *key))).collect();
         jobs.sort_by(|(_, _, one), (_, _, other)| one.excess().total_cmp(&other.excess()));
@@ -99,6 +105,10 @@ impl Seeker {
         self.resting.insert(host.clone(), now + LONG_REST);
     }
 
+    pub fn lost(&mut self, now: Duration, host: &NodeId) {
+        self.losses.insert(host.clone(), (self.losses_at(host).saturating_add(1), now + GRUDGE));
+    }
+
     fn ask_idle_hosts(&mut self, now: Duration, key: JobKey, job: &mut Job, board: &Board, defers: bool) {
         let is_fresh = |heard: Duration| now < heard + FRESH;
         let is_idle = |(report, heard): &(&Report, Duration)| {
@@ -111,7 +121,7 @@ impl Seeker {
         let shortfall = if hosts.is_empty() { Shortfall::Cpu } else { Shortfall::Memory };
         job.shortfall = (any_is_idle && !any_fits).then_some(shortfall);
         hosts.sort_by_cached_key(|(report, heard)| {
-            (held_on(job, report).is_none(), !is_fresh(*heard), self.rank(report))
+            (held_on(job, report).is_none(), self.losses_at(&report.node), !is_fresh(*heard), self.rank(report))
         });
         for (report, _) in hosts {
             let Some(memory_bytes) = memory_to_ask(job, report) else { continue };
@@ -141,7 +151,7 @@ impl Seeker {
             .collect();
         // Each round goes through the hosts in another order.
         let round = job.next_round.unwrap_or_default().as_millis() as u64 | 1;
-        hosts.sort_by_cached_key(|report| (held_on(job, report).is_none(), self.rank(report).wrapping_mul(round)));
+        hosts.sort_by_cached_key(|report| (held_on(job, report).is_none(), self.losses_at(&report.node), self.rank(report).wrapping_mul(round)));
         let asks = hosts.into_iter().filter_map(|report| Some((&report.node, memory_to_ask(job, report)?)));
         for (host, memory_bytes) in asks.take(count as usize).collect::<Vec<_>>() {
             self.ask(now, job, host, Ask { key, memory_bytes, claim: Claim::Share });
@@ -168,6 +178,10 @@ impl Seeker {
 
     fn open_at(&self, host: &NodeId) -> u32 {
         self.open.iter().filter(|open| open.host == *host).count() as u32
+    }
+
+    fn losses_at(&self, host: &NodeId) -> u32 {
+        self.losses.get(host).map_or(0, |(count, _)| *count)
     }
 
     fn rank(&self, report: &Report) -> u64 {

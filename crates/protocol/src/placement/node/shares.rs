@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use crate::placement::{Demand, Report};
 use crate::{JobKey, NodeId};
 
+/// The part of its share that a job lends to those that are closing.
+const MOST_LENT: f32 = 0.25;
+
 /// The cores that a job has, and those that it should have.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Share {
@@ -48,7 +51,23 @@ impl Shares {
                 shares.0.entry((*home).clone()).or_default().push((*demand, share));
             }
         }
+        shares.lend();
         shares
+    }
+
+    /// Jobs that are closing get what they lack from the others, the smallest wants first. The lenders have it back with
+    /// the borrower's own cores, so they end no later.
+    fn lend(&mut self) {
+        let (mut borrowers, lenders): (Vec<_>, Vec<_>) = self.0.values_mut().flatten().partition(|(demand, _)| demand.closing);
+        let want = |(demand, share): &(Demand, Share)| share.cores + demand.waiting as f32 - share.fair;
+        borrowers.sort_by(|one, other| want(one).total_cmp(&want(other)));
+        let lendable: f32 = lenders.iter().map(|(_, share)| share.fair).sum();
+        let mut lent = 0.0;
+        for borrower in borrowers {
+            let loan = want(borrower).min(lendable * MOST_LENT - lent);
+            (borrower.1.fair, lent) = (borrower.1.fair + loan, lent + loan);
+        }
+        lenders.into_iter().for_each(|(_, share)| share.fair *= 1.0 - lent / lendable.max(1.0));
     }
 
     pub fn home_count(&self) -> usize {
@@ -90,7 +109,7 @@ mod tests {
     #[test]
     fn researchers_get_equal_parts_however_many_jobs_they_start() {
         let key = |job| JobKey([job; 16]);
-        let demand = |job, user, cores, waiting| Demand { job: Demand::job_of(key(job)), user, cores, waiting };
+        let demand = |job, user, cores, waiting| Demand { job: Demand::job_of(key(job)), user, cores, waiting, closing: false };
         let home = Report {
             cpu: 0,
             node: NodeId("n0".into()),
