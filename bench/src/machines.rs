@@ -118,7 +118,13 @@ impl Line {
 impl Trial {
     fn shifts(&self) -> Vec<Shift> {
         let Trial { machines, slots, seed, processes, seconds, megabytes, .. } = *self;
-        let night = Night { seed: seed.into(), researchers: machines.div_ceil(15), cores: machines * slots, seconds, megabytes };
+        let night = Night {
+            seed: seed.into(),
+            researchers: machines.div_ceil(15),
+            cores: machines * slots,
+            seconds,
+            megabytes,
+        };
         match self.kind {
             Kind::Farm => vec![Shift::new(Workload::Farm, seed, processes, seconds, megabytes)],
             Kind::Sweep => vec![Shift::new(Workload::Sweep, seed, processes, seconds, megabytes)],
@@ -140,7 +146,8 @@ impl Trial {
         }
         let (shifts, slots) = (self.shifts(), self.machines * self.slots);
         let outcome = |(home, shift): (usize, &Shift)| {
-            let (native, played) = natives.get(&home).zip(played.get(&home)).with_context(|| format!("no word of job {home}"))?;
+            let (native, played) =
+                natives.get(&home).zip(played.get(&home)).with_context(|| format!("no word of job {home}"))?;
             shift.outcome(native, played, 1.0)
         };
         let jobs = shifts.iter().enumerate().map(outcome).collect::<Result<Vec<_>>>()?;
@@ -153,7 +160,10 @@ impl Trial {
         ensure!(jobs.iter().all(|job| job.correct), "a job failed or gave wrong results; with that, {score}");
         if let ([shift], [job]) = (&shifts[..], &jobs[..]) {
             let ideal = job.work * one_at_a_time(&shift.portions()?, slots);
-            println!("one machine with {slots} such cores: {ideal:.1} s; efficiency {:.3}", ideal / (job.end - job.start));
+            println!(
+                "one machine with {slots} such cores: {ideal:.1} s; efficiency {:.3}",
+                ideal / (job.end - job.start)
+            );
         }
         println!("{score}");
         Ok(())

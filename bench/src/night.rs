@@ -63,7 +63,8 @@ pub fn measure(kinds: &[Kind], size: &Size, options: &Options) -> Result<()> {
     );
 
     machine::build_workloads();
-    let natively = |shift: &Shift| timed::check_interrupt().and_then(|()| shift.run_natively(0, 1, machine::cores() / 2 + 1));
+    let natively =
+        |shift: &Shift| timed::check_interrupt().and_then(|()| shift.run_natively(0, 1, machine::cores() / 2 + 1));
     let natives: Vec<Native> = setting.shifts.iter().map(natively).collect::<Result<_>>()?;
     kinds.iter().try_for_each(|kind| setting.score(*kind, &natives))
 }
@@ -149,14 +150,21 @@ impl Owners {
         let others = lab.nodes().count() - lab.nodes().count() / 5;
         supply.push((now, others as f64));
         let work = lab.nodes().skip(others).map(|node| node.spawn("while :; do :; done")).collect();
-        Owners { since: now, _work: work, hosts: lab.nodes().skip(others).map(|node| node.name()).collect(), next_look: now }
+        Owners {
+            since: now,
+            _work: work,
+            hosts: lab.nodes().skip(others).map(|node| node.name()).collect(),
+            next_look: now,
+        }
     }
 
     /// Through gossip, so the time is an upper bound.
     fn watch(&mut self, lab: &Lab, now: f64) {
         if now >= self.next_look && !self.hosts.is_empty() {
             let rows = lab.node(0).nodes();
-            let is_free = |host: &str| rows.iter().any(|row| row["name"] == host && row["state"] == "owner-active" && row["guests"] == 0);
+            let is_free = |host: &str| {
+                rows.iter().any(|row| row["name"] == host && row["state"] == "owner-active" && row["guests"] == 0)
+            };
             self.hosts.retain(|host| !is_free(host));
             self.next_look = now + 2.0;
             if self.hosts.is_empty() {

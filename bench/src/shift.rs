@@ -49,7 +49,10 @@ pub struct Played {
 impl Shift {
     pub fn new(workload: Workload, seed: u32, processes: usize, cpu_seconds: f64, megabytes: usize) -> Shift {
         let steps = (cpu_seconds * STEPS_PER_SECOND) as u64;
-        Shift { start: 0.0, plan: Plan { workload, seed, processes, megabytes, steps, steps_per_second: STEPS_PER_SECOND } }
+        Shift {
+            start: 0.0,
+            plan: Plan { workload, seed, processes, megabytes, steps, steps_per_second: STEPS_PER_SECOND },
+        }
     }
 
     /// The jobs of a night whose slots are this part of a core.
@@ -62,7 +65,10 @@ impl Shift {
                 Program::Chatty => Workload::Chatty,
             };
             let (seed, cpu_seconds) = ((night.seed as u32 % 1_000_000) * 1000 + job as u32, booking.seconds * share);
-            Shift { start: booking.start, ..Shift::new(workload, seed, booking.processes, cpu_seconds, booking.megabytes) }
+            Shift {
+                start: booking.start,
+                ..Shift::new(workload, seed, booking.processes, cpu_seconds, booking.megabytes)
+            }
         };
         night.bookings().into_iter().enumerate().map(shift).collect()
     }
@@ -71,7 +77,8 @@ impl Shift {
     pub fn run_natively(&self, part: usize, parts: usize, at_once: usize) -> Result<Native> {
         let folder = folder_with_workloads()?;
         let script = format!("TIMEFORMAT='%3U %3S'; time {}", self.plan.command("", at_once));
-        let output = bash(folder.path(), &script).envs([("PART", part.to_string()), ("PARTS", parts.to_string())]).output()?;
+        let output =
+            bash(folder.path(), &script).envs([("PART", part.to_string()), ("PARTS", parts.to_string())]).output()?;
         let errors = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`{script}` failed: {errors}");
         let times = errors.lines().last().context("read the shell's stopwatch")?.split(' ').map(str::parse::<f64>);
@@ -141,12 +148,17 @@ impl Follower {
     }
 }
 
-/// A new folder in which any user can run the workloads, which must have been built.
+/// A new folder in which any user can run the workloads, which must have been built here or copied to `$ROAM_WORKLOADS`.
 pub fn folder_with_workloads() -> Result<TempDir> {
     let folder = tempfile::Builder::new().prefix("roam-job-").tempdir_in("/var/tmp")?;
     fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o777))?;
-    let built = concat!(env!("CARGO_MANIFEST_DIR"), "/../target/workloads/.");
-    ensure!(Command::new("cp").arg("-r").arg(built).arg(folder.path()).status()?.success(), "run `make -C bench/workloads`");
+    let built = std::env::var("ROAM_WORKLOADS")
+        .unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/../target/workloads").into())
+        + "/.";
+    ensure!(
+        Command::new("cp").arg("-r").arg(built).arg(folder.path()).status()?.success(),
+        "run `make -C bench/workloads`"
+    );
     Ok(folder)
 }
 

@@ -46,7 +46,9 @@ impl Balancer {
     pub fn advise(&self, advice: Advice) {
         self.tell(|policy, now| match advice {
             Advice::Allowance(..) if Bug::AtBirthOnly.is_planted() => {}
-            Advice::Offer(offer) if Bug::AtBirthOnly.is_planted() && offer.claim == Claim::Share => policy.decline(offer),
+            Advice::Offer(offer) if Bug::AtBirthOnly.is_planted() && offer.claim == Claim::Share => {
+                policy.decline(offer)
+            }
             Advice::Offer(offer) => policy.offered(offer),
             Advice::Room(room) => policy.set_room(room),
             Advice::Allowance(host, allowance) => policy.allowed(now, host, allowance),

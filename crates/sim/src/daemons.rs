@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roam_protocol::local::Grant;
-use roam_protocol::placement::{Allowance, Ask, Claim, GuestSample, Limits, NodeSample, Offer, Placer, Refusal, Report, Step};
+use roam_protocol::placement::{
+    Allowance, Ask, Claim, GuestSample, Limits, NodeSample, Offer, Placer, Refusal, Report, Step,
+};
 use roam_protocol::{JobKey, NodeId, Peer, Pid};
 
 use crate::{Cluster, Variant, World};
@@ -134,7 +136,8 @@ impl World {
                 let home = report.node.clone();
                 placer.hear(now, report);
                 let is_meek = self.cluster.variant == Variant::AtBirthOnly && ask.claim == Claim::Share;
-                let outcome = placer.reserve(now, &home, if is_meek { Ask { claim: Claim::Spare, ..ask } } else { ask });
+                let outcome =
+                    placer.reserve(now, &home, if is_meek { Ask { claim: Claim::Spare, ..ask } } else { ask });
                 self.counts.asks += 1;
                 self.counts.refusals += u64::from(outcome.is_err());
                 let answer = Message::Answer(ask, outcome, placer.report(now).clone());

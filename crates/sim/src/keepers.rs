@@ -167,7 +167,8 @@ impl World {
                 let (mut bytes, mut overhead_left) = (process.memory_bytes, MOVE_OVERHEAD);
                 if job.workload.inherits {
                     // The family's memory comes from another host, unless a sibling has brought it already.
-                    let family_bytes = if self.nodes[to].guests.contains_key(&index) { 0 } else { job.workload.memory_bytes };
+                    let family_bytes =
+                        if self.nodes[to].guests.contains_key(&index) { 0 } else { job.workload.memory_bytes };
                     overhead_left += Duration::from_secs_f64(family_bytes as f64 / self.cluster.link_bytes_per_second);
                     bytes = bytes.min(job.workload.memory_bytes / 5);
                 }
@@ -183,7 +184,8 @@ impl World {
                 let variant = self.cluster.variant;
                 need.closing &= ![Variant::NoLoans, Variant::SharesOnly].contains(&variant);
                 need.crowd.take_if(|(claim, _)| {
-                    *claim == Claim::Turn && [Variant::NoTurns, Variant::SharesOnly, Variant::AtBirthOnly].contains(&variant)
+                    *claim == Claim::Turn
+                        && [Variant::NoTurns, Variant::SharesOnly, Variant::AtBirthOnly].contains(&variant)
                 });
                 self.nodes[home].stir().set_need(key, index as u64, &job.user, need);
             }

@@ -143,7 +143,10 @@ fn waves() {
             let mut world = World::new(Cluster { variant, step: Duration::from_millis(20), ..Cluster::of(24, 1) });
             world.start(0, "ada", Workload { sigma: 0.0, ..Workload::sweep(processes, seconds) });
             let efficiency = world.finish(1e4).map_or(0.0, |seconds| world.jobs[0].native_seconds / seconds);
-            println!("  {processes} x {seconds} s on 24 cores, {variant:?}: {efficiency:.3}, {} moves", world.counts.moves);
+            println!(
+                "  {processes} x {seconds} s on 24 cores, {variant:?}: {efficiency:.3}, {} moves",
+                world.counts.moves
+            );
         }
     }
 }
@@ -157,7 +160,8 @@ fn evening() {
 }
 
 fn night() {
-    let plays = [(Variant::Full, false), (Variant::SharesOnly, false), (Variant::AtBirthOnly, false), (Variant::Full, true)];
+    let plays =
+        [(Variant::Full, false), (Variant::SharesOnly, false), (Variant::AtBirthOnly, false), (Variant::Full, true)];
     for night in (1..=3).map(Night::full_size) {
         play_together(plays.map(|(variant, morning)| (night, desktops(&night, variant), morning)));
     }
@@ -187,7 +191,11 @@ fn campus() {
         let (busy, last) = (in_use.iter().sum::<f64>() / (8 * nodes) as f64, in_use[jobs - 1]);
         let known = world.nodes[nodes - 1].placer.board.homes(world.now).count();
         println!("  {nodes} nodes: {busy:.3} of the cores busy; a host knows {known} of {jobs} homes");
-        println!("    a latecomer has {last:.0} of its 120 cores after 30 s; {:?}; took {:.0?}", world.counts, began.elapsed());
+        println!(
+            "    a latecomer has {last:.0} of its 120 cores after 30 s; {:?}; took {:.0?}",
+            world.counts,
+            began.elapsed()
+        );
     }
 }
 

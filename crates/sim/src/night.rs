@@ -45,7 +45,8 @@ impl Night {
         let mut random = Rng::with_seed(self.seed);
         // Evenly spread and shuffled, so that every night has the same totals.
         let mut deal = || {
-            let mut cards: Vec<f64> = (0..self.researchers).map(|n| (n as f64 + 0.5) / self.researchers as f64).collect();
+            let mut cards: Vec<f64> =
+                (0..self.researchers).map(|n| (n as f64 + 0.5) / self.researchers as f64).collect();
             random.shuffle(&mut cards);
             cards
         };

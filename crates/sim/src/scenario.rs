@@ -83,7 +83,14 @@ pub struct Workload {
 impl Workload {
     /// The benchmark's sweep, with processes of 50 MB.
     pub fn sweep(processes: usize, seconds: f64) -> Workload {
-        Workload { processes, seconds, sigma: 0.6, memory_bytes: 50 << 20, inherits: false, behaviour: Behaviour::Compute }
+        Workload {
+            processes,
+            seconds,
+            sigma: 0.6,
+            memory_bytes: 50 << 20,
+            inherits: false,
+            behaviour: Behaviour::Compute,
+        }
     }
 
     /// Processes that outlast any experiment.

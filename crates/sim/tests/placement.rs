@@ -131,8 +131,8 @@ fn reservations_that_nobody_uses_keep_a_core_idle_for_seconds_only() {
 
 #[test]
 fn equal_processes_take_turns_rather_than_leave_a_last_wave_half_empty() {
-    for mut world in worlds(8) {
-        world.start(0, "ada", Workload { sigma: 0.0, memory_bytes: 1 << 20, ..Workload::sweep(18, 20.0) });
+    for mut world in worlds(24) {
+        world.start(0, "ada", Workload { sigma: 0.0, memory_bytes: 1 << 20, ..Workload::sweep(54, 20.0) });
         let efficiency = world.jobs[0].native_seconds / world.finish(100.0).unwrap();
         assert!(efficiency > 0.88, "{efficiency}, where three whole waves give 0.75");
     }

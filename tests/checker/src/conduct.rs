@@ -127,7 +127,7 @@ impl Conductor<'_> {
         // A few seconds more, to see the cluster at work after the last fault.
         let end = start + faults.iter().map(|fault| fault.at + fault.lasts + 3.0).fold(self.options.seconds, f64::max);
         thread::scope(|scope| {
-            if ![Scenario::Balance, Scenario::Churn].contains(&self.options.scenario) {
+            if ![Scenario::Balance, Scenario::Night, Scenario::Churn].contains(&self.options.scenario) {
                 for home in 0..usize::from(self.options.homes) {
                     scope.spawn(move || self.keep_moving(home, end));
                 }

@@ -11,6 +11,8 @@ pub enum Scenario {
     Storm,
     /// A few more computing processes than cores, placed by roam, while faults keep emptying nodes
     Balance,
+    /// Every home has a job with twice its share of computing processes, while 5% of the nodes crash, pause or are cut off
+    Night,
     /// Quick moves of processes that write or compute all the time, and brief pauses that make every message late
     Churn,
     /// A host is paused for 15 s
@@ -77,7 +79,7 @@ pub const REST_SECONDS: f64 = 1.5;
 
 impl Options {
     pub fn is_automatic(&self) -> bool {
-        self.automatic || self.scenario == Scenario::Balance
+        self.automatic || [Scenario::Balance, Scenario::Night].contains(&self.scenario)
     }
 
     pub fn jobs(&self) -> Vec<JobPlan> {
@@ -94,6 +96,10 @@ impl Options {
                 if home == 0 {
                     add(&on, 2, 256, "steady");
                 }
+                continue;
+            }
+            if self.scenario == Scenario::Night {
+                add("", 2 * nodes / homes, 64, "steady");
                 continue;
             }
             if self.scenario == Scenario::Churn {
@@ -122,6 +128,7 @@ impl Options {
             Scenario::Storm => self.draw((14.0 / nodes as f64).max(0.3)),
             // Faults excuse waiting, so they come in bursts with over 30 s of peace between.
             Scenario::Balance => self.draw(1.5).into_iter().filter(|fault| fault.at % 65.0 > 45.0).collect(),
+            Scenario::Night => self.night(),
             Scenario::HomePause => vec![Planned { at: 5.0, lasts: 60.0, fault: Fault::Pause(0) }],
             Scenario::HomeCrash => vec![Planned { at: 5.0, lasts: 15.0, fault: Fault::Crash { node: 0, wipe: false } }],
             Scenario::DaemonRestarts => {
@@ -138,6 +145,29 @@ impl Options {
             }
             Scenario::Saturation | Scenario::Crowding => Vec::new(),
         }
+    }
+
+    /// One fault for each victim, which may be a home, once the jobs have spread. Only every fifth is a cut, since cuts
+    /// take turns.
+    fn night(&self) -> Vec<Planned> {
+        const DUSK_SECONDS: f64 = 20.0;
+        let (mut rng, nodes) = (Rng::with_seed(self.seed), usize::from(self.nodes));
+        let mut victims = rng.choose_multiple(0..nodes, nodes.div_ceil(20));
+        rng.shuffle(&mut victims);
+        let gap = (self.seconds - DUSK_SECONDS).max(0.0) / victims.len() as f64;
+        let strike = |(turn, node): (usize, Node)| {
+            let fault = match turn % 5 {
+                0 | 3 => Fault::Crash { node, wipe: rng.bool() },
+                1 | 4 => Fault::Pause(node),
+                _ => Fault::Partition {
+                    from: vec![node],
+                    to: (0..nodes).filter(|other| *other != node).collect(),
+                    one_way: false,
+                },
+            };
+            Planned { at: DUSK_SECONDS + gap * turn as f64, lasts: 2.0 + 12.0 * rng.f64(), fault }
+        };
+        victims.into_iter().enumerate().map(strike).collect()
     }
 
     /// Deals from a shuffled deck, so that even a short run has every kind of fault.

@@ -1,6 +1,6 @@
 //! What the checker prints: the figures and verdict of a run, and the story of one process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::entry::Kind;
 use crate::history::{History, Process};
@@ -23,9 +23,15 @@ pub struct Figures {
     pub writes: usize,
     pub signals: usize,
     pub lost: usize,
+    /// The lanes of jobs that lost a process, and the CPU time that was seen to go into lost processes and into all.
+    pub jobs_hit: usize,
+    pub cpu_seconds_lost: Time,
+    pub cpu_seconds: Time,
     pub losses_timed: usize,
     pub worst_loss_seconds: Time,
     pub longest_wait_seconds: Option<Time>,
+    /// What 99% of the waits beside an idle node stayed within.
+    pub usual_wait_seconds: Option<Time>,
     pub exempt_unreachable_seconds: Time,
     pub exempt_pinned_seconds: Time,
     pub breaches: usize,
@@ -57,6 +63,9 @@ impl Figures {
             };
             *faults_by_kind.entry(kind).or_default() += 1;
         }
+        let lost = || processes().filter(|process| process.status() == Some(128 + libc::SIGPWR as u64));
+        let mut waits = verdict.waits.clone();
+        waits.sort_by(Time::total_cmp);
         Figures {
             nodes: run.boots.iter().filter(|boot| boot.number == 0).count(),
             faults: run.blows.len(),
@@ -66,15 +75,23 @@ impl Figures {
             moves_seen: processes().map(moves_seen).sum(),
             writes: count(Kind::Step),
             signals: count(Kind::Got),
-            lost: processes().filter(|process| process.status() == Some(128 + libc::SIGPWR as u64)).count(),
+            lost: lost().count(),
+            jobs_hit: lost().map(|process| &process.lane.name).collect::<BTreeSet<_>>().len(),
+            cpu_seconds_lost: lost().map(ticks_seen).sum::<u64>() as Time / 100.0,
+            cpu_seconds: processes().map(ticks_seen).sum::<u64>() as Time / 100.0,
             losses_timed: verdict.loss_seconds.len(),
             worst_loss_seconds: verdict.loss_seconds.iter().copied().fold(0.0, Time::max),
             longest_wait_seconds: run.automatic.then_some(verdict.longest_wait_seconds),
+            usual_wait_seconds: waits.get(waits.len() * 99 / 100).copied(),
             exempt_unreachable_seconds: verdict.unreachable_seconds,
             exempt_pinned_seconds: verdict.pinned_seconds,
             breaches: verdict.broken.values().map(Vec::len).sum(),
         }
     }
+}
+
+fn ticks_seen(process: &Process) -> u64 {
+    process.copies.iter().flat_map(|copy| copy.advances()).map(|advance| advance.ticks).sum()
 }
 
 fn moves_seen(process: &Process) -> usize {

@@ -1,6 +1,6 @@
 //! Researchers get equal parts of a full cluster.
 
-use roam_tests::{Lab, PATIENCE, SIGKILL, wait_until};
+use roam_tests::{Lab, PATIENCE, SIGKILL, program, wait_until};
 
 use super::{PROMISED, spinners, start_spinners};
 
@@ -33,4 +33,20 @@ fn a_job_that_arrives_at_a_full_cluster_gets_half_of_it_and_gives_it_back() {
     late.kill(SIGKILL);
     second.shell("kill -KILL $(ps -C spin -o pid=,uid= | awk '$2 == 1002 { print $1 }')").ok();
     wait_until("the first job to have every host again", PROMISED, || hosts_of(first).len() == 6);
+}
+
+#[test]
+fn siblings_take_turns_once_their_length_is_known() {
+    let lab = Lab::builder(4).automatic().up();
+    let home = lab.node(0);
+    home.install(&program("spin"));
+    // The first ends after two seconds of work. Then there are five for four cores, and none would ever make room.
+    let script = "(ulimit -t 2; exec spin); for i in 1 2 3 4 5; do spin & done; wait";
+    let _job = home.command(&["roam", "run", "bash", "-c", script]).spawn();
+    let has_made_way = |event: &roam_tests::Value| event["reason"] == "it was a sibling's turn on its core";
+    wait_until("a turn on a host", PATIENCE, || {
+        home.events().iter().any(|event| has_made_way(event) && event["from"] != "n0")
+    });
+    let has_run = |row: &roam_tests::Value| row["command"] == "spin" && row["cpu_seconds"].as_f64() > Some(2.0);
+    wait_until("all five to have computed", PATIENCE, || home.ps().into_iter().filter(has_run).count() == 5);
 }

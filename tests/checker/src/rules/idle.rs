@@ -82,7 +82,7 @@ pub fn judge(history: &History, verdict: &mut Verdict) {
             else {
                 unreachable |= is_idle && waiting.iter().any(|process| !process.lane.pinned);
                 pinned |= is_idle && waiting.iter().any(|process| process.lane.pinned);
-                *wait = 0.0;
+                verdict.waits.extend(Some(std::mem::take(wait)).filter(|wait| *wait > 0.0));
                 continue;
             };
             *wait += 1.0;

@@ -49,6 +49,8 @@ pub struct Verdict {
     pub longest_wait_seconds: Time,
     /// Where and when that was.
     pub longest_wait: Option<String>,
+    /// Every such wait that came to an end.
+    pub waits: Vec<Time>,
     /// Seconds in which a node was idle and work waited, but was exempt.
     pub unreachable_seconds: Time,
     pub pinned_seconds: Time,

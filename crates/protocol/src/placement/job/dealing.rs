@@ -33,7 +33,8 @@ impl Policy {
         }
         self.fill_home(now, &mut queue, &mut links);
         self.fetch_homesick(now, &queue, &mut links);
-        let crowd = self.break_stall(now, &mut queue, &mut links).or_else(|| self.plan_turn(now, &mut queue, &mut links));
+        let crowd =
+            self.break_stall(now, &mut queue, &mut links).or_else(|| self.plan_turn(now, &mut queue, &mut links));
         self.need(now, &queue, links, crowd)
     }
 
@@ -124,7 +125,8 @@ impl Policy {
             sizes.sort_unstable();
             self.kinds[kind].expected_bytes = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
         }
-        let affordable_for = self.stall.go_on(now, self.cores_in_use(), self.lengths.longest, 2 * polling >= busy, cost_bytes)?;
+        let affordable_for =
+            self.stall.go_on(now, self.cores_in_use(), self.lengths.longest, 2 * polling >= busy, cost_bytes)?;
 
         let depth = |(place, load): (&Destination, f32)| {
             let cores = self.cores_at(place).map_or(load.round(), |cores| cores as f32);

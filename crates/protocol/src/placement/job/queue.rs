@@ -66,7 +66,8 @@ impl Policy {
         }
         // While there are newborns for a whole wave, one that made way for another job waits for a core where it is.
         let is_early = held.len() > self.processes.values().filter(|process| process.is_running()).count();
-        let can_wait = |waiting: &Waiting| waiting.reason == Reason::Turn || (is_early && waiting.reason == Reason::Share);
+        let can_wait =
+            |waiting: &Waiting| waiting.reason == Reason::Turn || (is_early && waiting.reason == Reason::Share);
         held.sort_by_key(|waiting| can_wait(waiting).then(|| self.processes[&waiting.birth].last.cpu));
         queue.extend(held);
         if self.automatic {

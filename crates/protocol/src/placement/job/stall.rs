@@ -41,7 +41,14 @@ impl Stall {
 
     /// Earns credit towards a process of `cost_bytes`, and says for how long it has been able to afford that. No
     /// process of the job has yet lasted for more than `longest`.
-    pub fn go_on(&mut self, now: Duration, cores: u32, longest: Duration, look_waiting: bool, cost_bytes: u64) -> Option<Duration> {
+    pub fn go_on(
+        &mut self,
+        now: Duration,
+        cores: u32,
+        longest: Duration,
+        look_waiting: bool,
+        cost_bytes: u64,
+    ) -> Option<Duration> {
         let (rate, delay) = if look_waiting { LIKELY } else { (UNLIKELY.0, UNLIKELY.1.max(3 * longest)) };
         let interval = now.saturating_sub(std::mem::replace(&mut self.checked, now));
         self.likely = look_waiting || self.length(now) > DESPAIR;

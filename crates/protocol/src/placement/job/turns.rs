@@ -7,9 +7,9 @@ use super::dealing::may_move;
 use super::process::{LINK_BYTES_PER_SECOND, Process, State};
 use super::queue::{Links, Waiting};
 use super::{Order, Policy, Reason};
+use crate::NodeId;
 use crate::local::{Destination, Grant};
 use crate::placement::Claim;
-use crate::NodeId;
 
 /// With more waiting processes than this for each core, the last wave is full enough as it is.
 const MOST_WAITING: f32 = 0.6;
@@ -25,10 +25,17 @@ const CHOICES: usize = 8;
 
 impl Policy {
     /// Lets a process take its turn at home. Returns the host to ask if it should take it elsewhere.
-    pub(super) fn plan_turn(&mut self, now: Duration, queue: &mut Vec<Waiting>, links: &mut Links) -> Option<(Claim, Vec<NodeId>)> {
+    pub(super) fn plan_turn(
+        &mut self,
+        now: Duration,
+        queue: &mut Vec<Waiting>,
+        links: &mut Links,
+    ) -> Option<(Claim, Vec<NodeId>)> {
         let (behind, ahead) = self.next_turn(now, queue, links)?;
         let places = ahead.iter().map(|birth| &self.processes[birth].place);
-        let hosts: Vec<NodeId> = places.map_while(|place| if let Destination::Node(host) = place { Some(host.clone()) } else { None }).collect();
+        let hosts: Vec<NodeId> = places
+            .map_while(|place| if let Destination::Node(host) = place { Some(host.clone()) } else { None })
+            .collect();
         if hosts.is_empty() {
             self.swap(now, queue.remove(behind), ahead[0], None, links);
             return None;
@@ -56,7 +63,8 @@ impl Policy {
         }
         let can_go = |process: &Process| may_move(now, process) && links.has_room_for(process);
         let waiting = queue.iter().map(|waiting| &self.processes[&waiting.birth]).enumerate();
-        let (index, behind) = waiting.filter(|(_, process)| can_go(process)).min_by_key(|(_, process)| process.last.cpu)?;
+        let (index, behind) =
+            waiting.filter(|(_, process)| can_go(process)).min_by_key(|(_, process)| process.last.cpu)?;
         let fits_at_home = self.fits_at_home(behind, self.spare_home_bytes());
         let is_ahead = |process: &Process| {
             let blind = (process.last.cpu / TURNS).max(BLIND_TURN);

@@ -148,7 +148,13 @@ impl Home {
         all.sort_by_key(|demand| Reverse(demand.cores + demand.waiting));
         let mut others: BTreeMap<u32, Demand> = BTreeMap::new();
         for Demand { user, cores, waiting, .. } in all.split_off(all.len().min(NAMED_JOBS)) {
-            let sum = others.entry(user).or_insert(Demand { job: Demand::OTHER_JOBS, user, cores: 0, waiting: 0, closing: false });
+            let sum = others.entry(user).or_insert(Demand {
+                job: Demand::OTHER_JOBS,
+                user,
+                cores: 0,
+                waiting: 0,
+                closing: false,
+            });
             (sum.cores, sum.waiting) = (sum.cores + cores, sum.waiting + waiting);
         }
         all.extend(others.into_values().take(NAMED_JOBS));

@@ -50,7 +50,14 @@ struct Open {
 
 impl Seeker {
     pub fn new(node: NodeId, salt: u64) -> Seeker {
-        Seeker { node, salt, open: Vec::new(), resting: BTreeMap::new(), unyielding: BTreeMap::new(), losses: BTreeMap::new() }
+        Seeker {
+            node,
+            salt,
+            open: Vec::new(),
+            resting: BTreeMap::new(),
+            unyielding: BTreeMap::new(),
+            losses: BTreeMap::new(),
+        }
     }
 
     pub fn seek(&mut self, now: Duration, home: &mut Home, board: &Board, shares: &Shares, steps: &mut Vec<Step>) {
@@ -151,7 +158,9 @@ impl Seeker {
             .collect();
         // Each round goes through the hosts in another order.
         let round = job.next_round.unwrap_or_default().as_millis() as u64 | 1;
-        hosts.sort_by_cached_key(|report| (held_on(job, report).is_none(), self.losses_at(&report.node), self.rank(report).wrapping_mul(round)));
+        hosts.sort_by_cached_key(|report| {
+            (held_on(job, report).is_none(), self.losses_at(&report.node), self.rank(report).wrapping_mul(round))
+        });
         let asks = hosts.into_iter().filter_map(|report| Some((&report.node, memory_to_ask(job, report)?)));
         for (host, memory_bytes) in asks.take(count as usize).collect::<Vec<_>>() {
             self.ask(now, job, host, Ask { key, memory_bytes, claim: Claim::Share });

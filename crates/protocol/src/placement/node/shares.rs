@@ -58,7 +58,8 @@ impl Shares {
     /// Jobs that are closing get what they lack from the others, the smallest wants first. The lenders have it back with
     /// the borrower's own cores, so they end no later.
     fn lend(&mut self) {
-        let (mut borrowers, lenders): (Vec<_>, Vec<_>) = self.0.values_mut().flatten().partition(|(demand, _)| demand.closing);
+        let (mut borrowers, lenders): (Vec<_>, Vec<_>) =
+            self.0.values_mut().flatten().partition(|(demand, _)| demand.closing);
         let want = |(demand, share): &(Demand, Share)| share.cores + demand.waiting as f32 - share.fair;
         borrowers.sort_by(|one, other| want(one).total_cmp(&want(other)));
         let lendable: f32 = lenders.iter().map(|(_, share)| share.fair).sum();
@@ -109,7 +110,8 @@ mod tests {
     #[test]
     fn researchers_get_equal_parts_however_many_jobs_they_start() {
         let key = |job| JobKey([job; 16]);
-        let demand = |job, user, cores, waiting| Demand { job: Demand::job_of(key(job)), user, cores, waiting, closing: false };
+        let demand =
+            |job, user, cores, waiting| Demand { job: Demand::job_of(key(job)), user, cores, waiting, closing: false };
         let home = Report {
             cpu: 0,
             node: NodeId("n0".into()),
