@@ -62,6 +62,7 @@ pub fn of(job: &Job, living: &[(&Record, f64)], cpu_seconds: f64) -> Progress {
         match facts.doing() {
             Doing::Held => progress.held += 1,
             Doing::Moving => progress.moving += 1,
+            _ if job.tracer.is_job_stopped(record.pid.0) && Lengths::is_work(*cpu) => progress.held += 1,
             _ if facts.stay.is_none() && !Lengths::is_work(*cpu) => continue,
             _ => {
                 progress.working += 1;
@@ -71,7 +72,8 @@ pub fn of(job: &Job, living: &[(&Record, f64)], cpu_seconds: f64) -> Progress {
         ages.push(*cpu);
     }
     progress.places = places;
-    progress.more_to_come = tracker.replacements > 2 * REPLACEMENTS && progress.held < progress.working.max(1) * 2;
+    progress.more_to_come =
+        !living.is_empty() && tracker.replacements > 2 * REPLACEMENTS && progress.held < progress.working.max(1) * 2;
     if !living.is_empty() {
         progress.cores = tracker.cores(age, cpu_seconds);
         progress.seconds_left = tracker.lengths.seconds_left(&ages, progress.cores).filter(|_| !progress.more_to_come);

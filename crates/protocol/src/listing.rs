@@ -55,6 +55,7 @@ pub struct Progress {
     pub done: u64,
     pub working: u64,
     pub moving: u64,
+    /// Or stopped.
     pub held: u64,
     /// How many are working on each node.
     pub places: BTreeMap<NodeId, u32>,

@@ -148,3 +148,29 @@ for _ in range(10):
     home.shell(&format!("touch stop; kill -USR1 {}", held["pid"])).ok();
     job.wait().ok();
 }
+
+/// A shell that is held while it reaps, with its signals blocked, would not hear Ctrl-C until its turn came.
+#[test]
+fn the_launcher_of_many_is_not_held_on_a_swamped_home() {
+    const SWAMP: &str = "
+import os, time
+for _ in range(20):
+    if os.fork() == 0:
+        larger = b'x' * 8_000_000
+        break
+os.write(1, b'ready 0\\n')
+while not os.path.exists('go'):
+    time.sleep(0.05)
+while True:
+    pass
+";
+    let lab = Lab::builder(1).automatic().up();
+    let home = lab.node(0);
+    home.write("swamp.py", SWAMP);
+    let job = home.run("", "/usr/bin/python3 swamp.py");
+    (0..21).for_each(|_| _ = job.ready());
+    home.write("go", "");
+    let held = || home.ps().into_iter().filter(|row| row["state"] == "held").collect::<Vec<_>>();
+    let held = roam_tests::wait_for("holds", PATIENCE, || Some(held()).filter(|held| held.len() >= 4));
+    assert!(held.iter().all(|row| row["pid"] != job.pid()), "{held:?}");
+}

@@ -66,6 +66,7 @@ impl Policy {
                 && process.is_busy()
                 && process.last.runnable
                 && settled
+                && !process.is_overseer()
                 && !process.pinned
                 && process.io_bound.is_none()
                 && !process.spared

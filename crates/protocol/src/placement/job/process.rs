@@ -12,6 +12,8 @@ use crate::placement::{BUSY, next_load};
 const WORK: Duration = Duration::from_millis(30);
 /// One that has forked within this time, and is no worker, is a launcher.
 const LAUNCHING: Duration = Duration::from_millis(500);
+/// One that has had this many children is in charge of them, however long ago that was.
+const OVERSEEN: u32 = 8;
 /// Attempts to be away that come to nothing are repeated after four times as long each, from the first of these to the
 /// last. From the second on, the process counts as pinned meanwhile.
 const RETRIES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(500), Duration::from_secs(15)];
@@ -79,6 +81,7 @@ pub(super) struct Process {
     /// Since its birth or exec.
     pub started: Duration,
     pub last_fork: Option<Duration>,
+    forks: u32,
     pub last: Sample,
     /// The part of a core that it asks for, and the part that it gets.
     pub load: f32,
@@ -115,6 +118,7 @@ impl Process {
             surplus_since: None,
             started: now,
             last_fork: None,
+            forks: 0,
             last,
             load: 1.0,
             rate: 1.0,
@@ -146,6 +150,11 @@ impl Process {
 
     pub fn is_launcher(&self, now: Duration) -> bool {
         !self.worker && self.last_fork.is_some_and(|forked| now < forked + LAUNCHING)
+    }
+
+    /// Others wait for it to hand out work, and its user for it to hear Ctrl-C.
+    pub fn is_overseer(&self) -> bool {
+        self.forks >= OVERSEEN
     }
 
     pub fn held_for(&self) -> Option<Reason> {
@@ -201,6 +210,7 @@ impl Process {
 
     pub fn forked(&mut self, now: Duration, kinds: &mut Kinds) {
         (self.worker, self.work_began, self.last_fork) = (false, None, Some(now));
+        self.forks = self.forks.saturating_add(1);
         self.conclude(Verdict::Short, kinds);
     }
 
