@@ -17,11 +17,14 @@ JOBS ?= 1
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build faulty test test-faults check-promises check-planted-bugs check-saturation check-stress fuzz bench demo lint packages tools
+.PHONY: build deb check-package faulty test test-faults check-promises check-planted-bugs check-saturation check-stress fuzz bench demo lint packages tools
 
 build:
 	@scripts/install-missing build
 	cargo build --release --locked
+
+deb: build
+	packaging/build-deb target/debian
 
 # The same program with fault points and planted bugs. It shares the compiled libraries of `make build`.
 faulty:
@@ -43,6 +46,11 @@ check-planted-bugs: packages tools build faulty
 check-saturation: packages build
 	target/release/roam-check run saturation --nodes $$(($$(nproc) < 3 ? 3 : $$(nproc))) --seconds 600
 	target/release/roam-check run crowding --nodes $$(($$(nproc) < 3 ? 3 : $$(nproc))) --seconds 600
+
+# Installs the package on three emulated machines with systemd and Debian's kernel.
+check-package: deb
+	@scripts/install-missing lab machines
+	packaging/check/run target/debian/roam_*.deb
 
 fuzz: packages
 	scripts/fuzz $(JOBS) $(SECONDS) $(ONLY)

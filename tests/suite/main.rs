@@ -1,5 +1,6 @@
 //! The tests that drive the `roam` binary in a lab: one program, so that it is linked once, and a module per topic.
 
+mod administration;
 mod bad_input;
 mod blocking_calls;
 mod clocks;
@@ -24,5 +25,4 @@ mod small_programs;
 mod split;
 mod stress_ng;
 mod terminal;
-mod upgrade;
 mod watching;

@@ -35,7 +35,9 @@ impl Client {
                 }
                 Err(error) => {
                     let path = path.display();
-                    return Err(anyhow!("no daemon answers at {path} ({error}); start `roam daemon` as root"));
+                    return Err(anyhow!(
+                        "no daemon answers at {path} ({error}); as root, `systemctl start roam` or run `roam daemon`"
+                    ));
                 }
             }
         };

@@ -1,7 +1,10 @@
 //! The `roam` binary: the commands, and which part of roam carries out each.
 
 mod client;
+mod doctor;
+mod journal;
 mod listings;
+mod manual;
 mod run;
 mod service;
 mod table;
@@ -9,10 +12,11 @@ mod top;
 mod trace;
 
 use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, CommandFactory, Parser, Subcommand};
 use roam_net::version::Protocol;
 use roam_protocol::local::{Destination, Request};
 use roam_protocol::{NodeId, Pid};
@@ -67,11 +71,28 @@ enum Command {
     /// Print how many processes can compute at once, for `make -j$(roam slots)`
     Slots(Format),
     /// Take no more guests on this node, and send away those that it has
-    Drain,
+    Drain {
+        /// The machine is about to be switched off: move them even where no core is idle, and wait until they have gone
+        #[arg(long)]
+        shutdown: bool,
+    },
     /// Take guests again
     Undrain,
     #[command(flatten)]
     Enrolment(roam_daemon::Enrolment),
+    /// Check this node's settings, kernel, cgroups, disks, ports, certificate and peers, and say how to mend each
+    Doctor {
+        /// The daemon's file of settings [default: /etc/roam/roam.toml]
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Print the script with which a shell completes roam's commands
+    Completions { shell: clap_complete::Shell },
+    /// Write the manual pages into a folder
+    #[command(hide = true)]
+    Manual { folder: PathBuf },
     /// Be a node of the cluster
     Daemon(Box<roam_daemon::Settings>),
     #[command(subcommand)]
@@ -106,7 +127,7 @@ fn main() -> ExitCode {
     carry_out(command).unwrap_or_else(|error| {
         // As in `roam ps | head`.
         if error.downcast_ref().map(io::Error::kind) != Some(ErrorKind::BrokenPipe) {
-            eprintln!("roam: {error:#}");
+            eprintln!("roam: {}", roam_daemon::explain(&error));
         }
         ExitCode::FAILURE
     })
@@ -128,10 +149,14 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::Trace(trace) => trace.write()?,
         Command::Nodes(format) => listings::print(Request::Nodes, format.json)?,
         Command::Slots(_) => listings::print_slots()?,
-        Command::Drain => listings::print(Request::Drain(true), false)?,
+        Command::Drain { shutdown: true } => listings::print(Request::Vacate, false)?,
+        Command::Drain { shutdown: false } => listings::print(Request::Drain(true), false)?,
         Command::Undrain => listings::print(Request::Drain(false), false)?,
         Command::Enrolment(command) => command.run()?,
-        Command::Daemon(settings) => service::daemon(*settings)?,
+        Command::Doctor { config, format } => return doctor::run(config, format.json),
+        Command::Completions { shell } => manual::completions(Cli::command(), shell)?,
+        Command::Manual { folder } => manual::pages(Cli::command(), &folder)?,
+        Command::Daemon(settings) => return service::daemon(*settings),
         Command::Lab(command) => return roam_lab::run(command),
         Command::Keeper => roam_home::keeper(service::detach(roam_daemon::KEEPER_NAME)?)?,
         Command::Runner => roam_host::runner(service::detach(roam_daemon::RUNNER_NAME)?)?,

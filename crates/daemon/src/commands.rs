@@ -13,7 +13,7 @@ use roam_protocol::{JobKey, Pid};
 use tokio::time::timeout;
 
 use crate::nodes::POLL_LIMIT;
-use crate::{Daemon, spawn};
+use crate::{Daemon, explain, spawn};
 
 /// A listing leaves out a keeper that is silent for this long.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -63,10 +63,11 @@ impl Daemon {
             Request::Move(pid, destination) => self.move_process(caller, pid, destination).await,
             Request::Why(pid) => self.why(caller, pid).await.map(Reply::Why),
             Request::Nodes => Ok(Reply::Nodes(self.nodes(POLL_LIMIT).await)),
-            Request::Drain(_) if caller.uid != 0 => Err("only root can drain or undrain a node; use sudo".into()),
-            Request::Drain(draining) => {
-                self.drain(draining).map(|()| Reply::Done).map_err(|error| format!("{error:#}"))
+            Request::Drain(_) | Request::Vacate if caller.uid != 0 => {
+                Err("only root can drain or undrain a node; use sudo".into())
             }
+            Request::Drain(draining) => self.drain(draining).map(|()| Reply::Done).map_err(|error| explain(&error)),
+            Request::Vacate => self.vacate().await.map(|()| Reply::Done).map_err(|error| explain(&error)),
         };
         timeout(ANSWER_TIMEOUT, writer.send(&reply, None)).await?
     }

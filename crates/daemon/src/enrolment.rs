@@ -1,6 +1,5 @@
 //! `roam init`, `invite`, `join` and `revoke`. They work on this node's files, in which the daemon finds the changes.
 
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use roam_net::enrolment::{self, Authority, Token};
 use roam_protocol::NodeId;
 
-use crate::Settings;
+use crate::{Settings, systemd};
 
 /// A token names this many of the machine's addresses at most.
 const ADDRESS_LIMIT: usize = 4;
@@ -73,7 +72,7 @@ impl Enrolment {
             Self::Init { newcomer } => {
                 let (node, settings) = newcomer.resolve()?;
                 Authority::found(&node, settings.identity())?;
-                println!("{node} has founded a cluster. Start `roam daemon`, then `roam invite` each other machine.");
+                println!("{node} has founded a cluster. {} Then `roam invite` each other machine.", start(&settings));
             }
             Self::Invite { expires, address, files } => {
                 let settings = files.settings()?;
@@ -85,9 +84,8 @@ impl Enrolment {
                 let token = if token == "-" { std::io::read_to_string(std::io::stdin())? } else { token };
                 let (token, (node, settings)): (Token, _) = (token.parse()?, newcomer.resolve()?);
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                let seeds = runtime.block_on(enrolment::join(&token, &node, &settings.identity()))?;
-                keep_seeds(&settings, &seeds)?;
-                println!("{node} has joined the cluster. Start `roam daemon`, or restart it if it is running.");
+                runtime.block_on(enrolment::join(&token, &node, &settings.identity()))?;
+                println!("{node} has joined the cluster. {}", start(&settings));
             }
             Self::Revoke { node, files } => {
                 Authority::open(&files.settings()?.identity())?.revoke(&NodeId(node.clone()))?;
@@ -141,15 +139,11 @@ fn addresses(given: Option<String>, settings: &Settings) -> Result<Vec<String>> 
     }
 }
 
-/// An administrator's own choice of peers stays.
-fn keep_seeds(settings: &Settings, seeds: &[String]) -> Result<()> {
-    let (path, line) = (settings.file(), format!("peers = {}\n", serde_json::to_string(seeds)?));
-    let text = fs::read_to_string(path).unwrap_or_default();
-    let sets_peers = |line: &&str| line.split('=').next().is_some_and(|key| key.trim() == "peers");
-    if settings.peers.is_empty() {
-        let rest: String = text.lines().filter(|line| !sets_peers(line)).flat_map(|line| [line, "\n"]).collect();
-        let written = fs::create_dir_all(path.parent().unwrap_or(path)).and_then(|()| fs::write(path, rest + &line));
-        written.with_context(|| format!("the node has joined, but {} needs the line {line}", path.display()))?;
+/// Other files than the usual ones are for some other daemon than the service.
+fn start(settings: &Settings) -> &'static str {
+    let is_usual = settings.config.is_none() && settings.identity() == Settings::default().identity();
+    if is_usual && let Some(started) = systemd::start_daemon() {
+        return if started { "Its daemon is running." } else { "Its daemon did not start; `roam doctor` says why." };
     }
-    Ok(())
+    "Start `roam daemon`, or restart it if it is running."
 }

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -22,7 +22,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
 use crate::members::{Member, Members};
-use crate::{Daemon, Settings};
+use crate::{Daemon, Settings, trouble};
 
 /// What fits in a packet of 1,500 bytes after the headers of IPv6 and UDP, and the seal.
 const DATAGRAM_BYTES: usize = 1452 - seal::OVERHEAD_BYTES;
@@ -76,8 +76,9 @@ pub struct Gossip {
 
 impl Gossip {
     pub async fn bind(settings: &Settings, identity: &Identity, generation: u64) -> Result<Gossip> {
-        let any = SocketAddr::new(settings.address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), settings.port());
-        let socket = UdpSocket::bind(any).await.with_context(|| format!("listening on UDP {any}"))?;
+        let any = settings.listening_address();
+        let socket =
+            UdpSocket::bind(any).await.map_err(|error| anyhow!(trouble::listening("UDP", any, "port", &error)))?;
         socket.writable().await?;
         let routed = || settings.peers.iter().filter_map(|seed| resolve(seed)).find_map(source_towards);
         let ip = settings.address.or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into());

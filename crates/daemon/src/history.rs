@@ -6,6 +6,8 @@ use roam_protocol::listing::{Event, EventKind, JobRow};
 use roam_protocol::timeline::Timeline;
 use tokio::sync::broadcast;
 
+use crate::metrics::Totals;
+
 const EVENT_LIMIT: usize = 20_000;
 /// Losses are also kept apart, so that a night of moves does not push them out.
 const LOSS_LIMIT: usize = 4_096;
@@ -17,6 +19,7 @@ const FOLLOWER_LAG_LIMIT: usize = 4_096;
 
 #[derive(Default)]
 pub struct History {
+    pub totals: Totals,
     events: VecDeque<Event>,
     losses: VecDeque<Event>,
     finished: BTreeMap<u64, JobRow>,
@@ -28,6 +31,10 @@ pub struct History {
 
 impl History {
     pub fn record(&mut self, event: Event) {
+        self.totals.count(&event);
+        if let Event { kind: EventKind::Lost, job, pid, from: Some(host), reason, .. } = &event {
+            tracing::warn!(job, %pid, %host, reason, "a process was lost");
+        }
         if self.followers.as_ref().is_some_and(|followers| followers.send(event.clone()).is_err()) {
             self.followers = None;
         }
@@ -68,6 +75,9 @@ impl History {
     }
 
     pub fn finish(&mut self, row: JobRow) {
+        self.totals.add(&row);
+        let JobRow { job, user, processes, lost, moves, .. } = &row;
+        tracing::info!(job, user, processes, lost, moves, cpu_seconds = row.cpu_seconds.round(), "a job has ended");
         if self.finished.len() == FINISHED_JOB_LIMIT {
             self.finished.pop_first();
         }

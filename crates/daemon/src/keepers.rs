@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
 use crate::commands::Caller;
-use crate::{Daemon, spawn};
+use crate::{Daemon, explain, spawn};
 
 const JOB_LIMIT: usize = 4096;
 const OUTBOX_LIMIT: usize = 1024;
@@ -56,7 +56,7 @@ impl Daemon {
         let spec = KeeperSpec {
             node: self.spec.clone(),
             key: JobKey(roam_net::random_bytes()),
-            job: self.state.next_job().map_err(|error| format!("{error:#}"))?,
+            job: self.state.next_job().map_err(|error| explain(&error))?,
             root: Pid(caller.pid),
             uid: caller.uid,
             user: caller.user_name(),

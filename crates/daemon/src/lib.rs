@@ -4,14 +4,19 @@
 //! introduce themselves to the next one.
 
 mod commands;
+pub mod doctor;
+mod draining;
 mod enrolment;
 mod gossip;
 mod history;
 mod keepers;
+mod kernel;
 mod lobby;
 mod machine;
 mod members;
+mod metrics;
 mod nodes;
+mod owner;
 mod peers;
 mod placing;
 mod reservations;
@@ -21,9 +26,12 @@ mod server;
 mod settings;
 mod spawn;
 mod state;
+mod systemd;
+mod trouble;
 mod trust;
 mod upgrade;
 mod watching;
+mod written;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -39,6 +47,7 @@ pub use settings::{DEFAULT_SOCKET, Settings};
 pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, is_in_job};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{LocalSet, spawn_local};
+pub use trouble::{BadSetting, explain};
 
 /// What a daemon reads from other daemons, for fuzzing.
 pub mod wire {
@@ -55,6 +64,8 @@ struct Daemon {
     trust: trust::Trust,
     versions: upgrade::Versions,
     started: Instant,
+    /// What the kernel lacks, if the node can only be a home.
+    cannot_host: Option<String>,
     state: state::State,
     gossip: gossip::Gossip,
     peers: peers::Peers,
@@ -82,6 +93,9 @@ pub fn run(flags: Settings) -> Result<()> {
         return Ok(());
     }
     ensure!(rustix::process::geteuid().is_root(), "the daemon must run as root, to trace every user's jobs");
+    if let Some(lack) = kernel::lack(kernel::Need::Always) {
+        return Err(BadSetting(lack).into());
+    }
     raise_descriptor_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, serve(settings))
@@ -99,6 +113,7 @@ async fn serve(settings: Settings) -> Result<()> {
     let state = state::State::open(&settings.state())?;
     let listeners = server::Listeners::bind(&settings).await?;
     let generation = state.next_generation()?;
+    let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));
     let (cpu, shown) = settings.cpus();
     let daemon = Rc::new(Daemon {
         spec: NodeSpec {
@@ -114,7 +129,8 @@ async fn serve(settings: Settings) -> Result<()> {
         versions: upgrade::Versions::new()?,
         identity,
         peers: peers::Peers::default(),
-        placing: placing::Placing::new(&settings, &node, generation, state.is_draining())?,
+        placing: placing::Placing::new(&settings, &node, generation, state.is_draining() || cannot_host.is_some())?,
+        cannot_host,
         keepers: RefCell::default(),
         runners: RefCell::default(),
         history: RefCell::default(),
@@ -127,10 +143,13 @@ async fn serve(settings: Settings) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     daemon.placing.tell(|placer| placer.set_cpu(daemon.spec.cpu.class().tag()));
     daemon.measure(0);
+    spawn_local(daemon.clone().watch_owner());
+    spawn_local(daemon.clone().serve_metrics());
     spawn_local(daemon.clone().place());
     spawn_local(daemon.clone().gossip());
     spawn_local(daemon.clone().keep_roster());
     spawn_local(daemon.clone().serve(listeners));
+    systemd::say_ready();
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}

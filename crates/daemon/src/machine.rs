@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use roam_os::cgroup::Cgroup;
 use roam_os::clock::{Cpu, process_cpu_ns};
+use roam_os::procfs::meminfo;
 use roam_protocol::placement::{GuestSample, Limits, NodeSample};
 
 use crate::Settings;
@@ -53,22 +54,22 @@ impl Machine {
     pub fn new(settings: &Settings) -> Result<Machine> {
         let own = Cgroup::own().context("finding the daemon's cgroup")?;
         let whole = own.root();
-        let limits = [own.memory_limit().ok().flatten(), settings.memory.map(|size| size.0)];
-        let total_bytes = limits.into_iter().flatten().fold(meminfo("MemTotal:"), u64::min);
-        let reserve_bytes = settings.reserve.map_or(total_bytes / RESERVE_DIVISOR, |size| size.0);
-        let cores = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        let limits = Limits { slots: settings.slots.unwrap_or_else(cores).max(1), total_bytes, reserve_bytes };
+        let limits = limits(settings, own.memory_limit().ok().flatten());
 
         let guests = own.child(settings.guests_cgroup());
-        guests.create().context("making the guests' cgroup")?;
-        for limited in
-            [guests.set_idle(), guests.set_memory_limit(limits.guest_bytes()), guests.set_task_limit(guest_tasks())]
-        {
+        guests.create().context("making the guests' cgroup; `roam doctor` may say what to do")?;
+        let programs = own.child(settings.guests_cgroup().parent().unwrap_or(Path::new("")));
+        let kept = keep_cores(&guests, &programs, settings.reserve_cores.unwrap_or(0) as usize);
+        for limited in [
+            guests.set_idle(),
+            guests.set_memory_limit(limits.guest_bytes()),
+            guests.set_task_limit(guest_tasks()),
+            kept,
+        ] {
             if let Err(error) = limited {
                 tracing::warn!(%error, "guests may get in the way of this node's owner");
             }
         }
-        let programs = own.child(settings.guests_cgroup().parent().unwrap_or(Path::new("")));
         Ok(Machine {
             limits,
             confinement: programs.cpu_share().filter(|&share| share < 1.0).map(|share| (programs, share)),
@@ -83,6 +84,11 @@ impl Machine {
 
     pub fn guest_cgroup_files(&self) -> Vec<PathBuf> {
         self.guests.join_files()
+    }
+
+    /// The CPU time that guests have had, and the memory that they have.
+    pub fn guests_use(&self) -> (Duration, u64) {
+        (self.guests.cpu_time().unwrap_or_default(), self.guests.memory_used().unwrap_or(0))
     }
 
     pub fn sample(&mut self, now: Duration, runners: impl Iterator<Item = i32>) -> NodeSample {
@@ -137,6 +143,25 @@ impl Machine {
     }
 }
 
+/// What the settings make of this machine, of whose memory a cgroup may allow less.
+pub fn limits(settings: &Settings, allowed_bytes: Option<u64>) -> Limits {
+    let limits = [allowed_bytes, settings.memory.map(|size| size.0)];
+    let total_bytes = limits.into_iter().flatten().fold(meminfo("MemTotal:"), u64::min);
+    let reserve_bytes = settings.reserve.map_or(total_bytes / RESERVE_DIVISOR, |size| size.0);
+    let cores = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    Limits { slots: settings.slots.unwrap_or_else(cores), total_bytes, reserve_bytes }
+}
+
+/// Keeps guests off the first `kept` cores of their parent. The cgroup may have an earlier daemon's choice.
+fn keep_cores(guests: &Cgroup, parent: &Cgroup, kept: usize) -> std::io::Result<()> {
+    let all = match parent.cores() {
+        Err(_) if kept == 0 => return Ok(()),
+        all => all?,
+    };
+    let theirs = &all[kept.min(all.len().saturating_sub(1))..];
+    if guests.cores().map_or(kept == 0, |cores| cores == theirs) { Ok(()) } else { guests.set_cores(theirs) }
+}
+
 fn activity(pid: i32) -> Option<Activity> {
     let mut total = Activity::default();
     for thread in fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten() {
@@ -157,10 +182,6 @@ fn guest_tasks() -> u64 {
     const LEAST_PID_MAX: u64 = 32_768;
     let limit = |name| fs::read_to_string(format!("/proc/sys/kernel/{name}")).ok()?.trim().parse().ok();
     ["pid_max", "threads-max"].into_iter().filter_map(limit).min().unwrap_or(LEAST_PID_MAX) / 2
-}
-
-fn meminfo(name: &str) -> u64 {
-    field(&fs::read_to_string("/proc/meminfo").unwrap_or_default(), name) << 10
 }
 
 fn field(text: &str, name: &str) -> u64 {

@@ -30,12 +30,15 @@ pub enum Request {
     Reserve(Ask, Report, Class),
     Release(JobKey, u64),
     Members,
+    /// For `roam doctor`: whether the asker can be reached where its gossip says that it is.
+    CallBack,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Reserved(Result<u64, Refusal>, Report),
     Released,
+    CalledBack(bool),
     Members(Vec<Member>, Vec<Report>),
 }
 
@@ -103,6 +106,10 @@ impl Daemon {
                     self.settle(&node, key, reservation);
                     Response::Released
                 }
+                Request::CallBack => Response::CalledBack(match self.find_member(&node).await {
+                    Ok(peer) => link::dial(&self.identity, &peer, Door::Charter).await.is_ok(),
+                    Err(_) => false,
+                }),
                 Request::Members => {
                     let reports =
                         self.placing.placer.borrow().board.reports().map(|(report, _)| report.clone()).collect();

@@ -35,6 +35,7 @@ impl Placing {
         let seed = u64::from_le_bytes(roam_net::random_bytes());
         let mut placer = Placer::new(node.clone(), machine.limits, generation, seed);
         placer.ledger.set_draining(draining);
+        placer.ledger.keep_cores(settings.reserve_cores.unwrap_or(0));
         Ok(Placing {
             placer: placer.into(),
             gentle: watch::Sender::new(false),
@@ -45,6 +46,10 @@ impl Placing {
 
     pub fn guest_cgroup_files(&self) -> Vec<PathBuf> {
         self.machine.borrow().guest_cgroup_files()
+    }
+
+    pub fn guests_use(&self) -> (std::time::Duration, u64) {
+        self.machine.borrow().guests_use()
     }
 
     /// Tells the placer something. Its steps follow when the daemon has dealt with all else that has arrived.
@@ -110,12 +115,6 @@ impl Daemon {
         } else {
             self.placing.placer.borrow_mut().board.forget(node);
         }
-    }
-
-    pub fn drain(&self, draining: bool) -> Result<()> {
-        self.state.set_draining(draining)?;
-        self.placing.tell(|placer| placer.ledger.set_draining(draining));
-        Ok(())
     }
 
     pub fn set_guests(&self, key: JobKey, home: &NodeId, guests: &[Guest]) {

@@ -76,6 +76,7 @@ impl Daemon {
 
     /// Sets room aside here, and answers once the job has a runner to use it.
     pub async fn grant(self: &Rc<Self>, home: &NodeId, ask: Ask, cpu: Class) -> Result<u64, Refusal> {
+        self.cannot_host.clone().map_or(Ok(()), |lack| Err(Refusal::Failed(lack)))?;
         cpu.fits(&self.spec.cpu.class()).map_err(Refusal::OtherCpu)?;
         let reservation = self.placing.tell(|placer| placer.reserve(self.now(), home, ask))?;
         let ready = self.ensure_runner(ask.key, home).await;

@@ -2,12 +2,11 @@
 
 use std::fs::{self, Permissions};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use roam_net::link::{self, Knock, Tag};
 use roam_net::local::{self, Greeting};
 use roam_net::version::Protocol;
@@ -18,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::commands::Caller;
 use crate::lobby::{Lobby, Place, Source};
-use crate::{Daemon, Settings};
+use crate::{Daemon, Settings, trouble};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
 const HELLO_LIMIT_BYTES: usize = 64 << 10;
@@ -33,8 +32,10 @@ pub struct Listeners {
 
 impl Listeners {
     pub async fn bind(settings: &Settings) -> Result<Listeners> {
-        let address = SocketAddr::new(settings.address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), settings.port());
-        let remote = TcpListener::bind(address).await.with_context(|| format!("listening on TCP {address}"))?;
+        let address = settings.listening_address();
+        let remote = TcpListener::bind(address)
+            .await
+            .map_err(|error| anyhow!(trouble::listening("TCP", address, "port", &error)))?;
         let path = settings.socket();
         let restarted = fs::remove_file(&path).is_ok();
         let bind = || {
@@ -102,7 +103,7 @@ impl Daemon {
     }
 }
 
-async fn accept_all<Socket, Greet>(
+pub async fn accept_all<Socket, Greet>(
     accept: impl AsyncFn() -> io::Result<(Source, Socket)>,
     greet: impl Fn(Socket, Place) -> Greet,
 ) where

@@ -1,16 +1,21 @@
 //! The daemon's settings: each is a key of `roam.toml` and a flag of `roam daemon`.
 
 use std::io::ErrorKind;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
-use anyhow::{Context, Result};
-use roam_protocol::cpu::{Cpu, Features};
+use anyhow::{Context, Result, anyhow, ensure};
+use roam_protocol::cpu::Cpu;
 use serde::Deserialize;
+
+use crate::machine;
+use crate::owner::{Period, YieldTo};
+use crate::trouble::BadSetting;
+use crate::written::{CpuFeatures, Listening, Size};
 
 const DEFAULT_FILE: &str = "/etc/roam/roam.toml";
 pub const DEFAULT_SOCKET: &str = "/run/roam/daemon.sock";
+const METRICS_PORT: u16 = 7627;
 
 #[derive(Clone, Debug, Default, clap::Args, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -26,7 +31,7 @@ pub struct Settings {
     /// This node's name, which must be the one in its certificate
     #[arg(long)]
     pub name: Option<String>,
-    /// Nodes through which to find the cluster
+    /// Nodes through which to find the cluster [default: some that `roam join` was told of]
     #[arg(long, value_name = "HOST[:PORT]", value_delimiter = ',')]
     pub peers: Vec<String>,
     /// The address at which other nodes reach this one [default: the one that leads to the peers]
@@ -44,6 +49,18 @@ pub struct Settings {
     /// The memory that is kept free for the owner [default: an eighth]
     #[arg(long, value_name = "SIZE")]
     pub reserve: Option<Size>,
+    /// How many cores guests never get [default: 0]
+    #[arg(long, value_name = "CORES")]
+    pub reserve_cores: Option<u32>,
+    /// When guests may come, like "mon-fri 19:00-07:00,sat-sun" [default: always]
+    #[arg(long, value_name = "PERIOD", value_delimiter = ',')]
+    pub hours: Vec<Period>,
+    /// What sends guests away [default: load]
+    #[arg(long, value_name = "WHAT")]
+    pub yield_to: Option<YieldTo>,
+    /// Where Prometheus finds /metrics, or `off` [default: 127.0.0.1:7627]
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    pub metrics: Option<Listening>,
     /// The CPU features that this home's jobs are shown, so that they can run on weaker and stronger CPUs: a level and
     /// changes to it, like x86-64-v3,+aes [default: all that it has]
     #[arg(long, value_name = "FEATURES")]
@@ -74,12 +91,26 @@ pub struct Settings {
 impl Settings {
     /// Takes from the file whatever these flags leave open.
     pub(crate) fn with_file(self) -> Result<Settings> {
+        let remedy = format!("Correct {} or the flag; `roam daemon --help` lists the settings", self.file().display());
+        let checked = self.merged().and_then(|settings| settings.check().map(|()| settings));
+        let mut settings = checked.map_err(|error| BadSetting(format!("{error:#}. {remedy}")))?;
+        if settings.peers.is_empty() {
+            settings.peers = roam_net::enrolment::seeds(&settings.identity());
+        }
+        Ok(settings)
+    }
+
+    fn merged(self) -> Result<Settings> {
         let path = self.file();
         let text = match std::fs::read_to_string(path) {
             Err(error) if error.kind() == ErrorKind::NotFound && self.config.is_none() => String::new(),
             text => text.with_context(|| format!("reading {}", path.display()))?,
         };
-        let file: Settings = toml::from_str(&text).with_context(|| format!("reading {}", path.display()))?;
+        let file: Settings = toml::from_str(&text).map_err(|error: toml::de::Error| {
+            let number = text[..error.span().map_or(0, |span| span.start)].matches('\n').count();
+            let line = text.lines().nth(number).unwrap_or_default().trim();
+            anyhow!("line {} of the settings, `{line}`: {}", number + 1, error.message())
+        })?;
         Ok(Settings {
             config: self.config,
             check: self.check,
@@ -90,6 +121,10 @@ impl Settings {
             slots: self.slots.or(file.slots),
             memory: self.memory.or(file.memory),
             reserve: self.reserve.or(file.reserve),
+            reserve_cores: self.reserve_cores.or(file.reserve_cores),
+            hours: if self.hours.is_empty() { file.hours } else { self.hours },
+            yield_to: self.yield_to.or(file.yield_to),
+            metrics: self.metrics.or(file.metrics),
             baseline: self.baseline.or(file.baseline),
             cpu_features: self.cpu_features.or(file.cpu_features),
             manual: self.manual || file.manual,
@@ -99,6 +134,24 @@ impl Settings {
             cache: self.cache.or(file.cache),
             socket: self.socket.or(file.socket),
         })
+    }
+
+    /// What the types alone cannot say.
+    fn check(&self) -> Result<()> {
+        ensure!(self.port != Some(0), "`port` must be from 1 to 65535");
+        ensure!(self.slots != Some(0), "`slots` must be 1 or more; `roam drain` keeps guests away");
+        let (limits, kept) = (machine::limits(self, None), self.reserve_cores.unwrap_or(0));
+        ensure!(kept < limits.slots, "`reserve_cores` leaves guests none of {} cores", limits.slots);
+        ensure!(limits.guest_bytes() > 0, "`reserve` leaves guests none of {} MB", limits.total_bytes >> 20);
+        for peer in &self.peers {
+            let host =
+                peer.rsplit_once(':').filter(|(_, port)| port.parse::<u16>().is_ok()).map_or(&**peer, |(host, _)| host);
+            let is_name =
+                !host.is_empty() && host.chars().all(|letter| letter.is_alphanumeric() || "-._".contains(letter));
+            let is_address = peer.parse::<SocketAddr>().is_ok() || peer.parse::<IpAddr>().is_ok();
+            ensure!(is_name || is_address, "'{peer}' in `peers` is not like HOST or HOST:PORT");
+        }
+        Ok(())
     }
 
     /// The CPU that this node offers to guests, and the one that its own jobs are shown.
@@ -120,6 +173,14 @@ impl Settings {
 
     pub(crate) fn port(&self) -> u16 {
         self.port.unwrap_or(roam_net::PORT)
+    }
+
+    pub(crate) fn listening_address(&self) -> SocketAddr {
+        SocketAddr::new(self.address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), self.port())
+    }
+
+    pub(crate) fn metrics(&self) -> Option<SocketAddr> {
+        self.metrics.map_or(Some((Ipv4Addr::LOCALHOST, METRICS_PORT).into()), |listening| listening.0)
     }
 
     pub(crate) fn guests_cgroup(&self) -> PathBuf {
@@ -146,57 +207,4 @@ impl Settings {
 /// Keepers and runners get these paths, and work in another directory.
 fn absolute(path: &Option<PathBuf>, default: &str) -> PathBuf {
     path.as_ref().map_or_else(|| default.into(), |path| std::path::absolute(path).unwrap_or_else(|_| path.clone()))
-}
-
-/// A set of features in its written form.
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(try_from = "String")]
-pub struct CpuFeatures(pub Features);
-
-impl FromStr for CpuFeatures {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        text.parse().map(Self)
-    }
-}
-
-impl TryFrom<String> for CpuFeatures {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
-
-/// A number of bytes, which may be written like `512M`.
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(try_from = "WrittenSize")]
-pub struct Size(pub u64);
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum WrittenSize {
-    Bytes(u64),
-    Text(String),
-}
-
-impl FromStr for Size {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Size, String> {
-        let size = parse_size::Config::new().with_binary().parse_size(text);
-        size.map(Size).map_err(|_| format!("'{text}' is not a size like 512M or 8G"))
-    }
-}
-
-impl TryFrom<WrittenSize> for Size {
-    type Error = String;
-
-    fn try_from(written: WrittenSize) -> Result<Size, String> {
-        match written {
-            WrittenSize::Bytes(bytes) => Ok(Size(bytes)),
-            WrittenSize::Text(text) => text.parse(),
-        }
-    }
 }

@@ -24,12 +24,13 @@ impl State {
     }
 
     pub fn next_job(&self) -> Result<u64> {
-        self.jobs.advance(1).context("numbering the job")
+        self.jobs.advance(1).with_context(|| format!("numbering the job in {}", self.folder.display()))
     }
 
     /// A number above that of every earlier daemon of this node, if its clock or its state has held. If not, gossip tells it.
     pub fn next_generation(&self) -> Result<u64> {
-        Counter::open(&self.folder.join("generation"))?.advance(unix_millis()).context("recording the generation")
+        let path = self.folder.join("generation");
+        Counter::open(&path)?.advance(unix_millis()).with_context(|| format!("writing {}", path.display()))
     }
 
     pub fn is_draining(&self) -> bool {

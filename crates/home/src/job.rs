@@ -19,6 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::balancing::Balancer;
 use crate::chronicle::{Chronicle, unix_seconds};
 use crate::condolence::Condolences;
+use crate::evacuation::Evacuation;
 use crate::files::Files;
 use crate::hosts::{Hosts, Seat};
 use crate::mailbox::PostOffice;
@@ -48,6 +49,7 @@ pub struct Job {
     pub stamper: Stamper,
     pub placing: JobPlacing,
     pub balancer: Balancer,
+    pub evacuation: Evacuation,
     pub processes: RefCell<BTreeMap<Pid, Rc<Record>>>,
     /// Its times and local calls cover the processes that have ended; `row` adds the living.
     pub totals: RefCell<JobRow>,
@@ -75,6 +77,7 @@ impl Job {
             stamper: Stamper::new(),
             placing: JobPlacing::default(),
             balancer: Balancer::new(&spec),
+            evacuation: Evacuation::new(spec.room),
             processes: RefCell::default(),
             totals: RefCell::new(JobRow { job, user, command, running: true, ..JobRow::default() }),
             chronicle: RefCell::new(Chronicle::new(&spec)),

@@ -8,6 +8,7 @@ mod balancing;
 mod chronicle;
 mod condolence;
 mod desk;
+mod evacuation;
 mod family;
 mod files;
 mod hosts;

@@ -17,7 +17,10 @@ pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
     loop {
         match daemon.recv().await {
             Incoming::Connected => _ = job.balancer.tell(|policy, _| policy.reconnected()),
-            Incoming::Message(ToKeeper::Advice(advice), _) => job.balancer.advise(advice),
+            Incoming::Message(ToKeeper::Advice(advice), _) => {
+                crate::evacuation::heed(&job, &advice);
+                job.balancer.advise(advice);
+            }
             Incoming::Message(ToKeeper::Reserved { id, grant }, _) => job.reserved(id, grant),
             Incoming::Message(ToKeeper::Ask { id, question }, _) => {
                 let job = job.clone();

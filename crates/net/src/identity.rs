@@ -4,20 +4,21 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use roam_protocol::NodeId;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use crate::charter::Register;
+use crate::charter::{Fingerprint, Register};
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "node.pem";
 pub(crate) const KEY_FILE: &str = "node.key";
 pub(crate) const CHARTER_FILE: &str = "charter";
+pub(crate) const SEEDS_FILE: &str = "seeds";
 
 /// Certificates hold DNS names. The suffix makes one of any node name, also of one that looks like an address.
 const NAME_SUFFIX: &str = ".node.roam";
@@ -66,6 +67,19 @@ impl Identity {
         let (client, server, porter) = (Arc::new(client), Arc::new(server), Arc::new(porter));
         let register = Arc::new(Register::open(folder.join(CHARTER_FILE), authority)?);
         Ok(Self { node, client, server, porter, register, folder: folder.to_owned() })
+    }
+
+    /// Whether other nodes would accept this one's certificate now, as far as it knows.
+    pub fn check(&self) -> Result<()> {
+        let certificate: CertificateDer = read_pem(&self.folder.join(CERTIFICATE_FILE))?;
+        let mut roots = RootCertStore::empty();
+        roots.add(read_pem(&self.folder.join(AUTHORITY_FILE))?)?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider()).build()?;
+        verifier
+            .verify_client_cert(&certificate, &[], UnixTime::now())
+            .context("the node's certificate is not good")?;
+        ensure!(!self.register.current().bars(Fingerprint::of(&certificate)), "this node has been revoked");
+        Ok(())
     }
 
     pub fn register(&self) -> &Register {

@@ -121,3 +121,10 @@ pub fn command_line(tid: i32) -> String {
 fn read(path: String) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&fs::read(path)?).into_owned())
 }
+
+/// A line of `/proc/meminfo`, in bytes.
+pub fn meminfo(name: &str) -> u64 {
+    let text = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let value = text.lines().find_map(|line| line.strip_prefix(name));
+    value.and_then(|value| value.split_whitespace().next()?.parse().ok()).unwrap_or(0u64) << 10
+}

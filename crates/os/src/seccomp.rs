@@ -26,6 +26,15 @@ pub fn wear(filter: &[Instruction]) -> io::Result<()> {
     })
 }
 
+/// Whether a call that has been notified can wait for its answer through signals.
+pub fn can_wait_killably() -> bool {
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+    // SAFETY: the kernel checks the flags, and then fails to read a program from the null pointer.
+    let outcome =
+        crate::check(unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, 0usize) });
+    outcome.is_err_and(|error| error.raw_os_error() == Some(libc::EFAULT))
+}
+
 /// A call that a thread is blocked in until it is answered.
 #[derive(Clone, Copy, Debug)]
 pub struct Notice {

@@ -93,6 +93,8 @@ pub enum Request {
     },
     /// Of this job, or of the caller's latest.
     Timeline(Option<u64>),
+    /// Answered once the guests have gone, wherever they could.
+    Vacate,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

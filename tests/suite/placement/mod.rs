@@ -11,7 +11,7 @@ use roam_tests::{Job, Node, Value, program};
 const PROMISED: std::time::Duration = roam_tests::seconds(30);
 
 /// Starts a job of `count` processes that compute for ever.
-fn start_spinners(home: Node, uid: u32, count: usize) -> Job {
+pub fn start_spinners(home: Node, uid: u32, count: usize) -> Job {
     if !home.home().join("spin").exists() {
         home.install(&program("spin"));
     }
@@ -20,7 +20,7 @@ fn start_spinners(home: Node, uid: u32, count: usize) -> Job {
 }
 
 /// The nodes on which this home's spinners are in `state`, in order, once for each.
-fn spinners(home: Node, state: &str) -> Vec<String> {
+pub fn spinners(home: Node, state: &str) -> Vec<String> {
     let is_chosen = |row: &Value| row["command"] == "spin" && row["state"] == state;
     let mut nodes: Vec<String> = home.ps().into_iter().filter(is_chosen).map(|row| text(&row["node"])).collect();
     nodes.sort();

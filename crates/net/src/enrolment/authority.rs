@@ -10,7 +10,7 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose
 use rcgen::{PublicKeyData, SignatureAlgorithm};
 use roam_protocol::NodeId;
 
-use super::credentials::{Credentials, PUBLIC, SECRET, flush, is_member, write_file};
+use super::credentials::{Credentials, PUBLIC, SECRET, check_room, flush, is_member, write_file};
 use crate::charter::{Charter, Fingerprint, SignedCharter};
 use crate::identity::{self, AUTHORITY_FILE, CERTIFICATE_FILE, CHARTER_FILE, read_pem};
 
@@ -38,7 +38,7 @@ impl Authority {
         check_name(node)?;
         ensure!(!is_member(folder), "this machine is in a cluster already; its identity is in {}", folder.display());
         let (key, own) = (new_key()?, folder.join(FOLDER));
-        fs::create_dir_all(folder).with_context(|| format!("making {}", folder.display()))?;
+        check_room(folder)?;
         for part in [MEMBERS, INVITATIONS].map(|name| own.join(name)) {
             // Either may be left from an earlier cluster.
             let _ = fs::remove_dir_all(&part);

@@ -10,7 +10,7 @@ use rcgen::KeyPair;
 use serde::{Deserialize, Serialize};
 
 use crate::charter::SignedCharter;
-use crate::identity::{AUTHORITY_FILE, CERTIFICATE_FILE, CHARTER_FILE, KEY_FILE};
+use crate::identity::{AUTHORITY_FILE, CERTIFICATE_FILE, CHARTER_FILE, KEY_FILE, SEEDS_FILE};
 
 pub const PUBLIC: u32 = 0o644;
 pub const SECRET: u32 = 0o600;
@@ -40,6 +40,20 @@ impl Credentials {
 /// Whether `folder` holds a node's identity.
 pub fn is_member(folder: &Path) -> bool {
     folder.join(CERTIFICATE_FILE).exists()
+}
+
+/// The addresses of some members, which the node was given when it joined.
+pub fn seeds(folder: &Path) -> Vec<String> {
+    fs::read_to_string(folder.join(SEEDS_FILE)).unwrap_or_default().lines().map(String::from).collect()
+}
+
+/// Fails unless an identity can be written to `folder`. That is better learnt before a token is spent.
+pub(super) fn check_room(folder: &Path) -> Result<()> {
+    const TRIAL_BYTES: usize = 64 << 10;
+    fs::create_dir_all(folder).with_context(|| format!("making {}", folder.display()))?;
+    let path = folder.join(SEEDS_FILE);
+    write_file(&path, SECRET, &[b'\n'; TRIAL_BYTES])?;
+    Ok(fs::remove_file(path)?)
 }
 
 /// Readers see the old file or the new one. A replacement outlasts a power cut; a new file does after [`flush`].

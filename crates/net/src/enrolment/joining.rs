@@ -22,7 +22,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::authority::{Authority, check_name, new_key};
-use super::credentials::{Credentials, flush, is_member};
+use super::credentials::{Credentials, SECRET, check_room, flush, is_member, write_file};
 use super::token::{Secret, Token};
 use crate::charter::{self, Fingerprint};
 use crate::frame;
@@ -46,21 +46,19 @@ pub struct Welcome {
     seeds: Vec<SocketAddr>,
 }
 
-/// Makes this machine the member `node`, with its identity in `folder`. Returns the addresses of some members.
-pub async fn join(token: &Token, node: &NodeId, folder: &Path) -> Result<Vec<String>> {
+/// Makes this machine the member `node`, with its identity in `folder`.
+pub async fn join(token: &Token, node: &NodeId, folder: &Path) -> Result<()> {
     check_name(node)?;
     ensure!(
         !is_member(folder),
         "this machine is in a cluster already; to enrol it anew, first remove {}",
         folder.join(identity::CERTIFICATE_FILE).display()
     );
+    check_room(folder)?;
     let mut failures = Vec::new();
     for address in &token.addresses {
         match in_time(connect(token, address)).await {
-            Ok(stream) => {
-                let seeds = apply(stream, token, node, folder).await?;
-                return Ok([address.clone()].into_iter().chain(seeds.iter().map(SocketAddr::to_string)).collect());
-            }
+            Ok(stream) => return apply(stream, address, token, node, folder).await,
             Err(error) => failures.push(explain(address, &error)),
         }
     }
@@ -88,7 +86,7 @@ fn explain(address: &str, error: &io::Error) -> String {
     }
 }
 
-async fn apply(mut stream: TlsStream<TcpStream>, token: &Token, node: &NodeId, to: &Path) -> Result<Vec<SocketAddr>> {
+async fn apply(mut stream: TlsStream<TcpStream>, inviter: &str, token: &Token, node: &NodeId, to: &Path) -> Result<()> {
     let key = new_key()?;
     let application = Application { secret: token.secret, node: node.clone(), public_key: key.der_bytes().to_vec() };
     let answer = in_time(async {
@@ -97,7 +95,9 @@ async fn apply(mut stream: TlsStream<TcpStream>, token: &Token, node: &NodeId, t
     });
     let welcome = answer.await.context("asking to join; try again")?.map_err(|refusal| anyhow!(refusal))?;
     let spent = || format!("keeping the certificate; `roam revoke {node}`, and join with a new token");
-    welcome.credentials.install(&key, to).and_then(|()| flush(to)).with_context(spent).map(|()| welcome.seeds)
+    let seeds = welcome.seeds.iter().fold(format!("{inviter}\n"), |lines, seed| format!("{lines}{seed}\n"));
+    write_file(&to.join(identity::SEEDS_FILE), SECRET, seeds.as_bytes()).with_context(spent)?;
+    welcome.credentials.install(&key, to).and_then(|()| flush(to)).with_context(spent)
 }
 
 /// Answers a connection that knocked with an invitation's `tag`. Returns the new member.

@@ -9,6 +9,6 @@ mod joining;
 mod token;
 
 pub use authority::Authority;
-pub use credentials::is_member;
+pub use credentials::{is_member, seeds};
 pub use joining::{Application, Welcome, admit, join};
 pub use token::Token;

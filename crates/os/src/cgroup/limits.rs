@@ -49,6 +49,12 @@ impl Cgroup {
         self.folder(Controller::Cpu)?.write("cpu.idle", 1)
     }
 
+    /// Unknown if it does not exist.
+    pub fn is_idle(&self) -> Option<bool> {
+        let folder = self.folder(Controller::Cpu).ok().filter(|folder| folder.path.exists())?;
+        Some(folder.read("cpu.idle").is_ok_and(|idle| idle.trim() == "1"))
+    }
+
     pub fn cpu_time(&self) -> io::Result<Duration> {
         let folder = self.folder(Controller::CpuAccount)?;
         Ok(match folder.version {

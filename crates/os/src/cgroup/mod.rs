@@ -89,6 +89,24 @@ impl Cgroup {
         self.folders.iter().map(|folder| (folder.path.as_path(), folder.mount.as_path()))
     }
 
+    /// Whether the machine has a controller, named as the kernel names it.
+    pub fn offers(&self, name: &str) -> bool {
+        let controller = mounts::V1_NAMES.iter().find(|(_, known)| *known == name);
+        controller.and_then(|(controller, _)| self.folder(*controller).ok()).is_some_and(|folder| {
+            let listed = || read(folder.mount.join("cgroup.controllers")).unwrap_or_default();
+            folder.version == Version::V1 || listed().split_whitespace().any(|word| word == name)
+        })
+    }
+
+    pub fn versions(&self) -> &'static str {
+        let has = |version| self.folders.iter().any(|folder| folder.version == version);
+        match (has(Version::V1), has(Version::V2)) {
+            (true, true) => "v1 and v2",
+            (true, false) => "v1",
+            _ => "v2",
+        }
+    }
+
     /// Makes it, unless it exists. Its parent must exist.
     pub fn create(&self) -> io::Result<()> {
         self.folders.iter().try_for_each(Folder::create)

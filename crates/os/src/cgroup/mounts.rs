@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use super::{Controller, Folder, Version};
 
-const V1_NAMES: [(Controller, &str); 6] = [
+pub(super) const V1_NAMES: [(Controller, &str); 6] = [
     (Controller::Freezer, "freezer"),
     (Controller::Cpu, "cpu"),
     (Controller::CpuAccount, "cpuacct"),

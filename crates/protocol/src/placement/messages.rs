@@ -107,6 +107,13 @@ pub struct Allowance {
     pub pressure: Pressure,
 }
 
+impl Allowance {
+    /// The host is about to be switched off.
+    pub fn is_last_call(self) -> bool {
+        self.firm && self.pressure == Pressure::Drain
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pressure {
     Load,

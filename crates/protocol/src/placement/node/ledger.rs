@@ -47,6 +47,8 @@ pub struct NodeSample {
 pub struct Ledger {
     limits: Limits,
     draining: bool,
+    /// The machine is about to be switched off.
+    closing: bool,
     sample: NodeSample,
     is_home: bool,
     owner: Owner,
@@ -78,6 +80,7 @@ impl Ledger {
         Ledger {
             limits,
             draining: false,
+            closing: false,
             sample: NodeSample::default(),
             is_home: false,
             owner: Owner::default(),
@@ -89,7 +92,21 @@ impl Ledger {
     }
 
     pub fn set_draining(&mut self, draining: bool) {
-        self.draining = draining;
+        (self.draining, self.closing) = (draining, self.closing && draining);
+    }
+
+    pub fn set_closing(&mut self) {
+        (self.draining, self.closing) = (true, true);
+    }
+
+    /// Whether the owner counts as active whatever the load.
+    pub fn set_claimed(&mut self, claimed: bool) {
+        self.owner.claimed = claimed;
+    }
+
+    /// Keeps some cores from guests. The node's own jobs still have them.
+    pub fn keep_cores(&mut self, cores: u32) {
+        self.limits.slots -= cores;
     }
 
     /// A home's own jobs take cores too, but unlike an owner they do not mind company.
@@ -225,7 +242,7 @@ impl Ledger {
         let present = || self.tenants.iter().filter(|(_, tenant)| !tenant.guests.is_empty());
         let all = |allowance| present().map(|(key, tenant)| (tenant.home.clone(), *key, allowance)).collect();
         if self.draining {
-            return all(Allowance { cores: 0, firm: false, pressure: Pressure::Drain });
+            return all(Allowance { cores: 0, firm: self.closing, pressure: Pressure::Drain });
         }
         if self.headroom_bytes() < self.margin_bytes() / 4 {
             // They stop growing, and go where there is memory.

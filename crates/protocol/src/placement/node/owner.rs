@@ -14,6 +14,7 @@ const PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Owner {
+    pub claimed: bool,
     active: bool,
     working: bool,
     /// When `working` last changed.
@@ -24,7 +25,7 @@ pub(super) struct Owner {
 
 impl Owner {
     pub fn is_active(&self) -> bool {
-        self.active
+        self.active || self.claimed
     }
 
     pub fn observe(&mut self, now: Duration, load: f32) {

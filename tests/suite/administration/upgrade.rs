@@ -2,6 +2,8 @@
 
 use roam_tests::{Lab, Node, PATIENCE, SIGPWR, wait_until};
 
+use super::{signal_daemon, starts, wait_for_start};
+
 const OTHER: &str = "0dd0dd00";
 
 /// Puts a copy of roam in the place of the node's own, as a package would.
@@ -12,19 +14,6 @@ fn install(node: Node, protocol: Option<&str>) {
         protocol.unwrap_or("$own")
     );
     node.shell(&script).ok();
-}
-
-fn signal_daemon(node: Node, signal: &str) {
-    node.shell(&format!("kill -{signal} {}", node.daemon().pid)).ok();
-}
-
-fn starts(node: Node) -> usize {
-    node.log().matches("the daemon is up").count()
-}
-
-#[track_caller]
-fn wait_for_start(node: Node, number: usize) {
-    wait_until("the next daemon", PATIENCE, || starts(node) == number);
 }
 
 fn is_foreign_to(viewer: Node, other: Node) -> bool {

@@ -1,0 +1,32 @@
+//! `roam doctor`, whose checks are the daemon's own.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use roam_daemon::doctor::{self, Verdict};
+use roam_protocol::local::{Reply, Request};
+
+use crate::client::Client;
+
+pub fn run(config: Option<PathBuf>, json: bool) -> Result<ExitCode> {
+    let nodes = Client::ask(Request::Nodes).and_then(|mut client| match client.reply()? {
+        Reply::Nodes(nodes) => Ok(nodes),
+        _ => bail!("the daemon answered out of turn"),
+    });
+    let (findings, out) = (doctor::examine(config, nodes)?, &mut io::stdout().lock());
+    if json {
+        writeln!(out, "{}", serde_json::to_string(&findings)?)?;
+    } else {
+        for finding in &findings {
+            let verdict = match finding.verdict {
+                Verdict::Ok => "ok",
+                Verdict::Warning => "warning",
+                Verdict::Failure => "FAILURE",
+            };
+            writeln!(out, "{verdict:<8} {:<12} {}", finding.check, finding.text)?;
+        }
+    }
+    Ok(ExitCode::from(u8::from(findings.iter().any(|finding| finding.verdict == Verdict::Failure))))
+}

@@ -1,0 +1,124 @@
+//! The checks of this node's place in its cluster.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use roam_net::identity::Identity;
+use roam_net::link::{self, Door};
+use roam_net::version::Protocol;
+use roam_net::{enrolment, frame};
+use roam_protocol::Peer;
+use roam_protocol::listing::{NodeRow, NodeState};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::Findings;
+use crate::Settings;
+use crate::peers::{Request, Response};
+
+/// So many nodes that are up are called on, and as many that are down.
+const SAMPLE: usize = 16;
+/// A finding names so many nodes.
+const NAMED: usize = 5;
+const PATIENCE: Duration = Duration::from_secs(12);
+
+pub fn certificate(found: &mut Findings, settings: &Settings) -> Option<Identity> {
+    if !enrolment::is_member(&settings.identity()) {
+        found.fail("this node is in no cluster; found one with `roam init`, or `roam join` one");
+        return None;
+    } else if !rustix::process::geteuid().is_root() {
+        found.warn("only root can check it, and the peers; use sudo");
+        return None;
+    }
+    let anew = "remove node.pem, `roam revoke` the node, and join with a new token";
+    let identity =
+        Identity::load(&settings.identity()).inspect_err(|error| found.fail(format!("{error:#}; {anew}"))).ok()?;
+    match identity.check() {
+        Ok(()) => found.ok(format!("this is {}, by the word of the cluster's authority", identity.node())),
+        Err(error) => found.fail(format!("{error:#}; {anew}")),
+    }
+    Some(identity)
+}
+
+pub fn daemon(found: &mut Findings, nodes: &Result<Vec<NodeRow>>) {
+    let own = nodes.as_ref().map(|nodes| nodes.iter().find(|row| row.this_node).map(|row| row.state));
+    match own {
+        Err(error) => found.fail(format!("{error:#}")),
+        Ok(Some(NodeState::Draining)) => found.warn("it is draining, and takes no guests; `roam undrain` ends that"),
+        Ok(_) => found.ok(format!("it is running, and speaks protocol {}", Protocol::own())),
+    }
+}
+
+/// `nodes` is empty if no daemon runs.
+pub async fn peers(found: &mut Findings, settings: &Settings, identity: &Identity, nodes: &[NodeRow]) {
+    let others = nodes.iter().filter(|row| !row.this_node);
+    let (foreign, alike): (Vec<_>, Vec<_>) = others.partition(|row| row.other_protocol.is_some());
+    let (down, up): (Vec<_>, Vec<_>) = alike.into_iter().partition(|row| row.state == NodeState::Down);
+    if !foreign.is_empty() {
+        found
+            .warn(format!("another protocol is spoken by {}; install one version of roam everywhere", names(&foreign)));
+    }
+
+    let visits = join_all(up.iter().take(SAMPLE).chain(down.iter().take(SAMPLE)).map(async |row| {
+        let late = |_| Err(ErrorKind::TimedOut.into());
+        (*row, timeout(PATIENCE, visit(identity, row)).await.unwrap_or_else(late))
+    }));
+    let (mut no_udp, mut no_tcp, mut no_way_back) = (Vec::new(), Vec::new(), Vec::new());
+    for (row, outcome) in visits.await {
+        match (row.state == NodeState::Down, outcome) {
+            (true, Ok(_)) => no_udp.push(row),
+            (false, Err(_)) => no_tcp.push(row),
+            (false, Ok(false)) => no_way_back.push(row),
+            _ => {}
+        }
+    }
+    let port = settings.port();
+    for (rows, trouble, remedy) in [
+        (&no_udp, "TCP but no gossip reaches", format!("open UDP port {port} at both ends")),
+        (&no_tcp, "gossip but no TCP reaches", format!("open TCP port {port} there")),
+        (&no_way_back, "this node cannot be called by", format!("open TCP port {port} here, or set `address`")),
+    ] {
+        if !rows.is_empty() {
+            found.fail(format!("{trouble} {}; {remedy}", names(rows)));
+        }
+    }
+
+    if up.is_empty() && foreign.is_empty() && no_udp.is_empty() && !settings.peers.is_empty() {
+        loneliness(found, settings, !nodes.is_empty()).await;
+    } else {
+        found.or_ok(format!("others up: {}; down: {}", up.len(), down.len()));
+    }
+}
+
+/// Whether a node that answers can also call this one.
+async fn visit(identity: &Identity, row: &NodeRow) -> io::Result<bool> {
+    let mut stream = link::dial(identity, &Peer { node: row.name.clone(), address: row.address }, Door::Daemon).await?;
+    frame::write(&mut stream, &Request::CallBack).await?;
+    Ok(matches!(frame::read(&mut stream, 64).await?, Response::CalledBack(true)))
+}
+
+async fn loneliness(found: &mut Findings, settings: &Settings, daemon_runs: bool) {
+    let answers = join_all(settings.peers.iter().map(async |seed| {
+        let connect = async { TcpStream::connect(seed).await.or(TcpStream::connect((&**seed, roam_net::PORT)).await) };
+        timeout(PATIENCE / 3, connect).await.is_ok_and(|socket| socket.is_ok()).then_some(seed)
+    }));
+    let port = settings.port();
+    match answers.await.into_iter().flatten().next() {
+        None => found.fail(format!(
+            "none of {} answers; start their daemons, open TCP and UDP port {port}, or set other `peers`",
+            settings.peers.join(", ")
+        )),
+        Some(seed) if daemon_runs => found.fail(format!(
+            "{seed} takes calls, but no gossip comes; open UDP port {port}, or if this node was revoked, enrol it anew"
+        )),
+        Some(seed) => found.ok(format!("{seed} takes calls")),
+    }
+}
+
+fn names(rows: &[&NodeRow]) -> String {
+    let first: Vec<_> = rows.iter().take(NAMED).map(|row| row.name.0.as_str()).collect();
+    let more = rows.len() - first.len();
+    first.join(", ") + &if more > 0 { format!(" and {more} more") } else { String::new() }
+}

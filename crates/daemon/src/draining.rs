@@ -1,0 +1,39 @@
+//! Sending the guests away: until further notice, or because the machine is about to be switched off.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use tokio::time::sleep;
+
+use crate::Daemon;
+
+/// A shutdown waits this long, and as long again as the guests' memory takes on a link of 100 Mbit/s.
+const LEAST_PATIENCE: Duration = Duration::from_secs(20);
+const SLOW_BYTES_PER_SECOND: u64 = 12 << 20;
+
+impl Daemon {
+    pub fn drain(&self, draining: bool) -> Result<()> {
+        if let (false, Some(lack)) = (draining, &self.cannot_host) {
+            bail!("{lack}");
+        }
+        self.state.set_draining(draining)?;
+        self.placing.tell(|placer| placer.ledger.set_draining(draining));
+        tracing::info!(draining, "root has said whether to drain");
+        Ok(())
+    }
+
+    /// Returns when the guests have gone. Unlike a drain, this is forgotten by the next daemon.
+    pub async fn vacate(&self) -> Result<()> {
+        self.placing.tell(|placer| placer.ledger.set_closing());
+        let (_, bytes) = self.placing.guests_use();
+        let deadline = self.now() + LEAST_PATIENCE + Duration::from_secs(bytes / SLOW_BYTES_PER_SECOND);
+        let placer = &self.placing.placer;
+        tracing::info!(guests = placer.borrow().ledger.guest_count(), "the node is shutting down");
+        while placer.borrow().ledger.tenants().next().is_some() && self.now() < deadline {
+            sleep(Duration::from_millis(50)).await;
+        }
+        let guests = placer.borrow().ledger.guest_count();
+        ensure!(guests == 0, "{guests} guests are still here: their homes are out of reach, or no node has the memory");
+        Ok(())
+    }
+}

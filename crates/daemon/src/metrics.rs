@@ -1,0 +1,167 @@
+//! The page that Prometheus scrapes. It is made when asked for, from what the daemon knows anyway, and names no user.
+
+use std::fmt::{Display, Write};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_net::version::Protocol;
+use roam_protocol::listing::{Event, EventKind, JobRow, NodeState};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use crate::lobby::Source;
+use crate::server::accept_all;
+use crate::{Daemon, trouble};
+
+const REQUEST_LIMIT_BYTES: u64 = 16 << 10;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// What has happened since the daemon started.
+#[derive(Default)]
+pub struct Totals {
+    moves: u64,
+    refusals: u64,
+    losses: u64,
+    jobs: u64,
+    /// The sums of the jobs that have ended.
+    ended: JobRow,
+}
+
+impl Totals {
+    pub fn count(&mut self, event: &Event) {
+        self.moves += u64::from(event.kind == EventKind::Moved);
+        self.refusals += u64::from(event.kind == EventKind::Refused);
+        self.losses += u64::from(event.kind == EventKind::Lost);
+    }
+
+    pub fn add(&mut self, job: &JobRow) {
+        self.jobs += 1;
+        self.ended.processes += job.processes;
+        self.ended.cpu_seconds += (job.cpu_seconds - job.cpu_seconds_away).max(0.0);
+        self.ended.cpu_seconds_away += job.cpu_seconds_away;
+        self.ended.calls_local += job.calls_local;
+        self.ended.calls_forwarded += job.calls_forwarded;
+    }
+}
+
+impl Daemon {
+    /// A node that cannot be watched is still of use, so the daemon goes on without.
+    pub async fn serve_metrics(self: Rc<Self>) {
+        let Some(address) = self.settings.metrics() else { return };
+        let listener = match TcpListener::bind(address).await {
+            Ok(listener) => listener,
+            Err(error) => {
+                return tracing::error!(
+                    "there are no metrics: {}",
+                    trouble::listening("TCP", address, "metrics", &error)
+                );
+            }
+        };
+        let accept = async || listener.accept().await.map(|(socket, from)| (Source::Address(from.ip()), socket));
+        accept_all(accept, |socket, place| {
+            let daemon = self.clone();
+            async move { timeout(PATIENCE, daemon.answer_scraper(socket)).await.inspect(|_| drop(place))? }
+        })
+        .await;
+    }
+
+    async fn answer_scraper(&self, mut socket: TcpStream) -> io::Result<()> {
+        let mut lines = BufReader::new((&mut socket).take(REQUEST_LIMIT_BYTES)).lines();
+        let request = lines.next_line().await?.unwrap_or_default();
+        while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
+        let (status, body) = match request.split([' ', '?']).collect::<Vec<_>>()[..] {
+            ["GET", "/metrics", ..] => ("200 OK", self.metrics()),
+            _ => ("404 Not Found", "Try GET /metrics\n".to_owned()),
+        };
+        let headers = "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\nConnection: close";
+        let response = format!("HTTP/1.1 {status}\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        socket.write_all(response.as_bytes()).await
+    }
+
+    fn metrics(&self) -> String {
+        let mut page = Page::default();
+        self.describe_node(&mut page);
+        self.describe_jobs(&mut page);
+        page.text
+    }
+
+    fn describe_node(&self, page: &mut Page) {
+        let (report, (version, protocol)) = (self.own_report(), (env!("CARGO_PKG_VERSION"), Protocol::own()));
+        page.begin("info", "Always 1; the labels say what is running.");
+        page.sample(&format!(r#"node="{}",version="{version}",protocol="{protocol}""#, self.node()), 1);
+        page.begin("uptime_seconds", "Time since the daemon started.").value(self.now().as_secs());
+        page.begin("upgrade_waiting", "1 while an upgrade waits for the jobs here to end.");
+        page.value(u8::from(self.versions.awaited.get().is_some()));
+        page.begin("outdated_jobs", "Keepers and runners of another protocol.").value(self.versions.orphans.get());
+
+        page.begin("state", "1 for the state that the node is in.");
+        for (name, state) in
+            [("up", NodeState::Up), ("draining", NodeState::Draining), ("owner-active", NodeState::OwnerActive)]
+        {
+            page.sample(&format!(r#"state="{name}""#), u8::from(report.state == state));
+        }
+        page.begin("slots", "Cores that guests may use.").value(report.slots);
+        page.begin("spare_cores", "Cores that would be granted now.").value(report.spare_cores);
+        page.begin("load", "Cores in use by the owner and guests, or reserved.").value(report.load);
+        page.begin("guests", "Processes of other homes that are here.").value(report.guests);
+        let (cpu_time, memory_bytes) = self.placing.guests_use();
+        page.begin("guest_cpu_seconds_total", "CPU time given to guests.").value(cpu_time.as_secs_f64());
+        page.begin("guest_memory_bytes", "Memory that guests use.").value(memory_bytes);
+        page.begin("free_memory_bytes", "Memory that would be granted now.").value(report.free_memory_bytes);
+        if let Ok(bytes) = trouble::free_bytes(&self.settings.cache()) {
+            page.begin("cache_disk_free_bytes", "Free space on the disk with the cache.").value(bytes);
+        }
+
+        let (members, foreigners) = (self.gossip.members.borrow(), self.versions.foreigners.borrow());
+        let down = members.others().filter(|known| !known.up && !foreigners.contains_key(&known.member.node));
+        page.begin("peers", "Other nodes, as this one sees them.");
+        page.sample(r#"state="up""#, members.count_up()).sample(r#"state="down""#, down.count());
+        page.sample(r#"state="other-protocol""#, foreigners.len());
+    }
+
+    fn describe_jobs(&self, page: &mut Page) {
+        let (demands, history) = (self.own_report().demands, self.history.borrow());
+        let Totals { moves, refusals, losses, jobs, ended } = &history.totals;
+        page.begin("jobs", "Running jobs whose home this is.").value(self.keepers.borrow().rows().count());
+        page.begin("job_cores", "Cores that they use, here and away.");
+        page.value(demands.iter().map(|demand| demand.cores).sum::<u32>());
+        page.begin("waiting_processes", "Their processes that lack a core.");
+        page.value(demands.iter().map(|demand| demand.waiting).sum::<u32>());
+        page.begin("moves_total", "Moves of this home's processes.").value(moves);
+        page.begin("refused_moves_total", "Moves that were refused or failed.").value(refusals);
+        page.begin("lost_processes_total", "Processes that were lost with their hosts.").value(losses);
+        page.begin("ended_jobs_total", "Jobs that have ended.").value(jobs);
+        page.begin("ended_job_processes_total", "The processes that they had.").value(ended.processes);
+        page.begin("ended_job_cpu_seconds_total", "Their CPU time.");
+        page.sample(r#"place="home""#, ended.cpu_seconds).sample(r#"place="away""#, ended.cpu_seconds_away);
+        page.begin("ended_job_calls_total", "Their calls away, by where they were answered.");
+        page.sample(r#"place="home""#, ended.calls_forwarded).sample(r#"place="away""#, ended.calls_local);
+    }
+}
+
+/// Prometheus's text format.
+#[derive(Default)]
+struct Page {
+    text: String,
+    name: &'static str,
+}
+
+impl Page {
+    fn begin(&mut self, name: &'static str, help: &str) -> &mut Page {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let _ = writeln!(self.text, "# HELP roam_{name} {help}\n# TYPE roam_{name} {kind}");
+        self.name = name;
+        self
+    }
+
+    fn value(&mut self, value: impl Display) {
+        let _ = writeln!(self.text, "roam_{} {value}", self.name);
+    }
+
+    fn sample(&mut self, labels: &str, value: impl Display) -> &mut Page {
+        let _ = writeln!(self.text, "roam_{}{{{labels}}} {value}", self.name);
+        self
+    }
+}
