@@ -40,16 +40,23 @@ pub fn call() {
     let lab = Lab::with_nodes(2);
     lab.nodes().for_each(machine::install_workloads);
     let (home, host) = (lab.node(0), lab.node(1));
-    let microseconds = |outcome: Outcome| outcome.ok().parse::<f64>().expect("microseconds");
+    let microseconds = |outcome: Outcome| {
+        let times: Vec<f64> = outcome.ok().split(' ').map(|time| time.parse().expect("microseconds")).collect();
+        (times[0], times[1])
+    };
 
     let echo = home.spawn("exec round_trip echo");
     echo.next_line();
-    let tcp = microseconds(host.exec(&["round_trip", &home.address()]));
-    println!("  bare TCP, 64 bytes  {tcp:6.1} us");
+    let (tcp, slowest) = microseconds(host.exec(&["round_trip", &home.address()]));
+    println!("  bare TCP, 64 bytes  {tcp:6.1} us, slowest 1% {slowest:.0} us");
     for call in ["write", "fcntl"] {
-        let native = microseconds(home.exec(&["round_trip", call]));
-        let away = microseconds(home.run_on(1, &format!("round_trip {call}")).wait());
+        let (native, _) = microseconds(home.exec(&["round_trip", call]));
+        let (away, slowest) = microseconds(home.run_on(1, &format!("round_trip {call}")).wait());
         home.last_travel().assert_was_away(&[]);
-        println!("  forwarded {call}     {away:6.1} us, {:.1} times bare TCP; natively {native:.1} us", away / tcp);
+        let times = away / tcp;
+        println!(
+            "  forwarded {call}     {away:6.1} us, slowest 1% {slowest:.0} us; {times:.2} times bare TCP; natively {native:.1} us"
+        );
     }
+    assert_eq!(home.read("results").len(), 2 * 20_000 * 64, "the bytes written at home and from away");
 }

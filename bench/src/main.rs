@@ -9,7 +9,9 @@ mod machine;
 mod machines;
 mod moves;
 mod night;
+mod no_gain;
 mod shift;
+mod swamped;
 mod timed;
 mod workload;
 
@@ -44,6 +46,14 @@ enum Part {
     Speed,
     /// A forwarded call beside a bare TCP round trip
     Call,
+    /// 2,000 processes away that only append, and roam's memory for their deputies
+    Appends,
+    /// Two such jobs on one home
+    Fairness,
+    /// The memory of 2,000 held newborns
+    Held,
+    /// Jobs that cannot gain: 10,000 runs of `true`, and plain I/O
+    NoGain,
     /// Moves of 1 MB and 800 MB, beside a bare copy
     Move,
     /// Children forked from one large table
@@ -106,6 +116,10 @@ fn main() -> Result<()> {
         match part {
             Part::Speed => costs::speed()?,
             Part::Call => costs::call(),
+            Part::Appends => swamped::appends(&size)?,
+            Part::Fairness => swamped::fairness(&size)?,
+            Part::Held => swamped::held(&size)?,
+            Part::NoGain => no_gain::measure(&size)?,
             Part::Move => moves::measure(&size.link),
             Part::Farm => scores.push(efficiency::measure(Workload::Farm, &size)?),
             Part::Pool => scores.push(efficiency::measure(Workload::Pool, &size)?),

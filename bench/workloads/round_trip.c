@@ -1,4 +1,4 @@
-// Prints the median time of one round trip, in microseconds.
+// Prints the median time of one round trip, and the time that the slowest 1% exceed, in microseconds.
 //   round_trip write     a write of 64 bytes to a file
 //   round_trip fcntl     a call that only the deputy can make
 //   round_trip ADDRESS   64 bytes over bare TCP to `round_trip echo` at that address, and back
@@ -39,7 +39,7 @@ static void time_trips(void (*trip)(int), int fd) {
         times[i] = (end.tv_sec - start.tv_sec) * 1e6 + (end.tv_nsec - start.tv_nsec) / 1e3;
     }
     qsort(times, TRIPS, sizeof *times, compare);
-    printf("%.2f\n", times[TRIPS / 2]);
+    printf("%.2f %.2f\n", times[TRIPS / 2], times[TRIPS - TRIPS / 100]);
 }
 
 int main(int argc, char **argv) {
