@@ -3,6 +3,7 @@
 mod administration;
 mod bad_input;
 mod blocking_calls;
+mod clerks;
 mod clocks;
 mod cpython;
 mod debian_programs;

@@ -53,7 +53,7 @@ programs! {
         partial_buffers ["only a part", "readv"], private_file_mappings ["past the end", "/dev/zero"], program_break,
         protections, remapping, sparse_memory, stack_growth;
     files: appends, descriptors, directories, file_io, file_locks ["has changed"], large_transfers ["pread64"],
-        pipes, readiness, whole_transfers,
+        pipes, readiness, steady_writes ["clone"], whole_transfers,
         terminal;
     signals: alternate_stack, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"], handler_flags,
         handlers, ignored_signals, pending_signals, restarts, signal_stream, signals_from_writes, signals_to_self,

@@ -16,6 +16,7 @@ use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE};
 
 use crate::mailbox::Mailbox;
 use crate::owed::Remainder;
+use crate::process::Habit;
 
 /// Scratch memory starts with two stacks, each with room for one signal frame: see `process::signals`.
 const STACK_BYTES: u64 = 16 << 10;
@@ -37,6 +38,8 @@ pub struct Desk {
     /// What is left of a call that a move interrupted. The body will make it again, and until then the thread stays
     /// parked, so that a signal finds it still inside the call.
     pub remainder: Option<Remainder>,
+    /// The most recent first.
+    pub habits: Vec<Habit>,
     pub told_stopped: bool,
     /// Signal deliveries in a row that left the program no further on.
     pub stuck: u32,
@@ -68,6 +71,7 @@ impl Desk {
             in_hand: None,
             waiting: None,
             remainder: None,
+            habits: Vec::new(),
             told_stopped: false,
             stuck: 0,
             usage_on_arrival: Usage::default(),

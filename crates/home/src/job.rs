@@ -18,11 +18,13 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::balancing::Balancer;
 use crate::chronicle::{Chronicle, unix_seconds};
+use crate::clerks::Clerks;
 use crate::condolence::Condolences;
 use crate::evacuation::Evacuation;
 use crate::files::Files;
 use crate::hosts::{Hosts, Seat};
 use crate::mailbox::PostOffice;
+use crate::outlet::Outlets;
 use crate::placing::JobPlacing;
 use crate::progress::{self, Tracker};
 use crate::record::Record;
@@ -46,6 +48,8 @@ pub struct Job {
     pub shares_descriptors: Cell<bool>,
     pub watches: Watches,
     pub post: PostOffice,
+    pub clerks: Clerks,
+    pub outlets: Outlets,
     pub stamper: Stamper,
     pub placing: JobPlacing,
     pub balancer: Balancer,
@@ -74,6 +78,8 @@ impl Job {
             shares_descriptors: Cell::new(false),
             watches: Watches::default(),
             post: PostOffice::new(spec.uid),
+            clerks: Clerks::default(),
+            outlets: Outlets::default(),
             stamper: Stamper::new(),
             placing: JobPlacing::default(),
             balancer: Balancer::new(&spec),

@@ -6,6 +6,7 @@
 
 mod balancing;
 mod chronicle;
+mod clerks;
 mod condolence;
 mod desk;
 mod evacuation;
@@ -15,6 +16,7 @@ mod hosts;
 mod job;
 mod mailbox;
 mod obstacles;
+mod outlet;
 mod owed;
 mod placing;
 mod privileges;

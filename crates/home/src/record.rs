@@ -1,6 +1,6 @@
 //! The part of a process that the rest of the keeper can see and write to: its facts, and its inbox.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub struct Record {
     pub facts: RefCell<Facts>,
     pub story: RefCell<Story>,
     pub calls: CallTally,
+    /// Its reads and writes and their bytes, as the kernel has counted them, if it has made no call at home since.
+    pub kernel_io: Cell<Option<(u64, u64)>>,
 }
 
 pub enum Mail {
@@ -144,8 +146,8 @@ impl Facts {
 
 impl Record {
     pub fn new(pid: Pid, parent: Option<Pid>) -> Self {
-        let (bell, inbox, facts, story, calls) = Default::default();
-        Self { pid, parent, bell, inbox, facts, story, calls }
+        let (bell, inbox, facts, story, calls, kernel_io) = Default::default();
+        Self { pid, parent, bell, inbox, facts, story, calls, kernel_io }
     }
 
     pub fn post(&self, mail: Mail) {
@@ -175,10 +177,7 @@ impl Record {
 
     pub fn sample(&self, job: &Job) -> Sample {
         let (facts, time) = (self.facts.borrow(), Duration::from_nanos);
-        // The deputy makes the real calls, so these counts go on while the process is away.
-        let io = Fields::of(self.pid.0, "io").ok();
-        let sum = |keys: [&str; 2]| io.as_ref().map_or(0, |io| keys.iter().map(|key| io.number(key, 10)).sum());
-        let (io_calls, io_bytes) = (sum(["syscr", "syscw"]), sum(["rchar", "wchar"]));
+        let (io_calls, io_bytes) = self.io(&facts);
         if let Some(Stay { report: Report { usage, resident_bytes, runnable }, .. }) = facts.stay {
             let (cpu, system) = (time(usage.cpu_ns), time(usage.system_ns));
             return Sample { cpu, system, memory_bytes: resident_bytes, runnable, io_calls, io_bytes };
@@ -193,6 +192,17 @@ impl Record {
             io_calls,
             io_bytes,
         }
+    }
+
+    /// The reads and writes that were made at home, by the process, its deputy or a clerk, and their bytes.
+    fn io(&self, facts: &Facts) -> (u64, u64) {
+        let (calls, bytes) = self.kernel_io.get().filter(|_| facts.stay.is_some()).unwrap_or_else(|| {
+            let io = Fields::of(self.pid.0, "io").ok();
+            let sum = |keys: [&str; 2]| io.as_ref().map_or(0, |io| keys.iter().map(|key| io.number(key, 10)).sum());
+            (sum(["syscr", "syscw"]), sum(["rchar", "wchar"]))
+        });
+        self.kernel_io.set(facts.stay.as_ref().map(|_| (calls, bytes)));
+        (calls.saturating_add(facts.used_away.writes), bytes.saturating_add(facts.used_away.written_bytes))
     }
 
     /// Returns its own CPU seconds.

@@ -23,6 +23,9 @@ pub struct Usage {
     pub peak_resident_kib: u64,
     /// Calls that a runner answered without asking home.
     pub local_calls: u64,
+    /// Writes that the keeper made instead of the deputy, which /proc/PID/io leaves out.
+    pub writes: u64,
+    pub written_bytes: u64,
 }
 
 impl Usage {
@@ -37,7 +40,7 @@ impl Usage {
             major_faults: rusage[9],
             waits: rusage[16],
             preemptions: rusage[17],
-            local_calls: 0,
+            ..Self::default()
         }
     }
 
@@ -72,6 +75,8 @@ impl Usage {
             preemptions: each(self.preemptions, other.preemptions),
             peak_resident_kib: self.peak_resident_kib.max(other.peak_resident_kib),
             local_calls: each(self.local_calls, other.local_calls),
+            writes: each(self.writes, other.writes),
+            written_bytes: each(self.written_bytes, other.written_bytes),
         }
     }
 }

@@ -49,7 +49,9 @@ impl Process {
             Request::Packet(packet)
                 if !is_held && !thread.parked && desk.remainder.is_none() && packet.size() <= desk.buffer_bytes =>
             {
-                self.post(tid, call.sequence, packet)?
+                if let Some(packet) = self.offer_to_clerk(tid, call.sequence, packet).await {
+                    self.post(tid, call.sequence, packet)?;
+                }
             }
             _ => {
                 desk.waiting = Some(call);
@@ -78,7 +80,7 @@ impl Process {
             return match request {
                 Request::Fault(info) => self.on_fault(tid, info).await,
                 Request::Clone { flags } => {
-                    self.job.totals.borrow_mut().calls_forwarded += 1;
+                    self.count_call();
                     self.clone_deputy(tid, sequence, flags).await
                 }
                 _ => Ok(()),
@@ -93,6 +95,7 @@ impl Process {
     }
 
     fn post(&mut self, tid: Pid, sequence: u64, packet: Packet) -> anyhow::Result<()> {
+        self.close_outlets_for(&packet);
         let thread = self.thread(tid)?;
         let desk = thread.desk.as_mut().context("no desk")?;
         let scratch = Window { thread: &thread.tracee, regions: None };
@@ -109,10 +112,16 @@ impl Process {
         } else {
             thread.entry.began_ns = Some(roam_os::clock::monotonic_ns());
         }
-        self.job.totals.borrow_mut().calls_forwarded += u64::from(!is_resumed);
         self.record.calls.add(nr);
+        if !is_resumed {
+            self.count_call();
+        }
         self.placing.call_begun(is_resumed);
         Ok(())
+    }
+
+    pub(super) fn count_call(&self) {
+        self.job.totals.borrow_mut().calls_forwarded += 1;
     }
 
     pub(super) fn finished_call(&self) -> Option<(Pid, i64)> {
@@ -148,6 +157,8 @@ impl Process {
         let outputs = packet.gather(buffers, result, &Window { thread: &tracee, regions: None });
         // What was gathered from a dying deputy may be incomplete, and the body must not act on it.
         tracee.live_tid()?;
+        self.note_write(tid, &packet, result);
+        self.record.kernel_io.take();
         let mut outcome = Outcome::Done { result, outputs };
         match packet.nr() as i64 {
             _ if is_error(result) => {}
@@ -187,6 +198,7 @@ impl Process {
     }
 
     pub(super) fn heed_limits(&mut self) -> anyhow::Result<()> {
+        self.close_outlets();
         self.order(Order::Limits(deputy::limits(&self.any_thread()?)?));
         self.cpu_watch.look_again();
         Ok(())

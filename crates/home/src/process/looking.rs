@@ -164,18 +164,20 @@ impl Process {
     }
 
     async fn compose(&self, reader: Pid, subject: &Rc<Record>, file: &ProcFile, view: View) -> anyhow::Result<Vec<u8>> {
-        let sight = self.look(subject, file.tid, view).await?;
+        let sight = if view == View::Io { None } else { self.look(subject, file.tid, view).await? };
         let mut facts = subject.facts.borrow_mut();
         let (away, at_least) = facts.threads_at_move.get(&file.tid).copied().unwrap_or_default();
+        let away = self.threads.get(&file.tid).map_or(away, |thread| thread.used_away);
         let (process, thread) = match &sight {
             Some(sight) => (Counts::Told(sight.process), Counts::Told(sight.thread)),
             None => (Counts::Added { away: facts.away(), at_least: facts.at_move }, Counts::Added { away, at_least }),
         };
         let is_vfork_child = file.pid != subject.pid;
+        let has_children = !(is_vfork_child || file.is_of_thread && view == View::Io);
         let amendment = Amendment {
             own: if file.is_of_thread || is_vfork_child { thread } else { process },
             thread,
-            children_away: if is_vfork_child { Usage::default() } else { facts.children_away() },
+            children_away: if has_children { facts.children_away() } else { Usage::default() },
             is_reading: file.tid == reader,
             is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
         };

@@ -19,6 +19,7 @@ mod parking;
 mod sharing;
 mod signals;
 mod stops;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -40,6 +41,7 @@ use self::deaths::Doom;
 use self::deputy::Deputy;
 use self::looking::Allowance;
 use self::moving::Recall;
+pub use self::writes::Habit;
 use crate::desk::Desk;
 use crate::family::{Family, Snapshot};
 use crate::hosts::Tenancy;

@@ -14,6 +14,7 @@ use crate::record::Mail;
 impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
+        self.close_outlets();
         let thread = self.thread(tid)?;
         thread.parked = false;
         let was_resting = thread.resting.take();

@@ -62,6 +62,18 @@ impl Packet {
         &self.args
     }
 
+    /// The bytes of a `write`, or of a `pwrite64` with their offset, if all of them could be read.
+    pub fn as_write(&self) -> Option<(&[u8], Option<u64>)> {
+        let offset = match self.nr as i64 {
+            libc::SYS_write => None,
+            libc::SYS_pwrite64 => Some(self.args[3]),
+            _ => return None,
+        };
+        let [span] = self.inputs.spans[..] else { return None };
+        let is_whole = self.relative_args == 1 << 1 && self.args[1..3] == [span.offset.into(), span.len.into()];
+        (is_whole && self.inputs.is_whole()).then_some((&self.inputs.bytes, offset))
+    }
+
     /// The bytes that it carries.
     pub fn input_bytes(&self) -> u64 {
         self.inputs.bytes.len() as u64

@@ -115,6 +115,22 @@ impl Amendment {
         format!("{} {rest}", self.thread.amend(number(cpu_ns), |usage| usage.cpu_ns)).into_bytes()
     }
 
+    /// Like the kernel's, these counts include those of reaped children.
+    pub(super) fn io(&self, home: &[u8]) -> Vec<u8> {
+        let (Counts::Told(usage) | Counts::Added { away: usage, .. }) = self.own;
+        let unseen = usage + self.children_away;
+        let amended = |line: &str| {
+            let (key, value) = line.split_once(": ").unwrap_or_default();
+            let more = match key {
+                "syscw" => unseen.writes,
+                "wchar" => unseen.written_bytes,
+                _ => 0,
+            };
+            format!("{key}: {}\n", number(value).saturating_add(more))
+        };
+        String::from_utf8_lossy(home).lines().map(amended).collect::<String>().into_bytes()
+    }
+
     /// A deputy sleeps while its body runs, and a traced thread's stops all look alike.
     fn state(&self, home: &str, body: Option<&str>) -> Option<&'static str> {
         match (home.starts_with('t'), body.map(|body| body.starts_with('R'))) {

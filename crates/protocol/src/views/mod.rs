@@ -18,6 +18,7 @@ pub const LIMIT_BYTES: u64 = 16 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum View {
     Environ,
+    Io,
     Maps,
     Schedstat,
     Smaps,
@@ -27,8 +28,9 @@ pub enum View {
     Status,
 }
 
-const NAMES: [(View, &str); 8] = [
+const NAMES: [(View, &str); 9] = [
     (View::Environ, "environ"),
+    (View::Io, "io"),
     (View::Maps, "maps"),
     (View::Schedstat, "schedstat"),
     (View::Smaps, "smaps"),
@@ -69,7 +71,7 @@ impl View {
 
     /// Whether the home kernel's text needs amending even while the process is at home.
     pub fn has_counters(self) -> bool {
-        matches!(self, Self::Schedstat | Self::Stat | Self::Status)
+        matches!(self, Self::Io | Self::Schedstat | Self::Stat | Self::Status)
     }
 
     /// The text that a native run would show. `zone` is where roam's own mappings lie.
@@ -78,6 +80,7 @@ impl View {
             (Self::Stat, _) => amendment.stat(&home, sight),
             (Self::Status, _) => amendment.status(&home, sight),
             (Self::Schedstat, _) => amendment.schedstat(&home),
+            (Self::Io, _) => amendment.io(&home),
             (_, None) => home,
             (Self::Maps | Self::Smaps, Some(sight)) => maps::merge(&home, &sight.text, zone),
             (Self::Statm, Some(sight)) => counters::statm(sight),

@@ -1,0 +1,128 @@
+//! A duplicate of one of a deputy's descriptors, on which a clerk's write does just what the deputy's would.
+//!
+//! POSIX locks belong to a descriptor table, so closing the duplicate drops none of the program's. All else that a last
+//! close does would wait for it: see `process::writes`.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::fs;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use roam_os::credentials::FileCredentials;
+use roam_os::procfs;
+use roam_os::sandbox::borrow_descriptor;
+use roam_protocol::Pid;
+use roam_protocol::marshal::Packet;
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev};
+use rustix::process::{Resource, getrlimit};
+
+use crate::clerks::{Clerk, Lane};
+use crate::job::Job;
+
+/// These ask no server, and report nothing at a close. A duplicate's close on NFS or FUSE would take the program's errors.
+const LOCAL_FILE_SYSTEMS: [&str; 9] = ["ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "zfs", "overlay", "tmpfs"];
+const NULL_DEVICE: (u32, u32) = (1, 3);
+/// A longer write is worth a deputy's waking, and would keep a batch waiting.
+const LONGEST_WRITE_BYTES: usize = 64 << 10;
+/// Mounts' numbers are used again.
+const MOUNTS_LIFE: Duration = Duration::from_secs(1);
+/// A process outside the job can set a limit unseen. It takes effect within this.
+const LIMIT_LIFE: Duration = Duration::from_secs(1);
+/// Cores that the clerks of one disk leave free: one for the keeper, and one for the user.
+const SPARED_CORES: u64 = 2;
+
+#[derive(Default)]
+pub struct Outlets {
+    /// Each outlet holds a reference, which counts them.
+    open: Rc<()>,
+    /// The type of file system by mount, and when the first was noted.
+    mounts: RefCell<HashMap<u64, String>>,
+    mounts_read: Cell<Option<Instant>>,
+    /// Two of the job's processes have one descriptor table, so either could close the other's files.
+    pub are_barred: Cell<bool>,
+}
+
+pub struct Outlet {
+    file: Arc<OwnedFd>,
+    clerk: Rc<Clerk>,
+    longest_bytes: usize,
+    limit_read: Cell<Instant>,
+    _counted: Rc<()>,
+}
+
+impl Outlet {
+    pub fn open(job: &Rc<Job>, tid: Pid, descriptor: i32) -> anyhow::Result<Self> {
+        let (outlets, own) = (&job.outlets, std::process::id() as i32);
+        let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
+        ensure!(!outlets.are_barred.get() && (Rc::strong_count(&outlets.open) as u64) < most, "no room");
+        ensure!(getrlimit(Resource::Fsize).current.is_none() && is_unlimited(tid), "file sizes are limited");
+
+        let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
+        let status = rustix::fs::statx(CWD, format!("/proc/{tid}/fd/{descriptor}"), AtFlags::STATX_DONT_SYNC, wanted)?;
+        let device = makedev(status.stx_dev_major, status.stx_dev_minor);
+        let (lane, longest_bytes) = match FileType::from_raw_mode(status.stx_mode.into()) {
+            FileType::Fifo => (Lane::Pipe(device, status.stx_ino), libc::PIPE_BUF),
+            FileType::CharacterDevice if (status.stx_rdev_major, status.stx_rdev_minor) == NULL_DEVICE => {
+                (Lane::Files(device, 0), LONGEST_WRITE_BYTES)
+            }
+            FileType::RegularFile => {
+                let kind = outlets.file_system(tid, status.stx_mnt_id)?;
+                ensure!(LOCAL_FILE_SYSTEMS.contains(&kind.as_str()), "it is on {kind}");
+                // Its pages stay charged to whoever wrote them.
+                let cgroup = |tid: i32| fs::read(format!("/proc/{tid}/cgroup")).ok();
+                ensure!(kind != "tmpfs" || cgroup(tid.0) == cgroup(own), "it is in memory");
+                let lanes = u64::from(rustix::thread::sched_getaffinity(None)?.count()).saturating_sub(SPARED_CORES);
+                (Lane::Files(device, status.stx_ino % lanes.clamp(1, 4)), LONGEST_WRITE_BYTES)
+            }
+            kind => bail!("it is a {kind:?}"),
+        };
+        Ok(Self {
+            clerk: job.clerks.hire(job, FileCredentials::of(tid.0)?, lane)?,
+            file: Arc::new(borrow_descriptor(tid.0, descriptor)?),
+            longest_bytes,
+            limit_read: Cell::new(Instant::now()),
+            _counted: outlets.open.clone(),
+        })
+    }
+
+    pub fn takes(&self, tid: Pid, packet: &Packet) -> bool {
+        if self.limit_read.get().elapsed() > LIMIT_LIFE {
+            if !is_unlimited(tid) {
+                return false;
+            }
+            self.limit_read.set(Instant::now());
+        }
+        packet.as_write().is_some_and(|(bytes, _)| bytes.len() <= self.longest_bytes)
+    }
+
+    pub async fn write(&self, job: &Job, packet: Packet) -> (Packet, Option<i64>) {
+        job.clerks.write(&self.clerk, self.file.clone(), packet).await
+    }
+}
+
+impl Outlets {
+    fn file_system(&self, tid: Pid, mount: u64) -> anyhow::Result<String> {
+        let mut mounts = self.mounts.borrow_mut();
+        if self.mounts_read.get().is_none_or(|read| read.elapsed() > MOUNTS_LIFE) {
+            mounts.clear();
+            self.mounts_read.set(Some(Instant::now()));
+        }
+        if !mounts.contains_key(&mount) {
+            let listing = String::from_utf8_lossy(&fs::read(format!("/proc/{tid}/mountinfo"))?).into_owned();
+            mounts.extend(listing.lines().filter_map(|line| {
+                let kind = line.split_once(" - ")?.1.split(' ').next()?;
+                Some((line.split(' ').next()?.parse().ok()?, kind.to_owned()))
+            }));
+        }
+        mounts.get(&mount).cloned().context("it is on no mount")
+    }
+}
+
+/// A limit belongs to a whole process, so a clerk cannot wear one.
+fn is_unlimited(tid: Pid) -> bool {
+    procfs::limits(tid.0, [libc::RLIMIT_FSIZE]).is_ok_and(|[limit]| limit.soft == u64::MAX)
+}

@@ -1,0 +1,56 @@
+//! Writes that the keeper makes itself. `small_programs::files::steady_writes` checks what a program can see of them.
+
+use roam_tests::{Job, Lab, Node};
+
+const USER: u32 = 4242;
+
+/// Prints its PID. For each line of input: 1,000 writes to standard error, and then the count of its writes as it sees it.
+const WRITER: &str = r#"$| = 1;
+    print "$$\n";
+    while (<STDIN>) {
+        chmod 04755, "out";
+        syswrite(STDERR, "x") or die for 1 .. 1000;
+        open my $io, "/proc/self/io";
+        print map /^syscw: (\d+\n)/, <$io>;
+    }"#;
+
+fn start_writer(home: Node, redirection: &str) -> (Job, String) {
+    home.write("writer.pl", WRITER);
+    home.shell(&format!("touch out; chown {USER} out")).ok();
+    let script = format!("exec 4>&1; roam run --on n1 perl writer.pl {redirection}");
+    let writer = home.command_as(USER, &["bash", "-c", &script]).spawn();
+    let pid = writer.next_line();
+    (writer, pid)
+}
+
+fn write_more(writer: &Job) -> u64 {
+    writer.send("\n");
+    writer.next_line().parse().expect("a count")
+}
+
+#[test]
+fn steady_writes_do_not_wake_the_deputy_and_are_still_counted() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    for redirection in ["2>>out", "2>&1 >&4 | cat >/dev/null", "2>/dev/null"] {
+        let (writer, pid) = start_writer(home, redirection);
+        let (first, second) = (write_more(&writer), write_more(&writer));
+        assert_eq!(second - first, 1001, "with {redirection}");
+        let by_deputy = home.shell(&format!("awk '/syscw/ {{ print $2 }}' /proc/{pid}/io")).ok();
+        assert!(by_deputy.parse::<u64>().unwrap() < 100, "the deputy made {by_deputy} writes with {redirection}");
+        writer.close_input();
+        writer.wait().ok();
+    }
+    assert_eq!(home.read("out").len(), 2000);
+}
+
+/// Root's write would leave the bit, as it would pass the user's quota.
+#[test]
+fn a_users_write_clears_the_set_uid_bit() {
+    let lab = Lab::with_nodes(2);
+    let (writer, _) = start_writer(lab.node(0), "2>>out");
+    for _ in 0..2 {
+        write_more(&writer);
+        assert_eq!(lab.node(0).shell("stat -c %a out").ok(), "755");
+    }
+}
