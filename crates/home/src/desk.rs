@@ -14,9 +14,9 @@ use roam_protocol::usage::Usage;
 use roam_stub::code;
 use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE};
 
+use crate::chute::Habit;
 use crate::mailbox::Mailbox;
 use crate::owed::Remainder;
-use crate::process::Habit;
 
 /// Scratch memory starts with two stacks, each with room for one signal frame: see `process::signals`.
 const STACK_BYTES: u64 = 16 << 10;

@@ -22,9 +22,9 @@ use roam_protocol::views::{Sight, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::{Notify, oneshot, watch};
 
-use crate::balancing;
 use crate::job::Job;
 use crate::record::{Mail, Record};
+use crate::{balancing, chute};
 
 /// A link that has had no use for this long is closed, which lets its runner go.
 const IDLE_NS: u64 = 20_000_000_000;
@@ -127,6 +127,10 @@ impl Host {
         host
     }
 
+    pub fn order(&self, epoch: Epoch, order: Order) {
+        self.outbox.send(ToHost::Order(epoch, order));
+    }
+
     pub fn admit(self: &Rc<Self>, record: &Rc<Record>, epoch: Epoch) -> Tenancy {
         self.tenants.borrow_mut().insert(epoch, record.clone());
         if let State::Lost(reason) = &*self.state.borrow() {
@@ -142,7 +146,7 @@ impl Tenancy {
     }
 
     pub fn order(&self, order: Order) {
-        self.host.outbox.send(ToHost::Order(self.epoch, order));
+        self.host.order(self.epoch, order);
     }
 }
 
@@ -311,6 +315,13 @@ impl Recipient for Link {
                 }
             }
             // A host is heard only about the bodies that it has been given.
+            ToHome::News(epoch, News::Call(call)) => {
+                if let Some(record) = tenants.get(&epoch)
+                    && let Some(call) = chute::offer(record, epoch, call)
+                {
+                    record.post(Mail::News(epoch, News::Call(call)));
+                }
+            }
             ToHome::News(epoch, news) => {
                 if let Some(record) = tenants.get(&epoch) {
                     record.post(Mail::News(epoch, news));

@@ -6,6 +6,7 @@
 
 mod balancing;
 mod chronicle;
+mod chute;
 mod clerks;
 mod condolence;
 mod desk;

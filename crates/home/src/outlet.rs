@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fs;
+use std::io::IoSlice;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use roam_os::sandbox::borrow_descriptor;
 use roam_protocol::Pid;
 use roam_protocol::marshal::Packet;
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev};
+use rustix::io::{Errno, ReadWriteFlags};
 use rustix::process::{Resource, getrlimit};
 
 use crate::clerks::{Clerk, Lane};
@@ -38,36 +40,34 @@ const SPARED_CORES: u64 = 2;
 #[derive(Default)]
 pub struct Outlets {
     /// Each outlet holds a reference, which counts them.
-    open: Rc<()>,
+    open: Arc<()>,
     /// The type of file system by mount, and when the first was noted.
     mounts: RefCell<HashMap<u64, String>>,
     mounts_read: Cell<Option<Instant>>,
-    /// Two of the job's processes have one descriptor table, so either could close the other's files.
-    pub are_barred: Cell<bool>,
 }
 
 pub struct Outlet {
-    file: Arc<OwnedFd>,
-    clerk: Rc<Clerk>,
-    longest_bytes: usize,
-    limit_read: Cell<Instant>,
-    _counted: Rc<()>,
+    file: OwnedFd,
+    is_pipe: bool,
+    limit_read: Instant,
+    _counted: Arc<()>,
 }
 
 impl Outlet {
-    pub fn open(job: &Rc<Job>, tid: Pid, descriptor: i32) -> anyhow::Result<Self> {
+    pub fn open(job: &Rc<Job>, tid: Pid, descriptor: i32) -> anyhow::Result<(Self, Rc<Clerk>)> {
         let (outlets, own) = (&job.outlets, std::process::id() as i32);
         let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
-        ensure!(!outlets.are_barred.get() && (Rc::strong_count(&outlets.open) as u64) < most, "no room");
+        ensure!((Arc::strong_count(&outlets.open) as u64) < most, "too many are open");
+        ensure!(!job.shares_descriptors.get(), "another process could close it");
         ensure!(getrlimit(Resource::Fsize).current.is_none() && is_unlimited(tid), "file sizes are limited");
 
         let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
         let status = rustix::fs::statx(CWD, format!("/proc/{tid}/fd/{descriptor}"), AtFlags::STATX_DONT_SYNC, wanted)?;
         let device = makedev(status.stx_dev_major, status.stx_dev_minor);
-        let (lane, longest_bytes) = match FileType::from_raw_mode(status.stx_mode.into()) {
-            FileType::Fifo => (Lane::Pipe(device, status.stx_ino), libc::PIPE_BUF),
+        let lane = match FileType::from_raw_mode(status.stx_mode.into()) {
+            FileType::Fifo => Lane::Pipe(device, status.stx_ino),
             FileType::CharacterDevice if (status.stx_rdev_major, status.stx_rdev_minor) == NULL_DEVICE => {
-                (Lane::Files(device, 0), LONGEST_WRITE_BYTES)
+                Lane::Files(device, 0)
             }
             FileType::RegularFile => {
                 let kind = outlets.file_system(tid, status.stx_mnt_id)?;
@@ -76,31 +76,39 @@ impl Outlet {
                 let cgroup = |tid: i32| fs::read(format!("/proc/{tid}/cgroup")).ok();
                 ensure!(kind != "tmpfs" || cgroup(tid.0) == cgroup(own), "it is in memory");
                 let lanes = u64::from(rustix::thread::sched_getaffinity(None)?.count()).saturating_sub(SPARED_CORES);
-                (Lane::Files(device, status.stx_ino % lanes.clamp(1, 4)), LONGEST_WRITE_BYTES)
+                Lane::Files(device, status.stx_ino % lanes.clamp(1, 4))
             }
             kind => bail!("it is a {kind:?}"),
         };
-        Ok(Self {
-            clerk: job.clerks.hire(job, FileCredentials::of(tid.0)?, lane)?,
-            file: Arc::new(borrow_descriptor(tid.0, descriptor)?),
-            longest_bytes,
-            limit_read: Cell::new(Instant::now()),
-            _counted: outlets.open.clone(),
-        })
+        let clerk = job.clerks.hire(job, FileCredentials::of(tid.0)?, lane)?;
+        let (file, is_pipe) = (borrow_descriptor(tid.0, descriptor)?, matches!(lane, Lane::Pipe(..)));
+        Ok((Self { file, is_pipe, limit_read: Instant::now(), _counted: outlets.open.clone() }, clerk))
     }
 
-    pub fn takes(&self, tid: Pid, packet: &Packet) -> bool {
-        if self.limit_read.get().elapsed() > LIMIT_LIFE {
-            if !is_unlimited(tid) {
-                return false;
-            }
-            self.limit_read.set(Instant::now());
+    pub fn takes(&self, packet: &Packet) -> bool {
+        let longest = if self.is_pipe { libc::PIPE_BUF } else { LONGEST_WRITE_BYTES };
+        packet.as_write().is_some_and(|(bytes, _)| bytes.len() <= longest)
+    }
+
+    /// For a clerk's thread. Without a result nothing has happened, and the deputy must make the call.
+    pub fn write(&mut self, tid: Pid, packet: &Packet, now: Instant) -> Option<i64> {
+        if now > self.limit_read + LIMIT_LIFE {
+            self.limit_read = is_unlimited(tid).then_some(now)?;
         }
-        packet.as_write().is_some_and(|(bytes, _)| bytes.len() <= self.longest_bytes)
-    }
-
-    pub async fn write(&self, job: &Job, packet: Packet) -> (Packet, Option<i64>) {
-        job.clerks.write(&self.clerk, self.file.clone(), packet).await
+        let written = match packet.as_write()? {
+            (bytes, Some(offset)) => rustix::io::pwrite(&self.file, bytes, offset),
+            // It goes in whole or not at all. The deputy can wait for room, and take a SIGPIPE.
+            (bytes, None) if self.is_pipe => {
+                Ok(rustix::io::pwritev2(&self.file, &[IoSlice::new(bytes)], u64::MAX, ReadWriteFlags::NOWAIT).ok()?)
+            }
+            (bytes, None) => rustix::io::write(&self.file, bytes),
+        };
+        match written {
+            Ok(len) => Some(len as i64),
+            // These may be the keeper's own, whose buffer is not aligned for direct I/O. Others can follow an effect.
+            Err(Errno::INVAL | Errno::INTR) => None,
+            Err(error) => Some(-i64::from(error.raw_os_error())),
+        }
     }
 }
 

@@ -262,7 +262,7 @@ impl Placing {
         !self.placed_by_user && (wanted_on(&self.job).is_some() || self.job.spec.options.shuffle_ms.is_some())
     }
 
-    fn shuffles_at_calls(&self) -> bool {
+    pub fn shuffles_at_calls(&self) -> bool {
         !self.placed_by_user && self.job.spec.options.shuffle_ms == Some(0)
     }
 }

@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::chronicle::Story;
+use crate::chute::Chute;
 use crate::hosts::Seat;
 use crate::job::Job;
 use crate::why::CallTally;
@@ -30,6 +31,7 @@ pub struct Record {
     pub parent: Option<Pid>,
     pub bell: Bell,
     pub inbox: RefCell<VecDeque<Mail>>,
+    pub chute: RefCell<Option<Chute>>,
     pub facts: RefCell<Facts>,
     pub story: RefCell<Story>,
     pub calls: CallTally,
@@ -146,8 +148,8 @@ impl Facts {
 
 impl Record {
     pub fn new(pid: Pid, parent: Option<Pid>) -> Self {
-        let (bell, inbox, facts, story, calls, kernel_io) = Default::default();
-        Self { pid, parent, bell, inbox, facts, story, calls, kernel_io }
+        let (bell, inbox, chute, facts, story, calls, kernel_io) = Default::default();
+        Self { pid, parent, bell, inbox, chute, facts, story, calls, kernel_io }
     }
 
     pub fn post(&self, mail: Mail) {
@@ -202,7 +204,14 @@ impl Record {
             (sum(["syscr", "syscw"]), sum(["rchar", "wchar"]))
         });
         self.kernel_io.set(facts.stay.as_ref().map(|_| (calls, bytes)));
-        (calls.saturating_add(facts.used_away.writes), bytes.saturating_add(facts.used_away.written_bytes))
+        let unseen = facts.used_away + self.written_through_chute();
+        (calls.saturating_add(unseen.writes), bytes.saturating_add(unseen.written_bytes))
+    }
+
+    /// What has not been added to its facts yet.
+    pub fn written_through_chute(&self) -> Usage {
+        let chute = self.chute.borrow();
+        chute.iter().flat_map(|chute| &chute.writers).fold(Usage::default(), |sum, writer| sum + writer.usage())
     }
 
     /// Returns its own CPU seconds.

@@ -18,6 +18,7 @@ use crate::job::Job;
 pub struct Watches {
     inotify: OnceCell<AsyncFd<OwnedFd>>,
     watched: RefCell<HashMap<i32, Weak<Watch>>>,
+    changes: Cell<u64>,
 }
 
 #[derive(Default)]
@@ -76,6 +77,11 @@ impl Watches {
         Ok(watch)
     }
 
+    /// Rises whenever a watched file has changed.
+    pub fn changes(&self) -> u64 {
+        self.changes.get()
+    }
+
     /// Takes in the writes that have returned by now, and wakes the job's processes if there were any.
     pub fn catch_up(&self, job: &Job) {
         let Some(inotify) = self.inotify.get() else { return };
@@ -96,6 +102,7 @@ impl Watches {
             changed.extend(watch);
         }
         if !changed.is_empty() {
+            self.changes.update(|changes| changes + 1);
             changed.iter().for_each(|watch| watch.changed.set(true));
             job.processes.borrow().values().for_each(|record| record.bell.notify_one());
         }

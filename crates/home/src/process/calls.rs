@@ -49,9 +49,7 @@ impl Process {
             Request::Packet(packet)
                 if !is_held && !thread.parked && desk.remainder.is_none() && packet.size() <= desk.buffer_bytes =>
             {
-                if let Some(packet) = self.offer_to_clerk(tid, call.sequence, packet).await {
-                    self.post(tid, call.sequence, packet)?;
-                }
+                self.post(tid, call.sequence, packet)?
             }
             _ => {
                 desk.waiting = Some(call);

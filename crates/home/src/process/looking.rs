@@ -170,7 +170,10 @@ impl Process {
         let away = self.threads.get(&file.tid).map_or(away, |thread| thread.used_away);
         let (process, thread) = match &sight {
             Some(sight) => (Counts::Told(sight.process), Counts::Told(sight.thread)),
-            None => (Counts::Added { away: facts.away(), at_least: facts.at_move }, Counts::Added { away, at_least }),
+            None => (
+                Counts::Added { away: facts.away() + subject.written_through_chute(), at_least: facts.at_move },
+                Counts::Added { away, at_least },
+            ),
         };
         let is_vfork_child = file.pid != subject.pid;
         let has_children = !(is_vfork_child || file.is_of_thread && view == View::Io);

@@ -41,7 +41,6 @@ use self::deaths::Doom;
 use self::deputy::Deputy;
 use self::looking::Allowance;
 use self::moving::Recall;
-pub use self::writes::Habit;
 use crate::desk::Desk;
 use crate::family::{Family, Snapshot};
 use crate::hosts::Tenancy;
@@ -189,10 +188,11 @@ impl Process {
             self.consider_moving().await
         } else if self.draft.as_mut().is_some_and(|draft| draft.must_rest()) {
             self.rest().await
-        } else if self.wait_for_bell(self.next_wake()).await {
-            Ok(())
         } else {
-            Ok(self.on_alarm()?)
+            self.open_chute();
+            let has_rung = self.wait_for_bell(self.next_wake()).await;
+            self.shut_chute().await;
+            if has_rung { Ok(()) } else { Ok(self.on_alarm()?) }
         }
     }
 

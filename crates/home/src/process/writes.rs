@@ -1,14 +1,11 @@
-//! Which writes go to a clerk instead of the deputy, and how long the keeper may hold their descriptor.
-//!
-//! Only writes do: their result tells the body nothing, so it cannot learn of something before the signal that came first.
-//! The process's task waits for the clerk, so no stop, death or move is seen through while a write is under way.
+//! Which of a process's descriptors have an outlet, for how long, and when its chute is open.
 
 use roam_protocol::Pid;
-use roam_protocol::link::{Order, Outcome};
+use roam_protocol::link::Outcome;
 use roam_protocol::marshal::Packet;
-use roam_protocol::usage::Usage;
 
 use super::Process;
+use crate::chute::{Chute, Habit, Writer};
 use crate::outlet::Outlet;
 
 /// The deputy makes this many writes to a descriptor first. Opening an outlet costs about as much as one of them. They
@@ -16,13 +13,6 @@ use crate::outlet::Outlet;
 const DEPUTY_WRITES: u32 = 4;
 /// A thread's most recent descriptors that are kept track of.
 const MOST_HABITS: usize = 8;
-
-/// A descriptor that a thread has been writing to.
-pub struct Habit {
-    descriptor: i32,
-    deputy_writes: u32,
-    outlet: Option<Outlet>,
-}
 
 /// The descriptors that a call may close or replace, or on which it may change what a write does.
 enum Upset {
@@ -51,32 +41,44 @@ impl Upset {
 }
 
 impl Process {
-    /// Has a clerk make the call, and answers it. Otherwise gives the packet back, with nothing done.
-    pub(super) async fn offer_to_clerk(&mut self, tid: Pid, sequence: u64, packet: Packet) -> Option<Packet> {
-        let habits =
-            self.threads.get(&tid).and_then(|thread| thread.desk.as_ref()).map_or(&[][..], |desk| &desk.habits);
-        let is_ready = |habit: &Habit| {
-            habit.descriptor == packet.args()[0] as i32
-                && habit.outlet.as_ref().is_some_and(|it| it.takes(tid, &packet))
+    /// For a task that is about to wait for its bell.
+    pub(super) fn open_chute(&mut self) {
+        let takes_calls = !self.is_held() && !self.placing.shuffles_at_calls();
+        let Some(body) = self.custody.live().filter(|body| takes_calls && self.custody.admits(body.epoch)) else {
+            return;
         };
-        let found = habits.iter().position(is_ready).and_then(|at| Some((at, habits[at].outlet.as_ref()?)));
-        let Some((at, outlet)) = found else { return Some(packet) };
-        let result = match outlet.write(&self.job, packet).await {
-            (_, Some(result)) => result,
-            (packet, None) => {
-                self.desk(tid).into_iter().for_each(|desk| desk.habits[at].outlet = None);
-                return Some(packet);
+        let writers = self.threads.iter_mut().filter(|(_, thread)| !thread.parked).filter_map(|(&tid, thread)| {
+            let desk = thread.desk.as_mut().filter(|desk| desk.habits.iter().any(|habit| habit.outlet.is_some()))?;
+            (desk.in_hand.is_none() && desk.waiting.is_none() && desk.remainder.is_none()).then_some(())?;
+            let (turnstile, habits) = (desk.turnstile, std::mem::take(&mut desk.habits));
+            Some(Writer { tid, turnstile, habits, is_writing: false, unanswered: None, writes: 0, written_bytes: 0 })
+        });
+        let writers: Vec<_> = writers.collect();
+        if !writers.is_empty() {
+            let (host, epoch, changes) = (body.host.clone(), body.epoch, self.job.watches.changes());
+            self.record.chute.replace(Some(Chute { host, epoch, changes, writers, is_shut: false }));
+        }
+    }
+
+    pub(super) async fn shut_chute(&mut self) {
+        let is_busy = |chute: &mut Chute| {
+            chute.is_shut = true;
+            chute.writers.iter().any(|writer| writer.is_writing)
+        };
+        while self.record.chute.borrow_mut().as_mut().is_some_and(is_busy) {
+            self.record.bell.notified().await;
+        }
+        for writer in self.record.chute.take().into_iter().flat_map(|chute| chute.writers) {
+            self.record.facts.borrow_mut().used_away += writer.usage();
+            let Ok(thread) = self.thread(writer.tid) else { continue };
+            thread.used_away += writer.usage();
+            if let Some(desk) = &mut thread.desk {
+                (desk.turnstile, desk.habits) = (writer.turnstile, writer.habits);
             }
-        };
-        let unseen = Usage { writes: 1, written_bytes: result.max(0) as u64, ..Usage::default() };
-        self.threads.entry(tid).and_modify(|thread| thread.used_away += unseen);
-        self.record.facts.borrow_mut().used_away += unseen;
-        self.count_call();
-        // The clerks have caught up with the watches, once for the whole batch.
-        self.recall_if_copies_are_stale();
-        let outcome = Outcome::Done { result, outputs: Default::default() };
-        self.order(Order::Reply { tid, sequence, outcome, signals: Vec::new() });
-        None
+            if let Some((sequence, result)) = writer.unanswered {
+                self.reply(writer.tid, sequence, Outcome::Done { result, outputs: Default::default() }, Vec::new());
+            }
+        }
     }
 
     /// The deputy thread has made this call.
@@ -89,12 +91,14 @@ impl Process {
         let is_changing = in_hand.any(|call| Upset::by(&call.packet).covers(descriptor));
         let (false, Ok(desk)) = (is_changing, self.desk(tid)) else { return };
         let known = desk.habits.iter().position(|habit| habit.descriptor == descriptor);
-        let mut habit = known.map_or(Habit { descriptor, deputy_writes: 0, outlet: None }, |at| desk.habits.remove(at));
+        let mut habit = known
+            .map_or(Habit { descriptor, deputy_writes: 0, clerk: None, outlet: None }, |at| desk.habits.remove(at));
         habit.deputy_writes = habit.deputy_writes.saturating_add(1);
         // A pipe that was full may have room by now, but what never works should cost next to nothing.
         if habit.outlet.is_none() && habit.deputy_writes >= DEPUTY_WRITES && habit.deputy_writes.is_power_of_two() {
             let outlet = Outlet::open(&job, tid, descriptor);
-            habit.outlet = outlet.inspect_err(|error| tracing::trace!(%tid, descriptor, "no outlet: {error:#}")).ok();
+            (habit.outlet, habit.clerk) =
+                outlet.inspect_err(|error| tracing::trace!(%tid, descriptor, "no outlet: {error:#}")).ok().unzip();
         }
         desk.habits.truncate(MOST_HABITS - 1);
         desk.habits.insert(0, habit);
