@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +19,9 @@ const FRAGMENT_BYTES: usize = 32 << 10;
 const BATCH_LIMIT_BYTES: usize = 257 << 20;
 const URGENT: u32 = 1 << 31;
 const LAST: u32 = 1 << 30;
+/// A batch waits for expected messages until it has this many, or for this long.
+const WORTHWHILE_BATCH: usize = 32;
+const LINGER: Duration = Duration::from_millis(1);
 
 /// Its length is bounded by its users: each thread has one call at a time, and each fetch a window.
 pub struct Outbox<T>(Rc<Lanes<T>>);
@@ -32,12 +36,15 @@ struct Lanes<T> {
     /// How many have been queued.
     queued: Cell<u64>,
     progressed: Notify,
+    /// How many are likely to be queued soon, and how many of their senders can be at work at once.
+    expected: Cell<usize>,
+    cores: Cell<usize>,
 }
 
 impl<T> Default for Outbox<T> {
     fn default() -> Self {
-        let (ordinary, urgent, filled, written, queued, progressed) = Default::default();
-        Self(Rc::new(Lanes { ordinary, urgent, filled, written, queued, progressed }))
+        let (ordinary, urgent, filled, written, queued, progressed, expected, cores) = Default::default();
+        Self(Rc::new(Lanes { ordinary, urgent, filled, written, queued, progressed, expected, cores }))
     }
 }
 
@@ -53,7 +60,33 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
             self.0.ordinary.borrow_mut().push_back(message);
             self.0.queued.update(|count| count + 1);
         });
-        self.0.filled.notify_one();
+        self.0.expected.update(|count| count.saturating_sub(1));
+        if self.len() == 1 || !self.should_linger() {
+            self.0.filled.notify_one();
+        }
+    }
+
+    /// A sender has been answered, and is likely to send again as soon as it has had one of the `cores`. While such
+    /// senders queue for a core, a message loses nothing by waiting for theirs, and sending it alone would delay them all.
+    pub fn expect_message(&self, cores: usize) {
+        self.0.expected.update(|count| count + 1);
+        self.0.cores.set(cores);
+    }
+
+    fn should_linger(&self) -> bool {
+        let expected = self.0.expected.get();
+        expected > self.0.cores.get() && self.len() < expected.min(WORTHWHILE_BATCH) && self.0.urgent.borrow().is_none()
+    }
+
+    async fn linger(&self) {
+        let company = async {
+            while self.should_linger() {
+                self.0.filled.notified().await;
+            }
+        };
+        if tokio::time::timeout(LINGER, company).await.is_err() {
+            self.0.expected.set(0);
+        }
     }
 
     /// Overtakes everything else, and replaces an urgent message that has not left yet.
@@ -86,8 +119,11 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
             }
             self.0.written.set(self.0.queued.get() - self.len() as u64);
             self.0.progressed.notify_waiters();
-            if self.is_empty() {
+            while self.is_empty() && self.0.urgent.borrow().is_none() {
                 self.0.filled.notified().await;
+            }
+            if self.should_linger() {
+                self.linger().await;
             }
         }
     }
