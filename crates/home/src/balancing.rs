@@ -12,11 +12,15 @@ use roam_protocol::listing::EventKind;
 use roam_protocol::local::{Advice, FromKeeper, Grant, KeeperSpec};
 use roam_protocol::placement::{Claim, Order, Policy, Reason};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::job::Job;
 use crate::obstacles;
 use crate::record::{Mail, MoveOrder, Record};
+
+/// The policy looks at every process whenever it decides. With more than a few, it lets news gather in between.
+const FEW_PROCESSES: u32 = 600;
+const PAUSE_PER_PROCESS: Duration = Duration::from_micros(1);
 
 pub struct Balancer {
     /// A job that says where its processes should be has none.
@@ -70,6 +74,10 @@ pub async fn balance(job: Rc<Job>) {
         }
         for order in balancer.consult(Policy::poll).unwrap_or_default() {
             carry_out(&job, order);
+        }
+        let count = job.processes.borrow().len() as u32;
+        if count > FEW_PROCESSES {
+            sleep(PAUSE_PER_PROCESS * count).await;
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Collects the stops and deaths of all tracees, and hands each to its `Tracee`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
+use std::time::Duration;
 
 use tokio::io::unix::AsyncFd;
+use tokio::time::{Instant, sleep_until};
 
 use crate::clock;
 use crate::tracee::{Bell, Status, Tracee};
@@ -21,9 +23,15 @@ pub const OPTIONS: i32 = libc::PTRACE_O_EXITKILL
 
 /// Statuses collected in one go, before the tasks that wait for them get their turn.
 const BATCH: usize = 64;
+/// A *sweep*, which asks the kernel for anybody's status, walks all tracees. With more than a few, it pauses for about
+/// ten times as long as that takes, and meanwhile only those that are likely to have one are asked.
+const FEW_TRACEES: usize = 128;
+const SWEEP_PAUSE_PER_TRACEE: Duration = Duration::from_micros(1);
 
 pub struct Tracer {
     tracees: RefCell<HashMap<i32, Tracee>>,
+    /// Those that stopped or were born last.
+    lively: Cell<[i32; 8]>,
     sigchld: AsyncFd<OwnedFd>,
 }
 
@@ -39,7 +47,7 @@ impl Tracer {
             let flags = libc::SFD_CLOEXEC | libc::SFD_NONBLOCK;
             OwnedFd::from_raw_fd(crate::check(libc::signalfd(-1, &set, flags).into())? as i32)
         };
-        Ok(Self { tracees: RefCell::default(), sigchld: crate::watch(signals)? })
+        Ok(Self { tracees: RefCell::default(), lively: Cell::default(), sigchld: crate::watch(signals)? })
     }
 
     pub fn seize(&self, tid: i32, bell: &Bell) -> io::Result<Tracee> {
@@ -51,6 +59,7 @@ impl Tracer {
     pub fn claim(&self, tid: i32, bell: &Bell) -> Tracee {
         let tracee = self.tracee(tid);
         tracee.report_to(bell);
+        self.note_lively(tid);
         if tracee.live_tid().is_err() {
             self.forget(tid);
         }
@@ -72,20 +81,51 @@ impl Tracer {
     }
 
     pub async fn run(&self) -> io::Result<()> {
+        let (mut next_sweep, mut is_sweep_owed) = (Instant::now(), false);
         loop {
-            let mut ready = self.sigchld.readable().await?;
-            ready.clear_ready();
-            // SIGCHLD does not queue, so one read empties the descriptor.
-            let _ = rustix::io::read(self.sigchld.get_ref(), &mut [0u8; 128]);
-            while (0..BATCH).all(|_| self.collect_one()) {
-                tokio::task::yield_now().await;
+            let sender = tokio::select! {
+                biased;
+                sender = self.next_sigchld() => Some(sender?),
+                () = async { sleep_until(next_sweep).await }, if is_sweep_owed => None,
+            };
+            let count = self.tracees.borrow().len();
+            is_sweep_owed = count > FEW_TRACEES && sender.is_some() && Instant::now() < next_sweep;
+            if is_sweep_owed {
+                for tid in sender.into_iter().chain(self.lively.get()).filter(|tid| *tid > 0) {
+                    self.collect_one(Some(tid));
+                }
+            } else {
+                while (0..BATCH).all(|_| self.collect_one(None)) {
+                    tokio::task::yield_now().await;
+                }
+                next_sweep = Instant::now() + SWEEP_PAUSE_PER_TRACEE * count as u32;
             }
         }
     }
 
-    fn collect_one(&self) -> bool {
+    /// SIGCHLD does not queue, so one read empties the descriptor, and names only the first that has news.
+    async fn next_sigchld(&self) -> io::Result<i32> {
+        const SENDER: usize = std::mem::offset_of!(libc::signalfd_siginfo, ssi_pid);
+        self.sigchld.readable().await?.clear_ready();
+        let mut info = [0u8; size_of::<libc::signalfd_siginfo>()];
+        let _ = rustix::io::read(self.sigchld.get_ref(), &mut info);
+        Ok(i32::from_ne_bytes(std::array::from_fn(|byte| info[SENDER + byte])))
+    }
+
+    fn note_lively(&self, tid: i32) {
+        let mut lively = self.lively.get();
+        let at = lively.iter().position(|known| *known == tid).unwrap_or(lively.len() - 1);
+        lively[..=at].rotate_right(1);
+        lively[0] = tid;
+        self.lively.set(lively);
+    }
+
+    fn collect_one(&self, of: Option<i32>) -> bool {
         // Look before reaping: a process's CPU clock goes when its zombie does.
-        let Some((tid, dead)) = peek() else { return false };
+        let Some((tid, dead)) = peek(of) else { return false };
+        if !dead {
+            self.note_lively(tid);
+        }
         let cpu_ns = if dead { clock::process_cpu_ns(tid, clock::Cpu::Total).unwrap_or(0) } else { 0 };
         let mut raw = 0;
         // SAFETY: `raw` is valid for the one word that is written.
@@ -109,12 +149,13 @@ impl Tracer {
 }
 
 /// A thread that has something to report, and whether that is its death.
-fn peek() -> Option<(i32, bool)> {
+fn peek(of: Option<i32>) -> Option<(i32, bool)> {
+    let (which, id) = of.map_or((libc::P_ALL, 0), |tid| (libc::P_PID, tid as u32));
     let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
     // SAFETY: `info` is valid for the call, and zeroed so that its PID reads 0 when nothing was reported.
     let (tid, code) = unsafe {
         let mut info: libc::siginfo_t = std::mem::zeroed();
-        libc::waitid(libc::P_ALL, 0, &mut info, flags);
+        libc::waitid(which, id, &mut info, flags);
         (info.si_pid(), info.si_code)
     };
     (tid != 0).then_some((tid, code != libc::CLD_TRAPPED))
@@ -175,7 +216,7 @@ mod tests {
         let leader = Tracer::new().unwrap().seize(python.id() as i32, &Bell::default()).unwrap();
 
         python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
-        let stopped = tokio::time::timeout(std::time::Duration::from_secs(120), leader.stop()).await;
+        let stopped = tokio::time::timeout(Duration::from_secs(120), leader.stop()).await;
         python.kill().unwrap();
         python.wait().unwrap();
         assert_eq!(stopped.expect("an end to the wait").unwrap_err().raw_os_error(), Some(libc::ESRCH));
