@@ -50,6 +50,8 @@ enum Part {
     Appends,
     /// Two such jobs on one home
     Fairness,
+    /// Such a job left to spread by itself
+    Budget,
     /// The memory of 2,000 held newborns
     Held,
     /// Jobs that cannot gain: 10,000 runs of `true`, and plain I/O
@@ -118,6 +120,7 @@ fn main() -> Result<()> {
             Part::Call => costs::call(),
             Part::Appends => swamped::appends(&size)?,
             Part::Fairness => swamped::fairness(&size)?,
+            Part::Budget => swamped::budget(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::NoGain => no_gain::measure(&size)?,
             Part::Move => moves::measure(&size.link),

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use roam_tests::{Job, Lab, Launch, Node, PATIENCE, wait_for};
+use roam_tests::{Job, Lab, LabBuilder, Launch, Node, PATIENCE, wait_for};
 
 use crate::timed::check_interrupt;
 use crate::{Size, machine};
@@ -54,7 +54,7 @@ pub fn appends(size: &Size) -> Result<()> {
         size.link
     );
     for _ in 0..size.runs {
-        let lab = lab(hosts, size);
+        let lab = lab(Lab::builder(1 + hosts), size);
         let (home, bare) = (lab.node(0), bare_rate(&lab)?);
         let usual_us = start_us(home)?;
         println!("  a connection and a process for each: {bare:.0} a second; `ls /` takes {usual_us:.0} us");
@@ -88,7 +88,7 @@ pub fn appends(size: &Size) -> Result<()> {
 pub fn fairness(size: &Size) -> Result<()> {
     let (hosts, processes) = (size.nodes.unwrap_or_else(default_hosts), size.processes.unwrap_or(1000));
     println!("fairness: two jobs on {hosts} hosts, home with {HOME_CORES} cores; lab, {} links", size.link);
-    let lab = lab(hosts, size);
+    let lab = lab(Lab::builder(1 + hosts), size);
     let (home, usual_us) = (lab.node(0), start_us(lab.node(0))?);
     let jobs = [Appenders::start(home, processes, hosts)?, Appenders::start(home, processes / 4, hosts)?];
     for what in ["own", "fcntl"] {
@@ -106,6 +106,33 @@ pub fn fairness(size: &Size) -> Result<()> {
         }
     }
     jobs.into_iter().for_each(Appenders::finish);
+    Ok(())
+}
+
+/// A job that roam is free to spread calls as fast as it can. It has to stop spreading, and to say why.
+pub fn budget(size: &Size) -> Result<()> {
+    const SECONDS: u64 = 20;
+    let (hosts, processes) = (size.nodes.unwrap_or_else(default_hosts), size.processes.unwrap_or(1000));
+    println!(
+        "budget: {processes} processes that call for {SECONDS} s, {hosts} hosts, home with {HOME_CORES} cores; lab"
+    );
+    let lab = lab(Lab::builder(1 + hosts).automatic(), size);
+    let (home, usual_us) = (lab.node(0), start_us(lab.node(0))?);
+    let appenders = Appenders { job: home.run("", &format!("appenders {processes}")), count: processes };
+    appenders.job.next_line();
+    appenders.job.send(format!("{processes} {} fcntl\n", 1000 * SECONDS));
+    appenders.job.line_starting("begun");
+    let (mut away, mut slowed) = (Vec::new(), 0.0);
+    for _ in 0..SECONDS * 1000 / ROUND_MS - 2 {
+        slowed = start_us(home)? / usual_us;
+        away.push(home.ps().iter().filter(|row| row["node"] != "n0").count());
+    }
+    let held = home.ps().into_iter().rfind(|row| row["state"] == "held").context("every process left home")?;
+    let why = home.exec(&["roam", "why", &held["pid"].to_string()]).ok();
+    println!("  away: {away:?}; {:.0} calls a second; at the end, ls {slowed:.2} times as long", appenders.rate()?);
+    println!("  {why}");
+    appenders.finish();
+    ensure!(why.contains("saturated"), "the exemption was not named");
     Ok(())
 }
 
@@ -130,8 +157,8 @@ fn default_hosts() -> usize {
     (machine::cores() * 3 / 4).clamp(2, 24)
 }
 
-fn lab(hosts: usize, size: &Size) -> Lab {
-    let lab = machine::with_link(Lab::builder(1 + hosts).node_cpus(0, HOME_CORES), &size.link).up();
+fn lab(nodes: LabBuilder, size: &Size) -> Lab {
+    let lab = machine::with_link(nodes.node_cpus(0, HOME_CORES), &size.link).up();
     machine::install_workloads(lab.node(0));
     lab
 }

@@ -3,10 +3,12 @@
 //! The policy is the truth about who is held. A process is only told that there is news, and then looks it up.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use roam_faults::Bug;
+use roam_os::procfs;
 use roam_protocol::Pid;
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::{Advice, FromKeeper, Grant, KeeperSpec};
@@ -21,6 +23,7 @@ use crate::record::{Mail, MoveOrder, Record};
 /// The policy looks at every process whenever it decides. With more than a few, it lets news gather in between.
 const FEW_PROCESSES: u32 = 600;
 const PAUSE_PER_PROCESS: Duration = Duration::from_micros(1);
+const EFFORT_WINDOW: Duration = Duration::from_millis(400);
 
 pub struct Balancer {
     /// A job that says where its processes should be has none.
@@ -79,6 +82,20 @@ pub async fn balance(job: Rc<Job>) {
         if count > FEW_PROCESSES {
             sleep(PAUSE_PER_PROCESS * count).await;
         }
+    }
+}
+
+/// Tells the policy how busy the keeper is. Time spent waiting for a core counts, since home may be busy with other jobs.
+pub async fn watch_effort(job: Rc<Job>) {
+    let (mut before, mut then) = (HashMap::new(), Instant::now());
+    while job.balancer.policy.is_some() {
+        sleep(EFFORT_WINDOW).await;
+        let (runnable, interval) = (procfs::own_threads_runnable_ns(), then.elapsed());
+        let most_ns = runnable.iter().filter_map(|(tid, ns)| ns.checked_sub(*before.get(tid)?)).max().unwrap_or(0);
+        job.balancer.consult(|policy, now| {
+            policy.keeper_was_busy(now, Duration::from_nanos(most_ns).div_duration_f32(interval))
+        });
+        (before, then) = (runnable, Instant::now());
     }
 }
 

@@ -63,6 +63,7 @@ pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
 async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> {
     tokio::task::spawn_local(questions::answer(job.clone(), daemon));
     tokio::task::spawn_local(balancing::balance(job.clone()));
+    tokio::task::spawn_local(balancing::watch_effort(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
     tokio::select! {
         outcome = job.tracer.run() => outcome.context("waiting for the job's processes")?,

@@ -180,9 +180,10 @@ impl Record {
     pub fn sample(&self, job: &Job) -> Sample {
         let (facts, time) = (self.facts.borrow(), Duration::from_nanos);
         let (io_calls, io_bytes) = self.io(&facts);
+        let forwarded_calls = self.calls.count();
         if let Some(Stay { report: Report { usage, resident_bytes, runnable }, .. }) = facts.stay {
             let (cpu, system) = (time(usage.cpu_ns), time(usage.system_ns));
-            return Sample { cpu, system, memory_bytes: resident_bytes, runnable, io_calls, io_bytes };
+            return Sample { cpu, system, memory_bytes: resident_bytes, runnable, io_calls, io_bytes, forwarded_calls };
         }
         let (away, stat) = (facts.away(), Stat::of_process(self.pid.0).ok());
         Sample {
@@ -193,6 +194,7 @@ impl Record {
                 && !job.tracer.is_job_stopped(self.pid.0),
             io_calls,
             io_bytes,
+            forwarded_calls,
         }
     }
 

@@ -29,6 +29,10 @@ pub struct CallTally {
 }
 
 impl CallTally {
+    pub fn count(&self) -> u64 {
+        self.count.get()
+    }
+
     pub fn add(&self, nr: u64) {
         self.count.update(|count| count + 1);
         self.leader.update(|(leader, lead)| match lead {

@@ -1,5 +1,6 @@
 //! What /proc says about a thread.
 
+use std::collections::HashMap;
 use std::fs;
 use std::io;
 
@@ -90,6 +91,16 @@ impl Fields {
 pub fn thread_cpu_ns(tid: i32) -> io::Result<u64> {
     let text = read(format!("/proc/{tid}/schedstat"))?;
     text.split(' ').next().and_then(|ns| ns.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+/// For each thread of this process, how long it has run or waited for a core.
+pub fn own_threads_runnable_ns() -> HashMap<i32, u64> {
+    let of_thread = |entry: fs::DirEntry| {
+        let tid = entry.file_name().to_str()?.parse().ok()?;
+        let text = read(format!("/proc/{tid}/schedstat")).ok()?;
+        Some((tid, text.split(' ').take(2).filter_map(|ns| ns.parse::<u64>().ok()).sum()))
+    };
+    fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(of_thread).collect()
 }
 
 /// `u64::MAX` stands for no limit.

@@ -49,6 +49,7 @@ impl Policy {
         let can_come = |process: &Process| {
             process.place != host
                 && may_move(now, process)
+                && (!process.kept || matches!(offer.claim, Claim::Crowd { .. }))
                 && links.has_room_for(process)
                 && fits(process.expected_bytes(&self.kinds))
         };
@@ -118,7 +119,7 @@ impl Policy {
         let next = &self.processes[&queue[index].birth];
         let (kind, cost_bytes) = (next.kind, next.expected_bytes(&self.kinds));
         let busy = || self.processes.values().filter(|process| process.is_busy() && process.worker);
-        let (busy, polling) = (busy().count(), busy().filter(|process| process.polling).count());
+        let (busy, polling) = (busy().count(), busy().filter(|process| process.polling && !process.kept).count());
         if busy == 0 && self.stall.length(now) > MODEST_AFTER {
             let started = self.processes.values().filter(|process| process.kind == kind && process.is_running());
             let mut sizes: Vec<u64> = started.map(|process| process.last.memory_bytes).collect();
@@ -175,7 +176,8 @@ impl Policy {
         let (cores, offers_seen, home_cpu) = (self.cores_in_use(), self.offers_seen, self.home_cpu);
         let mut need = Need { cores, offers_seen, crowd, home_load, home_cpu, ..Need::default() };
         let mut held_on = BTreeMap::new();
-        for process in queue.iter().map(|waiting| &self.processes[&waiting.birth]).filter(|process| !process.pinned) {
+        let may_leave = |process: &&Process| !process.pinned && !process.kept;
+        for process in queue.iter().map(|waiting| &self.processes[&waiting.birth]).filter(may_leave) {
             let bytes = process.expected_bytes(&self.kinds);
             if need.waiting == 0 {
                 (need.memory_bytes, need.least_memory_bytes) = (bytes, bytes);

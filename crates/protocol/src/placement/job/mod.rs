@@ -1,6 +1,7 @@
 //! A keeper's part in placement: which of its job's processes run at home, are held, or leave. This file takes in what
 //! happens; `holding` decides who must wait, and `dealing` who gets the room that there is.
 
+mod budget;
 mod closing;
 mod dealing;
 mod holding;
@@ -15,6 +16,7 @@ mod turns;
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use budget::Budget;
 use closing::Lengths;
 use kinds::{KindId, Kinds};
 pub use process::Sample;
@@ -74,6 +76,7 @@ pub struct Policy {
     lingering: Vec<(Pid, Duration, Grant)>,
     stall: Stall,
     lengths: Lengths,
+    budget: Budget,
     /// The process that last got a trial because its parent might be waiting for it, and when the next may.
     awaited: Option<Pid>,
     next_awaited_trial: Duration,
@@ -101,6 +104,7 @@ impl Policy {
             lingering: Vec::new(),
             stall: Stall::default(),
             lengths: Lengths::default(),
+            budget: Budget::default(),
             awaited: None,
             next_awaited_trial: now,
             home_cpu: Duration::ZERO,
@@ -160,6 +164,7 @@ impl Policy {
             Arrival::Chosen => process.stays_until = now + CHOSEN_STAY,
             Arrival::Recalled => process.recalled(now),
         }
+        process.chatter.moved();
         (process.place, process.arrived) = (place, now);
     }
 
@@ -255,6 +260,7 @@ impl Policy {
         let returned = self.lingering.extract_if(.., |(_, due, _)| now >= *due);
         self.orders.extend(returned.map(|(.., grant)| Order::Return(grant)));
         if self.automatic {
+            self.keep_callers(now);
             self.start_trials(now);
             self.relieve_home(now);
             self.obey_hosts(now);

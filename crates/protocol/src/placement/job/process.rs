@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Reason;
+use super::budget::Chatter;
 use super::kinds::{KindId, Kinds};
 use crate::Pid;
 use crate::local::{Destination, Grant};
@@ -25,7 +26,7 @@ const POLLING_FRACTION: f32 = 0.1;
 /// The CPU time over which its habits are judged.
 const HABIT_WINDOW: Duration = Duration::from_millis(25);
 /// Roughly what a forwarded call takes, and how fast a link is.
-const CALL_SECONDS: f32 = 100e-6;
+pub(super) const CALL_SECONDS: f32 = 100e-6;
 pub(super) const LINK_BYTES_PER_SECOND: f32 = 100e6;
 /// A process that would wait this many times as long as it computes does better on a crowded home than away.
 const IO_BOUND: f32 = 2.0;
@@ -41,6 +42,8 @@ pub struct Sample {
     /// Its reads and writes since its birth, and their bytes.
     pub io_calls: u64,
     pub io_bytes: u64,
+    /// Calls of any kind that home has made for its bodies.
+    pub forwarded_calls: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -72,6 +75,9 @@ pub(super) struct Process {
     pub spared: bool,
     /// Something keeps it at home, at least for as long as it `stays_until`.
     pub pinned: bool,
+    /// It stays at home for now, because home is saturated and it would be a caller.
+    pub kept: bool,
+    pub chatter: Chatter,
     pub stopped: bool,
     pub arrived: Duration,
     pub stays_until: Duration,
@@ -110,6 +116,8 @@ impl Process {
             master: false,
             spared: false,
             pinned: false,
+            kept: false,
+            chatter: Chatter::default(),
             stopped: false,
             arrived: now,
             stays_until: now,

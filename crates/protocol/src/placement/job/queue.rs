@@ -108,13 +108,17 @@ impl Policy {
         loads
     }
 
-    /// A process that mostly waits for its reads and writes to get home and back.
+    /// The chattiest of the processes that mostly wait for their calls to get home and back.
     pub(super) fn homesick(&self, now: Duration) -> Option<Waiting> {
+        let worth_a_swap = self.chatter_worth_a_swap(now).unwrap_or(f32::INFINITY);
         let is_homesick = |process: &Process| {
-            let lasting = process.io_bound.is_some_and(|since| now >= since.max(process.arrived) + IO_PATIENCE);
+            let since = process.io_bound.or((process.chatter.value() > worth_a_swap).then_some(process.arrived));
+            let lasting = since.is_some_and(|since| now >= since.max(process.arrived) + IO_PATIENCE);
             self.automatic && lasting && process.is_running() && !process.is_home() && now >= process.stays_until
         };
-        let birth = self.processes.iter().find_map(|(birth, process)| is_homesick(process).then_some(*birth))?;
+        let homesick = self.processes.iter().filter(|(_, process)| is_homesick(process));
+        let (&birth, _) =
+            homesick.max_by(|(_, one), (_, other)| one.chatter.value().total_cmp(&other.chatter.value()))?;
         Some(Waiting { birth, reason: Reason::Calls })
     }
 
@@ -131,6 +135,8 @@ impl Policy {
             return None;
         } else if process.pinned {
             "it must be at home, which has no room yet"
+        } else if process.kept {
+            "its home is saturated by the job's calls, so that it would make no progress elsewhere"
         } else if queued.is_none() || now < process.stays_until {
             "a move is not yet worth its cost"
         } else if !self.links().has_room_for(process) {
@@ -179,7 +185,7 @@ impl Policy {
         };
         let mut cramped: Vec<_> = self.processes.iter().filter(is_cramped).collect();
         cramped.sort_by_key(|(_, process)| {
-            (now < process.stays_until, process.surplus_since.is_none(), process.last.memory_bytes)
+            (process.kept, now < process.stays_until, process.surplus_since.is_none(), process.last.memory_bytes)
         });
 
         let mut chosen: BTreeMap<u64, Duration> = BTreeMap::new();

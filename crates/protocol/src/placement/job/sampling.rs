@@ -38,6 +38,7 @@ impl Policy {
             self.home_cpu += sample.cpu.saturating_sub(process.last.cpu);
             self.sleepers_woke |= sample.runnable && is_sleeper(process);
         }
+        self.budget.observe(process, &sample);
         let has_computed = sample.runnable && sample.cpu > process.last.cpu;
         process.observe(now, sample, &mut self.kinds);
         if has_computed {
