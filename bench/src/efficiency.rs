@@ -89,7 +89,8 @@ impl Cluster<'_> {
         let away = 100.0 * travel.cpu_seconds_away / travel.cpu_seconds;
         let (moves, calls) = (travel.moves, travel.calls_forwarded);
         let busy = 100.0 * travel.cpu_seconds / (turnaround * self.cores() as f64);
-        let spread = format!("{away:.0}% of CPU time away, cores {busy:.0}% busy with the job");
+        let sent = home.bytes_sent() >> 20;
+        let spread = format!("{away:.0}% of CPU time away, cores {busy:.1}% busy with the job, home sent {sent} MB");
         Ok((turnaround, format!("{moves} moves, {calls} calls forwarded, {spread}")))
     }
 }

@@ -1,38 +1,39 @@
-//! A process and its forks, and the snapshot of the memory that they have in common: see `roam_image::family`.
-//!
-//! The snapshot is a real process, since nothing else keeps frames from changing. It is made a stranger to the job: the
-//! child of none of its processes, in a session of its own, with no descriptor, no file and no command line.
+//! A process and its forks, and when to take a snapshot of the memory that they have in common: see `roam_image::family`.
 
 use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use roam_image::script::Script;
-use roam_image::{family, memory, process};
+use roam_image::family;
 use roam_net::pages::Memory;
-use roam_net::stock::{Place, Stock};
+use roam_os::huge::{self, Gatherer};
+use roam_os::maps;
 use roam_os::procfs::Stat;
-use roam_os::tracee::{Bell, Frozen, Tracee};
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::image::{Image, Inheritance, Template};
-use roam_protocol::ranges::{self, Ranges};
+use roam_protocol::image::{Image, Inheritance};
+use roam_protocol::ranges;
 use tokio::sync::Mutex;
 
 use crate::job::Job;
+use crate::snapshot::Snapshot;
 
 /// Less than this is sent sooner than a snapshot is made.
 const WORTHWHILE_BYTES: u64 = 1 << 20;
 /// The snapshot is made anew when the family has this part of its size in common besides.
 const STALE_DIVISOR: u64 = 8;
 const LINGER: Duration = Duration::from_secs(30);
+/// A parent of this size is put into huge pages, for at most so long.
+const GATHERED_FROM_BYTES: u64 = 16 << 20;
+const GATHERING_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Family {
     forks: Cell<u32>,
+    /// The size of the parent that was last put into huge pages.
+    gathered_bytes: Cell<u64>,
     /// Locked while a snapshot is being made, so that siblings who leave together wait for the same.
     estate: Mutex<Estate>,
 }
@@ -61,17 +62,27 @@ impl Estate {
     }
 }
 
-pub struct Snapshot {
-    process: Frozen,
-    template: Template,
-    /// Hosts can fetch it for as long as this is held.
-    _stock: Arc<Stock>,
-}
-
 impl Family {
     pub fn fork(self: &Rc<Self>) -> Rc<Self> {
         self.forks.update(|forks| forks.saturating_add(1));
         self.clone()
+    }
+
+    /// To be called while `parent` is stopped in a fork. One that has two children who have not exec'd will have many, and
+    /// each would cost home 0.2 s for every GB that it has in small pages.
+    pub async fn gather(self: &Rc<Self>, job: &Job, parent: Pid) {
+        if Rc::strong_count(self) < 3 {
+            return;
+        }
+        let bytes = Stat::of_thread(parent.0).map_or(0, |stat| stat.resident_bytes());
+        // The two keep the small pages.
+        let has_room = || job.balancer.consult(|policy, _| policy.spare_home_bytes() > bytes) == Some(true);
+        if bytes >= GATHERED_FROM_BYTES.max(2 * self.gathered_bytes.get()) && has_room() {
+            self.gathered_bytes.set(bytes);
+            if let Ok(gatherer) = Gatherer::of(parent.0) {
+                let _ = tokio::task::spawn_blocking(move || gather(parent, &gatherer)).await;
+            }
+        }
     }
 
     /// Takes out of `pages` what a host can get from a snapshot, and returns that snapshot, to be kept
@@ -89,10 +100,10 @@ impl Family {
             return Ok(None);
         }
         let mut estate = self.estate.lock().await;
-        let inherit = |snapshot: &Rc<Snapshot>| {
-            family::inheritance(leader, &candidates, &snapshot.process.0, &snapshot.template).ok()
+        let mut inheritance = match &estate.latest {
+            Some(snapshot) => snapshot.inheritance(job, leader, image, &candidates).await.ok(),
+            None => None,
         };
-        let mut inheritance = estate.latest.as_ref().and_then(inherit);
         let inherited = inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
         let besides = family::shared_pages(leader, &ranges::subtract(&candidates, inherited))?;
         if ranges::bytes(&besides) >= WORTHWHILE_BYTES.max(ranges::bytes(inherited) / STALE_DIVISOR)
@@ -102,7 +113,7 @@ impl Family {
             let common = family::shared_pages(leader, &candidates)?;
             let snapshot = estate.latest.insert(Rc::new(Snapshot::take(job, leader, image, common).await?));
             tokio::task::spawn_local(retire(Rc::downgrade(self), Rc::downgrade(snapshot)));
-            inheritance = inherit(snapshot);
+            inheritance = snapshot.inheritance(job, leader, image, &candidates).await.ok();
         }
         // For less, its host would fetch and keep more than it is spared.
         let is_worthwhile =
@@ -127,57 +138,14 @@ async fn retire(family: Weak<Family>, snapshot: Weak<Snapshot>) {
     }
 }
 
-impl Snapshot {
-    async fn take(job: &Job, leader: &Tracee, image: &Image, common: Ranges) -> anyhow::Result<Self> {
-        let process = fork_orphan(job, leader).await?;
-        let (tracee, pid) = (&process.0, Pid(process.0.tid()));
-        let ranges = family::same_pages(leader, tracee, &common)?;
-        let memory = File::open(format!("/proc/{pid}/mem"))?;
-        estrange(tracee, image, &ranges).await?;
-        let place = Place::pages(memory, &ranges);
-        let stock = Arc::new(tokio::task::spawn_blocking(|| Stock::of(place)).await??);
-        job.files.serve(&stock);
-        Ok(Self { process, template: Template { pid, contents: stock.id, ranges }, _stock: stock })
+fn gather(pid: Pid, gatherer: &Gatherer) -> io::Result<()> {
+    let (pagemap, started) = (File::open(format!("/proc/{pid}/pagemap"))?, Instant::now());
+    for region in maps::list(pid.0)?.into_iter().filter(|region| region.inode == 0 && !region.shared) {
+        let blocks = huge::blocks(&maps::own_pages(&pagemap, region.range)?);
+        blocks
+            .into_iter()
+            .take_while(|_| started.elapsed() < GATHERING_PATIENCE)
+            .for_each(|block| _ = gatherer.gather(block));
     }
-}
-
-/// Forks through a go-between that dies at once. Neither sends the program a SIGCHLD, or is seen by its `wait`.
-async fn fork_orphan(job: &Job, leader: &Tracee) -> anyhow::Result<Frozen> {
-    let fork = async |parent: &Tracee, flags: i32| {
-        let mut script = Script::default();
-        script.call(libc::SYS_clone, &[flags as u64]);
-        let child = Frozen(job.tracer.claim(script.run(parent).await?.born.context("no child")?, &Bell::default()));
-        child.0.stop().await?;
-        child.0.set_options(roam_os::tracer::OPTIONS)?;
-        anyhow::Ok(child)
-    };
-    let go_between = fork(leader, libc::CLONE_VM | libc::CLONE_FILES | libc::CLONE_FS).await?;
-    let (orphan, tracee) = (fork(&go_between.0, 0).await, go_between.0.clone());
-    drop(go_between);
-    while tracee.stop().await.is_ok() {}
-    Script::one(leader, libc::SYS_wait4, &[tracee.tid() as u64, 0, libc::__WCLONE as u32 as u64]).await?;
-    let orphan = orphan?;
-    if job.record(Pid(Stat::of_thread(orphan.0.tid())?.parent())).is_some() {
-        job.has_subreaper.set(true);
-    }
-    ensure!(!job.has_subreaper.get(), "a process of the job adopts orphans");
-    Ok(orphan)
-}
-
-async fn estrange(snapshot: &Tracee, image: &Image, ranges: &Ranges) -> io::Result<()> {
-    let mut script = Script::default();
-    let (name, root, program) = (script.text("roam-snapshot"), script.text("/"), script.text("/bin/true"));
-    script.call(libc::SYS_close_range, &[0, u32::MAX.into(), 0]);
-    script.call(libc::SYS_setsid, &[]);
-    script.call(libc::SYS_prctl, &[libc::PR_SET_NAME as u64, name]);
-    script.attempt(libc::SYS_chdir, &[root]);
-    let is_needed = |range: &std::ops::Range<u64>| !ranges::intersect(std::slice::from_ref(range), ranges).is_empty();
-    memory::unmap_all_but(&mut script, image.mappings.iter().map(|mapping| mapping.range.clone()).filter(is_needed));
-    // It outlives the family by a moment, in which the program's file would refuse to be overwritten. Naming another
-    // takes a capability, which a user namespace gives.
-    script.attempt(libc::SYS_open, &[program, libc::O_RDONLY as u64]);
-    script.attempt(libc::SYS_unshare, &[libc::CLONE_NEWUSER as u64]);
-    process::name_program(&mut script, &image.state, 0);
-    script.attempt(libc::SYS_close, &[0]);
-    script.run(snapshot).await.map(drop)
+    Ok(())
 }

@@ -26,6 +26,7 @@ mod progress;
 mod questions;
 mod record;
 mod sharing;
+mod snapshot;
 mod stamp;
 mod views;
 mod watches;

@@ -3,19 +3,20 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use roam_abi::cpu::PAGE;
 use roam_image::family;
 use roam_image::script::Script;
 use roam_net::stock::{Place, Stock};
+use roam_os::huge::{self, Gatherer};
 use roam_os::tracee::{Bell, Frozen, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::image::{self, FileId};
-use roam_protocol::ranges::{self, Ranges};
+use roam_protocol::ranges;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
@@ -79,8 +80,14 @@ impl Template {
         family::map_template(&mut script);
         script.run(&process.0).await?;
         let memory = File::options().read(true).write(true).open(format!("/proc/{}/mem", process.0.live_tid()?))?;
-        let stock = Arc::new(Stock::empty(description.contents, Place::pages(memory, &description.ranges))?);
+        let stock =
+            Arc::new(Stock::empty(description.contents, Place::pages(memory.try_clone()?, &description.ranges))?);
+        // Huge pages are made ahead of the bytes that will fill them. The kernel wants one small page in each first.
+        let (blocks, gatherer) = (huge::blocks(&description.ranges), Gatherer::of(process.0.live_tid()?)?);
+        blocks.iter().try_for_each(|block| memory.write_all_at(&[0], *block))?;
+        let gathered = tokio::task::spawn_blocking(move || blocks.iter().for_each(|block| _ = gatherer.gather(*block)));
         session.supply.fill(&stock).await?;
+        gathered.await?;
         session.supply.offer(&stock);
         Ok(Rc::new(Self {
             description: description.clone(),
@@ -97,10 +104,7 @@ impl Template {
 
     /// Whether bodies share half its pages, by a sample. If not, it mostly takes memory that nobody has reserved.
     fn is_shared(&self) -> bool {
-        const SAMPLES: u64 = 64;
-        let pages = self.description.ranges.iter().flat_map(|range| range.clone().step_by(PAGE as usize));
-        let stride = (self.stock.id.len / PAGE / SAMPLES).max(1) as usize;
-        let sample: Ranges = pages.step_by(stride).map(|page| page..page + PAGE).collect();
+        let sample = family::sample(&self.description.ranges, 64);
         family::shared_pages(self.tracee(), &sample)
             .is_ok_and(|shared| 2 * ranges::bytes(&shared) >= ranges::bytes(&sample))
     }

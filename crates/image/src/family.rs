@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use roam_abi::cpu::{PAGE, USER_END};
 use roam_net::pages::Memory;
@@ -23,6 +24,9 @@ use crate::script::Script;
 const LOWEST: u64 = 64 << 10;
 /// A template is these two mappings. A body carves its own out of them, so that each is in one piece, as `mremap` needs.
 const EXTENTS: [Range<u64>; 2] = [LOWEST..ZONE.start, ZONE.end..USER_END];
+/// How much memory is looked at in one go, by its frames and by its bytes.
+const FRAMES_BLOCK: u64 = 8192 * PAGE;
+const BYTES_BLOCK: u64 = 64 * PAGE;
 
 /// The pages among `pages` that could be inherited.
 pub fn candidates(image: &Image, pages: &Memory) -> Ranges {
@@ -34,16 +38,39 @@ pub fn candidates(image: &Image, pages: &Memory) -> Ranges {
 /// The pages of `ranges` that some other process maps too.
 pub fn shared_pages(thread: &Tracee, ranges: &Ranges) -> io::Result<Ranges> {
     let pagemap = pagemap(thread)?;
-    select(ranges, |block| Ok(maps::frames(&pagemap, block)?.iter().map(|frame| frame.is_shared()).collect()))
+    select(ranges, FRAMES_BLOCK, |block| {
+        Ok(maps::frames(&pagemap, block)?.iter().map(|frame| frame.is_shared()).collect())
+    })
 }
 
 /// The pages of `ranges` for which both processes, which must not be running, map the same frame.
 pub fn same_pages(one: &Tracee, other: &Tracee, ranges: &Ranges) -> io::Result<Ranges> {
     let (one, other) = (pagemap(one)?, pagemap(other)?);
-    select(ranges, |block| {
+    select(ranges, FRAMES_BLOCK, |block| {
         let (ones, others) = (maps::frames(&one, block)?, maps::frames(&other, block)?);
         Ok(ones.iter().zip(others).map(|(one, other)| one.is(other)).collect())
     })
+}
+
+/// The pages of `ranges` that hold the same bytes in the memory of two processes, which must not be running.
+pub fn equal_pages(one: &File, other: &File, ranges: &Ranges) -> io::Result<Ranges> {
+    let (mut ones, mut others) = (vec![0; BYTES_BLOCK as usize], vec![0; BYTES_BLOCK as usize]);
+    select(ranges, BYTES_BLOCK, |block| {
+        let len = (block.end - block.start) as usize;
+        one.read_exact_at(&mut ones[..len], block.start)?;
+        other.read_exact_at(&mut others[..len], block.start)?;
+        Ok(ones[..len]
+            .chunks(PAGE as usize)
+            .zip(others.chunks(PAGE as usize))
+            .map(|(one, other)| one == other)
+            .collect())
+    })
+}
+
+/// About `count` pages, spread evenly over `ranges`.
+pub fn sample(ranges: &Ranges, count: u64) -> Ranges {
+    let pages = ranges.iter().flat_map(|range| range.clone().step_by(PAGE as usize));
+    pages.step_by((ranges::bytes(ranges) / PAGE / count).max(1) as usize).map(|page| page..page + PAGE).collect()
 }
 
 /// What `thread`'s process has in common with the frozen process that holds `template`.
@@ -108,12 +135,15 @@ fn pagemap(thread: &Tracee) -> io::Result<File> {
 }
 
 /// `test` gives a verdict for each page of a block.
-fn select(ranges: &Ranges, test: impl Fn(&Range<u64>) -> io::Result<Vec<bool>>) -> io::Result<Ranges> {
-    const BLOCK: u64 = 8192 * PAGE;
+fn select(
+    ranges: &Ranges,
+    block: u64,
+    mut test: impl FnMut(&Range<u64>) -> io::Result<Vec<bool>>,
+) -> io::Result<Ranges> {
     let mut selected = Ranges::new();
     for range in ranges {
-        for start in range.clone().step_by(BLOCK as usize) {
-            let verdicts = test(&(start..range.end.min(start + BLOCK)))?;
+        for start in range.clone().step_by(block as usize) {
+            let verdicts = test(&(start..range.end.min(start + block)))?;
             let pages = (start..).step_by(PAGE as usize).zip(verdicts).filter(|(_, verdict)| *verdict);
             pages.for_each(|(page, _)| ranges::append(&mut selected, page..page + PAGE));
         }

@@ -4,6 +4,7 @@ pub mod cgroup;
 pub mod clock;
 pub mod cpu;
 pub mod credentials;
+pub mod huge;
 pub mod inherit;
 pub mod maps;
 pub mod memory;

@@ -69,7 +69,7 @@ pub async fn adopt_strays(job: Rc<Job>) {
 }
 
 impl Process {
-    pub(super) fn on_birth(&mut self, tid: Pid) -> anyhow::Result<()> {
+    pub(super) async fn on_birth(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
         let (child, registers) = (Pid(tracee.event_tid()?), tracee.registers()?);
         let flags = match registers.orig_rax as i64 {
@@ -81,6 +81,9 @@ impl Process {
         if let Some(mut process) = self.adopt(tid, child, flags)? {
             process.placing.born();
             process.spawn();
+            if self.pinned.is_none() {
+                self.family.gather(&self.job, self.pid).await;
+            }
         }
         self.proceed(tid, 0)
     }

@@ -42,13 +42,14 @@ use self::deputy::Deputy;
 use self::looking::Allowance;
 use self::moving::Recall;
 use crate::desk::Desk;
-use crate::family::{Family, Snapshot};
+use crate::family::Family;
 use crate::hosts::Tenancy;
 use crate::job::Job;
 use crate::owed::{Entry, Owed, Resumed};
 use crate::placing::Placing;
 use crate::record::{Mail, Record};
 use crate::sharing::Sharing;
+use crate::snapshot::Snapshot;
 use crate::views::Views;
 
 struct Process {

@@ -39,7 +39,7 @@ impl Process {
                 self.proceed(tid, 0)
             }
             Status::Syscall => self.on_call_exit(tid).await,
-            Status::Birth => self.on_birth(tid),
+            Status::Birth => self.on_birth(tid).await,
             Status::Exec => self.on_exec(tid).await,
             Status::Exiting => self.on_exiting(tid).await,
             Status::Ended { cpu_ns } => self.on_ended(tid, cpu_ns).await,

@@ -97,7 +97,7 @@ impl Policy {
     }
 
     /// The memory at home that is free, less the margin and what its workers there will yet take.
-    pub(super) fn spare_home_bytes(&self) -> u64 {
+    pub fn spare_home_bytes(&self) -> u64 {
         self.unclaimed_home_bytes().saturating_sub(self.home_margin_bytes())
     }
 
