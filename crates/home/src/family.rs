@@ -18,7 +18,7 @@ use roam_protocol::ranges;
 use tokio::sync::Mutex;
 
 use crate::job::Job;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Heir, Snapshot};
 
 /// Less than this is sent sooner than a snapshot is made.
 const WORTHWHILE_BYTES: u64 = 1 << 20;
@@ -29,8 +29,16 @@ const LINGER: Duration = Duration::from_secs(30);
 const GATHERED_FROM_BYTES: u64 = 16 << 20;
 const GATHERING_PATIENCE: Duration = Duration::from_secs(4);
 
+/// One process's part in its family.
 #[derive(Default)]
-pub struct Family {
+pub struct Member {
+    family: Rc<Family>,
+    /// How many forks there had been, with its own.
+    birth: u32,
+}
+
+#[derive(Default)]
+struct Family {
     forks: Cell<u32>,
     /// The size of the parent that was last put into huge pages.
     gathered_bytes: Cell<u64>,
@@ -62,23 +70,23 @@ impl Estate {
     }
 }
 
-impl Family {
-    pub fn fork(self: &Rc<Self>) -> Rc<Self> {
-        self.forks.update(|forks| forks.saturating_add(1));
-        self.clone()
+impl Member {
+    pub fn fork(&self) -> Self {
+        self.family.forks.update(|forks| forks.saturating_add(1));
+        Self { family: self.family.clone(), birth: self.family.forks.get() }
     }
 
     /// To be called while `parent` is stopped in a fork. One that has two children who have not exec'd will have many, and
     /// each would cost home 0.2 s for every GB that it has in small pages.
-    pub async fn gather(self: &Rc<Self>, job: &Job, parent: Pid) {
-        if Rc::strong_count(self) < 3 {
+    pub async fn gather(&self, job: &Job, parent: Pid) {
+        if Rc::strong_count(&self.family) < 3 {
             return;
         }
         let bytes = Stat::of_thread(parent.0).map_or(0, |stat| stat.resident_bytes());
         // The two keep the small pages.
         let has_room = || job.balancer.consult(|policy, _| policy.spare_home_bytes() > bytes) == Some(true);
-        if bytes >= GATHERED_FROM_BYTES.max(2 * self.gathered_bytes.get()) && has_room() {
-            self.gathered_bytes.set(bytes);
+        if bytes >= GATHERED_FROM_BYTES.max(2 * self.family.gathered_bytes.get()) && has_room() {
+            self.family.gathered_bytes.set(bytes);
             if let Ok(gatherer) = Gatherer::of(parent.0) {
                 let _ = tokio::task::spawn_blocking(move || gather(parent, &gatherer)).await;
             }
@@ -88,7 +96,7 @@ impl Family {
     /// Takes out of `pages` what a host can get from a snapshot, and returns that snapshot, to be kept
     /// until the move is over. `leader` is parked.
     pub async fn share(
-        self: &Rc<Self>,
+        &self,
         job: &Job,
         leader: &Tracee,
         image: &mut Image,
@@ -96,12 +104,13 @@ impl Family {
     ) -> anyhow::Result<Option<Rc<Snapshot>>> {
         let candidates = family::candidates(image, pages);
         // An only child would gain nothing, and its host would hold its memory twice.
-        if self.forks.get() < 2 || ranges::bytes(&candidates) < WORTHWHILE_BYTES {
+        if self.family.forks.get() < 2 || ranges::bytes(&candidates) < WORTHWHILE_BYTES {
             return Ok(None);
         }
-        let mut estate = self.estate.lock().await;
+        let mut estate = self.family.estate.lock().await;
+        let heir = Heir { job, leader, image, birth: self.birth };
         let mut inheritance = match &estate.latest {
-            Some(snapshot) => snapshot.inheritance(job, leader, image, &candidates).await.ok(),
+            Some(snapshot) => snapshot.inheritance(heir, &candidates).await.ok(),
             None => None,
         };
         let inherited = inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
@@ -111,9 +120,9 @@ impl Family {
             && estate.may_renew()
         {
             let common = family::shared_pages(leader, &candidates)?;
-            let snapshot = estate.latest.insert(Rc::new(Snapshot::take(job, leader, image, common).await?));
-            tokio::task::spawn_local(retire(Rc::downgrade(self), Rc::downgrade(snapshot)));
-            inheritance = snapshot.inheritance(job, leader, image, &candidates).await.ok();
+            let snapshot = estate.latest.insert(Rc::new(Snapshot::take(heir, common).await?));
+            tokio::task::spawn_local(retire(Rc::downgrade(&self.family), Rc::downgrade(snapshot)));
+            inheritance = snapshot.inheritance(heir, &candidates).await.ok();
         }
         // For less, its host would fetch and keep more than it is spared.
         let is_worthwhile =

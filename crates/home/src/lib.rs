@@ -47,7 +47,7 @@ const FAREWELL: Duration = Duration::from_secs(5);
 
 /// Keeps the job until its last process has ended.
 pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_start(hurry).build()?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let Line { sender, receiver } = keeper_line(&spec);
         let started = Job::new(spec, sender.clone()).and_then(|job| process::seize_root(&job).map(|()| job));
@@ -59,6 +59,11 @@ pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
         let _ = tokio::time::timeout(FAREWELL, sender.flush()).await;
         outcome
     })
+}
+
+/// For the threads that read a job's memory and files before they can leave. Every idle host is waiting for them.
+fn hurry() {
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -10);
 }
 
 async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> {

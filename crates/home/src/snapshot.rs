@@ -3,9 +3,10 @@
 //! A snapshot is a real process, since nothing else keeps frames from changing. It is made a stranger to the job: the
 //! child of none of its processes, in a session of its own, with no descriptor, no file and no command line.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::fs::File;
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -24,56 +25,76 @@ use crate::job::Job;
 /// Pages in other frames are compared byte by byte if they are this many, and a sample says that it will pay.
 const COMPARED_FROM_BYTES: u64 = 1 << 20;
 const SAMPLES: u64 = 16;
-/// Only two of a family were born before its memory was put into huge pages.
-const COMPARISONS_BEFORE_TWIN: u32 = 3;
+const ADOPTS_ORPHANS: &str = "a process of the job adopts orphans";
 
 pub struct Snapshot {
-    process: Frozen,
     template: Template,
+    holder: RefCell<Rc<Holder>>,
+}
+
+struct Holder {
+    process: Frozen,
+    /// That of the member of the family from which it was forked.
+    birth: u32,
     /// Hosts can fetch it for as long as this is held.
     _stock: Arc<Stock>,
-    /// Another frozen process, and the pages in which it has the same bytes in other frames.
-    twin: RefCell<Option<(Frozen, Ranges)>>,
-    comparisons: Cell<u32>,
+}
+
+/// A parked process that is about to leave home.
+#[derive(Clone, Copy)]
+pub struct Heir<'a> {
+    pub job: &'a Job,
+    pub leader: &'a Tracee,
+    pub image: &'a Image,
+    pub birth: u32,
 }
 
 impl Snapshot {
-    pub async fn take(job: &Job, leader: &Tracee, image: &Image, common: Ranges) -> anyhow::Result<Self> {
-        let (process, ranges) = freeze(job, leader, image, &common).await?;
+    pub async fn take(heir: Heir<'_>, common: Ranges) -> anyhow::Result<Self> {
+        let process = fork_orphan(heir.job, heir.leader).await?;
+        let ranges = family::same_pages(heir.leader, &process.0, &common)?;
         let place = Place::pages(memory_of(&process.0)?, &ranges);
-        let stock = Arc::new(spawn_blocking(|| Stock::of(place)).await??);
-        job.files.serve(&stock);
+        estrange(&process.0, heir.image, &ranges).await?;
+        let stock = spawn_blocking(|| Stock::of(place)).await??;
         let template = Template { pid: Pid(process.0.tid()), contents: stock.id, ranges };
-        Ok(Self { process, template, _stock: stock, twin: RefCell::default(), comparisons: Cell::new(0) })
+        Ok(Self { template, holder: Holder::new(heir, process, stock).into() })
     }
 
-    /// Those of `candidates` that the parked `leader` has in common with it.
-    pub async fn inheritance(
-        &self,
-        job: &Job,
-        leader: &Tracee,
-        image: &Image,
-        candidates: &Ranges,
-    ) -> anyhow::Result<Inheritance> {
-        let mut others = ranges::intersect(candidates, &self.template.ranges);
-        let mut same = match &*self.twin.borrow() {
-            Some((twin, ranges)) => {
-                family::same_pages(leader, &twin.0, &ranges::intersect(&others, ranges)).unwrap_or_default()
-            }
-            None => Ranges::new(),
-        };
-        others = ranges::subtract(&others, &same);
-        same = ranges::unite(&same, &family::same_pages(leader, &self.process.0, &others)?);
-
-        let equal = self.compare(leader, ranges::subtract(&others, &same)).await?;
-        same = ranges::unite(&same, &equal);
-        if 2 * ranges::bytes(&equal) >= self.template.contents.len {
-            self.comparisons.update(|count| count + 1);
-            if self.comparisons.get() == COMPARISONS_BEFORE_TWIN && !job.has_subreaper.get() {
-                self.twin.replace(freeze(job, leader, image, &same).await.ok());
+    /// Those of `candidates` that the heir has in common with it.
+    pub async fn inheritance(&self, heir: Heir<'_>, candidates: &Ranges) -> anyhow::Result<Inheritance> {
+        let (holder, candidates) = (self.holder.borrow().clone(), ranges::intersect(candidates, &self.template.ranges));
+        let same = family::same_pages(heir.leader, &holder.process.0, &candidates)?;
+        let equal = holder.compare(heir.leader, ranges::subtract(&candidates, &same)).await?;
+        let ranges = ranges::unite(&same, &equal);
+        // Its younger siblings will have these frames too, and comparing frames is a hundred times faster.
+        if 2 * ranges::bytes(&equal) >= self.template.contents.len && heir.birth > holder.birth {
+            match self.follow(heir, &holder, &ranges).await {
+                Ok(holder) => drop(self.holder.replace(holder)),
+                Err(error) => tracing::debug!("the snapshot keeps its frames: {error:#}"),
             }
         }
-        Ok(Inheritance { template: self.template.clone(), ranges: same })
+        let pid = Pid(self.holder.borrow().process.0.tid());
+        Ok(Inheritance { template: Template { pid, ..self.template.clone() }, ranges })
+    }
+
+    /// The same bytes in a fork of the heir, which has most of them already: those of `equal`.
+    async fn follow(&self, heir: Heir<'_>, old: &Holder, equal: &Ranges) -> anyhow::Result<Rc<Holder>> {
+        let Template { contents, ranges, .. } = &self.template;
+        ensure!(ranges::subtract(ranges, &family::inheritable(heir.image)).is_empty(), "its mappings have changed");
+        let process = fork_orphan(heir.job, heir.leader).await?;
+        let missing = ranges::subtract(ranges, &family::same_pages(heir.leader, &process.0, equal)?);
+        let (from, memory) = (memory_of(&old.process.0)?, memory_of(&process.0)?);
+        estrange(&process.0, heir.image, ranges).await?;
+        let memory = spawn_blocking(move || family::copy_pages(&from, &memory, &missing).map(|()| memory)).await??;
+        Ok(Holder::new(heir, process, Stock::whole(*contents, Place::pages(memory, ranges))))
+    }
+}
+
+impl Holder {
+    fn new(heir: Heir, process: Frozen, stock: Stock) -> Rc<Self> {
+        let stock = Arc::new(stock);
+        heir.job.files.serve(&stock);
+        Rc::new(Self { process, birth: heir.birth, _stock: stock })
     }
 
     async fn compare(&self, leader: &Tracee, ranges: Ranges) -> io::Result<Ranges> {
@@ -89,19 +110,12 @@ impl Snapshot {
 }
 
 fn memory_of(thread: &Tracee) -> io::Result<File> {
-    File::open(format!("/proc/{}/mem", thread.live_tid()?))
-}
-
-/// A frozen fork of `leader`, and those of `wanted` that it has.
-async fn freeze(job: &Job, leader: &Tracee, image: &Image, wanted: &Ranges) -> anyhow::Result<(Frozen, Ranges)> {
-    let process = fork_orphan(job, leader).await?;
-    let ranges = family::same_pages(leader, &process.0, wanted)?;
-    estrange(&process.0, image, &ranges).await?;
-    Ok((process, ranges))
+    File::options().read(true).write(true).open(format!("/proc/{}/mem", thread.live_tid()?))
 }
 
 /// Forks through a go-between that dies at once. Neither sends the program a SIGCHLD, or is seen by its `wait`.
 async fn fork_orphan(job: &Job, leader: &Tracee) -> anyhow::Result<Frozen> {
+    ensure!(!job.has_subreaper.get(), ADOPTS_ORPHANS);
     let fork = async |parent: &Tracee, flags: i32| {
         let mut script = Script::default();
         script.call(libc::SYS_clone, &[flags as u64]);
@@ -119,7 +133,7 @@ async fn fork_orphan(job: &Job, leader: &Tracee) -> anyhow::Result<Frozen> {
     if job.record(Pid(Stat::of_thread(orphan.0.tid())?.parent())).is_some() {
         job.has_subreaper.set(true);
     }
-    ensure!(!job.has_subreaper.get(), "a process of the job adopts orphans");
+    ensure!(!job.has_subreaper.get(), ADOPTS_ORPHANS);
     Ok(orphan)
 }
 

@@ -30,9 +30,11 @@ const BYTES_BLOCK: u64 = 64 * PAGE;
 
 /// The pages among `pages` that could be inherited.
 pub fn candidates(image: &Image, pages: &Memory) -> Ranges {
-    let mappings: Ranges =
-        image.mappings.iter().filter(|mapping| can_inherit(mapping)).map(|mapping| mapping.range.clone()).collect();
-    ranges::intersect(&pages.ranges, &mappings)
+    ranges::intersect(&pages.ranges, &inheritable(image))
+}
+
+pub fn inheritable(image: &Image) -> Ranges {
+    image.mappings.iter().filter(|mapping| can_inherit(mapping)).map(|mapping| mapping.range.clone()).collect()
 }
 
 /// The pages of `ranges` that some other process maps too.
@@ -67,10 +69,17 @@ pub fn equal_pages(one: &File, other: &File, ranges: &Ranges) -> io::Result<Rang
     })
 }
 
+pub fn copy_pages(from: &File, to: &File, ranges: &Ranges) -> io::Result<()> {
+    let mut page = [0; PAGE as usize];
+    pages(ranges).try_for_each(|at| from.read_exact_at(&mut page, at).and_then(|()| to.write_all_at(&page, at)))
+}
+
 /// About `count` pages, spread evenly over `ranges`.
 pub fn sample(ranges: &Ranges, count: u64) -> Ranges {
-    let pages = ranges.iter().flat_map(|range| range.clone().step_by(PAGE as usize));
-    pages.step_by((ranges::bytes(ranges) / PAGE / count).max(1) as usize).map(|page| page..page + PAGE).collect()
+    pages(ranges)
+        .step_by((ranges::bytes(ranges) / PAGE / count).max(1) as usize)
+        .map(|page| page..page + PAGE)
+        .collect()
 }
 
 /// What `thread`'s process has in common with the frozen process that holds `template`.
@@ -128,6 +137,10 @@ fn can_inherit(mapping: &Mapping) -> bool {
     mapping.backing == Backing::Anonymous
         && !mapping.traits.contains(&Trait::GrowsDown)
         && mapping.range.start >= LOWEST
+}
+
+fn pages(ranges: &Ranges) -> impl Iterator<Item = u64> {
+    ranges.iter().flat_map(|range| range.clone().step_by(PAGE as usize))
 }
 
 fn pagemap(thread: &Tracee) -> io::Result<File> {

@@ -87,6 +87,11 @@ impl Stock {
         Ok(Self { id, place, hasher: Mutex::new(hasher), filled: watch::Sender::new(Some(len)) })
     }
 
+    /// For bytes that have been named elsewhere. Whoever fetches them checks that.
+    pub fn whole(id: FileId, place: Place) -> Self {
+        Self { id, hasher: Mutex::default(), place, filled: watch::Sender::new(Some(id.len)) }
+    }
+
     pub fn empty(id: FileId, place: Place) -> io::Result<Self> {
         if id.len != place.len() {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a template's length is not that of its pages"));

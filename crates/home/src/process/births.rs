@@ -81,7 +81,7 @@ impl Process {
         if let Some(mut process) = self.adopt(tid, child, flags)? {
             process.placing.born();
             process.spawn();
-            if self.pinned.is_none() {
+            if self.record.facts.borrow().pinned.is_none() {
                 self.family.gather(&self.job, self.pid).await;
             }
         }
@@ -189,7 +189,7 @@ impl Process {
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.recall, self.views, self.draft) = Default::default();
         self.sharing = Default::default();
-        self.family = Rc::default();
+        self.family = Default::default();
         self.record.facts.borrow_mut().forget_program();
         self.record.story.borrow_mut().begin_program(&procfs::command_line(self.pid.0));
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));

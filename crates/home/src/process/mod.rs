@@ -42,7 +42,7 @@ use self::deputy::Deputy;
 use self::looking::Allowance;
 use self::moving::Recall;
 use crate::desk::Desk;
-use crate::family::Family;
+use crate::family::Member;
 use crate::hosts::Tenancy;
 use crate::job::Job;
 use crate::owed::{Entry, Owed, Resumed};
@@ -66,7 +66,7 @@ struct Process {
     recall: Option<Recall>,
     doom: Option<Doom>,
     placing: Placing,
-    family: Rc<Family>,
+    family: Member,
     /// The one that the move under way inherits from.
     snapshot: Option<Rc<Snapshot>>,
     /// A move with an inheritance has failed, so the next is made without.
@@ -142,7 +142,7 @@ impl Process {
             halting: false,
             recall: None,
             doom: None,
-            family: Rc::default(),
+            family: Member::default(),
             travels_whole: false,
             snapshot: None,
             draft: None,
