@@ -65,7 +65,7 @@ impl Balancer {
 
 pub async fn balance(job: Rc<Job>) {
     let (balancer, mut last_tick) = (&job.balancer, Instant::now());
-    while let Some(period) = balancer.consult(|policy, _| policy.tick_period()) {
+    while let Some(period) = balancer.consult(|policy, now| policy.tick_period(now)) {
         tokio::select! {
             biased;
             () = sleep_until(last_tick + period) => {

@@ -130,7 +130,7 @@ impl World {
         job.launch(now, variant);
         if now >= job.next_tick && job.ended.is_none() {
             job.policy.to_sample().into_iter().for_each(|pid| job.sample(now, pid, variant));
-            (job.next_tick, job.stirred) = (now + job.policy.tick_period(), true);
+            (job.next_tick, job.stirred) = (now + job.policy.tick_period(now), true);
         }
         if now >= job.next_report {
             let away = job.processes.iter().filter(|(_, process)| process.node != job.home).map(|(pid, _)| *pid);
@@ -144,7 +144,7 @@ impl World {
         if !std::mem::take(&mut job.stirred) || job.ended.is_some() {
             return;
         }
-        job.next_tick = job.next_tick.min(self.now + job.policy.tick_period());
+        job.next_tick = job.next_tick.min(self.now + job.policy.tick_period(self.now));
         for order in job.policy.poll(self.now) {
             self.obey(index, order);
         }

@@ -31,6 +31,8 @@ pub(super) struct Kind {
     /// Members that are running so that a verdict can be reached.
     on_trial: u32,
     pub expected_bytes: u64,
+    /// Its members are forked in a crowd, and sleep until they get a task.
+    pub is_pool: bool,
     verdicts: u32,
     long_fraction: f32,
     shorts_in_a_row: u32,
@@ -41,6 +43,12 @@ impl Kind {
         self.verdicts = (self.verdicts + 1).min(MEMORY);
         self.long_fraction += (f32::from(long) - self.long_fraction) / self.verdicts as f32;
         self.shorts_in_a_row = if long { 0 } else { self.shorts_in_a_row.saturating_add(1) };
+    }
+
+    pub fn forget_shorts(&mut self) {
+        if self.long_fraction == 0.0 {
+            (self.verdicts, self.shorts_in_a_row) = (0, 0);
+        }
     }
 
     pub fn has_trials(&self) -> bool {

@@ -6,6 +6,7 @@ mod closing;
 mod dealing;
 mod holding;
 mod kinds;
+mod pools;
 mod process;
 mod queue;
 mod reason;

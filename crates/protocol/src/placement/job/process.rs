@@ -96,6 +96,9 @@ pub(super) struct Process {
     pub polling: bool,
     /// Since when it has been mostly reading and writing.
     pub io_bound: Option<Duration>,
+    /// A fork that fell asleep at once, as a pool's workers do, and has not been seen to wake.
+    pub dormant: bool,
+    was_roused: bool,
     verdict: Verdict,
     /// How long it last had to wait after an attempt to be away came to nothing.
     retry: Duration,
@@ -133,6 +136,8 @@ impl Process {
             growing: false,
             polling: false,
             io_bound: None,
+            dormant: false,
+            was_roused: false,
             verdict: Verdict::None,
             sampled: now,
             work_began: Some(last.cpu),
@@ -181,7 +186,7 @@ impl Process {
     /// Until it is sampled again, it is taken to fill a core.
     pub fn run(&mut self, now: Duration) {
         (self.state, self.sampled, self.surplus_since) = (State::Running, now, None);
-        (self.load, self.rate, self.growing) = (1.0, 1.0, false);
+        (self.load, self.rate, self.growing, self.dormant) = (1.0, 1.0, false, false);
     }
 
     pub fn back_off(&mut self, now: Duration) {
@@ -217,9 +222,15 @@ impl Process {
     }
 
     pub fn forked(&mut self, now: Duration, kinds: &mut Kinds) {
-        (self.worker, self.work_began, self.last_fork) = (false, None, Some(now));
+        (self.worker, self.dormant, self.work_began, self.last_fork) = (false, false, None, Some(now));
         self.forks = self.forks.saturating_add(1);
         self.conclude(Verdict::Short, kinds);
+    }
+
+    /// It was dormant, and is now as good as newly born. That it slept says nothing of its kind.
+    pub fn rouse(&mut self, kinds: &mut Kinds) {
+        (self.dormant, self.was_roused, self.verdict) = (false, true, Verdict::None);
+        kinds[self.kind].forget_shorts();
     }
 
     /// It has ended or exec'd, having used `cpu`.
@@ -245,10 +256,11 @@ impl Process {
             self.load = next_load(self.load, rate.max(f32::from(sample.runnable)));
             self.growing = sample.memory_bytes > self.last.memory_bytes;
             if sample.cpu >= *self.work_began.get_or_insert(sample.cpu) + WORK {
-                self.worker = true;
+                (self.worker, self.dormant) = (true, false);
                 self.conclude(if self.io_bound.is_some() { Verdict::Short } else { Verdict::Long }, kinds);
             } else if !sample.runnable && self.is_on_trial() {
                 self.load = rate.min(self.load);
+                self.dormant = self.kind.is_forked() && !self.was_roused;
                 self.conclude(Verdict::Short, kinds);
             }
         }

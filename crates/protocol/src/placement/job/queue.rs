@@ -21,6 +21,8 @@ const LEAST_LOAD: f32 = 0.2;
 /// A node sends two images at a time, or more if they are below this together. Images that share a link all arrive late.
 const LINK_BYTES: u64 = 32 << 20;
 const LEAST_IMAGE_BYTES: u64 = 512 << 10;
+/// Roughly how fast a process can make pages its own.
+const FILL_BYTES_PER_SECOND: f32 = 1e9;
 
 #[derive(Clone, Copy)]
 pub(super) struct Waiting {
@@ -44,13 +46,15 @@ impl Links {
 }
 
 fn image_bytes(process: &Process) -> u64 {
-    // A fork that has not run has only its family's memory, which leaves home once for all of them.
-    let is_all_inherited = process.kind.is_forked() && process.is_home() && process.last.cpu < Duration::from_millis(1);
-    if is_all_inherited { LEAST_IMAGE_BYTES } else { process.last.memory_bytes.max(LEAST_IMAGE_BYTES) }
+    // What a fork has not had time to write is its family's, and leaves home once for all of them.
+    let is_heir = process.kind.is_forked() && process.is_home();
+    let written_bytes =
+        if is_heir { (process.last.cpu.as_secs_f32() * FILL_BYTES_PER_SECOND) as u64 } else { u64::MAX };
+    process.last.memory_bytes.min(written_bytes).max(LEAST_IMAGE_BYTES)
 }
 
 impl Policy {
-    /// First those that a host wants gone, then the held by age, and last those that merely share a core.
+    /// First those that a host wants gone, then the held by age, then those that merely share a core, and last a pool's sleepers.
     pub(super) fn queue(&mut self, now: Duration) -> Vec<Waiting> {
         let (mut queue, mut held) = (Vec::new(), Vec::new());
         for (&birth, process) in &self.processes {
@@ -72,6 +76,7 @@ impl Policy {
         queue.extend(held);
         if self.automatic {
             queue.extend(self.surplus(now));
+            queue.extend(self.idle_workers());
         }
         queue
     }

@@ -12,8 +12,8 @@ const SLEEPERS_PER_TICK: usize = 64;
 
 impl Policy {
     /// How long until processes at home should be sampled again.
-    pub fn tick_period(&self) -> Duration {
-        if self.processes.values().any(|process| process.is_on_trial() && process.is_home()) {
+    pub fn tick_period(&self, now: Duration) -> Duration {
+        if self.has_new_pool(now) || self.processes.values().any(|process| process.is_on_trial() && process.is_home()) {
             TRIAL_TICK
         } else {
             TICK
@@ -40,7 +40,13 @@ impl Policy {
         }
         self.budget.observe(process, &sample);
         let has_computed = sample.runnable && sample.cpu > process.last.cpu;
+        let (birth, was_dormant) = (self.births[&pid], process.dormant);
         process.observe(now, sample, &mut self.kinds);
+        match (was_dormant, process.dormant) {
+            (false, true) => self.fell_dormant(birth),
+            (true, true) if sample.runnable => self.rouse(now, birth),
+            _ => {}
+        }
         if has_computed {
             // By then its host's daemon has looked too.
             self.stop_lingering(pid, now + TICK);
