@@ -17,7 +17,7 @@ JOBS ?= 1
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb check-package faulty test test-faults check-promises check-planted-bugs check-saturation check-stress fuzz bench demo lint packages tools
+.PHONY: build deb check-package faulty test test-faults check-promises check-planted-bugs check-saturation check-stress fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -62,6 +62,10 @@ check-stress: packages tools build
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
 bench: packages build faulty
 	cargo run --quiet --locked --package roam-bench -- $(BENCH)
+
+plots:
+	@scripts/install-missing plots
+	scripts/plot
 
 demo:
 	@scripts/install-missing build lab

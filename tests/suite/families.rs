@@ -62,6 +62,21 @@ fn the_table_is_in_ram_once_on_each_node() {
     assert_children_pass(&home, &job);
 }
 
+/// The first two children are born before their parent's memory is put into huge pages, and so have other frames.
+#[test]
+fn elder_and_younger_children_share_one_table_in_whatever_order_they_leave() {
+    for order in [[0, 2, 1, 3], [3, 0, 2, 1]] {
+        let lab = Lab::with_nodes(3);
+        let home = lab.node(0);
+        let (job, children) = start_family(&home, 48, 4);
+        for (child, host) in order.into_iter().zip(["n1", "n1", "n2", "n2"]) {
+            assert!(bytes_sent(&home, children[child], host) < MB);
+        }
+        assert!(home.bytes_sent() < 70 * MB, "home sent {} bytes", home.bytes_sent());
+        assert_children_pass(&home, &job);
+    }
+}
+
 #[test]
 fn hosts_feed_each_other_and_nothing_outlasts_the_family() {
     let lab = Lab::with_nodes(5);
