@@ -1,7 +1,6 @@
 //! Efficiency: the turnaround of a job run natively on one machine with as many cores as the cluster, divided by its
 //! turnaround under roam, from cold caches and with a new seed. A wrong result, a hang or a refusal scores 0.
 
-use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -31,9 +30,10 @@ pub fn measure(workload: Workload, size: &Size) -> Result<Score> {
     println!("{workload}: {label}");
 
     let plan = Plan { processes, ..Plan::calibrate(cluster.one_machine().node(0), workload, *megabytes, *seconds)? };
+    machine::warm(2 * cluster.cores() * megabytes);
     let mut scores = Vec::new();
     for run in 1..=size.runs {
-        let plan = Plan { seed: RandomState::new().hash_one(run) as u32 >> 1, ..plan };
+        let plan = Plan { seed: machine::new_seed(), ..plan };
         let (ideal, expected) = cluster.run_natively(&plan)?;
         let outcome = cluster.run(&plan, ideal, &expected);
         timed::check_interrupt()?;

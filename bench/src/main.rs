@@ -5,11 +5,13 @@
 mod costs;
 mod demo;
 mod efficiency;
+mod fanout;
 mod machine;
 mod machines;
 mod moves;
 mod night;
 mod no_gain;
+mod peers;
 mod shift;
 mod swamped;
 mod timed;
@@ -58,6 +60,10 @@ enum Part {
     NoGain,
     /// Moves of 1 MB and 800 MB, beside a bare copy
     Move,
+    /// An 800 MB parent's children reaching every host, beside one bare copy
+    FanOut,
+    /// Short tasks, beside GNU parallel over ssh and Slurm
+    Peers,
     /// Children forked from one large table
     Farm,
     /// Python's multiprocessing.Pool with numpy
@@ -124,6 +130,8 @@ fn main() -> Result<()> {
             Part::Held => swamped::held(&size)?,
             Part::NoGain => no_gain::measure(&size)?,
             Part::Move => moves::measure(&size.link),
+            Part::FanOut => fanout::measure(&size)?,
+            Part::Peers => peers::compare(&size)?,
             Part::Farm => scores.push(efficiency::measure(Workload::Farm, &size)?),
             Part::Pool => scores.push(efficiency::measure(Workload::Pool, &size)?),
             Part::Chatty => scores.push(efficiency::measure(Workload::Chatty, &size)?),

@@ -80,7 +80,7 @@ fn run(case: &Case, link: &str) -> (f64, Vec<Leg>) {
     (bare, legs.collect())
 }
 
-fn bare_copy_ms(from: Node, to: Node, megabytes: usize) -> f64 {
+pub fn bare_copy_ms(from: Node, to: Node, megabytes: usize) -> f64 {
     [from, to].into_iter().for_each(machine::install_workloads);
     let receiver = to.spawn(&format!("exec bare_copy {megabytes}"));
     receiver.next_line();

@@ -92,7 +92,7 @@ impl Daemon {
             }
             machine.forget_gone_bodies(now);
         }
-        runners.iter().filter(|runner| runner.fetching).for_each(|runner| placer.ledger.prolong(now, runner.key));
+        runners.iter().for_each(|runner| placer.ledger.set_fetching(runner.key, runner.fetching && !runner.lapsed));
         placer.tick(now, machine.sample(now, runners.iter().map(|runner| runner.pid)));
         let gentle = placer.ledger.owner_needs_every_core();
         self.placing.gentle.send_if_modified(|was| std::mem::replace(was, gentle) != gentle);

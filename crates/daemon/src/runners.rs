@@ -144,6 +144,7 @@ impl Daemon {
         if self.runners.borrow().connected.get(&tag).is_some_and(|runner| runner.pid == pid) {
             self.runners.borrow_mut().connected.remove(&tag);
             self.set_guests(key, &spec.home, &[]);
+            self.placing.tell(|placer| placer.ledger.set_fetching(key, false));
         }
         ended
     }

@@ -65,7 +65,7 @@ impl Snapshot {
         let (holder, candidates) = (self.holder.borrow().clone(), ranges::intersect(candidates, &self.template.ranges));
         let same = family::same_pages(heir.leader, &holder.process.0, &candidates)?;
         let equal = holder.compare(heir.leader, ranges::subtract(&candidates, &same)).await?;
-        let ranges = ranges::unite(&same, &equal);
+        let ranges = ranges::union(&same, &equal);
         // Its younger siblings will have these frames too, and comparing frames is a hundred times faster.
         if 2 * ranges::bytes(&equal) >= self.template.contents.len && heir.birth > holder.birth {
             match self.follow(heir, &holder, &ranges).await {

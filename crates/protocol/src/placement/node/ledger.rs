@@ -64,6 +64,8 @@ struct Tenant {
     guests: BTreeMap<Pid, Guest>,
     /// What its latest guest was to grow to, which also goes for those that are born here.
     expected_bytes: u64,
+    /// Its next guests are waiting for files or a template, for however long the link takes.
+    is_fetching: bool,
 }
 
 struct Reservation {
@@ -115,9 +117,16 @@ impl Ledger {
         let own_load = self.sample.own_load + (sample.own_load - self.sample.own_load) * weight;
         (self.sample, self.is_home) = (NodeSample { own_load, ..sample }, is_home);
         self.owner.observe(now, if is_home { 0.0 } else { own_load });
-        let certain_load = own_load + self.guests().map(Guest::certain_load).sum::<f32>();
+        let is_awaited =
+            |reservation: &Reservation| self.tenants.get(&reservation.key).is_some_and(|tenant| tenant.is_fetching);
+        let awaited =
+            self.reservations.values().filter(|reservation| reservation.has_core && is_awaited(reservation)).count();
+        let certain_load = own_load + self.guests().map(Guest::certain_load).sum::<f32>() + awaited as f32;
         self.trust.observe(sample.interval, self.spare_cores() == 0 && self.spare_beside(certain_load) > 0);
         self.reservations.retain(|_, reservation| {
+            if is_awaited(reservation) {
+                reservation.granted = now;
+            }
             reservation.has_core &= !self.trust.is_lost() || now < reservation.granted + SHORT_LIFE;
             now < reservation.granted + RESERVATION_LIFE
         });
@@ -129,6 +138,10 @@ impl Ledger {
         if let Some(guest) = self.tenants.get_mut(&key).and_then(|tenant| tenant.guests.get_mut(&pid)) {
             guest.observe(sample, &self.trust);
         }
+    }
+
+    pub fn set_fetching(&mut self, key: JobKey, is_fetching: bool) {
+        self.tenants.entry(key).and_modify(|tenant| tenant.is_fetching = is_fetching);
     }
 
     /// All the guests that a job has here now.
@@ -304,7 +317,7 @@ impl Ledger {
     }
 
     fn tenant(&mut self, key: JobKey, home: &NodeId) -> &mut Tenant {
-        let new = || Tenant { home: home.clone(), guests: BTreeMap::new(), expected_bytes: 0 };
+        let new = || Tenant { home: home.clone(), guests: BTreeMap::new(), expected_bytes: 0, is_fetching: false };
         self.tenants.entry(key).or_insert_with(new)
     }
 
