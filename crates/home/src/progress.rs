@@ -76,7 +76,10 @@ pub fn of(job: &Job, living: &[(&Record, f64)], cpu_seconds: f64) -> Progress {
         !living.is_empty() && tracker.replacements > 2 * REPLACEMENTS && progress.held < progress.working.max(1) * 2;
     if !living.is_empty() {
         progress.cores = tracker.cores(age, cpu_seconds);
-        progress.seconds_left = tracker.lengths.seconds_left(&ages, progress.cores).filter(|_| !progress.more_to_come);
+        if !progress.more_to_come {
+            let at_once = (progress.working + progress.moving) as f64;
+            progress.seconds_left = tracker.lengths.seconds_left(&ages, at_once, progress.cores);
+        }
     }
     progress
 }
