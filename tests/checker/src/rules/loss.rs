@@ -151,7 +151,7 @@ fn outlives_its_host(history: &History, process: &Process) -> Option<String> {
             let was_alone = !sightings.any(|(scan, _)| blow.struck < scan.from && scan.to < blow.mending);
             // Otherwise it had just left by an exec, and waited elsewhere without a card.
             let went_on_here = body.advances().any(|advance| advance.to > blow.mending)
-                || others().all(|other| other.gone < blow.mending);
+                || body.gone > blow.mending && others().all(|other| other.gone < blow.mending);
             let later = body.sightings.iter().filter(|(scan, _)| scan.from > blow.mended);
             let mut returned = later.map(|(_, card)| card.slots[0].returned);
             // One reply may have been under way all along.

@@ -66,6 +66,20 @@ fn a_process_that_sits_out_a_long_cut_is_caught() {
     with_half_a_move.breaks(&[LossSeenInTime]);
 }
 
+/// In both the process is never seen to run again. Only in the first has an exec taken it off its host.
+#[test]
+fn only_a_body_that_is_still_there_has_sat_out_a_cut() {
+    let with_body_until = |scan| {
+        let mut sample = Sample::new().strike(cut(0, 1), 20.6, 35.0);
+        let last = sample.scans(1)[20].cards.clone();
+        sample.scans(1)[21..].iter_mut().for_each(|scan| scan.cards.clear());
+        sample.scans(1)[21..scan].iter_mut().for_each(|scan| scan.cards = last.clone());
+        sample
+    };
+    with_body_until(21).breaks(&[]);
+    with_body_until(35).breaks(&[LossSeenInTime]);
+}
+
 #[test]
 fn a_death_that_no_fault_accounts_for_is_caught() {
     lost_at(25.0).breaks(&[NoFalseDeath]);
