@@ -15,6 +15,7 @@ const PASSING_STATES: [&str; 6] =
 pub struct Travel {
     pub moves: u64,
     pub calls_forwarded: u64,
+    pub calls_local: u64,
     pub cpu_seconds: f64,
     pub cpu_seconds_away: f64,
     /// The reasons for which processes had to be at home. Each begins "it ".
@@ -60,6 +61,7 @@ impl Node<'_> {
         Travel {
             moves: count("moves"),
             calls_forwarded: count("calls_forwarded"),
+            calls_local: count("calls_local"),
             cpu_seconds: time("cpu_seconds"),
             cpu_seconds_away: time("cpu_seconds_away"),
             reasons_for_home,

@@ -12,6 +12,7 @@ mod enrolment;
 mod families;
 mod host_loss;
 mod lab;
+mod lending;
 mod membership;
 mod mixed_cpus;
 mod moves;

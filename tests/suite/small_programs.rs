@@ -52,14 +52,14 @@ programs! {
     memory: bad_pointers, changing_files ["has changed"], libraries, memory_advice,
         partial_buffers ["only a part", "readv"], private_file_mappings ["past the end", "/dev/zero"], program_break,
         protections, remapping, sparse_memory, stack_growth;
-    files: appends, descriptors, directories, file_io, file_locks ["has changed"], large_transfers ["pread64"],
-        pipes, readiness, steady_writes ["clone"], whole_transfers,
+    files: appends, changing_answers, descriptors, directories, file_io, file_locks ["has changed"],
+        large_transfers ["pread64"], pipes, positions, readiness, steady_writes ["clone"], whole_transfers,
         terminal;
     signals: alternate_stack, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"], handler_flags,
         handlers, ignored_signals, pending_signals, restarts, signal_stream, signals_from_writes, signals_to_self,
         stop_and_continue,
         waiting_for_signals;
-    time: causal_time, clocks, cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage, sleeps,
+    time: causal_time, clocks, cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage, short_sleeps, sleeps,
         time_stamp_counter, vsyscall, wall_timers;
     processes: executing, forking, identity, orphans, other_processes ["process_vm_", "by another process"],
         proc_reading ["copying /proc"], proc_self,

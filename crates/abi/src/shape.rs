@@ -27,7 +27,7 @@ pub enum Arg {
 pub const PATH_MAX: u32 = 4096;
 
 /// How much of an [`Arg::Out`] a successful call has written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Hash, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Filled {
     All,
     /// As many bytes as the result says, spread in order over all buffers of this kind.

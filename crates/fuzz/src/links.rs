@@ -14,7 +14,7 @@ use roam_protocol::clock::{CLOCKS, HomeClock, Stamp};
 use roam_protocol::cpu::{Class, Cpu, xsave};
 use roam_protocol::handoff::Turnstile;
 use roam_protocol::image::{FileId, Image, ThreadImage};
-use roam_protocol::link::{News, Order, Outcome, Purpose, Request, Step, ToHome, ToHost, Transfer};
+use roam_protocol::link::{News, Order, Outcome, Preface, Purpose, Request, Step, ToHome, ToHost, Transfer};
 use roam_protocol::marshal::{self, Outputs, Packet};
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{Amendment, Counts, Sight, View};
@@ -64,7 +64,7 @@ pub fn to_host(input: &[u8]) -> Option<()> {
     }
     read(
         input,
-        |stamp| use_stamp(&stamp),
+        |preface: Preface| use_stamp(&preface.stamp),
         |message| match message {
             ToHost::Order(_, Order::Build(plan)) => use_image(&plan.image),
             ToHost::Order(_, Order::Reply { outcome: Outcome::Done { outputs, .. }, .. }) => use_outputs(&outputs),

@@ -15,7 +15,8 @@ use roam_protocol::cpu::Class;
 use roam_protocol::handoff;
 use roam_protocol::image::FileId;
 use roam_protocol::lease::{Echo, LOST_AFTER_NS, RENEWAL_NS, Vigil};
-use roam_protocol::link::{Delivery, Holding, News, Order, Purpose, Step, ToHome, ToHost};
+use roam_protocol::lending::Lending;
+use roam_protocol::link::{Delivery, Holding, News, Order, Preface, Purpose, Step, ToHome, ToHost};
 use roam_protocol::local::{FromKeeper, Grant};
 use roam_protocol::relay::Relay;
 use roam_protocol::views::{Sight, View};
@@ -23,6 +24,7 @@ use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::{Notify, oneshot, watch};
 
 use crate::job::Job;
+use crate::lending::Account;
 use crate::record::{Mail, Record};
 use crate::{balancing, chute};
 
@@ -46,6 +48,7 @@ pub struct Host {
     pub peer: Peer,
     /// Its CPU lacks features that home has, and that the job has not been shown.
     pub is_weaker: Cell<bool>,
+    pub account: Account,
     outbox: Outbox<ToHost>,
     state: watch::Sender<State>,
     vigil: RefCell<Vigil>,
@@ -108,8 +111,8 @@ impl Hosts {
 impl Host {
     fn link(job: &Rc<Job>, peer: Peer) -> Rc<Self> {
         let (state, vigil) = (watch::Sender::new(State::Dialling), RefCell::new(Vigil::new(monotonic_ns())));
-        let (is_weaker, outbox, tenants, lookers, looks) = Default::default();
-        let host = Rc::new(Self { peer, is_weaker, outbox, state, vigil, tenants, lookers, looks });
+        let (is_weaker, account, outbox, tenants, lookers, looks) = Default::default();
+        let host = Rc::new(Self { peer, is_weaker, account, outbox, state, vigil, tenants, lookers, looks });
         let link = Link {
             echo: RefCell::new(Echo::new(monotonic_ns())),
             job: job.clone(),
@@ -129,6 +132,20 @@ impl Host {
 
     pub fn order(&self, epoch: Epoch, order: Order) {
         self.outbox.send(ToHost::Order(epoch, order));
+    }
+
+    pub fn lend(&self, message: Lending) {
+        self.outbox.send(ToHost::Lending(message));
+    }
+
+    /// The messages that wait to be sent to it, or to be answered.
+    pub fn backlog(&self) -> usize {
+        self.outbox.len() + self.account.backlog()
+    }
+
+    /// Returns when all that is queued for it now has left.
+    pub async fn passed(&self) {
+        self.outbox.passed().await;
     }
 
     pub fn admit(self: &Rc<Self>, record: &Rc<Record>, epoch: Epoch) -> Tenancy {
@@ -189,11 +206,19 @@ impl Link {
         let error = tokio::select! {
             error = channel::read(reader, self) => error,
             error = self.send_pieces() => error,
-            error = self.host.outbox.write(writer, || self.job.stamper.stamp()) => error,
+            error = self.job.lender.serve(&self.host) => error,
+            error = self.host.outbox.write(writer, || self.preface()) => error,
         };
         tracing::debug!(%node, %error, "a link broke");
         anyhow::ensure!(error.kind() != std::io::ErrorKind::PermissionDenied, "{node} has been revoked");
         bail!("the link to {node} broke")
+    }
+
+    /// The stamp comes first, so that no clock reading that it allows is later than a change that is missed.
+    fn preface(&self) -> Preface {
+        let stamp = self.job.stamper.stamp();
+        self.job.lender.catch_up();
+        Preface { stamp, revocations: self.host.account.revocations.get() }
     }
 
     async fn dial(&self) -> anyhow::Result<Stream> {
@@ -233,7 +258,7 @@ impl Link {
                     "{node} has been silent for {:?}, so it is down or cut off",
                     Duration::from_nanos(LOST_AFTER_NS)
                 );
-            } else if (self.host.outbox.len() + self.fetches.borrow().len()).max(backlog.unwrap_or(0)) > BACKLOG_LIMIT {
+            } else if (self.host.backlog() + self.fetches.borrow().len()).max(backlog.unwrap_or(0)) > BACKLOG_LIMIT {
                 return anyhow!("{node} flooded its link");
             } else if now_ns - used_ns > IDLE_NS {
                 return anyhow!("the link to {node} was idle");
@@ -309,6 +334,9 @@ impl Recipient for Link {
                 self.fetched.notify_one();
             }
             ToHome::Holding(file, holding) => self.on_holding(file, holding),
+            ToHome::Borrowing(epoch, message) => {
+                self.job.lender.hear(&self.job, &self.host, epoch, tenants.get(&epoch).map(Rc::as_ref), message)
+            }
             ToHome::Seen { id, sight } => {
                 if let (Some((_, looker)), Some(sight)) = (self.host.lookers.borrow_mut().remove(&id), sight) {
                     let _ = looker.send(*sight);

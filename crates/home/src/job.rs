@@ -23,6 +23,7 @@ use crate::condolence::Condolences;
 use crate::evacuation::Evacuation;
 use crate::files::Files;
 use crate::hosts::{Hosts, Seat};
+use crate::lending::Lender;
 use crate::mailbox::PostOffice;
 use crate::outlet::Outlets;
 use crate::placing::JobPlacing;
@@ -47,6 +48,7 @@ pub struct Job {
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
     pub shares_descriptors: Cell<bool>,
     pub watches: Watches,
+    pub lender: Lender,
     pub post: PostOffice,
     pub clerks: Clerks,
     pub outlets: Outlets,
@@ -77,6 +79,7 @@ impl Job {
             has_subreaper: Cell::new(false),
             shares_descriptors: Cell::new(false),
             watches: Watches::default(),
+            lender: Lender::default(),
             post: PostOffice::new(spec.uid),
             clerks: Clerks::default(),
             outlets: Outlets::default(),

@@ -15,6 +15,7 @@ mod family;
 mod files;
 mod hosts;
 mod job;
+mod lending;
 mod mailbox;
 mod obstacles;
 mod outlet;

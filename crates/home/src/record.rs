@@ -76,6 +76,8 @@ pub struct Facts {
     pub last_recall: Option<String>,
     /// Why another process needs it at home until its next exec.
     pub summoned: Option<String>,
+    /// The descriptors that its last body shared with no other process.
+    pub unshared: Vec<i32>,
     /// All that it had used at its latest move.
     pub at_move: Usage,
     /// For each thread at that move, what it had used away and in all.
@@ -223,6 +225,7 @@ impl Record {
         totals.cpu_seconds += cpu_seconds;
         totals.cpu_seconds_away += away.cpu_ns as f64 / NS_PER_S;
         totals.calls_local = totals.calls_local.saturating_add(away.local_calls);
+        totals.calls_forwarded = totals.calls_forwarded.saturating_add(away.late_calls);
         cpu_seconds
     }
 

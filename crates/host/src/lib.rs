@@ -4,8 +4,10 @@
 //! Everything runs on one thread, since only the thread that seized a tracee may make requests of it. Each body has a
 //! task (see `body`), and so does the link to the keeper (see `session`).
 
+mod alarms;
 mod berth;
 mod body;
+mod borrowed;
 mod cache;
 mod clock;
 mod depot;

@@ -46,6 +46,15 @@ impl Meter {
         self.tally.here.local_calls += 1;
     }
 
+    pub fn count_late_call(&mut self) {
+        self.tally.here.late_calls += 1;
+    }
+
+    pub fn count_lent_read(&mut self, bytes: u64) {
+        self.tally.here.lent_reads += 1;
+        self.tally.here.lent_bytes += bytes;
+    }
+
     /// Brings only the CPU time up to date, which is cheap.
     pub fn cpu(&mut self) -> Usage {
         let read = |which| self.leader.live_tid().and_then(|pid| process_cpu_ns(pid, which)).unwrap_or(0);

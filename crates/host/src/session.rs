@@ -11,15 +11,17 @@ use roam_net::frame;
 use roam_net::link::Stream;
 use roam_os::clock::now_ns;
 use roam_protocol::Epoch;
-use roam_protocol::clock::Stamp;
 use roam_protocol::cpu::Cpu;
 use roam_protocol::image::FileId;
 use roam_protocol::lease::{Lease, RENEWAL_NS};
-use roam_protocol::link::{News, Order, Outcome, ToHome, ToHost};
+use roam_protocol::lending::{Borrowing, Pledge};
+use roam_protocol::link::{News, Order, Outcome, Preface, ToHome, ToHost};
 use roam_protocol::local::FromRunner;
 use tokio::sync::Notify;
 
+use crate::alarms::Alarms;
 use crate::berth::{Berth, Slot};
+use crate::borrowed::Borrowed;
 use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::limits::Backlog;
@@ -36,6 +38,8 @@ pub struct Session {
     pub cache: Cache,
     pub templates: Templates,
     pub clock: Clock,
+    pub alarms: Alarms,
+    pub borrowed: RefCell<Borrowed>,
     /// The one that the job is shown.
     pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
@@ -72,6 +76,7 @@ impl Session {
             outcome = session.sandbox.listen() => outcome.context("listening to the sandbox"),
             _ = channel::read(reader, &inbox) => Ok(()),
             _ = session.outbox.write(writer, || ()) => Ok(()),
+            outcome = session.alarms.run() => outcome.context("timing sleeps"),
             outcome = session.keep_lease() => outcome,
             outcome = session.relieve() => outcome,
             () = session.replaced.notified() => Ok(()),
@@ -96,6 +101,8 @@ impl Session {
             outbox,
             sandbox,
             clock,
+            alarms: Alarms::new()?,
+            borrowed: RefCell::default(),
             cpu,
             slots: RefCell::default(),
             backlog: Backlog::default(),
@@ -109,6 +116,16 @@ impl Session {
 
     pub fn tell(&self, epoch: Epoch, news: News) {
         self.outbox.send(ToHome::News(epoch, news));
+    }
+
+    pub fn borrow(&self, epoch: Epoch, message: Borrowing) {
+        self.outbox.send(ToHome::Borrowing(epoch, message));
+    }
+
+    /// Whether what was learnt under these pledges is still true, as far as home could have said.
+    pub fn may_rely_on(&self, pledges: &[Pledge]) -> bool {
+        let borrowed = self.borrowed.borrow();
+        borrowed.is_current() && borrowed.stand(pledges) && self.lease.get().holds(lease_now_ns())
     }
 
     /// Opens a copy of one of home's files in the sandbox.
@@ -183,10 +200,11 @@ fn lease_now_ns() -> u64 {
 struct Inbox(Rc<Session>);
 
 impl Recipient for Inbox {
-    type Preface = Stamp;
+    type Preface = Preface;
     type Message = ToHost;
 
-    fn preface(&self, stamp: Stamp) {
+    fn preface(&self, Preface { stamp, revocations }: Preface) {
+        self.0.borrowed.borrow_mut().announce(revocations);
         self.0.clock.observe(&stamp);
     }
 
@@ -202,6 +220,7 @@ impl Recipient for Inbox {
                 session.lease.set(lease);
                 session.check_lease();
             }
+            ToHost::Lending(message) => session.borrowed.borrow_mut().receive(message),
             ToHost::Delivery(id, delivery) => session.supply.arrived(id, delivery),
             ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
                 let berth = Berth::open(session, epoch);

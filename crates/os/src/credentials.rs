@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rustix::process::Gid;
+use rustix::process::{Gid, getegid, geteuid, getgroups};
 use rustix::thread::{self, CapabilitySet};
 
 use crate::procfs::Fields;
@@ -27,17 +27,33 @@ impl FileCredentials {
 
     /// For the calling thread alone. Its other IDs stay, so the user can neither signal nor trace it.
     pub fn assume(&self) -> io::Result<()> {
-        let own = || Self::of(thread::gettid().as_raw_pid());
-        if own()?.groups != self.groups {
+        self.assume_ids()?;
+        let effective = CapabilitySet::from_bits_retain(self.capabilities);
+        Ok(thread::set_capabilities(None, thread::CapabilitySets { effective, ..thread::capabilities(None)? })?)
+    }
+
+    /// Takes on only the IDs, and only while `work` lasts. Unless they are root's, the kernel suspends the capabilities
+    /// that override a file's permissions.
+    pub fn exercise<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
+        let own = Self { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups: own_groups()?, capabilities: 0 };
+        let outcome = self.assume_ids().map(|()| work());
+        own.assume_ids().and(outcome)
+    }
+
+    fn assume_ids(&self) -> io::Result<()> {
+        if own_groups()? != self.groups {
             thread::set_thread_groups(&self.groups.iter().map(|gid| Gid::from_raw(*gid)).collect::<Vec<_>>())?;
         }
-        // SAFETY: both take a number. Neither reports failure, so the outcome is checked below.
-        unsafe {
+        // SAFETY: both take a number. Neither reports failure, but each returns the ID that was in force.
+        let in_force = unsafe {
             libc::setfsgid(self.gid);
             libc::setfsuid(self.uid);
-        }
-        let effective = CapabilitySet::from_bits_retain(self.capabilities);
-        thread::set_capabilities(None, thread::CapabilitySets { effective, ..thread::capabilities(None)? })?;
-        if own()? == *self { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+            (libc::setfsuid(u32::MAX) as u32, libc::setfsgid(u32::MAX) as u32)
+        };
+        if in_force == (self.uid, self.gid) { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
     }
+}
+
+fn own_groups() -> io::Result<Vec<u32>> {
+    Ok(getgroups()?.into_iter().map(Gid::as_raw).collect())
 }

@@ -8,6 +8,7 @@ pub mod handoff;
 pub mod ids;
 pub mod image;
 pub mod lease;
+pub mod lending;
 pub mod link;
 pub mod listing;
 pub mod local;

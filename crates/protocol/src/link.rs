@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::access::Access;
+use crate::clock::Stamp;
 use crate::cpu::Cpu;
 use crate::image::{FileId, Image, Limits, Rights};
+use crate::lending::{Borrowing, Lending};
 use crate::marshal::{Outputs, Packet};
 use crate::usage::Usage;
 use crate::views::{Sight, View};
@@ -29,6 +31,14 @@ pub enum Purpose {
     Relay(FileId, u64),
 }
 
+/// Goes before each batch of messages to a host.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Preface {
+    pub stamp: Stamp,
+    /// How many `Lending::Revoked` have been queued on this link.
+    pub revocations: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToHost {
     /// With no time, it only brings a fresh token: see `lease::Echo`.
@@ -38,6 +48,7 @@ pub enum ToHost {
     },
     Order(Epoch, Order),
     Delivery(FileId, Delivery),
+    Lending(Lending),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,6 +59,7 @@ pub enum ToHome {
     Fetch { file: FileId, offset: u64 },
     Holding(FileId, Holding),
     Seen { id: u64, sight: Option<Box<Sight>> },
+    Borrowing(Epoch, Borrowing),
 }
 
 /// Where a host stands with a file or a template.
@@ -119,6 +131,8 @@ pub enum Order {
         tid: Pid,
         view: View,
     },
+    /// It shares the positions of these descriptors with no other process.
+    Unshared(Vec<i32>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -26,6 +26,11 @@ pub struct Usage {
     /// Writes that the keeper made instead of the deputy, which /proc/PID/io leaves out.
     pub writes: u64,
     pub written_bytes: u64,
+    /// Those that it answered only after waiting for a grant or for blocks. They count as forwarded.
+    pub late_calls: u64,
+    /// The reads among both kinds, which the home kernel has not counted.
+    pub lent_reads: u64,
+    pub lent_bytes: u64,
 }
 
 impl Usage {
@@ -77,6 +82,9 @@ impl Usage {
             local_calls: each(self.local_calls, other.local_calls),
             writes: each(self.writes, other.writes),
             written_bytes: each(self.written_bytes, other.written_bytes),
+            late_calls: each(self.late_calls, other.late_calls),
+            lent_reads: each(self.lent_reads, other.lent_reads),
+            lent_bytes: each(self.lent_bytes, other.lent_bytes),
         }
     }
 }

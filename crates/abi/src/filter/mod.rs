@@ -2,6 +2,7 @@
 //! keeper those few calls of a process at home that it must know of.
 
 mod compile;
+mod exposure;
 #[cfg(test)]
 mod tests;
 mod watch;
@@ -16,6 +17,7 @@ use linux_raw_sys::prctl::{
 
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
+pub use self::exposure::{Exposure, exposure};
 pub use self::watch::{watch, watched_arguments};
 use crate::rule::null;
 use crate::table::{self, Duty, Route};
@@ -79,12 +81,13 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report CPU time or reach into another process, and those whose timeout the kernel does not count down in the caller's memory.
+/// that pin, report CPU time, reach into another process or bear on the lending of files, and those whose timeout the
+/// kernel does not count down in the caller's memory.
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
         let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
             Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => TRACE,
-            _ => ALLOW,
+            _ => Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW }),
         });
         let by_row = Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
             Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,

@@ -129,6 +129,12 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(get_robust_list | prlimit64) => call.args[0] as i32 != 0,
             Some(clock_gettime) => matches!(call.args[0] as i32, ..0 | 2 | 3),
             Some(prctl) if call.args[0] as i32 == libc::PR_SET_CHILD_SUBREAPER => true,
+            Some(pidfd_getfd | fanotify_mark) => true,
+            Some(socket | socketpair) => call.args[0] as i32 == libc::AF_UNIX,
+            Some(fcntl) if matches!(call.args[1] as i32, libc::F_SETLEASE | libc::F_NOTIFY) => true,
+            Some(inotify_add_watch) => {
+                call.args[2] as u32 & (libc::IN_OPEN | libc::IN_ACCESS | libc::IN_CLOSE_NOWRITE) != 0
+            }
             Some(wait4) => call.args[3] != 0,
             Some(waitid) => call.args[4] != 0,
             _ if matches!(table::route(call.nr.into(), &call.args), Route::Pin(_)) => true,

@@ -80,10 +80,13 @@ impl Process {
         };
         if let Some(mut process) = self.adopt(tid, child, flags)? {
             process.placing.born();
+            process.provenance = self.share_descriptors(child, process.is_held());
             process.spawn();
             if self.record.facts.borrow().pinned.is_none() {
                 self.family.gather(&self.job, self.pid).await;
             }
+        } else if flags & THREAD == 0 {
+            self.share_descriptors(child, false);
         }
         self.proceed(tid, 0)
     }
@@ -91,6 +94,7 @@ impl Process {
     /// Adds a newborn to this process if it shares its memory. Otherwise returns it as a process of its own.
     fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
         let group = self.thread(parent)?.group;
+        self.heed_kinship(flags);
         self.job.totals.borrow_mut().processes += u64::from(flags & THREAD == 0);
         if flags & VM != 0 {
             let tracee = self.job.tracer.claim(child.0, &self.record.bell);
@@ -186,6 +190,7 @@ impl Process {
 
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.bell);
+        let was_away = self.deputy.is_some();
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.recall, self.views, self.draft) = Default::default();
         self.sharing = Default::default();
@@ -194,6 +199,7 @@ impl Process {
         self.record.story.borrow_mut().begin_program(&procfs::command_line(self.pid.0));
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();
+        self.survey_descriptors(was_away);
         self.show_baseline().await
     }
 

@@ -100,8 +100,10 @@ impl Process {
     pub(super) async fn before_reach(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
         let target = match nr as i64 {
             libc::SYS_process_vm_readv | libc::SYS_process_vm_writev | libc::SYS_get_robust_list => args[0] as i32,
-            libc::SYS_process_madvise => roam_os::procfs::Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32))
-                .map_or(0, |info| info.number("Pid", 10) as i32),
+            libc::SYS_process_madvise | libc::SYS_pidfd_getfd => {
+                roam_os::procfs::Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32))
+                    .map_or(0, |info| info.number("Pid", 10) as i32)
+            }
             _ => return,
         };
         if let Some(pid) = views::process_of(Pid(target)) {

@@ -16,6 +16,7 @@ mod drafting;
 mod looking;
 mod moving;
 mod parking;
+mod provenance;
 mod sharing;
 mod signals;
 mod stops;
@@ -45,6 +46,7 @@ use crate::desk::Desk;
 use crate::family::Member;
 use crate::hosts::Tenancy;
 use crate::job::Job;
+use crate::lending::Provenance;
 use crate::owed::{Entry, Owed, Resumed};
 use crate::placing::Placing;
 use crate::record::{Mail, Record};
@@ -75,6 +77,7 @@ struct Process {
     draft: Option<Box<Draft>>,
     sharing: Sharing,
     views: Views,
+    provenance: Provenance,
     faulting: Option<Faulting>,
     allowance: Allowance,
     cpu_watch: CpuWatch,
@@ -148,6 +151,7 @@ impl Process {
             draft: None,
             sharing: Sharing::default(),
             views: Views::default(),
+            provenance: Provenance::default(),
             faulting: None,
             allowance: Allowance::new(),
             cpu_watch: CpuWatch::default(),

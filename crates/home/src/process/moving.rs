@@ -259,6 +259,7 @@ impl Process {
         }
         self.record.facts.borrow_mut().threads_at_move = threads_at_move;
         self.record.facts.borrow_mut().at_move = image.usage;
+        self.hand_over_descriptors(was_away);
         let Some(body) = self.custody.live() else {
             return self.become_process(image).await.map(|()| trip.note_thaw());
         };

@@ -92,6 +92,7 @@ impl Process {
             thread.entry.note(&thread.tracee, nr, &args);
         }
         self.note_for_baseline(tid, nr, &args);
+        self.heed_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
         self.proceed(tid, 0)
     }

@@ -185,6 +185,7 @@ impl Body {
             for arrived in self.threads.values() {
                 arrived.rseq.map_or(Ok(()), |rseq| thread::suspend_rseq(arrived.tracee(), rseq))?;
             }
+            self.tids().into_iter().try_for_each(|tid| self.resume_nap(tid))?;
         }
         self.stay();
         if self.berth.arriving_under.take().is_some() {

@@ -13,7 +13,10 @@ use roam_protocol::marshal::{Packet, Receipt};
 
 use super::accesses::Pending;
 use super::births::Birth;
+use super::descriptors::Effect;
 use super::mappings::FileMapping;
+use super::reads::Verdict;
+use super::repeats::Lesson;
 use super::sharing::AWKWARD;
 use super::{Body, Posture};
 use crate::berth::Berth;
@@ -25,6 +28,9 @@ pub(super) const EFAULT: i64 = -(libc::EFAULT as i64);
 pub(super) struct Outstanding {
     sequence: u64,
     then: Then,
+    pub effect: Effect,
+    /// `Descriptors::upsets` as it left.
+    upsets: u64,
 }
 
 /// What is left to do here when home has done its part.
@@ -34,6 +40,8 @@ pub(super) enum Then {
     /// The call has no outputs.
     Result,
     Unpack(Receipt),
+    /// The same, and the answer is remembered.
+    Learn(Receipt, Box<Lesson>),
     /// `times`, whose own half is the runner's to fill in at this address.
     Times(Receipt, u64),
     Map(FileMapping),
@@ -47,11 +55,8 @@ pub(super) enum Then {
 }
 
 impl Body {
-    pub(super) async fn on_call(
-        &mut self,
-        tid: Pid,
-        Notice { id, nr, args, native, .. }: Notice,
-    ) -> anyhow::Result<()> {
+    pub(super) async fn on_call(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
+        let Notice { id, nr, args, native, .. } = notice;
         self.thread(tid)?.posture = Posture::Notified(id);
         tracing::trace!(%tid, call = table::name(nr), ?args);
         if !native {
@@ -63,7 +68,7 @@ impl Body {
                 return self.finish(tid, Some(args[2] as i64), Vec::new()).await;
             }
             Route::Body => return self.allow(tid),
-            Route::Deputy(_) => return self.forward(tid, nr, args, Then::Unpack),
+            Route::Deputy(_) => return self.answer_or_forward(tid, notice).await,
             Route::Home(reason) | Route::Pin(reason) => return self.refuse(tid, nr, reason),
             Route::Runner(duty) => duty,
         };
@@ -97,22 +102,58 @@ impl Body {
         }
     }
 
-    fn forward(&mut self, tid: Pid, nr: u64, args: [u64; 6], then: impl FnOnce(Receipt) -> Then) -> anyhow::Result<()> {
+    /// A call that is the deputy's, unless the runner knows what the deputy would say.
+    async fn answer_or_forward(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
+        let Notice { nr, args, .. } = notice;
+        let known = match self.try_lent_file(tid, notice)? {
+            Verdict::Answer(result) => Some(result),
+            Verdict::LateAnswer(result) => {
+                self.meter(Meter::count_late_call);
+                return self.finish(tid, Some(result), Vec::new()).await;
+            }
+            Verdict::Stall => None,
+            Verdict::Forward if self.try_nap(tid, nr, args)? => None,
+            Verdict::Forward => self.repeat_or_forward(tid, nr, args)?,
+        };
+        match known {
+            Some(result) => self.answer_here(tid, result).await,
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn forward(
+        &mut self,
+        tid: Pid,
+        nr: u64,
+        args: [u64; 6],
+        then: impl FnOnce(Receipt) -> Then,
+    ) -> anyhow::Result<()> {
+        let Some((packet, receipt)) = self.pack_or_refuse(tid, nr, args)? else { return Ok(()) };
+        self.ask(tid, Request::Packet(packet), then(receipt))
+    }
+
+    pub(super) fn pack_or_refuse(
+        &mut self,
+        tid: Pid,
+        nr: u64,
+        args: [u64; 6],
+    ) -> anyhow::Result<Option<(Packet, Receipt)>> {
         let tracee = self.tracee(tid)?;
         let memory = Window { thread: &tracee, regions: Some(&self.regions) };
         match self.pack(nr, &args, memory) {
             // The memory of a body that is being killed reads as faults, and those must not become a call.
             Ok(_) if tracee.has_final_status() => bail!("it has died"),
-            Ok((packet, receipt)) => self.ask(tid, Request::Packet(packet), then(receipt)),
-            Err(reason) => self.refuse(tid, nr, reason),
+            Ok(packed) => Ok(Some(packed)),
+            Err(reason) => self.refuse(tid, nr, reason).map(|()| None),
         }
     }
 
     /// The thread stays where it is until the request is answered or withdrawn.
     pub(super) fn ask(&mut self, tid: Pid, request: Request, then: Then) -> anyhow::Result<()> {
+        let (effect, upsets) = (self.begin_effect(tid, &request), self.descriptors.upsets);
         let thread = self.thread(tid)?;
         let (sequence, withdrawals) = thread.tickets.next_call();
-        thread.call = Some(Outstanding { sequence, then });
+        thread.call = Some(Outstanding { sequence, then, effect, upsets });
         // Before the call, through which another process may learn that it should look.
         self.berth.tell_title(&self.session);
         if let Request::Packet(packet) = &request {
@@ -154,9 +195,18 @@ impl Body {
         let Some(call) = self.thread(tid)?.call.take_if(|call| call.sequence == sequence) else {
             bail!("home answered a call that was not made");
         };
+        let is_sure = call.upsets == self.descriptors.upsets && !self.is_being_upset() && self.is_own_thread(tid);
+        self.end_effect(call.effect, &outcome, is_sure);
         let tracee = self.tracee(tid)?;
         let memory = Window { thread: &tracee, regions: Some(&self.regions) };
         let result = match (call.then, outcome) {
+            (Then::Learn(receipt, lesson), Outcome::Done { result, outputs }) => {
+                let is_unpacked = receipt.unpack(&outputs, &memory);
+                if is_sure {
+                    self.learn(tid, *lesson, result, outputs);
+                }
+                Some(if is_unpacked { result } else { EFAULT })
+            }
             (Then::Unpack(receipt), Outcome::Done { result, outputs }) => {
                 Some(if receipt.unpack(&outputs, &memory) { result } else { EFAULT })
             }
@@ -204,6 +254,8 @@ impl Body {
         self.park(tid).await?;
         let thread = self.thread(tid)?;
         thread.tickets.withdraw();
+        // Home may have what is left of a sleep, and waits for the call to be made again.
+        thread.naps.break_habit();
         match thread.call.take().map(|call| call.then) {
             Some(Then::Map(mapping)) => self.cancel_map(tid, &mapping).await,
             _ => Ok(()),

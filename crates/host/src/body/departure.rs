@@ -38,6 +38,7 @@ impl Body {
         for tid in self.tids() {
             self.withdraw(tid).await?;
         }
+        self.return_descriptors();
         let draft = self.departure.take().filter(|earlier| earlier.epoch == epoch).and_then(|earlier| earlier.draft);
         let captured = self.capture().await.and_then(|(mut image, mut pages)| {
             match &draft {
@@ -152,7 +153,7 @@ impl Body {
             let captured = thread::capture(own.tracee(), tid).await?;
             threads.push(ThreadImage {
                 rseq: own.rseq,
-                wait: own.owed,
+                wait: own.owed.or(own.naps.wait()),
                 usage: own.tally.of_thread(&own.caller.tracee),
                 ..captured
             });

@@ -8,9 +8,13 @@ mod arrival;
 mod births;
 mod calls;
 mod departure;
+mod descriptors;
 mod futex;
 mod mappings;
+mod naps;
 mod parking;
+mod reads;
+mod repeats;
 mod sharing;
 mod signals;
 mod time;
@@ -35,7 +39,11 @@ use roam_protocol::usage::Usage;
 pub use self::arrival::build;
 use self::calls::Outstanding;
 use self::departure::Departure;
+use self::descriptors::Descriptors;
 use self::futex::Waiting;
+use self::naps::Naps;
+use self::reads::Stall;
+use self::repeats::Scopes;
 use crate::berth::Berth;
 use crate::meter::{Meter, Tally};
 use crate::sandbox::Caller;
@@ -54,6 +62,7 @@ struct Body {
     regions: Index,
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
+    descriptors: Descriptors,
     phase: Phase,
     departure: Option<Box<Departure>>,
     /// Its threads are parked because the lease has lapsed.
@@ -81,6 +90,9 @@ struct Thread {
     /// A futex wait that it was taken out of.
     owed: Option<Wait>,
     waiting: Option<Waiting>,
+    stall: Option<Stall>,
+    naps: Naps,
+    scopes: Scopes,
     job_stopped: bool,
     /// Stays parked until this vfork child is done with the memory.
     lent_to: Option<Pid>,
@@ -108,6 +120,9 @@ impl Thread {
             tickets: Tickets::default(),
             owed: None,
             waiting: None,
+            stall: None,
+            naps: Naps::default(),
+            scopes: Scopes::default(),
             job_stopped: false,
             lent_to: None,
             rseq: None,
@@ -141,6 +156,7 @@ impl Body {
             template: Weak::new(),
             regions,
             watched: Vec::new(),
+            descriptors: Descriptors::default(),
             phase: Phase::Arriving,
             departure: None,
             lapsed: false,
@@ -175,7 +191,9 @@ impl Body {
             self.obey(order, child).await
         } else if let Some((tid, status)) = self.next_status() {
             self.on_stop(tid, status).await
-        } else if let Some((tid, notice)) = self.next_notice() {
+        } else if let Some(tid) = self.next_waking() {
+            self.wake(tid).await
+        } else if let Some((tid, notice)) = self.next_stalled().or_else(|| self.next_notice()) {
             self.on_call(tid, notice).await
         } else if self.departure.is_some() {
             self.keep_pace().await
@@ -221,6 +239,10 @@ impl Body {
             Order::Look { id, tid, view } => {
                 let sight = self.sight(tid, view).map(Box::new);
                 self.session.outbox.send(ToHome::Seen { id, sight });
+                Ok(())
+            }
+            Order::Unshared(descriptors) => {
+                descriptors.into_iter().for_each(|descriptor| self.descriptors.add_unshared(descriptor));
                 Ok(())
             }
             Order::Limits(limits) => Ok(arrival::set_limits(&self.tracee(self.pid)?, limits)?),

@@ -164,6 +164,7 @@ impl Body {
         let may_run = matches!(self.phase, Phase::Running) && !self.lapsed && self.execing.is_none();
         let thread = self.thread(tid)?;
         let is_kept = thread.job_stopped || thread.lent_to.is_some() || thread.call.is_some();
+        let is_kept = is_kept || thread.naps.is_asleep();
         if !may_run || is_kept || thread.posture != Posture::Parked {
             return Ok(());
         }

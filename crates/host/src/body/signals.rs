@@ -22,6 +22,7 @@ impl Body {
     pub(super) async fn deliver(&mut self, tid: Pid, signals: Vec<Signal>) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
         for signal in signals {
+            self.cut_nap(tid)?;
             self.leave_stub(tid)?;
             let registers = tracee.registers()?;
             if self.thread(tid)?.owed.take().is_some() && !futex::restarts(&registers.args(), signal.restarts) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::pieces::{Pieces, Span, split};
 use super::{MAX_SIZE, Memory, Outputs};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Packet {
     pub(super) nr: u64,
     pub(super) args: [u64; 6],
@@ -25,7 +25,7 @@ pub struct Packet {
 }
 
 /// Scratch memory that the kernel may write, and how to tell afterwards what it wrote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Watch {
     Filled(Span, Filled),
     /// Whatever differs from the input that starts at this index of `inputs.bytes`.
@@ -72,6 +72,11 @@ impl Packet {
         let [span] = self.inputs.spans[..] else { return None };
         let is_whole = self.relative_args == 1 << 1 && self.args[1..3] == [span.offset.into(), span.len.into()];
         (is_whole && self.inputs.is_whole()).then_some((&self.inputs.bytes, offset))
+    }
+
+    /// Its buffers, one after the other.
+    pub fn inputs(&self) -> &[u8] {
+        &self.inputs.bytes
     }
 
     /// The bytes that it carries.

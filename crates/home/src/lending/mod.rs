@@ -1,0 +1,166 @@
+//! Home's side of `protocol::lending`: grants what can be pledged, and revokes it when it changes.
+
+mod files;
+mod mounts;
+mod paths;
+mod pledges;
+mod provenance;
+mod watcher;
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_os::sandbox::borrow_descriptor;
+use roam_protocol::lending::{Borrowing, Grant, Lending, MOST_DESCRIPTORS, Pledge, Wish};
+use roam_protocol::{Epoch, Pid};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use self::mounts::Inode;
+use self::paths::Rights;
+pub use self::provenance::Provenance;
+use self::watcher::Watcher;
+use crate::hosts::Host;
+use crate::job::Job;
+use crate::record::Record;
+
+/// A program at home may read a lent file a million times a second, and each time is an event.
+const REST: Duration = Duration::from_millis(1);
+/// For what raises no event.
+const ROUND: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Lender {
+    /// Made at the first wish.
+    watcher: RefCell<Option<Watcher>>,
+    rights: RefCell<Vec<Rights>>,
+    is_stopped: Cell<bool>,
+    /// See `Provenance::survey`.
+    surveyed_until: Cell<Option<Instant>>,
+}
+
+/// What home has lent to one host.
+#[derive(Default)]
+pub struct Account {
+    pub revocations: Cell<u64>,
+    fetches: RefCell<VecDeque<(Pledge, Range<u64>)>>,
+    fetched: Notify,
+}
+
+impl Account {
+    pub fn backlog(&self) -> usize {
+        self.fetches.borrow().len()
+    }
+}
+
+impl Lender {
+    /// `tenant` is the process whose body on `host` has this epoch.
+    pub fn hear(&self, job: &Rc<Job>, host: &Rc<Host>, epoch: Epoch, tenant: Option<&Record>, message: Borrowing) {
+        let live = tenant.filter(|record| record.facts.borrow().stay.as_ref().is_some_and(|stay| stay.epoch == epoch));
+        match (message, live) {
+            (Borrowing::Wish(tid, wish), _) => {
+                let grant = live.and_then(|record| self.grant(job, host, record.pid, tid, wish).ok());
+                host.lend(Lending::Granted(grant.unwrap_or_default()));
+            }
+            (Borrowing::Fetch(file, blocks), _) => {
+                host.account.fetches.borrow_mut().push_back((file, blocks));
+                host.account.fetched.notify_one();
+            }
+            (Borrowing::Positions(positions), Some(record)) => {
+                for (descriptor, position) in positions.into_iter().take(MOST_DESCRIPTORS) {
+                    // It fails only for a deputy that is dying, and the position dies with it.
+                    let _ = seek(record.pid, descriptor, position);
+                }
+            }
+            (Borrowing::Unshared(mut descriptors), Some(record)) => {
+                descriptors.truncate(MOST_DESCRIPTORS);
+                record.facts.borrow_mut().unshared = descriptors;
+            }
+            _ => {}
+        }
+    }
+
+    /// Revokes whatever a call that has returned by now has changed.
+    pub fn catch_up(&self) {
+        if let Some(watcher) = &mut *self.watcher.borrow_mut() {
+            watcher.catch_up();
+        }
+    }
+
+    /// For good: one of the job's processes could tell that its files are being lent.
+    pub fn stop(&self) {
+        self.is_stopped.set(true);
+        if let Some(watcher) = &mut *self.watcher.borrow_mut() {
+            watcher.forget_all();
+        }
+    }
+
+    /// Answers the host's fetches for ever, no faster than its link takes them.
+    pub async fn serve(&self, host: &Rc<Host>) -> io::Error {
+        loop {
+            let next = host.account.fetches.borrow_mut().pop_front();
+            let Some((pledge, blocks)) = next else {
+                host.account.fetched.notified().await;
+                continue;
+            };
+            let file = self.watcher.borrow().as_ref().and_then(|watcher| watcher.lent_to(host, pledge));
+            let bytes = files::read_blocks(file, blocks.clone()).await.unwrap_or_default();
+            host.lend(Lending::Blocks(pledge, blocks, bytes.into()));
+            host.passed().await;
+        }
+    }
+
+    fn grant(&self, job: &Rc<Job>, host: &Rc<Host>, pid: Pid, tid: Pid, wish: Wish) -> anyhow::Result<Grant> {
+        anyhow::ensure!(!self.is_stopped.get());
+        let watcher = &mut *self.watcher.borrow_mut();
+        let watcher = match watcher {
+            Some(watcher) => watcher,
+            None => {
+                let (new, events) = Watcher::new()?;
+                tokio::task::spawn_local(listen(job.clone(), events));
+                watcher.insert(new)
+            }
+        };
+        watcher.prepare(pid)?;
+        let grant = match wish {
+            Wish::File(descriptor) => files::lend(watcher, host, pid, descriptor)?,
+            Wish::Path { path, follows_link, rights } => {
+                let mut known = self.rights.borrow_mut();
+                paths::Asker::new(pid, tid, job.spec.uid, rights, &mut known)?.cover(watcher, &path, follows_link)
+            }
+            Wish::Parent => Grant { pledges: vec![watcher.pledge_parent(pid)?], ..Grant::default() },
+        };
+        grant.pledges.iter().for_each(|pledge| watcher.pledges.give(*pledge, host));
+        Ok(grant)
+    }
+}
+
+fn seek(pid: Pid, descriptor: i32, position: u64) -> io::Result<()> {
+    let mut file = File::from(borrow_descriptor(pid.0, descriptor)?);
+    if Inode::of(&file)?.is_file() {
+        file.seek(SeekFrom::Start(position))?;
+    }
+    Ok(())
+}
+
+async fn listen(job: Rc<Job>, events: watcher::Events) {
+    loop {
+        if let Ok(Ok(mut ready)) = tokio::time::timeout(ROUND, events.readable()).await {
+            ready.clear_ready();
+        } else if let Some(watcher) = &mut *job.lender.watcher.borrow_mut() {
+            watcher.expire();
+        }
+        loop {
+            job.lender.catch_up();
+            tokio::time::sleep(REST).await;
+            if !job.lender.watcher.borrow().as_ref().is_some_and(Watcher::has_suspects) {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Follows a path as the kernel would, and pledges each step before taking it.
+//!
+//! The answer that a host remembers is the deputy's own, from a call made afterwards. This only has to find all that the
+//! answer depends on. It does so with the user's rights, so that a host learns nothing that the user could not.
+
+use std::fs;
+use std::os::fd::OwnedFd;
+
+use anyhow::{Context, bail, ensure};
+use roam_os::credentials::FileCredentials;
+use roam_os::procfs::Fields;
+use roam_protocol::Pid;
+use roam_protocol::lending::{Grant, LONGEST_PATH, Outlook, Pledge};
+use rustix::fs::{FileType, Mode, OFlags, fstat, openat, readlinkat};
+use rustix::io::Errno;
+
+use super::mounts::Inode;
+use super::watcher::{Aspect, Watcher};
+use crate::privileges;
+
+const MOST_STEPS: usize = 64;
+const MOST_KINDS_OF_RIGHTS: usize = 256;
+
+/// All that the kernel asks of a thread when it looks up a path, but for its working directory.
+#[derive(Clone, PartialEq)]
+pub struct Rights {
+    files: FileCredentials,
+    /// Its other IDs, capabilities and security label.
+    rest: String,
+    root: Inode,
+}
+
+pub struct Asker {
+    outlook: Outlook,
+    rights: Rights,
+    root: Place,
+    folder: Place,
+}
+
+struct Place {
+    file: OwnedFd,
+    inode: Inode,
+}
+
+impl Place {
+    fn of(file: OwnedFd) -> anyhow::Result<Self> {
+        Ok(Self { inode: Inode::of(&file)?, file })
+    }
+
+    fn open(path: String) -> anyhow::Result<Self> {
+        Self::of(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
+    }
+
+    fn look_up(&self, name: &[u8]) -> Result<OwnedFd, Errno> {
+        openat(&self.file, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+    }
+
+    fn copy(&self) -> anyhow::Result<Self> {
+        Ok(Self { file: self.file.try_clone()?, inode: self.inode })
+    }
+
+    fn pledge(&self, watcher: &mut Watcher, aspect: Aspect) -> anyhow::Result<Pledge> {
+        watcher.pledge(&self.file, &self.inode, aspect)
+    }
+}
+
+impl Asker {
+    /// `number` is an index into `known`, all of which are rights that the job's user has had.
+    pub fn new(pid: Pid, tid: Pid, uid: u32, number: Option<u32>, known: &mut Vec<Rights>) -> anyhow::Result<Self> {
+        let task = format!("/proc/{pid}/task/{tid}");
+        let (root, folder) = (Place::open(format!("{task}/root"))?, Place::open(format!("{task}/cwd"))?);
+        let number = match number {
+            Some(number) => number,
+            None => {
+                privileges::check(tid, uid)?;
+                let rights = rights_of(tid, root.inode)?;
+                if !known.contains(&rights) && known.len() < MOST_KINDS_OF_RIGHTS {
+                    known.push(rights.clone());
+                }
+                known.iter().position(|other| *other == rights).context("too many kinds of rights")? as u32
+            }
+        };
+        let rights = known.get(number as usize).context("unknown rights")?.clone();
+        let Inode { mount, device, number: inode, .. } = folder.inode;
+        Ok(Self { outlook: Outlook { rights: number, folder: [mount, device, inode] }, rights, root, folder })
+    }
+
+    pub fn cover(&self, watcher: &mut Watcher, path: &[u8], follows_link: bool) -> Grant {
+        let pledges = self.rights.files.exercise(|| self.walk(watcher, path, follows_link));
+        Grant {
+            pledges: pledges.ok().and_then(Result::ok).unwrap_or_default(),
+            outlook: Some(self.outlook),
+            file: None,
+        }
+    }
+
+    fn walk(&self, watcher: &mut Watcher, path: &[u8], follows_link: bool) -> anyhow::Result<Vec<Pledge>> {
+        ensure!((1..=LONGEST_PATH).contains(&path.len()));
+        let (mut pledges, mut ahead, mut has_name) = (Vec::new(), steps(path), false);
+        let mut here = if path[0] == b'/' { self.root.copy() } else { self.folder.copy() }?;
+        while let Some(name) = ahead.pop() {
+            ensure!(pledges.len() < MOST_STEPS && here.inode.kind == FileType::Directory);
+            pledges.push(here.pledge(watcher, Aspect::name(&name))?);
+            has_name = name != b"." && name != b"..";
+            if name == b".." && here.inode == self.root.inode {
+                continue;
+            }
+            let next = match here.look_up(&name) {
+                Err(Errno::NOENT) => return Ok(pledges),
+                found => Place::of(found?)?,
+            };
+            if next.inode.kind != FileType::Symlink {
+                here = next;
+                continue;
+            }
+            // Whoever follows a link may set its time of last access, and no event tells of that.
+            ensure!(follows_link || !ahead.is_empty());
+            let target = readlinkat(&next.file, c"", Vec::new())?.into_bytes();
+            ahead.extend(steps(&target));
+            if target.starts_with(b"/") {
+                (here, has_name) = (self.root.copy()?, false);
+            }
+        }
+        if !matches!(here.inode.kind, FileType::Directory | FileType::RegularFile) {
+            bail!("its times change unreported");
+        }
+        pledges.push(here.pledge(watcher, Aspect::Status)?);
+        if !has_name {
+            // A folder's removal is reported only to the one above it.
+            pledges.push(Place::of(here.look_up(b"..")?)?.pledge(watcher, Aspect::AllNames)?);
+            ensure!(fstat(&here.file)?.st_nlink > 0);
+        }
+        Ok(pledges)
+    }
+}
+
+/// The first step last.
+fn steps(path: &[u8]) -> Vec<Vec<u8>> {
+    path.rsplit(|byte| *byte == b'/').filter(|name| !name.is_empty()).map(<[u8]>::to_vec).collect()
+}
+
+fn rights_of(tid: Pid, root: Inode) -> anyhow::Result<Rights> {
+    let status = Fields::of(tid.0, "status")?;
+    let mut rest: Vec<_> = ["Gid", "CapPrm"].iter().flat_map(|key| status.words(key)).collect();
+    let label = fs::read_to_string(format!("/proc/{tid}/attr/current")).unwrap_or_default();
+    rest.push(&label);
+    Ok(Rights { files: FileCredentials::of(tid.0)?, rest: rest.join(" "), root })
+}

@@ -1,0 +1,275 @@
+//! Makes pledges, and finds out when they no longer hold.
+//!
+//! inotify misses a write through a mapping, but not the `open` before it. So a file is pledged only while nobody has it
+//! open for writing, and that is checked again whenever anybody opens it.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use roam_os::procfs::Stat;
+use roam_os::writers::may_have_writers;
+use roam_protocol::Pid;
+use roam_protocol::lending::Pledge;
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{PidfdFlags, Resource, getrlimit, pidfd_open};
+use tokio::io::unix::AsyncFd;
+
+use super::files::{Status, status_of};
+use super::mounts::{Atime, Inode, Mounts};
+use super::pledges::Pledges;
+use crate::hosts::Host;
+
+/// At either limit everything is revoked, and hosts wish again for what they still need.
+const MOST_WATCHES: u64 = 4096;
+const MOST_PLEDGES: usize = 1 << 16;
+/// An inotify event without its name.
+const EVENT_BYTES: u64 = 16;
+
+const ITSELF: WatchFlags = WatchFlags::ATTRIB.union(WatchFlags::MOVE_SELF).union(WatchFlags::DELETE_SELF);
+const NAMES: WatchFlags = WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE);
+/// Setting only one of a file's times is reported as one of these.
+const TIMES: WatchFlags = WatchFlags::ACCESS.union(WatchFlags::MODIFY);
+const WRITERS: WatchFlags = WatchFlags::OPEN.union(WatchFlags::CLOSE_WRITE);
+
+/// Readable when `catch_up` has work.
+pub type Events = AsyncFd<OwnedFd>;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Aspect {
+    /// What a name in a folder stands for, and who may look it up. See `Aspect::name`.
+    Name(Vec<u8>),
+    AllNames,
+    Status,
+    /// A plain file's bytes as well. Only these may be fetched.
+    Contents,
+}
+
+impl Aspect {
+    /// Some folders ignore case, so a name stands for all that might be taken for it.
+    pub fn name(name: &[u8]) -> Self {
+        Self::Name(if name.is_ascii() { name.to_ascii_lowercase() } else { Vec::new() })
+    }
+}
+
+pub struct Watcher {
+    pub pledges: Pledges,
+    inotify: OwnedFd,
+    /// Over `inotify` and the parents.
+    epoll: OwnedFd,
+    mounts: Option<Mounts>,
+    watched: HashMap<i32, Watched>,
+    /// Watches whose files have been opened or read since they were last looked at, and whether opened.
+    suspects: HashMap<i32, bool>,
+    /// For each pledge of contents, its watch and the time at which a read would change the file's status.
+    lent: HashMap<Pledge, (i32, u64)>,
+    parents: HashMap<i32, (OwnedFd, Pledge)>,
+}
+
+#[derive(Default)]
+struct Watched {
+    pledges: HashMap<Aspect, Pledge>,
+    /// Set if its status is pledged. A plain file is open for reading.
+    held: Option<(Arc<File>, Status)>,
+}
+
+impl Watcher {
+    pub fn new() -> io::Result<(Self, Events)> {
+        let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(&epoll, &inotify, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
+        let (events, (pledges, watched, suspects, lent, parents)) = (epoll.try_clone()?, Default::default());
+        Ok((Self { pledges, inotify, epoll, mounts: None, watched, suspects, lent, parents }, roam_os::watch(events)?))
+    }
+
+    /// To be called before the pledges for one wish of `pid` are made.
+    pub fn prepare(&mut self, pid: Pid) -> io::Result<()> {
+        let most = getrlimit(Resource::Nofile).current.map_or(MOST_WATCHES, |files| MOST_WATCHES.min(files / 4));
+        if (self.watched.len() + self.parents.len()) as u64 >= most || self.pledges.count() >= MOST_PLEDGES {
+            self.forget_all();
+        }
+        if self.mounts.is_none() {
+            self.mounts = Some(Mounts::seen_by(pid)?);
+        }
+        Ok(())
+    }
+
+    pub fn atime(&self, inode: &Inode) -> anyhow::Result<Atime> {
+        self.mounts.as_ref().and_then(|mounts| mounts.atime(inode)).context("not a local file system")
+    }
+
+    /// `file` is a folder or a plain file, and may be open with `O_PATH`.
+    pub fn pledge(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<Pledge> {
+        self.watch(file, inode, aspect).map(|(_, pledge)| pledge)
+    }
+
+    /// `until_s` is on the wall clock.
+    pub fn pledge_contents(&mut self, file: &OwnedFd, inode: &Inode, until_s: u64) -> anyhow::Result<Pledge> {
+        let (id, pledge) = self.watch(file, inode, Aspect::Contents)?;
+        let (_, soonest_s) = self.lent.entry(pledge).or_insert((id, until_s));
+        *soonest_s = until_s.min(*soonest_s);
+        Ok(pledge)
+    }
+
+    pub fn pledge_parent(&mut self, pid: Pid) -> anyhow::Result<Pledge> {
+        let parent = Stat::of_thread(pid.0)?.parent();
+        if let Some((_, pledge)) = self.parents.get(&parent) {
+            return Ok(*pledge);
+        }
+        let process = pidfd_open(rustix::process::Pid::from_raw(parent).context("no parent")?, PidfdFlags::empty())?;
+        ensure!(Stat::of_thread(pid.0)?.parent() == parent);
+        epoll::add(&self.epoll, &process, epoll::EventData::new_u64(parent as u64), epoll::EventFlags::IN)?;
+        let pledge = self.pledges.make();
+        self.parents.insert(parent, (process, pledge));
+        Ok(pledge)
+    }
+
+    pub fn lent_to(&self, host: &Rc<Host>, pledge: Pledge) -> Option<Arc<File>> {
+        self.contents(pledge).filter(|_| self.pledges.is_held_by(pledge, host))
+    }
+
+    pub fn contents(&self, pledge: Pledge) -> Option<Arc<File>> {
+        Some(self.watched.get(&self.lent.get(&pledge)?.0)?.held.as_ref()?.0.clone())
+    }
+
+    pub fn has_suspects(&self) -> bool {
+        !self.suspects.is_empty()
+    }
+
+    pub fn catch_up(&mut self) {
+        let Some(mounts) = &self.mounts else { return };
+        let mut polled = [PollFd::new(&self.epoll, PollFlags::IN), PollFd::new(&mounts.table, PollFlags::PRI)];
+        let is_sure = poll(&mut polled, Some(&Timespec::default())).is_ok();
+        let [has_events, has_remounted] = polled.map(|polled| !polled.revents().is_empty());
+        if has_remounted || !is_sure {
+            return self.forget_all();
+        } else if !has_events && self.suspects.is_empty() {
+            return;
+        }
+        self.read_events();
+        for (id, was_opened) in std::mem::take(&mut self.suspects) {
+            let Some((file, status)) = self.watched.get(&id).and_then(|watched| watched.held.as_ref()) else {
+                continue;
+            };
+            if was_opened && may_have_writers(file) || status_of(file).ok().as_ref() != Some(status) {
+                self.forget(id);
+            }
+        }
+        // A writer that had gone again by the time of that look has left an event.
+        self.read_events();
+        self.bury_parents();
+    }
+
+    /// Revokes the files whose next read has to be made at home.
+    pub fn expire(&mut self) {
+        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let due: HashSet<_> = self.lent.values().filter(|(_, until_s)| *until_s <= now_s).map(|(id, _)| *id).collect();
+        due.into_iter().for_each(|id| self.forget(id));
+    }
+
+    pub fn forget_all(&mut self) {
+        self.pledges.revoke_all();
+        for id in self.watched.keys().copied().collect::<Vec<_>>() {
+            self.forget(id);
+        }
+        self.suspects.clear();
+        self.parents.clear();
+        self.mounts = None;
+    }
+
+    fn watch(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<(i32, Pledge)> {
+        self.atime(inode)?;
+        let (path, has_status) =
+            (format!("/proc/self/fd/{}", file.as_raw_fd()), matches!(aspect, Aspect::Status | Aspect::Contents));
+        let events = match () {
+            () if inode.is_file() => TIMES | WRITERS,
+            () if has_status => TIMES | NAMES,
+            () => NAMES,
+        };
+        let id = inotify::add_watch(&self.inotify, &path, ITSELF | events | WatchFlags::MASK_ADD)?;
+        let watched = self.watched.entry(id).or_default();
+        if has_status && watched.held.is_none() {
+            match hold(&path, inode) {
+                Ok(held) => watched.held = Some(held),
+                Err(error) => {
+                    self.forget(id);
+                    return Err(error);
+                }
+            }
+        }
+        Ok((id, *watched.pledges.entry(aspect).or_insert_with(|| self.pledges.make())))
+    }
+
+    /// Only those that are there now, however fast more come.
+    fn read_events(&mut self) {
+        let mut left = rustix::io::ioctl_fionread(&self.inotify).unwrap_or(u64::MAX) / EVENT_BYTES;
+        let (mut buffer, mut events) = ([MaybeUninit::uninit(); 4096], Vec::new());
+        let mut reader = inotify::Reader::new(&self.inotify, &mut buffer);
+        while (left > 0 || !reader.is_buffer_empty())
+            && let Ok(event) = reader.next()
+        {
+            events.push((event.wd(), event.events(), event.file_name().map(|name| Aspect::name(name.to_bytes()))));
+            left = left.saturating_sub(1);
+        }
+        for (id, event, name) in events {
+            self.on_event(id, event.difference(ReadFlags::ISDIR), name);
+        }
+    }
+
+    fn on_event(&mut self, id: i32, event: ReadFlags, name: Option<Aspect>) {
+        if event.contains(ReadFlags::QUEUE_OVERFLOW) {
+            return self.forget_all();
+        }
+        let Some(watched) = self.watched.get_mut(&id) else { return };
+        let changed = match name {
+            None if event == ReadFlags::OPEN || event == ReadFlags::ACCESS => {
+                return *self.suspects.entry(id).or_default() |= event == ReadFlags::OPEN;
+            }
+            None => return self.forget(id),
+            Some(_) if event == ReadFlags::ACCESS || event == ReadFlags::MODIFY => return,
+            // The owner of a symbolic link decides who may follow it.
+            Some(name) if event == ReadFlags::ATTRIB => vec![name],
+            Some(name) => {
+                watched.held = None;
+                vec![name, Aspect::AllNames, Aspect::Status]
+            }
+        };
+        self.pledges.revoke(changed.iter().filter_map(|aspect| watched.pledges.remove(aspect)));
+        if watched.pledges.is_empty() {
+            self.forget(id);
+        }
+    }
+
+    fn bury_parents(&mut self) {
+        let mut ready = Vec::with_capacity(self.parents.len() + 1);
+        if !self.parents.is_empty() {
+            let _ = epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut ready), Some(&Timespec::default()));
+        }
+        let dead = ready.iter().filter_map(|event| self.parents.remove(&(event.data.u64() as i32)));
+        self.pledges.revoke(dead.map(|(_, pledge)| pledge));
+    }
+
+    fn forget(&mut self, id: i32) {
+        let Some(watched) = self.watched.remove(&id) else { return };
+        let _ = inotify::remove_watch(&self.inotify, id);
+        watched.pledges.get(&Aspect::Contents).map(|pledge| self.lent.remove(pledge));
+        self.pledges.revoke(watched.pledges.into_values());
+    }
+}
+
+/// The keeper's own descriptor: a duplicate of the program's would keep its locks alive.
+fn hold(path: &str, inode: &Inode) -> anyhow::Result<(Arc<File>, Status)> {
+    let how = if inode.is_file() { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
+    let file = File::from(rustix::fs::open(path, how | OFlags::CLOEXEC, Mode::empty())?);
+    ensure!(!inode.is_file() || !may_have_writers(&file));
+    let status = status_of(&file)?;
+    Ok((Arc::new(file), status))
+}

@@ -1,0 +1,156 @@
+//! Calls that only ask, about a path or about the caller. Once home has answered one under pledges, the runner gives the
+//! same answer to the same packet.
+
+use roam_abi::table;
+use roam_image::window::Window;
+use roam_protocol::Pid;
+use roam_protocol::lending::{Borrowing, LONGEST_PATH, Outlook, Wish};
+use roam_protocol::link::Request;
+use roam_protocol::marshal::{Outputs, Packet, Receipt};
+
+use super::Body;
+use super::calls::Then;
+use crate::borrowed::{self, Answer, Question, Scope, Wished};
+
+/// The errors that say something of the path, not of the moment.
+const LASTING_ERRORS: [i32; 4] = [libc::ENOENT, libc::EACCES, libc::EINVAL, libc::EROFS];
+
+/// The scopes that a thread is in, as far as they are known.
+#[derive(Default)]
+pub(super) struct Scopes {
+    own: Option<Scope>,
+    outlook: Option<Outlook>,
+    has_asked_outlook: bool,
+}
+
+/// An answer that is worth remembering when it comes.
+pub(super) struct Lesson {
+    question: Question,
+    /// None is needed for what only the thread itself can change.
+    wished: Option<Wished>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Subject {
+    Path { folder: i32, follows_link: bool },
+    Itself,
+    Parent,
+}
+
+impl Subject {
+    fn of(nr: u64, args: &[u64; 6]) -> Option<Self> {
+        let path = |follows_link| Self::Path { folder: libc::AT_FDCWD, follows_link };
+        let path_at = |flags: u64| Self::Path { folder: args[0] as i32, follows_link: flags & NO_FOLLOW == 0 };
+        const NO_FOLLOW: u64 = libc::AT_SYMLINK_NOFOLLOW as u64;
+        Some(match nr as i64 {
+            libc::SYS_stat | libc::SYS_access => path(true),
+            libc::SYS_lstat | libc::SYS_readlink => path(false),
+            libc::SYS_newfstatat | libc::SYS_faccessat2 => path_at(args[3]),
+            libc::SYS_statx => path_at(args[2]),
+            libc::SYS_faccessat => path_at(0),
+            libc::SYS_readlinkat => path_at(NO_FOLLOW),
+            libc::SYS_getuid | libc::SYS_geteuid | libc::SYS_getgid | libc::SYS_getegid => Self::Itself,
+            libc::SYS_getresuid | libc::SYS_getresgid => Self::Itself,
+            libc::SYS_clock_getres if (0..=libc::CLOCK_BOOTTIME).contains(&(args[0] as i32)) => Self::Itself,
+            libc::SYS_getppid => Self::Parent,
+            _ => return None,
+        })
+    }
+}
+
+/// Every other call that could goes home.
+pub(super) fn changes_outlook(nr: i64) -> bool {
+    use libc::*;
+    const PLACES: [i64; 3] = [SYS_chdir, SYS_fchdir, SYS_chroot];
+    const USERS: [i64; 5] = [SYS_setuid, SYS_setreuid, SYS_setresuid, SYS_setfsuid, SYS_capset];
+    const GROUPS: [i64; 5] = [SYS_setgid, SYS_setregid, SYS_setresgid, SYS_setfsgid, SYS_setgroups];
+    PLACES.iter().chain(&USERS).chain(&GROUPS).any(|call| *call == nr)
+}
+
+/// An absolute path leads to the same place from any working directory.
+fn scope_of_path(outlook: Outlook, packet: &Packet) -> Scope {
+    Scope::Outlook(if packet.inputs().starts_with(b"/") { Outlook { folder: [0; 3], ..outlook } } else { outlook })
+}
+
+impl Body {
+    pub(super) fn wish(&self, tid: Pid, wish: Wish) -> Wished {
+        self.session.borrow(self.berth.epoch, Borrowing::Wish(tid, wish));
+        self.session.borrowed.borrow_mut().expect_grant()
+    }
+
+    /// Returns the call's result if it is known here, and otherwise forwards it.
+    pub(super) fn repeat_or_forward(&mut self, tid: Pid, nr: u64, mut args: [u64; 6]) -> anyhow::Result<Option<i64>> {
+        // The deputy writes to shared memory in place, so such an answer would have no outputs.
+        let is_plain = || self.is_own_thread(tid) && !args.iter().any(|arg| self.is_shared(*arg));
+        let Some(subject) = Subject::of(nr, &args).filter(|_| is_plain()) else {
+            return self.forward(tid, nr, args, Then::Unpack).map(|()| None);
+        };
+        let count = table::shape(nr, &args).unwrap_or_default().len();
+        args[count..].fill(0);
+        let Some((packet, receipt)) = self.pack_or_refuse(tid, nr, args)? else { return Ok(None) };
+        let question = Question { scope: self.scope(tid, subject, &packet)?, packet };
+        if let Some(result) = self.repeat(tid, &question, &receipt) {
+            return Ok(Some(result));
+        }
+        let packet = question.packet.clone();
+        let then = match self.lesson(tid, subject, question) {
+            Some(lesson) => Then::Learn(receipt, Box::new(lesson)),
+            None => Then::Unpack(receipt),
+        };
+        self.ask(tid, Request::Packet(packet), then).map(|()| None)
+    }
+
+    fn scope(&mut self, tid: Pid, subject: Subject, packet: &Packet) -> anyhow::Result<Option<Scope>> {
+        let session = self.session.clone();
+        let scopes = &mut self.thread(tid)?.scopes;
+        Ok(match subject {
+            Subject::Path { .. } => scopes.outlook.map(|outlook| scope_of_path(outlook, packet)),
+            _ => Some(*scopes.own.get_or_insert_with(|| session.borrowed.borrow_mut().answers.new_thread_scope())),
+        })
+    }
+
+    fn repeat(&self, tid: Pid, question: &Question, receipt: &Receipt) -> Option<i64> {
+        let memory = Window { thread: self.threads.get(&tid)?.tracee(), regions: None };
+        let borrowed = self.session.borrowed.borrow();
+        let answer = borrowed.answers.get(question).filter(|answer| self.session.may_rely_on(&answer.pledges))?;
+        let result = receipt.unpack(&answer.outputs, &memory).then_some(answer.result)?;
+        drop(borrowed);
+        self.session.borrowed.borrow_mut().answers.count_hit(&question.packet);
+        Some(result)
+    }
+
+    /// Pledges cost home more than a call does, so none is wished for until the host has seen the question before.
+    fn lesson(&mut self, tid: Pid, subject: Subject, question: Question) -> Option<Lesson> {
+        let is_due = |body: &Self| {
+            let misses = body.session.borrowed.borrow_mut().answers.count_miss(&question.packet);
+            (misses > 0).then(|| borrowed::is_due(misses))
+        };
+        let wish = match subject {
+            Subject::Itself => None,
+            Subject::Parent => is_due(self)?.then_some(Some(Wish::Parent))?,
+            Subject::Path { folder, follows_link } => {
+                let path = question.packet.inputs().strip_suffix(&[0]).filter(|path| path.len() <= LONGEST_PATH)?;
+                (*path.first()? == b'/' || folder == libc::AT_FDCWD).then_some(())?;
+                let (is_due, scopes) = (is_due(self)?, &mut self.threads.get_mut(&tid)?.scopes);
+                (!std::mem::replace(&mut scopes.has_asked_outlook, true) || is_due).then_some(())?;
+                let rights = scopes.outlook.map(|outlook| outlook.rights);
+                Some(Wish::Path { path: path.to_vec().into(), follows_link, rights })
+            }
+        };
+        Some(Lesson { question, wished: wish.map(|wish| self.wish(tid, wish)) })
+    }
+
+    /// Home has answered, and no other thread has changed its outlook meanwhile.
+    pub(super) fn learn(&mut self, tid: Pid, Lesson { mut question, wished }: Lesson, result: i64, outputs: Outputs) {
+        let grant = wished.as_ref().and_then(|wished| wished.get());
+        if let (Some(outlook), Some(thread)) = (grant.and_then(|grant| grant.outlook), self.threads.get_mut(&tid)) {
+            thread.scopes.outlook = Some(outlook);
+            question.scope = Some(scope_of_path(outlook, &question.packet));
+        }
+        let pledges = grant.map(|grant| grant.pledges.clone()).unwrap_or_default();
+        let is_lasting = result >= 0 || LASTING_ERRORS.contains(&(result.wrapping_neg() as i32));
+        if is_lasting && question.scope.is_some() && (wished.is_none() || !pledges.is_empty()) {
+            self.session.borrowed.borrow_mut().answers.remember(question, Answer { result, outputs, pledges });
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Answers that home has given, for calls that are made again in just the same way.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+
+use roam_protocol::lending::{Outlook, Pledge};
+use roam_protocol::marshal::{Outputs, Packet};
+
+/// At this many, all are forgotten.
+const MOST: usize = 16 << 10;
+
+/// Those for whom an answer holds.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Scope {
+    /// One thread, for as long as it has this number.
+    Thread(u64),
+    Outlook(Outlook),
+}
+
+#[derive(PartialEq, Eq, Hash)]
+pub struct Question {
+    pub scope: Option<Scope>,
+    pub packet: Packet,
+}
+
+pub struct Answer {
+    pub result: i64,
+    pub outputs: Outputs,
+    pub pledges: Vec<Pledge>,
+}
+
+#[derive(Default)]
+pub struct Answers {
+    known: HashMap<Question, Answer>,
+    /// How often each packet has gone home lately, by its hash.
+    misses: HashMap<u64, u32>,
+    last_thread: u64,
+}
+
+impl Answers {
+    pub fn get(&self, question: &Question) -> Option<&Answer> {
+        self.known.get(question)
+    }
+
+    pub fn remember(&mut self, question: Question, answer: Answer) {
+        if self.known.len() >= MOST {
+            self.known.clear();
+        }
+        self.known.insert(question, answer);
+    }
+
+    /// Returns the misses before this one.
+    pub fn count_miss(&mut self, packet: &Packet) -> u32 {
+        if self.misses.len() >= MOST {
+            self.misses.clear();
+        }
+        let misses = self.misses.entry(self.known.hasher().hash_one(packet)).or_default();
+        std::mem::replace(misses, misses.wrapping_add(1))
+    }
+
+    pub fn count_hit(&mut self, packet: &Packet) {
+        self.misses.entry(self.known.hasher().hash_one(packet)).and_modify(|misses| *misses = (*misses / 2).max(1));
+    }
+
+    pub fn new_thread_scope(&mut self) -> Scope {
+        self.last_thread += 1;
+        Scope::Thread(self.last_thread)
+    }
+}

@@ -1,0 +1,90 @@
+//! What lets a runner answer calls about files by itself.
+//!
+//! The runner *wishes*, and home *grants* under *pledges*. A pledge is home's word that it will tell of any change to
+//! one thing: a file, or a name in a folder. What was learnt under a pledge holds until that pledge is revoked.
+//!
+//! Home looks for changes just before each batch of messages leaves, and the batch's preface counts the revocations so
+//! far. A runner that has had fewer answers nothing. So no answer is older than anything that came from home.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::Pid;
+
+pub const BLOCK_BYTES: u64 = 16 << 10;
+/// In one fetch.
+pub const MOST_BLOCKS: u64 = 16;
+/// Of one process, that either side keeps track of.
+pub const MOST_DESCRIPTORS: usize = 256;
+pub const LONGEST_PATH: usize = 512;
+
+/// No number is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pledge(pub u64);
+
+/// From a runner, about one body. Home acts on each as it arrives, and so before any call that follows it.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Borrowing {
+    /// Answered by `Granted`, in order.
+    Wish(Pid, Wish),
+    /// Answered by `Blocks`.
+    Fetch(Pledge, Range<u64>),
+    /// Where the reads and seeks that the runner has answered have left these descriptors.
+    Positions(Vec<(i32, u64)>),
+    /// The body is about to end, and shares the positions of these descriptors with no other.
+    Unshared(Vec<i32>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Wish {
+    /// For the file behind a descriptor.
+    File(i32),
+    /// For pledges on all that decides where the path leads, and on the status of what it leads to.
+    Path {
+        path: ByteBuf,
+        follows_link: bool,
+        /// From the thread's last [`Outlook`], if that still holds.
+        rights: Option<u32>,
+    },
+    /// For a pledge that the process keeps its parent.
+    Parent,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Lending {
+    Granted(Grant),
+    /// With no bytes if they could not be read.
+    Blocks(Pledge, Range<u64>, ByteBuf),
+    Revoked(Vec<Pledge>),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Grant {
+    /// None if the wish is refused.
+    pub pledges: Vec<Pledge>,
+    pub outlook: Option<Outlook>,
+    pub file: Option<LentFile>,
+}
+
+/// Threads with equal outlooks get equal answers about a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outlook {
+    /// Stands for its credentials and its root.
+    pub rights: u32,
+    /// The mount, device and inode of its working directory.
+    pub folder: [u64; 3],
+}
+
+/// A plain file that is open only for reading, here and everywhere.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LentFile {
+    pub pledge: Pledge,
+    pub len: u64,
+    pub position: u64,
+    /// A `struct stat`.
+    pub status: [u64; 18],
+    /// Its first blocks, unless the host has been sent them before.
+    pub start: ByteBuf,
+}
