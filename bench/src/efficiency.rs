@@ -91,7 +91,8 @@ impl Cluster<'_> {
         let busy = 100.0 * travel.cpu_seconds / (turnaround * self.cores() as f64);
         let sent = home.bytes_sent() >> 20;
         let spread = format!("{away:.0}% of CPU time away, cores {busy:.1}% busy with the job, home sent {sent} MB");
-        Ok((turnaround, format!("{moves} moves, {calls} calls forwarded, {spread}")))
+        let answered = travel.calls_local;
+        Ok((turnaround, format!("{moves} moves, {calls} calls forwarded and {answered} not, {spread}")))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Build it without `--release`: a panic must unwind to take the lab down, and nothing here is timed.
 
+mod answers;
 mod costs;
 mod demo;
 mod efficiency;
@@ -58,6 +59,8 @@ enum Part {
     Held,
     /// Jobs that cannot gain: 10,000 runs of `true`, and plain I/O
     NoGain,
+    /// Calls that a host answers, and programs that read files
+    Answers,
     /// Moves of 1 MB and 800 MB, beside a bare copy
     Move,
     /// An 800 MB parent's children reaching every host, beside one bare copy
@@ -129,6 +132,7 @@ fn main() -> Result<()> {
             Part::Budget => swamped::budget(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::NoGain => no_gain::measure(&size)?,
+            Part::Answers => answers::measure()?,
             Part::Move => moves::measure(&size.link),
             Part::FanOut => fanout::measure(&size)?,
             Part::Peers => peers::compare(&size)?,

@@ -35,9 +35,9 @@ impl Workload {
     /// Scaled from the size for 24 cores.
     pub fn default_processes(self, cores: usize) -> usize {
         let on_24_cores = match self {
-            Workload::Farm | Workload::Sweep => 500,
+            Workload::Farm | Workload::Sweep | Workload::Chatty => 500,
             Workload::Pool => 240,
-            Workload::Chatty | Workload::ChattyAppends => 120,
+            Workload::ChattyAppends => 120,
         };
         on_24_cores * cores / 24
     }

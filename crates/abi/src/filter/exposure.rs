@@ -8,7 +8,7 @@ use crate::rule::Rule::{self, Always};
 pub enum Exposure {
     /// The process gets a way to send and receive descriptors.
     Descriptors,
-    /// It could tell which opens and reads are really made at home, or take over another process's descriptor.
+    /// It could tell which files are really opened and read at home, or take over another process's descriptor.
     Lending,
 }
 
@@ -26,7 +26,7 @@ pub(super) fn rule(nr: u32) -> &'static Rule<Option<Exposure>> {
         _ if nr == __NR_socket || nr == __NR_socketpair => &SOCKET,
         _ if nr == __NR_fcntl => &FCNTL,
         _ if nr == __NR_inotify_add_watch => &WATCH,
-        _ if nr == __NR_fanotify_mark || nr == __NR_pidfd_getfd => &LENDING,
+        _ if [__NR_fanotify_mark, __NR_pidfd_getfd, __NR_umount2].contains(&nr) => &LENDING,
         _ => &NONE,
     }
 }

@@ -19,7 +19,7 @@ use roam_os::sandbox::borrow_descriptor;
 use roam_protocol::lending::{Borrowing, Grant, Lending, MOST_DESCRIPTORS, Pledge, Wish};
 use roam_protocol::{Epoch, Pid};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use self::mounts::Inode;
 use self::paths::Rights;
@@ -149,18 +149,16 @@ fn seek(pid: Pid, descriptor: i32, position: u64) -> io::Result<()> {
 }
 
 async fn listen(job: Rc<Job>, events: watcher::Events) {
+    let mut rounds = tokio::time::interval(ROUND);
+    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        if let Ok(Ok(mut ready)) = tokio::time::timeout(ROUND, events.readable()).await {
-            ready.clear_ready();
-        } else if let Some(watcher) = &mut *job.lender.watcher.borrow_mut() {
-            watcher.expire();
+        let has_suspects = job.lender.watcher.borrow().as_ref().is_some_and(Watcher::has_suspects);
+        tokio::select! {
+            _ = rounds.tick() => job.lender.watcher.borrow_mut().iter_mut().for_each(Watcher::expire),
+            Ok(mut ready) = events.readable() => ready.clear_ready(),
+            () = async {}, if has_suspects => {}
         }
-        loop {
-            job.lender.catch_up();
-            tokio::time::sleep(REST).await;
-            if !job.lender.watcher.borrow().as_ref().is_some_and(Watcher::has_suspects) {
-                break;
-            }
-        }
+        job.lender.catch_up();
+        tokio::time::sleep(REST).await;
     }
 }

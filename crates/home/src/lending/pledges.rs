@@ -24,6 +24,10 @@ impl Pledges {
         self.holders.len()
     }
 
+    pub fn is_any_held(&self) -> bool {
+        self.holders.values().flatten().any(|host| host.strong_count() > 0)
+    }
+
     pub fn is_held_by(&self, pledge: Pledge, host: &Rc<Host>) -> bool {
         self.holders.get(&pledge).is_some_and(|hosts| hosts.iter().any(|holder| holder.as_ptr() == Rc::as_ptr(host)))
     }

@@ -168,8 +168,11 @@ impl Watcher {
         self.bury_parents();
     }
 
-    /// Revokes the files whose next read has to be made at home.
+    /// Revokes the files whose next read has to be made at home, and lets go of all when the last host has gone.
     pub fn expire(&mut self) {
+        if !self.pledges.is_any_held() {
+            return self.forget_all();
+        }
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let due: HashSet<_> = self.lent.values().filter(|(_, until_s)| *until_s <= now_s).map(|(id, _)| *id).collect();
         due.into_iter().for_each(|id| self.forget(id));
