@@ -122,6 +122,8 @@ impl Amendment {
         let amended = |line: &str| {
             let (key, value) = line.split_once(": ").unwrap_or_default();
             let more = match key {
+                "syscr" => unseen.lent_reads,
+                "rchar" => unseen.lent_bytes,
                 "syscw" => unseen.writes,
                 "wchar" => unseen.written_bytes,
                 _ => 0,
