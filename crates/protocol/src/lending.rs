@@ -65,7 +65,7 @@ pub struct Grant {
     /// None if the wish is refused.
     pub pledges: Vec<Pledge>,
     pub outlook: Option<Outlook>,
-    pub file: Option<LentFile>,
+    pub file: Option<Box<LentFile>>,
 }
 
 /// Threads with equal outlooks get equal answers about a path.

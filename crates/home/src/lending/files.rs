@@ -63,7 +63,7 @@ pub fn lend(watcher: &mut Watcher, host: &Rc<Host>, pid: Pid, descriptor: i32) -
         .filter(|_| !watcher.pledges.is_held_by(pledge, host) && host.backlog() < SHORT_QUEUE)
         .and_then(|file| read_cached(&file, 0, if len <= SMALL_BYTES { len } else { BLOCK_BYTES }));
     let file = LentFile { pledge, len, position, status, start: start.unwrap_or_default().into() };
-    Ok(Grant { pledges: vec![pledge], file: Some(file), outlook: None })
+    Ok(Grant { pledges: vec![pledge], file: Some(Box::new(file)), outlook: None })
 }
 
 /// Until when a read leaves no mark on the file. One that would has to be made at home.

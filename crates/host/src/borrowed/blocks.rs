@@ -7,10 +7,12 @@ use roam_protocol::lending::{BLOCK_BYTES, MOST_BLOCKS, Pledge};
 
 pub const CAPACITY_BYTES: u64 = 128 << 20;
 
+/// One that is on its way has no bytes yet.
+type Block = Option<Box<[u8]>>;
+
 #[derive(Default)]
 pub struct Blocks {
-    /// A block that is on its way has no bytes yet.
-    files: HashMap<Pledge, HashMap<u64, Option<Box<[u8]>>>>,
+    files: HashMap<Pledge, HashMap<u64, Block>>,
     ages: VecDeque<(Pledge, u64)>,
 }
 
@@ -69,7 +71,7 @@ impl Blocks {
         self.files.remove(&file);
     }
 
-    fn add(&mut self, file: Pledge, number: u64, block: Option<Box<[u8]>>) {
+    fn add(&mut self, file: Pledge, number: u64, block: Block) {
         if self.ages.len() as u64 >= CAPACITY_BYTES / BLOCK_BYTES
             && let Some((old_file, old_number)) = self.ages.pop_front()
             && let Some(blocks) = self.files.get_mut(&old_file)
