@@ -1,8 +1,7 @@
 //! Everything that the daemon says over UDP: membership, and the hints that placement lives on.
 
-use std::cell::{Cell, RefCell};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::num::NonZeroUsize;
+use std::cell::RefCell;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,44 +9,44 @@ use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
+use roam_faults::Bug;
 use roam_net::identity::Identity;
 use roam_net::seal::{self, Opened, Seal};
 use roam_protocol::local::Advice;
+use roam_protocol::membership::{Member, Members, ROUND, Record, Summary};
 use roam_protocol::placement::{Allowance, Report};
 use roam_protocol::{JobKey, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::members::{Member, Members};
+use crate::seeds;
 use crate::{Daemon, Settings, trouble};
 
 /// What fits in a packet of 1,500 bytes after the headers of IPv6 and UDP, and the seal.
 const DATAGRAM_BYTES: usize = 1452 - seal::OVERHEAD_BYTES;
-const SWIM_BYTES: NonZeroUsize = NonZeroUsize::new(DATAGRAM_BYTES - 8).unwrap();
-const ROUND: Duration = Duration::from_millis(500);
 /// Rounds are short at first, so that a node which starts together with its seed joins at once.
 const FIRST_ROUND: Duration = Duration::from_millis(50);
-/// Every so many rounds a node calls on one that it has lost, in case a cut has healed.
-const ROUNDS_PER_CALL: u64 = 3;
+/// The most that one summary is answered with. A thousand members take three times as many.
+const DATAGRAMS_OF_RECORDS: usize = 16;
+/// How many members are told that this node stops.
+const GOODBYES: usize = 8;
 const POLL_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
 pub enum Datagram {
-    Swim(Vec<u8>),
     Hints(Hints),
+    /// Whoever learns of a member learns of its load too.
+    Records(Vec<(Record, Option<Report>)>),
     Allowance {
         host: NodeId,
         key: JobKey,
         allowance: Allowance,
     },
-    /// The sender knows of an earlier life of this node that had higher numbers: the node's clock has gone back.
-    Outranked {
-        generation: u64,
-        version: u64,
-    },
+    /// The sender holds a report of an earlier life of this node with this higher version: the node's clock has gone back.
+    Outranked(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,11 +54,18 @@ pub struct Hints {
     pub from: Member,
     /// Where it was sent, from which a node with no peers of its own learns its address.
     to: SocketAddr,
-    /// How many nodes the sender knows to be up. One who knows of fewer asks for the list.
-    members: u32,
+    /// Only in the calls of a round and their answers, which also carry the reports of others.
+    pub summary: Option<Summary>,
     answer_wanted: bool,
     /// The sender's own comes first.
     pub reports: Vec<Report>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Tell {
+    OwnReport,
+    /// The summary and others' reports as well.
+    All,
 }
 
 pub struct Gossip {
@@ -67,8 +73,6 @@ pub struct Gossip {
     pub random: RefCell<SmallRng>,
     socket: UdpSocket,
     seal: RefCell<Seal>,
-    /// When the list of members may be fetched again.
-    next_fetch: Cell<Duration>,
     /// The nodes that a listing is waiting for.
     polled: RefCell<Vec<NodeId>>,
     heard: Notify,
@@ -80,15 +84,14 @@ impl Gossip {
         let socket =
             UdpSocket::bind(any).await.map_err(|error| anyhow!(trouble::listening("UDP", any, "port", &error)))?;
         socket.writable().await?;
-        let routed = || settings.peers.iter().filter_map(|seed| resolve(seed)).find_map(source_towards);
+        let routed = || settings.peers.iter().filter_map(|seed| seeds::resolve(seed)).find_map(seeds::source_towards);
         let ip = settings.address.or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into());
         let own = Member { node: identity.node().clone(), address: SocketAddr::new(ip, settings.port()), generation };
         Ok(Gossip {
-            members: RefCell::new(Members::new(own, SWIM_BYTES)),
+            members: RefCell::new(Members::new(own, u64::from_le_bytes(roam_net::random_bytes()))),
             random: RefCell::new(SmallRng::from_seed(roam_net::random_bytes())),
             socket,
             seal: RefCell::new(Seal::new(identity)),
-            next_fetch: Cell::default(),
             polled: RefCell::default(),
             heard: Notify::new(),
         })
@@ -108,17 +111,14 @@ impl Gossip {
 impl Daemon {
     pub async fn gossip(self: Rc<Self>) {
         let mut buffer = vec![0; 2 * DATAGRAM_BYTES];
-        let (mut round, mut next_round) = (0, Duration::ZERO);
+        let mut next_round = std::pin::pin!(sleep(Duration::ZERO));
         loop {
-            let due = self.gossip.members.borrow().next_timer().map_or(next_round, |due| due.min(next_round));
             tokio::select! {
                 Ok((length, from)) = self.gossip.socket.recv_from(&mut buffer) => self.unseal(from, &buffer[..length]),
-                () = sleep(due.saturating_sub(self.now())) => self.gossip.members.borrow_mut().fire_timers(self.now()),
-            }
-            if self.now() >= next_round {
-                self.gossip_round(round);
-                round += 1;
-                next_round = self.now() + (self.now() / 4).clamp(FIRST_ROUND, ROUND);
+                () = &mut next_round => {
+                    next_round.as_mut().reset(Instant::now() + (self.now() / 4).clamp(FIRST_ROUND, ROUND));
+                    self.gossip_round();
+                }
             }
             self.heed_own_charter();
             self.settle_members();
@@ -126,65 +126,73 @@ impl Daemon {
     }
 
     pub fn leave_cluster(&self) {
-        self.gossip.members.borrow_mut().leave();
-        self.settle_members();
+        let members = self.gossip.members.borrow();
+        for member in members.up().sample(&mut self.gossip.random.borrow_mut(), GOODBYES) {
+            self.gossip.send(self.now(), member.address, &Datagram::Records(vec![(members.goodbye(), None)]));
+        }
     }
 
-    /// Carries out what membership has decided.
-    pub fn settle_members(&self) {
-        let outcome = self.gossip.members.borrow_mut().outcome(self.now());
-        for (to, packet) in outcome.packets {
-            self.gossip.send(self.now(), to, &Datagram::Swim(packet));
+    fn settle_members(&self) {
+        let changes = self.gossip.members.borrow_mut().take_changes();
+        for (node, up) in changes {
+            tracing::debug!(%node, up, "a member changed");
+            self.member_changed(&node, up);
         }
-        outcome.went_down.iter().for_each(|node| self.member_changed(node, false));
-        outcome.came_up.iter().for_each(|node| self.member_changed(node, true));
     }
 
-    fn gossip_round(self: &Rc<Self>, round: u64) {
-        let listener = self.gossip.members.borrow().up().choose(&mut self.gossip.random.borrow_mut()).cloned();
-        if let Some(listener) = &listener {
-            self.send_hints(listener.address, false, true);
-        }
-        if listener.is_some() && !round.is_multiple_of(ROUNDS_PER_CALL) {
-            return;
-        }
-        let (mut members, mut random) = (self.gossip.members.borrow_mut(), self.gossip.random.borrow_mut());
-        if let Some(lost) = members.others().filter(|known| !known.up).choose(&mut random) {
-            let lost = lost.member.clone();
-            members.call_on(lost);
-        }
-        if let Some(seed) = self.settings.peers.iter().choose(&mut random).cloned() {
-            spawn_local(self.clone().greet_seed(seed));
+    fn gossip_round(self: &Rc<Self>) {
+        let calls = self.gossip.members.borrow_mut().round(self.now());
+        calls.new.into_iter().for_each(|to| self.send_hints(to, Tell::All, true));
+        calls.repeated.into_iter().for_each(|to| self.send_hints(to, Tell::OwnReport, true));
+        if calls.seeds
+            && let Some(seed) = self.settings.peers.iter().choose(&mut self.gossip.random.borrow_mut())
+        {
+            spawn_local(self.clone().greet_seed(seed.clone()));
         }
     }
 
     async fn greet_seed(self: Rc<Self>, seed: String) {
-        let address = match parse_address(&seed) {
-            Some(address) => Some(address),
-            None => tokio::task::spawn_blocking(move || resolve(&seed)).await.ok().flatten(),
-        };
         let is_stranger = |&address: &SocketAddr| {
             let members = self.gossip.members.borrow();
             members.own().address != address && members.up().all(|member| member.address != address)
         };
-        if let Some(address) = address.filter(is_stranger) {
-            self.send_hints(address, true, false);
+        if let Some(address) = seeds::look_up(seed).await.filter(is_stranger) {
+            self.send_hints(address, Tell::All, true);
         }
     }
 
-    /// Sends this node's report and, with `hearsay`, as many others as fit.
-    fn send_hints(&self, to: SocketAddr, answer_wanted: bool, hearsay: bool) {
+    fn send_hints(&self, to: SocketAddr, tell: Tell, answer_wanted: bool) {
         let reports = vec![self.own_report()];
-        let members = self.gossip.members.borrow();
-        let mut hints =
-            Hints { from: members.own().clone(), to, members: members.count_up() as u32, answer_wanted, reports };
-        if hearsay {
-            let used_bytes = postcard::to_stdvec(&hints).map_or(0, |bytes| bytes.len()) + 2;
-            hints
-                .reports
-                .extend(self.placing.placer.borrow_mut().board.digest(DATAGRAM_BYTES.saturating_sub(used_bytes)));
+        let mut members = self.gossip.members.borrow_mut();
+        let summary = (tell == Tell::All).then(|| members.summary());
+        let mut hints = Hints { from: members.own().clone(), to, summary, answer_wanted, reports };
+        if tell == Tell::All {
+            let room_bytes = DATAGRAM_BYTES.saturating_sub(encoded_bytes(&hints) + 2);
+            hints.reports.extend(self.placing.placer.borrow_mut().board.digest(room_bytes));
         }
         self.gossip.send(self.now(), to, &Datagram::Hints(hints));
+    }
+
+    /// Sends the records that a node with this summary may lack.
+    fn send_differences(&self, to: SocketAddr, summary: &Summary) {
+        let (members, placer) = (self.gossip.members.borrow(), self.placing.placer.borrow());
+        let records = members.differences(summary);
+        let mut entries =
+            records.map(|record| (record.clone(), placer.board.get(&record.member.node).cloned())).peekable();
+        for _ in 0..DATAGRAMS_OF_RECORDS {
+            let mut used_bytes = 3;
+            let mut fits = |entry: &(Record, Option<Report>)| {
+                used_bytes += encoded_bytes(entry);
+                used_bytes <= DATAGRAM_BYTES
+            };
+            let batch: Vec<_> = std::iter::from_fn(|| entries.next_if(&mut fits)).collect();
+            // One that no datagram holds, which only a hostile member can make, is passed over.
+            if !batch.is_empty() {
+                self.gossip.send(self.now(), to, &Datagram::Records(batch));
+            } else if entries.next().is_none() {
+                break;
+            }
+        }
     }
 
     /// Tells every member that its `edition` of the charter is out of date.
@@ -198,7 +206,7 @@ impl Daemon {
         let own = self.gossip.members.borrow().own().peer();
         let opened = self.gossip.seal.borrow_mut().open(self.now(), from, sealed, &own);
         match opened {
-            Opened::Contents(plain) => self.receive(&plain),
+            Opened::Contents(plain) => self.receive(from, &plain),
             Opened::Answer(to, sealed) => self.gossip.send_sealed(to, &sealed),
             // A node that has met nobody does not know its own address.
             Opened::Outdated(peer) => drop(spawn_local(self.clone().fetch_charter(Peer { address: from, ..peer }))),
@@ -211,55 +219,76 @@ impl Daemon {
         }
     }
 
-    fn receive(self: &Rc<Self>, plain: &[u8]) {
+    fn receive(self: &Rc<Self>, source: SocketAddr, plain: &[u8]) {
         match postcard::from_bytes(plain).ok() {
-            Some(Datagram::Swim(packet)) => self.gossip.members.borrow_mut().receive(&packet),
+            Some(Datagram::Records(entries)) => self.receive_records(source, entries),
             Some(Datagram::Hints(hints)) if hints.from.node != *self.node() => self.receive_hints(hints),
             Some(Datagram::Hints(_)) => {}
             Some(Datagram::Allowance { host, key, allowance }) => {
                 self.advise(key, Advice::Allowance(host, allowance));
             }
-            Some(Datagram::Outranked { generation, version }) => {
-                self.gossip.members.borrow_mut().outrank(generation);
-                self.placing.placer.borrow_mut().outrank(version);
-            }
+            Some(Datagram::Outranked(version)) => self.placing.placer.borrow_mut().outrank(version),
             None => tracing::debug!("a datagram was malformed"),
         }
     }
 
     fn receive_hints(self: &Rc<Self>, hints: Hints) {
-        let Hints { from, to, members: known_to_sender, answer_wanted, reports } = hints;
+        let Hints { from, to, summary, answer_wanted, reports } = hints;
         let mut members = self.gossip.members.borrow_mut();
         if members.own().address.ip().is_loopback() && !to.ip().is_loopback() {
             members.change_address(to);
         }
-        members.meet([from.clone()], true);
-        let generation = members.get(&from.node).map_or(0, |known| known.member.generation);
-        let version = self.placing.placer.borrow().board.get(&from.node).map_or(0, |report| report.version);
-        if generation > from.generation || reports.first().is_some_and(|own| version > own.version) {
-            self.gossip.send(self.now(), from.address, &Datagram::Outranked { generation, version });
+        if let Some(held) = members.heard_from(&from) {
+            self.gossip.send(self.now(), from.address, &Datagram::Records(vec![(held, None)]));
         }
-        let knows_less = members.count_up() < known_to_sender as usize;
         drop(members);
-        self.settle_members();
-
-        self.hear_reports(reports);
-        if answer_wanted {
-            self.send_hints(from.address, false, false);
+        let version = self.placing.placer.borrow().board.get(&from.node).map_or(0, |report| report.version);
+        if reports.first().is_some_and(|own| version > own.version) {
+            self.gossip.send(self.now(), from.address, &Datagram::Outranked(version));
         }
-        if knows_less && self.now() >= self.gossip.next_fetch.get() {
-            // Soon after the start the list is growing fast. Later a difference is mostly news that is under way.
-            let pause = (self.now() / 2).clamp(2 * FIRST_ROUND, 10 * ROUND);
-            self.gossip.next_fetch.set(self.now() + pause);
-            spawn_local(self.clone().fetch_members(from.peer()));
+
+        if Bug::LateNews.is_planted() || (Bug::LateGossip.is_planted() && summary.is_some()) {
+            self.hear_late(reports);
+        } else {
+            self.hear_reports(reports);
+        }
+        summary.iter().for_each(|summary| self.send_differences(from.address, summary));
+        if answer_wanted {
+            self.send_hints(from.address, if summary.is_some() { Tell::All } else { Tell::OwnReport }, false);
         }
         self.gossip.polled.borrow_mut().retain(|node| *node != from.node);
         self.gossip.heard.notify_waiters();
     }
 
+    fn receive_records(&self, source: SocketAddr, entries: Vec<(Record, Option<Report>)>) {
+        let mut members = self.gossip.members.borrow_mut();
+        let generation = members.own().generation;
+        for (record, report) in entries {
+            let (node, was_up) = (record.member.node.clone(), members.is_up(&record.member.node));
+            members.merge(record);
+            if let Some(report) = report.filter(|report| report.node == node && !was_up && members.is_up(&node)) {
+                self.placing.tell(|placer| placer.meet(self.now(), report));
+            }
+        }
+        let has_denied = members.own().generation != generation;
+        drop(members);
+        if has_denied {
+            self.send_hints(source, Tell::OwnReport, false);
+        }
+    }
+
+    /// Only for a benchmark, in a build with planted bugs.
+    fn hear_late(self: &Rc<Self>, reports: Vec<Report>) {
+        let daemon = self.clone();
+        spawn_local(async move {
+            sleep(roam_faults::LATENESS).await;
+            daemon.hear_reports(reports);
+        });
+    }
+
     /// Asks nodes for their reports, and waits a moment for them.
     pub async fn poll_members(&self, members: Vec<Member>) {
-        members.iter().for_each(|member| self.send_hints(member.address, true, false));
+        members.iter().for_each(|member| self.send_hints(member.address, Tell::OwnReport, true));
         self.gossip.polled.replace(members.into_iter().map(|member| member.node).collect());
         let answered = async {
             while !self.gossip.polled.borrow().is_empty() {
@@ -271,7 +300,7 @@ impl Daemon {
 
     pub fn send_report(&self, to: &NodeId) {
         if let Some(address) = self.address_of(to) {
-            self.send_hints(address, false, false);
+            self.send_hints(address, Tell::OwnReport, false);
         }
     }
 
@@ -286,19 +315,6 @@ impl Daemon {
     }
 }
 
-fn parse_address(seed: &str) -> Option<SocketAddr> {
-    seed.parse().or_else(|_| seed.parse().map(|ip| SocketAddr::new(ip, roam_net::PORT))).ok()
-}
-
-/// May block, to look up a name.
-fn resolve(seed: &str) -> Option<SocketAddr> {
-    let look_up = || seed.to_socket_addrs().or_else(|_| (seed, roam_net::PORT).to_socket_addrs());
-    parse_address(seed).or_else(|| look_up().ok()?.min_by_key(SocketAddr::is_ipv6))
-}
-
-/// The address that packets to `peer` would come from. Nothing is sent.
-fn source_towards(peer: SocketAddr) -> Option<IpAddr> {
-    let socket = std::net::UdpSocket::bind(if peer.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
-    socket.connect(peer).ok()?;
-    Some(socket.local_addr().ok()?.ip())
+fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("it is plain data")
 }

@@ -13,7 +13,6 @@ mod keepers;
 mod kernel;
 mod lobby;
 mod machine;
-mod members;
 mod metrics;
 mod nodes;
 mod owner;
@@ -22,6 +21,7 @@ mod placing;
 mod reservations;
 mod roster;
 mod runners;
+mod seeds;
 mod server;
 mod settings;
 mod spawn;
@@ -52,7 +52,6 @@ pub use trouble::{BadSetting, explain};
 /// What a daemon reads from other daemons, for fuzzing.
 pub mod wire {
     pub use crate::gossip::{Datagram, Hints};
-    pub use crate::members::{Member, Members};
     pub use crate::peers::{Request, Response};
 }
 

@@ -137,6 +137,10 @@ impl Machine {
         Some(GuestSample { runnable, starting, loading: false, memory_bytes })
     }
 
+    pub fn has_sampled(&self, pid: i32) -> bool {
+        self.bodies.contains_key(&pid)
+    }
+
     /// Forgets the bodies that were not sampled at `now`.
     pub fn forget_gone_bodies(&mut self, now: Duration) {
         self.bodies.retain(|_, body| body.sampled == now);

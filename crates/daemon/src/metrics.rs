@@ -115,9 +115,9 @@ impl Daemon {
         }
 
         let (members, foreigners) = (self.gossip.members.borrow(), self.versions.foreigners.borrow());
-        let down = members.others().filter(|known| !known.up && !foreigners.contains_key(&known.member.node));
+        let down = members.others().filter(|known| !known.is_up() && !foreigners.contains_key(&known.member.node));
         page.begin("peers", "Other nodes, as this one sees them.");
-        page.sample(r#"state="up""#, members.count_up()).sample(r#"state="down""#, down.count());
+        page.sample(r#"state="up""#, members.up().count()).sample(r#"state="down""#, down.count());
         page.sample(r#"state="other-protocol""#, foreigners.len());
     }
 

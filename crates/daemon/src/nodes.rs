@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use roam_protocol::listing::{NodeRow, NodeState};
+use roam_protocol::membership::Member;
 use roam_protocol::placement::Report;
 use roam_protocol::{NodeId, Peer};
 use tokio::time::sleep;
 
 use crate::Daemon;
-use crate::members::Member;
 
 /// A listing asks this many nodes for a fresh report.
 pub const POLL_LIMIT: usize = 128;
@@ -39,7 +39,7 @@ impl Daemon {
         self.poll_members(self.stalest(polled)).await;
         self.own_report();
         let (members, placer) = (self.gossip.members.borrow(), self.placing.placer.borrow());
-        let all = members.others().map(|known| (&known.member, known.up)).chain([(members.own(), true)]);
+        let all = members.others().map(|known| (&known.member, known.is_up())).chain([(members.own(), true)]);
         let mut rows: Vec<_> = all.map(|(member, up)| self.row(member, up, placer.board.get(&member.node))).collect();
         for (node, &(address, _)) in self.versions.foreigners.borrow().iter() {
             if members.get(node).is_none() {

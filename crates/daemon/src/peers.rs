@@ -16,11 +16,8 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::Daemon;
-use crate::members::Member;
 
-const REQUEST_LIMIT_BYTES: usize = 16 << 10;
-/// The list of members of a very large cluster fits.
-const RESPONSE_LIMIT_BYTES: usize = 4 << 20;
+const MESSAGE_LIMIT_BYTES: usize = 16 << 10;
 /// An unused connection is closed by the asker after this long, and by the other end after twice as long.
 const IDLE_LIFE: Duration = Duration::from_secs(20);
 
@@ -29,7 +26,6 @@ pub enum Request {
     /// With the home's report, so that the host judges by the job's present share, and the CPU that it is shown.
     Reserve(Ask, Report, Class),
     Release(JobKey, u64),
-    Members,
     /// For `roam doctor`: whether the asker can be reached where its gossip says that it is.
     CallBack,
 }
@@ -39,7 +35,6 @@ pub enum Response {
     Reserved(Result<u64, Refusal>, Report),
     Released,
     CalledBack(bool),
-    Members(Vec<Member>, Vec<Report>),
 }
 
 /// One connection to each node that was asked lately. Requests take turns on it.
@@ -74,7 +69,7 @@ impl Daemon {
     pub async fn ask_peer(&self, peer: &Peer, request: &Request, patience: Duration) -> io::Result<Response> {
         let exchange = async |stream: &mut Stream| {
             frame::write(stream, request).await?;
-            frame::read::<Response>(stream, RESPONSE_LIMIT_BYTES).await
+            frame::read::<Response>(stream, MESSAGE_LIMIT_BYTES).await
         };
         let shared = self.peers.stream_to(&peer.node, self.now());
         let asking = async {
@@ -97,7 +92,7 @@ impl Daemon {
 
     pub async fn serve_peer(self: Rc<Self>, node: NodeId, mut stream: Stream) -> io::Result<()> {
         loop {
-            let response = match timeout(2 * IDLE_LIFE, frame::read(&mut stream, REQUEST_LIMIT_BYTES)).await?? {
+            let response = match timeout(2 * IDLE_LIFE, frame::read(&mut stream, MESSAGE_LIMIT_BYTES)).await?? {
                 Request::Reserve(ask, report, cpu) => {
                     self.hear_reports(vec![report]);
                     Response::Reserved(self.grant(&node, ask, cpu).await, self.own_report())
@@ -110,26 +105,8 @@ impl Daemon {
                     Ok(peer) => link::dial(&self.identity, &peer, Door::Charter).await.is_ok(),
                     Err(_) => false,
                 }),
-                Request::Members => {
-                    let reports =
-                        self.placing.placer.borrow().board.reports().map(|(report, _)| report.clone()).collect();
-                    Response::Members(self.gossip.members.borrow().up().cloned().collect(), reports)
-                }
             };
             timeout(IDLE_LIFE, frame::write(&mut stream, &response)).await??;
-        }
-    }
-
-    /// Learns at once whom `peer` knows. By datagrams alone, a newcomer to a thousand nodes would need minutes.
-    pub async fn fetch_members(self: Rc<Self>, peer: Peer) {
-        match self.ask_peer(&peer, &Request::Members, IDLE_LIFE).await {
-            Ok(Response::Members(members, reports)) => {
-                self.gossip.members.borrow_mut().meet(members, false);
-                self.settle_members();
-                self.hear_reports(reports);
-            }
-            Ok(_) => tracing::warn!(node = %peer.node, "a peer answered out of turn"),
-            Err(error) => tracing::debug!(node = %peer.node, %error, "fetching the list of members"),
         }
     }
 }

@@ -104,7 +104,7 @@ impl Daemon {
 
     pub fn hear_reports(&self, reports: Vec<Report>) {
         let members = self.gossip.members.borrow();
-        for report in reports.into_iter().filter(|report| members.get(&report.node).is_some_and(|known| known.up)) {
+        for report in reports.into_iter().filter(|report| members.is_up(&report.node)) {
             self.placing.tell(|placer| placer.hear(self.now(), report));
         }
     }
@@ -124,6 +124,15 @@ impl Daemon {
                 guest.arriving_under.inspect(|&reservation| placer.ledger.admit(key, reservation, guest.pid));
             }
             placer.set_guests(self.now(), key, home, guests.iter().map(|guest| guest.pid));
+            // Those that an earlier daemon let in must not pass for idle until the next tick.
+            let mut machine = self.placing.machine.borrow_mut();
+            for guest in guests.iter().filter(|guest| guest.arriving_under.is_none()) {
+                if !machine.has_sampled(guest.host_pid)
+                    && let Some(sample) = machine.sample_body(self.now(), guest.host_pid)
+                {
+                    placer.ledger.observe_guest(key, guest.pid, sample);
+                }
+            }
         });
     }
 

@@ -52,7 +52,7 @@ impl Daemon {
     }
 
     pub async fn ask_host(&self, host: &Peer, ask: Ask) -> Result<u64, Refusal> {
-        let up = self.gossip.members.borrow().get(&host.node).is_some_and(|known| known.up);
+        let up = self.gossip.members.borrow().is_up(&host.node);
         let request = Request::Reserve(ask, self.own_report(), self.spec.shown.class());
         match self.ask_peer(host, &request, if up { PATIENCE } else { PATIENCE_IF_DOWN }).await {
             Ok(Response::Reserved(outcome, report)) => {

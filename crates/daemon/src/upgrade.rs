@@ -130,7 +130,7 @@ impl Daemon {
     /// Returns whether this is news.
     pub fn note_foreigner(&self, Peer { node, address }: Peer, protocol: Protocol) -> bool {
         // The word can be replayed, so it counts for nothing while the node is heard to speak this protocol.
-        if self.gossip.members.borrow().get(&node).is_some_and(|known| known.up) {
+        if self.gossip.members.borrow().is_up(&node) {
             return false;
         }
         let mut foreigners = self.versions.foreigners.borrow_mut();

@@ -11,6 +11,7 @@ use std::{env, fs};
 
 use roam_protocol::Pid;
 
+pub const LATENESS: Duration = Duration::from_secs(10);
 const ARMED: bool = cfg!(feature = "armed");
 const POLL: Duration = Duration::from_millis(20);
 static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| env::var_os("ROAM_FAULT_POINTS").map(PathBuf::from));
@@ -52,6 +53,10 @@ pub enum Bug {
     NeverSpread,
     /// No process is stopped or moved once it has begun its work. Benchmarks use it to show what preemption buys.
     AtBirthOnly,
+    /// The reports that gossip passes around come [`LATENESS`] late. For a benchmark, as is the next.
+    LateGossip,
+    /// So do those that a node sends straight to another, such as invitations.
+    LateNews,
 }
 
 impl Bug {

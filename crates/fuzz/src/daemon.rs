@@ -1,10 +1,10 @@
 //! What a daemon hears from a member that has turned hostile, and from any user of its own machine.
 
-use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use roam_daemon::wire::{Datagram, Member, Members, Request, Response};
+use roam_daemon::wire::{Datagram, Request, Response};
 use roam_protocol::local::Hello;
+use roam_protocol::membership::{Member, Members};
 use roam_protocol::placement::{Limits, Need, NodeSample, Placer, Report, Step};
 use roam_protocol::{JobKey, NodeId};
 
@@ -17,8 +17,9 @@ fn member(name: u8) -> Member {
 }
 
 fn cluster() -> Members {
-    let mut members = Members::new(member(0), NonZeroUsize::new(1300).expect("not zero"));
-    members.meet([member(1), member(2)], true);
+    let mut members = Members::new(member(0), 1);
+    members.heard_from(&member(1));
+    members.heard_from(&member(2));
     members
 }
 
@@ -35,8 +36,8 @@ pub fn messages(mut input: &[u8]) -> Option<()> {
         placer.tick(now, NodeSample { interval: TURN, own_load: 0.0, guest_bytes: 0, available_bytes: 6 << 30 });
         asked.extend(placer.poll(now));
         placer.board.digest(1200);
-        members.fire_timers(now);
-        members.outcome(now);
+        members.round(4 * now);
+        members.take_changes();
     }
     (!now.is_zero()).then_some(())
 }
@@ -51,8 +52,16 @@ fn hear(
     Some(match take::<u8>(input)? % 3 {
         0 => match take(input)? {
             Datagram::Hints(hints) => {
-                members.meet([hints.from], true);
+                members.heard_from(&hints.from);
+                hints.summary.iter().for_each(|summary| members.differences(summary).for_each(drop));
                 hints.reports
+            }
+            Datagram::Records(entries) => {
+                for (record, report) in entries {
+                    members.merge(record);
+                    report.into_iter().for_each(|report| placer.meet(now, report));
+                }
+                Vec::new()
             }
             _ => Vec::new(),
         },
@@ -71,26 +80,7 @@ fn hear(
                 }
                 vec![report]
             }
-            Response::Members(listed, reports) => {
-                members.meet(listed, false);
-                reports
-            }
             _ => Vec::new(),
         },
     })
-}
-
-/// A series of membership packets.
-pub fn swim(mut input: &[u8]) -> Option<()> {
-    let (mut members, mut now) = (cluster(), Duration::ZERO);
-    let headed = [postcard::to_stdvec(&(member(1), 0u16, member(0))).expect("plain data"), input.to_vec()].concat();
-    let mut packet = Some(headed);
-    while let Some(bytes) = packet {
-        now += 4 * TURN;
-        members.receive(&bytes);
-        members.fire_timers(now);
-        members.outcome(now);
-        packet = take(&mut input);
-    }
-    Some(())
 }

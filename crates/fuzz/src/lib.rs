@@ -22,7 +22,7 @@ static ALLOCATOR: cap::Cap<System> = cap::Cap::new(System, 1 << 30);
 /// Returns `None` if the input did not get past the decoder.
 pub type Target = fn(&[u8]) -> Option<()>;
 
-pub const TARGETS: [(&str, Target); 13] = [
+pub const TARGETS: [(&str, Target); 12] = [
     ("to_host", links::to_host),
     ("to_home", links::to_home),
     ("pages", links::pages),
@@ -33,7 +33,6 @@ pub const TARGETS: [(&str, Target); 13] = [
     ("instruction", guest::instruction),
     ("vdso", guest::vdso),
     ("daemon", daemon::messages),
-    ("swim", daemon::swim),
     ("seal", strangers::seal),
     ("enrolment", strangers::enrolment),
 ];

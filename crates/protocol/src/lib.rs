@@ -13,6 +13,7 @@ pub mod link;
 pub mod listing;
 pub mod local;
 pub mod marshal;
+pub mod membership;
 pub mod passes;
 pub mod placement;
 pub mod ranges;

@@ -27,6 +27,13 @@ pub struct Report {
     pub demands: Vec<Demand>,
 }
 
+impl Report {
+    /// Whether any of its jobs has processes waiting.
+    pub fn is_hungry(&self) -> bool {
+        self.demands.iter().any(|demand| demand.waiting > 0)
+    }
+}
+
 /// How much of the cluster a job has and could use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Demand {

@@ -12,6 +12,8 @@ use crate::placement::Report;
 const DEMAND_LIFE: Duration = Duration::from_secs(30);
 /// Old reports that go with each digest, so that a node which missed one gets it in the end.
 const REPAIRS: usize = 6;
+/// The most of a digest that goes to all but hungry homes. It bounds the traffic of a cluster without work.
+const LESSER_BYTES: usize = 400;
 
 #[derive(Default)]
 pub struct Board {
@@ -27,8 +29,26 @@ struct Entry {
     report: Report,
     heard: Duration,
     times_told: u32,
-    /// It is about jobs, or says that the last one has ended.
-    urgent: bool,
+    urgency: Urgency,
+}
+
+/// What a report says, or what the one before it said if that was more urgent: the end of a hunger is news too.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    Hungry,
+    /// It has jobs, or an idle core.
+    Useful,
+    Other,
+}
+
+impl Urgency {
+    fn of(report: &Report) -> Urgency {
+        match report {
+            _ if report.is_hungry() => Urgency::Hungry,
+            _ if report.spare_cores > 0 || !report.demands.is_empty() => Urgency::Useful,
+            _ => Urgency::Other,
+        }
+    }
 }
 
 impl Board {
@@ -38,12 +58,21 @@ impl Board {
             return false;
         }
         let node = report.node.clone();
-        let urgent = self.homes.remove(&node) || !report.demands.is_empty();
-        if !report.demands.is_empty() {
+        let urgency = self.get(&node).map_or(Urgency::Other, Urgency::of).min(Urgency::of(&report));
+        if report.demands.is_empty() {
+            self.homes.remove(&node);
+        } else {
             self.homes.insert(node.clone());
         }
-        self.entries.insert(node, Entry { report, heard: now, times_told: 0, urgent });
+        self.entries.insert(node, Entry { report, heard: now, times_told: 0, urgency });
         true
+    }
+
+    /// Keeps a node's report from being passed on as news, unless it is of hunger.
+    pub(super) fn hush(&mut self, node: &NodeId) {
+        if let Some(entry) = self.entries.get_mut(node).filter(|entry| entry.urgency != Urgency::Hungry) {
+            entry.times_told = u32::MAX;
+        }
     }
 
     pub fn forget(&mut self, node: &NodeId) {
@@ -79,20 +108,26 @@ impl Board {
         Shares::of(self.homes(now))
     }
 
-    /// The reports most worth telling someone, up to `room_bytes` of them: jobs first, then other news.
+    /// The reports most worth telling someone, up to `room_bytes` of them: those of hungry homes first.
     pub fn digest(&mut self, mut room_bytes: usize) -> Vec<Report> {
         // A rumour has reached nearly everyone once each hearer has told about twice the logarithm of their number.
         let enough = 2 * (self.entries.len() + 2).ilog2();
         let mut news: Vec<&mut Entry> = self.entries.values_mut().filter(|entry| entry.times_told < enough).collect();
-        news.sort_by_key(|entry| (!entry.urgent, entry.times_told, std::cmp::Reverse(entry.heard)));
+        news.sort_by_key(|entry| (entry.urgency, entry.times_told, std::cmp::Reverse(entry.heard)));
 
         let mut digest = Vec::new();
-        let mut add = |report: &Report| {
-            let left = room_bytes.checked_sub(most_bytes(report));
-            left.inspect(|&left| room_bytes = left).map(|_| digest.push(report.clone())).is_some()
+        let mut lesser_bytes = LESSER_BYTES;
+        let mut add = |entry: &Entry| {
+            let (bytes, is_lesser) = (most_bytes(&entry.report), entry.urgency != Urgency::Hungry);
+            if bytes > room_bytes || (is_lesser && bytes > lesser_bytes) {
+                return false;
+            }
+            (room_bytes, lesser_bytes) = (room_bytes - bytes, lesser_bytes - if is_lesser { bytes } else { 0 });
+            digest.push(entry.report.clone());
+            true
         };
         for entry in news {
-            if !add(&entry.report) {
+            if !add(entry) {
                 break;
             }
             entry.times_told += 1;
@@ -100,7 +135,7 @@ impl Board {
         let start = self.repaired_up_to.take().map_or(Bound::Unbounded, Bound::Excluded);
         for (node, entry) in self.entries.range((start, Bound::Unbounded)).take(REPAIRS) {
             if entry.times_told >= enough {
-                add(&entry.report);
+                add(entry);
             }
             self.repaired_up_to = Some(node.clone());
         }

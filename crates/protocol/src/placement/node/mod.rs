@@ -161,13 +161,19 @@ impl Placer {
     }
 
     pub fn hear(&mut self, now: Duration, report: Report) {
-        let is_hungry = |report: &Report| report.demands.iter().any(|demand| demand.waiting > 0);
-        if is_hungry(&report) && !self.board.get(&report.node).is_some_and(is_hungry) {
+        if report.is_hungry() && !self.board.get(&report.node).is_some_and(Report::is_hungry) {
             self.next_invitation = self.next_invitation.min(now + INVITATION_PAUSES.0);
         }
         if report.node != self.report.node {
             self.board.hear(now, report);
         }
+    }
+
+    /// Takes the report that came with the news that a node is up. Everyone gets it that way, so it is not passed on.
+    pub fn meet(&mut self, now: Duration, report: Report) {
+        let node = report.node.clone();
+        self.hear(now, report);
+        self.board.hush(&node);
     }
 
     /// Answers a home that asks for room here.
@@ -264,7 +270,8 @@ impl Placer {
     /// Homes that compete tell each other directly, or each would take cores that the other has given up already.
     fn tell_rivals(&mut self, now: Duration) {
         let untold = |node: &&NodeId| **node != self.report.node && !self.rivals_told.contains(*node);
-        let rivals = self.board.homes(now).map(|report| &report.node).filter(untold).cloned();
+        let competes = |other: &&Report| other.is_hungry() || self.report.is_hungry();
+        let rivals = self.board.homes(now).filter(competes).map(|report| &report.node).filter(untold).cloned();
         for rival in self.random.choose_multiple(rivals, RIVALS_PER_TICK) {
             self.rivals_told.insert(rival.clone());
             self.steps.push(Step::Tell(rival));
