@@ -13,6 +13,7 @@ mod moves;
 mod night;
 mod no_gain;
 mod peers;
+mod scale;
 mod shift;
 mod swamped;
 mod timed;
@@ -83,6 +84,20 @@ enum Part {
     NightAtBirth,
     /// The night, with owners coming back to a fifth of the nodes
     Morning,
+    /// 10, 100 and 1,000 daemons: how soon they know each other, and what they cost when idle
+    Rest,
+    /// Work crosses a healed split of 1,000 nodes
+    Split,
+    /// 300 crowded nodes, and 20 that fall idle together
+    Herd,
+    /// The same with gossip 10 s late
+    HerdLate,
+    /// The same with invitations late too
+    HerdAllLate,
+    /// One busy node among 1,000 idle ones
+    NeedleBusy,
+    /// One idle node among 1,000 busy ones
+    NeedleIdle,
     /// A Monte Carlo job on one node alone, and then under roam
     Demo,
 }
@@ -144,6 +159,15 @@ fn main() -> Result<()> {
             Part::Night => nights.push(night::Kind::Night),
             Part::NightAtBirth => nights.push(night::Kind::AtBirth),
             Part::Morning => nights.push(night::Kind::Morning),
+            Part::Rest => {
+                size.nodes.map_or(vec![10, 100, 1000], |nodes| vec![nodes]).into_iter().try_for_each(scale::rest)?
+            }
+            Part::Split => scale::split(size.nodes.unwrap_or(1000))?,
+            Part::Herd => scale::herd(size.nodes.unwrap_or(320), scale::News::Prompt)?,
+            Part::HerdLate => scale::herd(size.nodes.unwrap_or(320), scale::News::LateGossip)?,
+            Part::HerdAllLate => scale::herd(size.nodes.unwrap_or(320), scale::News::AllLate)?,
+            Part::NeedleBusy => scale::one_busy(size.nodes.unwrap_or(1000))?,
+            Part::NeedleIdle => scale::one_idle(size.nodes.unwrap_or(1000))?,
             Part::Demo => demo::run()?,
         }
     }

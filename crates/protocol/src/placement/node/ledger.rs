@@ -182,7 +182,7 @@ impl Ledger {
         }
         self.tenant(ask.key, home);
         self.next_reservation += 1;
-        let has_core = matches!(ask.claim, Claim::Spare | Claim::Share);
+        let has_core = !matches!(ask.claim, Claim::Crowd { .. } | Claim::Insist);
         let reservation = Reservation { key: ask.key, has_core, memory_bytes: ask.memory_bytes, granted: now };
         self.reservations.insert(self.next_reservation, reservation);
         Ok(self.next_reservation)
