@@ -18,6 +18,7 @@ const HANG_LENGTHS: f64 = 40.0;
 
 #[derive(Args)]
 #[command(next_help_heading = "The night, whose --nodes is 60 by default")]
+#[group(id = "night-options")]
 pub struct Options {
     /// The part of a core that a node has [default: what keeps half of the machine busy, 0.25 at most]
     #[arg(long)]
