@@ -60,7 +60,9 @@ impl Script {
     /// Leaves the thread parked, with the registers and mask that it had.
     pub async fn run(self, thread: &Tracee) -> io::Result<Results> {
         let mut done = Results { results: Vec::new(), data: Vec::new(), born: None };
-        thread.write_words(SCRIPT_DATA, &self.data)?;
+        if !self.data.is_empty() {
+            thread.write_words(SCRIPT_DATA, &self.data)?;
+        }
         for calls in self.calls.chunks(SCRIPT_CALLS) {
             let bytes = bytes_of(calls.as_flattened());
             thread.write(SCRIPT.start, &bytes)?;
@@ -73,7 +75,9 @@ impl Script {
             let bytes = thread.read(SCRIPT.start, bytes.len())?;
             done.results.extend(roam_abi::cpu::words_of(&bytes).skip(7).step_by(8).map(|result| result as i64));
         }
-        done.data = roam_abi::cpu::words_of(&thread.read(SCRIPT_DATA, 8 * self.data.len())?).collect();
+        if !self.data.is_empty() {
+            done.data = roam_abi::cpu::words_of(&thread.read(SCRIPT_DATA, 8 * self.data.len())?).collect();
+        }
         for ((call, result), _) in self.calls.iter().zip(&done.results).zip(self.may_fail).filter(|(_, may)| !may) {
             checked(call[0], *result)?;
         }

@@ -7,7 +7,7 @@ use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::image::ThreadImage;
 
-use crate::script::Script;
+use crate::script::{Results, Script};
 
 const ROBUST_LIST_HEAD_LEN: u64 = 24;
 const RSEQ_UNREGISTER: u64 = 1;
@@ -15,15 +15,14 @@ const RSEQ_UNREGISTER: u64 = 1;
 const RSEQ_CPU_ID: u64 = 4;
 const RSEQ_SECTION: u64 = 8;
 
-/// Leaves `wait` and `usage` for the tracer to fill in.
-pub async fn capture(thread: &Tracee, tid: Pid) -> io::Result<ThreadImage> {
-    let mut script = Script::default();
+/// Runs `script` too, which saves a stop. Leaves `wait` and `usage` for the tracer to fill in.
+pub async fn capture(thread: &Tracee, tid: Pid, mut script: Script) -> io::Result<(ThreadImage, Results)> {
     let (stack, robust, clear) = (script.room(3), script.room(2), script.room(1));
     script.call(libc::SYS_sigaltstack, &[0, stack]);
     script.call(libc::SYS_get_robust_list, &[0, robust, robust + 8]);
     script.call(libc::SYS_prctl, &[libc::PR_GET_TID_ADDRESS as u64, clear]);
     let results = script.run(thread).await?;
-    Ok(ThreadImage {
+    let image = ThreadImage {
         tid,
         registers: thread.registers()?,
         vector_state: thread.vector_state()?,
@@ -33,7 +32,8 @@ pub async fn capture(thread: &Tracee, tid: Pid) -> io::Result<ThreadImage> {
         rseq: thread.rseq()?,
         wait: None,
         usage: Default::default(),
-    })
+    };
+    Ok((image, results))
 }
 
 /// Runs `script` too, which saves a stop. The rseq area is left out: only home registers it.

@@ -1,6 +1,6 @@
 //! What is mapped where in another process, and which pages hold data of its own.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -39,12 +39,12 @@ impl Region {
 }
 
 pub fn list(tid: i32) -> io::Result<Vec<Region>> {
-    Ok(parse(&fs::read(format!("/proc/{tid}/maps"))?))
+    Ok(parse(&crate::procfs::bytes(format!("/proc/{tid}/maps"))?))
 }
 
 /// Slower than `list`: the kernel walks the page tables.
 pub fn detailed(tid: i32) -> io::Result<Vec<Region>> {
-    Ok(parse(&fs::read(format!("/proc/{tid}/smaps"))?))
+    Ok(parse(&crate::procfs::bytes(format!("/proc/{tid}/smaps"))?))
 }
 
 fn parse(text: &[u8]) -> Vec<Region> {

@@ -130,7 +130,19 @@ pub fn command_line(tid: i32) -> String {
 
 /// Names and arguments need not be UTF-8.
 fn read(path: String) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&fs::read(path)?).into_owned())
+    Ok(String::from_utf8_lossy(&bytes(path)?).into_owned())
+}
+
+/// These files claim to be empty, so `fs::read` would ask for their size and then read 32 bytes at first, and 32 more.
+pub(crate) fn bytes(path: String) -> io::Result<Vec<u8>> {
+    const LEAST_ROOM: usize = 4096;
+    let (file, mut bytes) = (fs::File::open(path)?, Vec::new());
+    loop {
+        bytes.reserve(LEAST_ROOM);
+        if rustix::io::read(&file, rustix::buffer::spare_capacity(&mut bytes))? == 0 {
+            return Ok(bytes);
+        }
+    }
 }
 
 /// A line of `/proc/meminfo`, in bytes.

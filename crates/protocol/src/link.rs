@@ -144,6 +144,8 @@ pub struct Plan {
     pub reservation: u64,
     /// Where the pages will come from.
     pub source: NodeId,
+    /// A few pages from home come at once, in the form that a connection would bring them in.
+    pub pages: Option<ByteBuf>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,9 +4,8 @@
 
 use std::io;
 
-use roam_image::script::Script;
+use roam_image::script::{Results, Script};
 use roam_os::procfs::TICK_NS;
-use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 
@@ -23,9 +22,8 @@ pub(super) fn asks_usage(nr: u64, args: &[u64; 6]) -> bool {
     }
 }
 
-/// What the home kernel has counted for a parked thread, and for its process.
-pub(super) async fn at_home(thread: &Tracee) -> io::Result<[Usage; 2]> {
-    let mut script = Script::default();
+/// Asks what the home kernel has counted for the thread that runs the script, and for its process.
+pub(super) fn ask_at_home(script: &mut Script) -> impl Fn(&Results) -> [Usage; 2] + use<> {
     let asked =
         [(libc::RUSAGE_THREAD, libc::CLOCK_THREAD_CPUTIME_ID), (libc::RUSAGE_SELF, libc::CLOCK_PROCESS_CPUTIME_ID)];
     let rooms = asked.map(|(who, clock)| {
@@ -34,11 +32,12 @@ pub(super) async fn at_home(thread: &Tracee) -> io::Result<[Usage; 2]> {
         script.call(libc::SYS_clock_gettime, &[clock as u64, time]);
         (rusage, time)
     });
-    let results = script.run(thread).await?;
-    Ok(rooms.map(|(rusage, time)| {
-        let [seconds, ns] = results.words(time);
-        Usage::from_rusage(&results.words(rusage), seconds * NS_PER_S + ns)
-    }))
+    move |results| {
+        rooms.map(|(rusage, time)| {
+            let [seconds, ns] = results.words(time);
+            Usage::from_rusage(&results.words(rusage), seconds * NS_PER_S + ns)
+        })
+    }
 }
 
 impl Process {

@@ -21,6 +21,9 @@ use crate::record::Mail;
 const CLOCK_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a move may keep a parent from seeing that a child is lost. The rest of the promised 10 s is the lease's.
 const MOURNING_PATIENCE: Duration = Duration::from_secs(1);
+/// So many pages go with the image, which saves a round trip and perhaps a connection. They hold up the calls on that
+/// link for 4 ms at 1 Gbit/s.
+const FEW_BYTES: u64 = 512 << 10;
 
 /// One move under way.
 pub(super) struct Trip {
@@ -124,7 +127,20 @@ impl Process {
         let next = self.custody.next().context("no destination")?;
         let (to, source) = (next.host.peer.clone(), self.record.host().unwrap_or_else(|| self.job.home().clone()));
         let (limits, reservation) = (deputy::limits(&self.any_thread()?)?, trip.reservation);
-        next.order(Order::Build(Box::new(Plan { image: image.clone(), is_draft, limits, reservation, source })));
+        let few = pages.as_ref().filter(|pages| !is_draft && ranges::bytes(&pages.ranges) <= FEW_BYTES);
+        let enclosed = match few {
+            Some(few) => Some(few.pack().await?.into()),
+            None => None,
+        };
+        let is_enclosed = enclosed.is_some();
+        next.order(Order::Build(Box::new(Plan {
+            image: image.clone(),
+            is_draft,
+            limits,
+            reservation,
+            source,
+            pages: enclosed,
+        })));
         if is_draft {
             self.thaw(trip).await?;
         }
@@ -132,6 +148,7 @@ impl Process {
         point("built", self.pid).await;
         let started = Instant::now();
         match pages {
+            Some(_) if is_enclosed => {}
             Some(pages) => _ = self.carry(trip, to.clone(), Transfer::Put(trip.epoch), pages).await?,
             None => self.order(Order::SendPages { to: to.clone(), epoch: trip.epoch }),
         }

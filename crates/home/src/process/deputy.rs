@@ -16,7 +16,7 @@ use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_os::tracer;
 use roam_protocol::Pid;
-use roam_protocol::image::{Backing, Image, Limits, Mapping, Trait, Vdso, Wait};
+use roam_protocol::image::{Backing, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
 use roam_stub::layout::{CODE, MAX_THREADS, SCRIPT, ZONE};
 use roam_stub::vdso;
 
@@ -75,8 +75,10 @@ impl Process {
             deputy.arguments.end = stack.range.end;
         }
         let mut mappings = stand_in;
-        for region in &regions {
-            mappings.push(self.describe(region).await?);
+        for parts in regions
+            .chunk_by(|one, next| !one.shared && !next.shared && one.inode == next.inode && one.name == next.name)
+        {
+            mappings.extend(self.describe(parts).await?);
         }
         mappings.sort_by_key(|mapping| mapping.range.start);
 
@@ -95,17 +97,14 @@ impl Process {
         // The leader goes last, so that the process's time includes all that this has cost the other threads.
         for tid in self.tids().into_iter().filter(|tid| *tid != image.pid).chain([image.pid]).collect::<Vec<_>>() {
             let wait = self.wait_to_carry(tid, &image.mappings)?;
-            let thread = self.thread(tid)?;
-            let captured = thread::capture(&thread.tracee, tid).await?;
-            sharing::check_thread(&thread.tracee, &captured, &image.mappings)?;
-            let [own, whole] = accounting::at_home(&thread.tracee).await?;
-            image
-                .threads
-                .insert(0, roam_protocol::image::ThreadImage { wait, usage: own + thread.used_away, ..captured });
-            image.usage = usage + whole;
             let mut script = Script::default();
             self.give_desk(tid, &mut script)?;
-            script.run(&self.thread(tid)?.tracee).await?;
+            let (thread, used_at_home) = (self.thread(tid)?, accounting::ask_at_home(&mut script));
+            let (captured, results) = thread::capture(&thread.tracee, tid, script).await?;
+            sharing::check_thread(&thread.tracee, &captured, &image.mappings)?;
+            let [own, whole] = used_at_home(&results);
+            image.threads.insert(0, ThreadImage { wait, usage: own + thread.used_away, ..captured });
+            image.usage = usage + whole;
         }
         let mut pages = memory::own_pages(&leader, &image, &regions)?;
         if let Some(draft) = &self.draft {
@@ -244,13 +243,19 @@ impl Process {
         }
     }
 
-    async fn describe(&mut self, region: &Region) -> anyhow::Result<Mapping> {
-        obstacles::mapping(region)?;
+    /// The regions are neighbours with the same thing behind them, as the parts of a library are.
+    async fn describe(&mut self, regions: &[Region]) -> anyhow::Result<Vec<Mapping>> {
+        regions.iter().try_for_each(obstacles::mapping)?;
         // A System V segment's inode is its ID, which may be 0.
-        if region.inode == 0 && !region.shared {
-            return Ok(memory::describe(region, Backing::Anonymous));
-        }
-        Ok(memory::describe(region, self.backing_of(self.pid, region).await?))
+        let is_anonymous = regions[0].inode == 0 && !regions[0].shared;
+        let backing = if is_anonymous { Backing::Anonymous } else { self.backing_of(self.pid, &regions[0]).await? };
+        let describe = |region: &Region| match backing {
+            Backing::File { file, shared, .. } => {
+                memory::describe(region, Backing::File { file, offset: region.offset, shared })
+            }
+            _ => memory::describe(region, backing),
+        };
+        Ok(regions.iter().map(describe).collect())
     }
 
     /// A body gets a redirected copy of the vDSO's code. It may not read the data pages, which only home keeps current.

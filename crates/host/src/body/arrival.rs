@@ -8,6 +8,7 @@ use anyhow::ensure;
 use roam_faults::point;
 use roam_image::script::Script;
 use roam_image::{draft, family, memory, process, thread};
+use roam_net::pages;
 use roam_os::sandbox::set_soft_limit;
 use roam_os::tracee::Tracee;
 use roam_protocol::Epoch;
@@ -142,7 +143,14 @@ impl Body {
 
         point("furnished", self.pid).await;
         let (epoch, session, pid) = (self.berth.epoch, self.session.clone(), self.pid);
-        let filled = session.runner.ports.expect(epoch, plan.source.clone(), memory::room_for_pages(&leader, image)?);
+        let (ports, room) = (&session.runner.ports, memory::room_for_pages(&leader, image)?);
+        if let Some(wire) = &plan.pages {
+            let bytes = pages::receive(&mut &wire[..], &room).await?;
+            self.berth.tell(News::Step(epoch, Step::Built));
+            self.berth.tell(News::Step(epoch, Step::Ready { bytes }));
+            return Ok(());
+        }
+        let filled = ports.expect(epoch, plan.source.clone(), room);
         self.berth.tell(News::Step(epoch, Step::Built));
         tokio::task::spawn_local(async move {
             if let Ok(bytes) = filled.await {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use roam_faults::point;
 use roam_image::draft::{Draft, REST, SLICE};
+use roam_image::script::Script;
 use roam_image::{family, memory, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::Region;
@@ -150,7 +151,7 @@ impl Body {
         for tid in self.tids() {
             self.leave_stub(tid)?;
             let own = self.thread(tid)?;
-            let captured = thread::capture(own.tracee(), tid).await?;
+            let (captured, _) = thread::capture(own.tracee(), tid, Script::default()).await?;
             threads.push(ThreadImage {
                 rseq: own.rseq,
                 wait: own.owed.or(own.naps.wait()),

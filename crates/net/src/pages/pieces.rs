@@ -49,6 +49,12 @@ impl Memory {
         Self { file, ranges, blank: Ranges::new(), guards: None }
     }
 
+    /// All that a connection would carry.
+    pub async fn pack(&self) -> io::Result<Vec<u8>> {
+        let mut wire = Vec::new();
+        send(&mut wire, self, &false.into()).await.map(|_| wire)
+    }
+
     /// Reads what is worth sending of `piece` into its place in `bytes`, and says which parts those are.
     fn read(&self, piece: &Range<u64>, bytes: &mut [u8]) -> io::Result<Ranges> {
         let unchanged = |range: &Range<u64>| match &self.guards {
@@ -90,9 +96,10 @@ fn pieces(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
 }
 
 pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle: &AtomicBool) -> io::Result<u64> {
-    let (mut wire, mut bytes, mut worked) = (Vec::new(), vec![0; PIECE_BYTES as usize], thread_time());
+    let (mut wire, mut bytes, mut worked) = (Vec::new(), Vec::new(), thread_time());
     let (mut total_bytes, mut looked_at) = (0, 0);
     for piece in memory.ranges.iter().flat_map(pieces).collect::<Vec<_>>() {
+        bytes.resize(bytes.len().max((piece.end - piece.start) as usize), 0);
         for part in memory.read(&piece, &mut bytes)? {
             let len = part.end - part.start;
             wire.extend(frame::encode(&Piece::Bytes { address: part.start, len })?);
