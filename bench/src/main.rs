@@ -148,7 +148,7 @@ fn main() -> Result<()> {
             Part::Held => swamped::held(&size)?,
             Part::NoGain => no_gain::measure(&size)?,
             Part::Answers => answers::measure()?,
-            Part::Move => moves::measure(&size.link),
+            Part::Move => moves::measure(&size.link, size.runs),
             Part::FanOut => fanout::measure(&size)?,
             Part::Peers => peers::compare(&size)?,
             Part::Farm => scores.push(efficiency::measure(Workload::Farm, &size)?),

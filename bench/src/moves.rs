@@ -4,7 +4,6 @@ use roam_tests::{Lab, Node};
 
 use crate::{machine, median};
 
-const RUNS: usize = 3;
 /// The last three find the job's links and sandboxes there, as all but the first process of a job do.
 const ROUTE: [(&str, &str); 6] = [
     ("home to host", "n1"),
@@ -39,13 +38,13 @@ struct Leg {
     megabytes: f64,
 }
 
-pub fn measure(link: &str) {
+pub fn measure(link: &str, runs: u32) {
     println!(
-        "move: lab, one-core nodes, cold caches; median and worst of {RUNS}. A program that writes times its own freeze"
+        "move: lab, one-core nodes, cold caches; median and worst of {runs}. A program that writes times its own freeze"
     );
     for case in CASES {
         let link = if case.is_shaped { link } else { "unshaped" };
-        let (bare, trips): (Vec<_>, Vec<_>) = (0..RUNS).map(|_| run(&case, link)).unzip();
+        let (bare, trips): (Vec<_>, Vec<_>) = (0..runs).map(|_| run(&case, link)).unzip();
         let bare = median(bare);
         println!("  {} MB, {}; {link}: a bare copy takes {bare:.1} ms", case.megabytes, case.title);
         for (leg, (name, _)) in ROUTE.iter().enumerate().take(case.legs) {

@@ -61,6 +61,17 @@ fn pages_of_zeros_are_not_sent() {
 }
 
 #[test]
+fn pages_are_compressed_for_a_slow_link() {
+    let lab = Lab::builder(3).link("100mbit").up();
+    let home = lab.node(0);
+    let (job, pid) = home.start_program("", "rewrite 20 0 4");
+    for to in &ROUTE[..3] {
+        assert!(home.move_to(pid, to)["bytes_sent"].as_u64() < Some(15 * MB));
+        longest_gap(&job);
+    }
+}
+
+#[test]
 fn an_exec_or_a_death_in_mid_copy_ends_the_move_and_leaves_nothing_behind() {
     let lab = Lab::builder(3).link("100mbit").up();
     let home = lab.node(0);

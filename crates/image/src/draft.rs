@@ -83,9 +83,10 @@ impl Draft {
     /// Readies `pages` to be sent while the process runs, which it must not have done since the image was taken.
     /// Writing up to `slack_bytes` meanwhile never slows it down.
     pub fn start_pass(&mut self, image: &Image, pages: &Memory, slack_bytes: u64) -> io::Result<Memory> {
-        let (private, mut guarded) = (memory::private(image), Ranges::new());
+        let (private, anonymous, mut guarded) = (memory::private(image), anonymous(&image.mappings), Ranges::new());
         for mapping in &private {
-            match self.guards.guard(&self.pagemap, mapping.clone()) {
+            let is_anonymous = anonymous.binary_search_by_key(&mapping.start, |range| range.start).is_ok();
+            match self.guards.guard(&self.pagemap, mapping.clone(), is_anonymous) {
                 Ok(found) => guarded.extend(found),
                 // A kind of mapping that cannot be guarded, and so goes with the last image.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EINVAL | libc::EPERM)) => {}
@@ -112,12 +113,25 @@ impl Draft {
     pub fn must_rest(&mut self) -> bool {
         let start = Instant::now();
         if self.next_look.is_some_and(|due| due <= start) {
-            let written = writes::written(&self.pagemap, 0..USER_END).map_or(0, |found| ranges::bytes(&found));
+            let anonymous = anonymous(&self.mappings);
+            let rest = ranges::subtract(std::slice::from_ref(&(0..USER_END)), &anonymous);
+            let parts =
+                anonymous.into_iter().map(|part| (part, true)).chain(rest.into_iter().map(|part| (part, false)));
+            let found = parts.flat_map(|(part, is_anonymous)| writes::written(&self.pagemap, part, is_anonymous));
+            let written = found.map(|found| ranges::bytes(&found)).sum();
             let pause = |left_bytes| time_to_write(left_bytes).max(PAUSE_PER_LOOK * start.elapsed());
             self.next_look = self.allowance_bytes.checked_sub(written).map(|left_bytes| start + pause(left_bytes));
         }
         self.next_look.is_none()
     }
+}
+
+fn anonymous(mappings: &[Mapping]) -> Ranges {
+    mappings
+        .iter()
+        .filter(|mapping| mapping.backing == Backing::Anonymous)
+        .map(|mapping| mapping.range.clone())
+        .collect()
 }
 
 fn time_to_write(bytes: u64) -> Duration {

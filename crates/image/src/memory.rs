@@ -48,7 +48,7 @@ pub fn own_pages(thread: &Tracee, image: &Image, regions: &[Region]) -> io::Resu
     let tid = thread.live_tid()?;
     let (pagemap, mut ranges) = (File::open(format!("/proc/{tid}/pagemap"))?, Vec::new());
     for region in regions.iter().filter(|region| region.has_own_pages && !region.shared) {
-        ranges.extend(maps::own_pages(&pagemap, region.range.clone())?);
+        ranges.extend(maps::own_pages(&pagemap, region.range.clone(), region.inode == 0)?);
     }
     // A deputy keeps the top of its stack.
     let is_blank =

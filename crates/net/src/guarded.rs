@@ -2,9 +2,10 @@
 //! uses a link has to think of revocation.
 
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -18,11 +19,18 @@ pub struct Guarded {
     peer: Option<Fingerprint>,
     /// The latest edition of the charter that was found not to bar the peer.
     cleared: u16,
+    /// Empty unless it carries bulk data, which TLS would fetch with a call or more for each 16 kB.
+    buffer: Vec<u8>,
+    unread: Range<usize>,
 }
 
 impl Guarded {
     pub(crate) fn new(tcp: TcpStream, register: Arc<Register>) -> Self {
-        Self { tcp, register, peer: None, cleared: 0 }
+        Self { tcp, register, peer: None, cleared: 0, buffer: Vec::new(), unread: 0..0 }
+    }
+
+    pub(crate) fn read_ahead(&mut self, bytes: usize) {
+        self.buffer.resize(bytes, 0);
     }
 
     pub(crate) fn watch(&mut self, peer: Fingerprint) -> io::Result<()> {
@@ -44,7 +52,20 @@ impl Guarded {
 
 impl AsyncRead for Guarded {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.socket()?.poll_read(context, into)
+        if self.buffer.is_empty() {
+            return self.socket()?.poll_read(context, into);
+        }
+        self.socket()?;
+        let Self { tcp, buffer, unread, .. } = &mut *self;
+        if Range::is_empty(unread) {
+            let mut room = ReadBuf::new(buffer);
+            ready!(Pin::new(tcp).poll_read(context, &mut room))?;
+            *unread = 0..room.filled().len();
+        }
+        let len = unread.len().min(into.remaining());
+        into.put_slice(&buffer[unread.start..][..len]);
+        unread.start += len;
+        Poll::Ready(Ok(()))
     }
 }
 

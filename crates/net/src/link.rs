@@ -167,6 +167,18 @@ fn identify(mut stream: Stream) -> io::Result<(Stream, NodeId)> {
     Ok((stream, node))
 }
 
+/// Suits a connection to bulk data, on which nothing is urgent.
+pub(crate) fn widen(stream: &mut Stream) -> io::Result<()> {
+    const BULK_BYTES: usize = 256 << 10;
+    match stream {
+        Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(2 * BULK_BYTES)),
+        Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(2 * BULK_BYTES)),
+    }
+    let socket = stream.get_mut().0;
+    socket.read_ahead(BULK_BYTES);
+    roam_os::tcp::limit_unsent(socket.tcp.as_fd(), 2 * BULK_BYTES as u32)
+}
+
 fn tune(socket: &impl AsFd) -> io::Result<()> {
     rustix::net::sockopt::set_tcp_nodelay(socket, true)?;
     roam_os::tcp::limit_unsent(socket.as_fd(), UNSENT_LIMIT_BYTES)?;

@@ -2,6 +2,7 @@
 //!
 //! Pages have their own connections and their own thread, so that no call and no lease waits behind them.
 
+mod packer;
 mod pieces;
 
 use std::collections::HashMap;
@@ -80,6 +81,7 @@ impl Carrier {
                     }
                 }
             };
+            let _ = link::widen(&mut stream);
             while next(&mut stream).await.is_ok() {}
         });
     }
@@ -112,6 +114,7 @@ impl Carrier {
         }
         let mut stream = link::dial(&self.0.identity, peer, Door::Runner(self.0.key)).await?;
         frame::write(&mut stream, &Purpose::Pages).await?;
+        link::widen(&mut stream)?;
         self.ask_on(stream, peer, transfer, memory).await
     }
 

@@ -33,27 +33,30 @@ impl Guards {
 
     /// Guards the process's own pages in a whole mapping, and returns those that were not guarded before. The process
     /// must not be running, or the mapping might have grown, and this would cut it in two.
-    pub fn guard(&self, pagemap: &File, mapping: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    pub fn guard(&self, pagemap: &File, mapping: Range<u64>, is_anonymous: bool) -> io::Result<Vec<Range<u64>>> {
         const MODE_WP: u64 = 2;
         let mut register = [mapping.start, mapping.end - mapping.start, MODE_WP, 0];
         // SAFETY: `register` is a whole `uffdio_register`, and the range is in another process.
         crate::check(unsafe { libc::ioctl(self.0.as_raw_fd(), UFFDIO_REGISTER, &mut register) }.into())?;
-        maps::scan(pagemap, mapping, Query { all: kind::WRITTEN, guards: true, ..Query::OWN })
+        maps::scan(pagemap, mapping, Query { all: kind::WRITTEN, guards: true, ..Query::own(is_anonymous) })
     }
 }
 
 /// The process's own pages that are not guarded.
-pub fn written(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    maps::scan(pagemap, range, Query { all: kind::WRITTEN, ..Query::OWN })
+pub fn written(pagemap: &File, range: Range<u64>, is_anonymous: bool) -> io::Result<Vec<Range<u64>>> {
+    maps::scan(pagemap, range, Query { all: kind::WRITTEN, ..Query::own(is_anonymous) })
 }
 
 /// The pages that are still guarded, or may be: a dropped page of a file leaves a mark that passes for a swapped one.
 pub fn perhaps_unchanged(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    maps::scan(pagemap, range, Query { all: kind::GUARDABLE, none: kind::WRITTEN, ..Query::OWN })
+    guarded(pagemap, range, kind::PRESENT | kind::SWAPPED)
 }
 
-/// The process's own pages that are certainly still guarded.
+/// The pages that are certainly still guarded.
 pub fn unchanged(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-    let (all, none) = (kind::GUARDABLE | kind::PRESENT, Query::OWN.none | kind::WRITTEN);
-    maps::scan(pagemap, range, Query { all, none, ..Query::OWN })
+    guarded(pagemap, range, kind::PRESENT)
+}
+
+fn guarded(pagemap: &File, range: Range<u64>, any: u64) -> io::Result<Vec<Range<u64>>> {
+    maps::scan(pagemap, range, Query { all: kind::GUARDABLE, any, none: kind::WRITTEN, guards: false })
 }

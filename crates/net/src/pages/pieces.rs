@@ -11,7 +11,9 @@ use roam_os::writes;
 use roam_protocol::ranges::{self, Ranges};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use zstd::bulk::Decompressor;
 
+use super::packer::Packer;
 use crate::frame;
 
 pub const HEADING_LIMIT_BYTES: usize = 64;
@@ -40,6 +42,8 @@ enum Piece {
     Bytes { address: u64, len: u64 },
     /// Tells a whole image from a truncated one.
     End { total_bytes: u64 },
+    /// Followed by `packed_len` bytes of zstd.
+    Packed { address: u64, len: u64, packed_len: u64 },
     /// A sign of life from a sender that has long found nothing worth sending.
     Nothing,
 }
@@ -96,15 +100,19 @@ fn pieces(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
 }
 
 pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle: &AtomicBool) -> io::Result<u64> {
-    let (mut wire, mut bytes, mut worked) = (Vec::new(), Vec::new(), thread_time());
+    let (mut wire, mut bytes, mut packer, mut worked) = (Vec::new(), Vec::new(), Packer::default(), thread_time());
     let (mut total_bytes, mut looked_at) = (0, 0);
     for piece in memory.ranges.iter().flat_map(pieces).collect::<Vec<_>>() {
         bytes.resize(bytes.len().max((piece.end - piece.start) as usize), 0);
         for part in memory.read(&piece, &mut bytes)? {
-            let len = part.end - part.start;
-            wire.extend(frame::encode(&Piece::Bytes { address: part.start, len })?);
-            wire.extend(&bytes[within(&piece, &part)]);
-            total_bytes += len;
+            let (address, len, plain) = (part.start, part.end - part.start, &bytes[within(&piece, &part)]);
+            let (heading, payload) = match packer.pack(plain) {
+                Some(packed) => (Piece::Packed { address, len, packed_len: packed.len() as u64 }, packed),
+                None => (Piece::Bytes { address, len }, plain),
+            };
+            wire.extend(frame::encode(&heading)?);
+            wire.extend(payload);
+            total_bytes += payload.len() as u64;
         }
         looked_at += piece.end - piece.start;
         if looked_at >= PIECE_BYTES {
@@ -112,13 +120,16 @@ pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle
                 wire = frame::encode(&Piece::Nothing)?;
             }
             in_time(to.write_all(&wire)).await?;
-            wire.clear();
-            looked_at = 0;
             tokio::task::yield_now().await;
             if gentle.load(Ordering::Relaxed) {
                 let before = std::mem::replace(&mut worked, thread_time());
                 tokio::time::sleep(((worked - before) * REST_PER_WORK).min(LONGEST_REST)).await;
+                packer = Packer::default();
+            } else {
+                packer.sent(wire.len());
             }
+            wire.clear();
+            looked_at = 0;
         }
     }
     wire.extend(frame::encode(&Piece::End { total_bytes })?);
@@ -127,30 +138,41 @@ pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle
     Ok(total_bytes)
 }
 
-fn thread_time() -> Duration {
+pub fn thread_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 pub async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) -> io::Result<u64> {
     let invalid = |reason| io::Error::new(io::ErrorKind::InvalidData, reason);
-    let (mut bytes, mut received) = (Vec::new(), 0);
+    let (mut buffer, mut unpacked, mut unpacker, mut received) = (Vec::new(), Vec::new(), None, 0);
     loop {
-        match in_time(frame::read(from, HEADING_LIMIT_BYTES)).await? {
+        let (address, len, wire_len) = match in_time(frame::read(from, HEADING_LIMIT_BYTES)).await? {
             Piece::End { total_bytes } if total_bytes == received => return Ok(received),
             Piece::End { .. } => return Err(invalid("the image is truncated")),
-            Piece::Nothing => {}
-            Piece::Bytes { address, len } => {
-                let range = memory.ranges.get(memory.ranges.partition_point(|range| range.end <= address));
-                if len > PIECE_BYTES || !range.is_some_and(|range| range.start <= address && len <= range.end - address)
-                {
-                    return Err(invalid("the image has pages outside its mappings"));
-                }
-                bytes.resize(len as usize, 0);
-                in_time(from.read_exact(&mut bytes)).await?;
-                memory.file.write_all_at(&bytes, address)?;
-                received += len;
-            }
+            Piece::Nothing => continue,
+            Piece::Bytes { address, len } => (address, len, len),
+            Piece::Packed { address, len, packed_len } => (address, len, packed_len),
+        };
+        let range = memory.ranges.get(memory.ranges.partition_point(|range| range.end <= address));
+        if len > PIECE_BYTES
+            || wire_len > len
+            || !range.is_some_and(|range| range.start <= address && len <= range.end - address)
+        {
+            return Err(invalid("the image has pages outside its mappings"));
         }
+        buffer.resize(buffer.len().max(wire_len as usize), 0);
+        let mut bytes = &mut buffer[..wire_len as usize];
+        in_time(from.read_exact(bytes)).await?;
+        if wire_len < len {
+            unpacked.resize(len as usize, 0);
+            let unpacker: &mut Decompressor = unpacker.get_or_insert_default();
+            if unpacker.decompress_to_buffer(bytes, &mut unpacked[..])? != unpacked.len() {
+                return Err(invalid("the image is truncated"));
+            }
+            bytes = &mut unpacked;
+        }
+        memory.file.write_all_at(bytes, address)?;
+        received += wire_len;
     }
 }
 
