@@ -72,6 +72,13 @@ pub fn features() -> Vec<Feature> {
             "Linux 6.6 has them",
         ),
         feature(
+            "write protection that only takes note",
+            Wanted,
+            version() >= (6, 7) && setting("vm/unprivileged_userfaultfd").is_some(),
+            "a process that leaves this node is frozen for the whole of its move",
+            "Linux 6.7 has it, with CONFIG_USERFAULTFD",
+        ),
+        feature(
             "a cap on TCP's pauses",
             Wanted,
             version() >= (6, 15),

@@ -150,7 +150,7 @@ async fn retire(family: Weak<Family>, snapshot: Weak<Snapshot>) {
 fn gather(pid: Pid, gatherer: &Gatherer) -> io::Result<()> {
     let (pagemap, started) = (File::open(format!("/proc/{pid}/pagemap"))?, Instant::now());
     for region in maps::list(pid.0)?.into_iter().filter(|region| region.inode == 0 && !region.shared) {
-        let blocks = huge::blocks(&maps::own_pages(&pagemap, region.range)?);
+        let blocks = huge::blocks(&maps::own_pages(&pagemap, region.range, true)?);
         blocks
             .into_iter()
             .take_while(|_| started.elapsed() < GATHERING_PATIENCE)

@@ -43,14 +43,14 @@ impl Packer {
     }
 
     /// A batch of this size has left.
-    pub fn sent(&mut self, bytes: usize) {
+    pub fn sent(&mut self, bytes: u64) {
         let Some(before) = self.last_sent.replace(Instant::now()) else { return };
         if self.is_on {
             let saved = self.plain_time.mul_f64(self.saved_bytes as f64 / self.plain_bytes as f64);
             self.pause = if saved > self.worked { 0 } else { (2 * self.pause).clamp(2, MOST_BATCHES_BETWEEN_TRIES) };
             self.pause_left = self.pause;
         } else {
-            self.plain_bytes += bytes as u64;
+            self.plain_bytes += bytes;
             self.plain_time += before.elapsed();
             self.pause_left = self.pause_left.saturating_sub(1);
         }

@@ -101,7 +101,7 @@ fn pieces(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
 
 pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle: &AtomicBool) -> io::Result<u64> {
     let (mut wire, mut bytes, mut packer, mut worked) = (Vec::new(), Vec::new(), Packer::default(), thread_time());
-    let (mut total_bytes, mut looked_at) = (0, 0);
+    let (mut total_bytes, mut sent_bytes, mut looked_at) = (0, 0, 0);
     for piece in memory.ranges.iter().flat_map(pieces).collect::<Vec<_>>() {
         bytes.resize(bytes.len().max((piece.end - piece.start) as usize), 0);
         for part in memory.read(&piece, &mut bytes)? {
@@ -111,12 +111,19 @@ pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle
                 None => (Piece::Bytes { address, len }, plain),
             };
             wire.extend(frame::encode(&heading)?);
-            wire.extend(payload);
             total_bytes += payload.len() as u64;
+            if payload.len() as u64 == PIECE_BYTES {
+                // Too large to be worth copying.
+                in_time(to.write_all(&wire)).await?;
+                in_time(to.write_all(payload)).await?;
+                wire.clear();
+            } else {
+                wire.extend(payload);
+            }
         }
         looked_at += piece.end - piece.start;
         if looked_at >= PIECE_BYTES {
-            if wire.is_empty() {
+            if total_bytes == sent_bytes {
                 wire = frame::encode(&Piece::Nothing)?;
             }
             in_time(to.write_all(&wire)).await?;
@@ -126,10 +133,10 @@ pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle
                 tokio::time::sleep(((worked - before) * REST_PER_WORK).min(LONGEST_REST)).await;
                 packer = Packer::default();
             } else {
-                packer.sent(wire.len());
+                packer.sent(total_bytes - sent_bytes);
             }
             wire.clear();
-            looked_at = 0;
+            (sent_bytes, looked_at) = (total_bytes, 0);
         }
     }
     wire.extend(frame::encode(&Piece::End { total_bytes })?);
