@@ -87,15 +87,6 @@ impl Hosts {
         }
     }
 
-    /// Gives up the process's move, if one to a host is under way.
-    pub fn call_off_move(&self, record: &Rc<Record>, reason: &str) {
-        for host in self.linked.borrow().values() {
-            let tenants = host.tenants.borrow();
-            let own = tenants.iter().filter(|(_, tenant)| Rc::ptr_eq(tenant, record));
-            own.for_each(|(epoch, _)| fail_if_arriving(record, *epoch, reason));
-        }
-    }
-
     pub async fn look(&self, node: &NodeId, epoch: Epoch, tid: Pid, view: View) -> Option<Sight> {
         let (host, (looker, sight)) = (self.linked.borrow().get(node)?.clone(), oneshot::channel());
         host.tenants.borrow().get(&epoch)?;
@@ -180,13 +171,6 @@ impl Drop for Tenancy {
     }
 }
 
-/// A body that is still being built has the epoch of its move.
-fn fail_if_arriving(record: &Record, epoch: Epoch, reason: &str) {
-    if record.facts.borrow().stay.as_ref().is_none_or(|stay| stay.epoch != epoch) {
-        record.post(Mail::News(epoch, News::Step(epoch, Step::Failed(reason.to_owned()))));
-    }
-}
-
 /// The task behind a `Host`.
 struct Link {
     echo: RefCell<Echo>,
@@ -263,8 +247,16 @@ impl Link {
             } else if now_ns - used_ns > IDLE_NS {
                 return anyhow!("the link to {node} was idle");
             } else if self.host.vigil.borrow().is_doubted() {
-                let (tenants, reason) = (self.host.tenants.borrow(), format!("{node} does not answer"));
-                tenants.iter().for_each(|(epoch, record)| fail_if_arriving(record, *epoch, &reason));
+                self.fail_arrivals(format!("{node} does not answer"));
+            }
+        }
+    }
+
+    /// A body that is still being built has the epoch of its move.
+    fn fail_arrivals(&self, reason: String) {
+        for (epoch, record) in &*self.host.tenants.borrow() {
+            if record.facts.borrow().stay.as_ref().is_none_or(|stay| stay.epoch != *epoch) {
+                record.post(Mail::News(*epoch, News::Step(*epoch, Step::Failed(reason.clone()))));
             }
         }
     }

@@ -38,6 +38,17 @@ pub fn redirect(vdso: &mut [u8]) -> Option<Entries> {
     Some(entries)
 }
 
+/// The entry point that does what this call from the vsyscall page does.
+pub fn entry_for(entries: &Entries, nr: u64) -> Option<u64> {
+    let index = match nr as i64 {
+        libc::SYS_gettimeofday => 1,
+        libc::SYS_time => 2,
+        libc::SYS_getcpu => 4,
+        _ => return None,
+    };
+    Some(entries[index]).filter(|entry| *entry != 0)
+}
+
 /// The offset of a `syscall` instruction, which is all that a tracer needs to make a process do anything.
 pub fn call_site(vdso: &[u8]) -> Option<u64> {
     vdso.windows(2).position(|bytes| bytes == b"\x0f\x05").map(|offset| offset as u64)

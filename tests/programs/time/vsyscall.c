@@ -14,6 +14,13 @@ int main(void) {
         struct timeval day;
         EQ(((long (*)(struct timeval *, void *))0xffffffffff600000)(&day, NULL), 0);
         BETWEEN(ns_of_timeval(day), before / 1000 * 1000, now(CLOCK_REALTIME));
+        BETWEEN(((long (*)(long *))0xffffffffff600400)(NULL), before / SECOND - 1, now(CLOCK_REALTIME) / SECOND);
+        unsigned cpu = -1;
+        EQ(((long (*)(unsigned *, unsigned *, void *))0xffffffffff600800)(&cpu, NULL, NULL), 0);
+        CHECK(cpu != -1u);
     }
+    // Moves by the clock fall inside such calls, which the kernel cannot restart.
+    for (long end = now(CLOCK_MONOTONIC) + SECOND / 2; now(CLOCK_MONOTONIC) < end;)
+        CHECK(((long (*)(long *))0xffffffffff600400)(NULL) > 0);
     return passed();
 }

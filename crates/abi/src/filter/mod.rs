@@ -26,6 +26,9 @@ use crate::waits::{self, Form, Timeout};
 /// The call by which the stub stops for its tracer. It has no effect, should it ever be carried out.
 pub const HALT_CALL: u64 = __NR_getppid as u64;
 
+/// Old programs call three functions here, which the kernel turns into system calls.
+pub const VSYSCALL_PAGE: Range<u64> = 0xffff_ffff_ff60_0000..0xffff_ffff_ff60_1000;
+
 /// Where the stub's calls come from, as seccomp reports it: the address just after the `syscall` instruction.
 #[derive(Clone, Debug)]
 pub struct Sites {
@@ -64,6 +67,13 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
             Route::Body => ALLOW,
             _ => caught.clone(),
         });
+        // A notification that is interrupted there cannot be made again.
+        let guest = match nr {
+            _ if [__NR_gettimeofday, __NR_time, __NR_getcpu].contains(&nr) => {
+                Decision::called_from(VSYSCALL_PAGE, TRACE, guest)
+            }
+            _ => guest,
+        };
         let stub = match nr {
             // Huge pages are not counted against the guests' memory.
             _ if nr == __NR_mmap => Decision::when(has!(3: MAP_HUGETLB), guest.clone(), ALLOW),

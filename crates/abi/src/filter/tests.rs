@@ -11,6 +11,7 @@ use crate::table::{self, LIMIT, Route};
 use crate::waits::{self, Form};
 
 const AUDIT_ARCH_I386: u32 = 0x4000_0003;
+const VSYSCALL: u64 = 0xffff_ffff_ff60_0400;
 /// The gate lies across a multiple of 4 GiB, where comparing by halves could go wrong.
 const GATE: std::ops::Range<u64> = 0x7ffe_ffff_ff00..0x7fff_0000_0100;
 const HALT: u64 = 0x7fff_0000_0202;
@@ -68,7 +69,8 @@ fn telling_values<T>(rule: &Rule<T>, values: &mut [Vec<u64>; 6]) {
 }
 
 fn random_calls() -> impl Iterator<Item = Call> {
-    let sites = [0x40_1000, GATE.start - 1, GATE.start, GATE.end - 1, GATE.end, HALT, HALT + 1, HALT ^ 1 << 32];
+    let sites =
+        [0x40_1000, GATE.start - 1, GATE.start, GATE.end - 1, GATE.end, HALT, HALT + 1, HALT ^ 1 << 32, VSYSCALL];
     (0..LIMIT as u32 + 8).chain([X32_BIT - 1, 1 << 31, u32::MAX]).flat_map(move |nr| {
         let mut rng = Rng::with_seed(nr.into());
         let mut values: [Vec<u64>; 6] = std::array::from_fn(|_| vec![0, 1]);
@@ -106,6 +108,7 @@ fn a_body_may_do_what_the_table_says_and_no_more() {
         let expected = match Sysno::new(call.nr as usize) {
             _ if u64::from(call.nr) == HALT_CALL && call.ip == HALT => TRACE,
             _ if table::route(call.nr.into(), &call.args) == Route::Body => ALLOW,
+            Some(gettimeofday | time | getcpu) if call.ip == VSYSCALL => TRACE,
             Some(mmap) if call.args[3] & libc::MAP_HUGETLB as u64 != 0 => NOTIFY,
             Some(clock_gettime | mmap | munmap | mremap | msync | futex | close | recvmsg | exit) if at_gate => ALLOW,
             Some(rt_sigaction | rt_sigprocmask | rt_sigreturn | mlock2) if at_gate => ALLOW,

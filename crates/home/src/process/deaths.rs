@@ -51,10 +51,6 @@ impl Process {
             self.job.balancer.tell(|policy, now| policy.bereaved(now, parent.pid));
             parent.facts.borrow_mut().bereaved = Some(Instant::now());
             parent.post(Mail::Holding);
-            // Frozen, it could not see the loss in time.
-            if parent.facts.borrow().moving {
-                self.job.hosts.call_off_move(&parent, "a child of it has been lost, which it must see first");
-            }
         }
     }
 

@@ -93,6 +93,8 @@ struct Thread {
     stall: Option<Stall>,
     naps: Naps,
     scopes: Scopes,
+    /// The vDSO function that is to stand in for the vsyscall that it is skipping.
+    detour: Option<u64>,
     job_stopped: bool,
     /// Stays parked until this vfork child is done with the memory.
     lent_to: Option<Pid>,
@@ -123,6 +125,7 @@ impl Thread {
             stall: None,
             naps: Naps::default(),
             scopes: Scopes::default(),
+            detour: None,
             job_stopped: false,
             lent_to: None,
             rseq: None,

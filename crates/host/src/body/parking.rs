@@ -1,14 +1,15 @@
 //! Stopping a body's threads and letting them go again.
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use roam_abi::cpu::SignalInfo;
 use roam_abi::errno::ERESTARTNOINTR;
-use roam_abi::filter::watched_arguments;
+use roam_abi::filter::{VSYSCALL_PAGE, watched_arguments};
 use roam_image::interrupted::is_restart;
 use roam_os::tracee::{Status, gone};
 use roam_protocol::Pid;
 use roam_protocol::image::Wait;
 use roam_protocol::link::News;
+use roam_stub::vdso;
 
 use super::{Body, Phase, Posture, futex};
 use crate::meter::Meter;
@@ -97,13 +98,22 @@ impl Body {
         Ok(())
     }
 
-    /// Turns any stop into a parked thread.
+    /// Turns any stop into a parked thread, but for one inside a vsyscall, after which another follows at once.
     fn settle(&mut self, tid: Pid, status: Status) -> anyhow::Result<Option<Cause>> {
         if status.is_final() {
             return Err(gone().into());
         }
         let tracee = self.tracee(tid)?;
         let mut registers = tracee.registers()?;
+        if status == Status::Seccomp && VSYSCALL_PAGE.contains(&registers.rip) {
+            // The kernel insists on returning from it. So it is skipped, and then made again as a call of the vDSO.
+            let entry = vdso::entry_for(&self.vdso.entries, registers.orig_rax).context("its vDSO lacks a function")?;
+            self.thread(tid)?.detour = Some(self.vdso.code.wrapping_add(entry));
+            tracee.set_registers(registers.outside_call())?;
+            return Ok(tracee.resume_to_trap(0).map(|()| None)?);
+        } else if let Some(entry) = self.thread(tid)?.detour.take() {
+            (registers.rip, registers.rsp) = (entry, registers.rsp.wrapping_sub(8));
+        }
         let mut cause = match status {
             Status::Signal(_) => self.heed(tracee.signal_info()?).map(Cause::Fault),
             _ => None,
