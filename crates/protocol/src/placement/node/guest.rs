@@ -1,13 +1,19 @@
-//! What a guest counts for: the load that is measured, or a whole core while it is taken on trust.
+//! What a guest counts for: the load that is measured, or a core while it is taken on trust.
 
 use std::time::Duration;
 
-use crate::placement::{BUSY, next_load};
+use crate::placement::{BUSY, SPARE, next_load};
 
 /// A program that is starting mostly waits for home, which says nothing of how it will go on.
 const GRACE_SAMPLES: u32 = 3;
-/// A host loses its trust when a core has stood idle on trust for the first of these, and keeps count up to the second.
-const WASTE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(8));
+/// One that is busy in so many samples has made good use of its grant.
+const PROOF_SAMPLES: u32 = 5;
+/// A host loses its trust when grants that came to nothing have kept cores idle for the first of these, and regains it
+/// after the second without another.
+const WASTE_LIMIT: Duration = Duration::from_secs(3);
+const FORGIVEN_AFTER: Duration = Duration::from_secs(10);
+/// Meanwhile it grants this many more than it has, as an airline does.
+const OVERBOOKING: f32 = 3.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GuestSample {
@@ -21,10 +27,12 @@ pub struct GuestSample {
 }
 
 pub(super) struct Guest {
-    /// It was granted a core. Any other counts only as it is measured.
+    /// Only one that was granted a core is ever taken on trust.
     has_core: bool,
+    /// When that was, until it has shown whether it needs it.
+    unproven_since: Option<Duration>,
+    busy_samples: u32,
     measured: f32,
-    loading: bool,
     /// For this many more samples it is taken to need its core.
     grace: u32,
     pub memory_bytes: u64,
@@ -32,48 +40,74 @@ pub(super) struct Guest {
 }
 
 impl Guest {
-    pub fn new(has_core: bool, expected_bytes: u64) -> Guest {
-        let grace = if has_core { GRACE_SAMPLES } else { 0 };
-        Guest { has_core, measured: 0.0, loading: has_core, grace, memory_bytes: 0, expected_bytes }
+    pub fn new(core_granted: Option<Duration>, expected_bytes: u64) -> Guest {
+        Guest {
+            has_core: core_granted.is_some(),
+            unproven_since: core_granted,
+            busy_samples: 0,
+            measured: 0.0,
+            grace: core_granted.map_or(0, |_| GRACE_SAMPLES),
+            memory_bytes: 0,
+            expected_bytes,
+        }
     }
 
-    pub fn observe(&mut self, sample: GuestSample, trust: &Trust) {
-        self.loading = self.has_core && sample.loading;
+    pub fn observe(&mut self, sample: GuestSample) {
+        let is_busy = sample.runnable >= BUSY;
         self.grace = match sample {
-            _ if !self.has_core || trust.is_lost() => 0,
-            GuestSample { starting: true, .. } | GuestSample { loading: true, .. } => GRACE_SAMPLES,
-            GuestSample { runnable: BUSY.., .. } => 0,
+            GuestSample { starting: true, .. } | GuestSample { loading: true, .. } if self.has_core => GRACE_SAMPLES,
+            _ if is_busy => 0,
             _ => self.grace.saturating_sub(1),
         };
+        self.busy_samples = self.busy_samples.saturating_add((is_busy && self.grace == 0).into());
         self.measured = next_load(self.measured, sample.runnable);
         self.memory_bytes = sample.memory_bytes;
     }
 
-    /// The load that there is evidence for.
-    pub fn certain_load(&self) -> f32 {
-        self.measured.max(self.loading.into())
+    /// Tells `trust` what has come of the guest's grant, once that is clear.
+    pub fn account(&mut self, now: Duration, trust: &mut Trust) {
+        if self.unproven_since.take_if(|_| self.busy_samples >= PROOF_SAMPLES).is_some() {
+            trust.confirm();
+        } else if let Some(since) = self.unproven_since.take_if(|_| self.grace == 0 && self.measured < SPARE) {
+            trust.disappoint(now, since);
+        }
     }
 
     pub fn load(&self) -> f32 {
-        self.certain_load().max((self.grace > 0).into())
+        self.measured.max((self.grace > 0).into())
+    }
+
+    pub fn load_on_trust(&self) -> f32 {
+        self.load() - self.measured
     }
 }
 
-/// A reservation or a newcomer is taken to need a core for some seconds at most, but they can follow each other for
-/// ever without anyone computing. So a host counts the time for which it has kept a core idle on trust alone.
+/// A grant is taken to need a core for some seconds at most, but grants can follow each other for ever without anyone
+/// computing: for processes that only sleep, or that cannot be fetched. So a host counts the time that they waste.
 #[derive(Default)]
 pub(super) struct Trust {
     wasted: Duration,
+    last_disappointed: Duration,
 }
 
 impl Trust {
-    pub fn observe(&mut self, interval: Duration, is_wasting: bool) {
-        // The gaps in such a chain are no sign that it has ended.
-        self.wasted =
-            if is_wasting { (self.wasted + interval).min(WASTE.1) } else { self.wasted.saturating_sub(interval / 2) };
+    /// Nothing has come of a grant.
+    pub fn disappoint(&mut self, now: Duration, granted: Duration) {
+        (self.wasted, self.last_disappointed) = (self.wasted + now.saturating_sub(granted), now);
     }
 
-    pub fn is_lost(&self) -> bool {
-        self.wasted >= WASTE.0
+    pub fn confirm(&mut self) {
+        self.wasted = Duration::ZERO;
+    }
+
+    pub fn forgive(&mut self, now: Duration) {
+        if now >= self.last_disappointed + FORGIVEN_AFTER {
+            self.confirm();
+        }
+    }
+
+    /// How much of the load that is taken on trust is not believed.
+    pub fn discount(&self, load: f32) -> f32 {
+        if self.wasted >= WASTE_LIMIT { load.min(OVERBOOKING) } else { 0.0 }
     }
 }

@@ -11,8 +11,8 @@ use crate::placement::{Allowance, Ask, BUSY, Claim, OVERLOAD, Pressure, Refusal,
 use crate::{JobKey, NodeId, Pid};
 
 const RESERVATION_LIFE: Duration = Duration::from_secs(10);
-/// A host that has lost its trust keeps a core for only this much of that.
-const SHORT_LIFE: Duration = Duration::from_secs(1);
+/// One that is not taken up within this time is wasting its core.
+const PUNCTUAL: Duration = Duration::from_millis(1500);
 const RESERVATION_LIMIT: usize = 4096;
 /// The part of the guests' limit that is never granted, for processes that grow more than was expected.
 const MARGIN_DIVISOR: u64 = 10;
@@ -74,6 +74,8 @@ struct Reservation {
     has_core: bool,
     memory_bytes: u64,
     granted: Duration,
+    /// Up to when its waste has been counted.
+    counted: Duration,
 }
 
 impl Ledger {
@@ -117,17 +119,16 @@ impl Ledger {
         let own_load = self.sample.own_load + (sample.own_load - self.sample.own_load) * weight;
         (self.sample, self.is_home) = (NodeSample { own_load, ..sample }, is_home);
         self.owner.observe(now, if is_home { 0.0 } else { own_load });
-        let is_awaited =
-            |reservation: &Reservation| self.tenants.get(&reservation.key).is_some_and(|tenant| tenant.is_fetching);
-        let awaited =
-            self.reservations.values().filter(|reservation| reservation.has_core && is_awaited(reservation)).count();
-        let certain_load = own_load + self.guests().map(Guest::certain_load).sum::<f32>() + awaited as f32;
-        self.trust.observe(sample.interval, self.spare_cores() == 0 && self.spare_beside(certain_load) > 0);
+        self.trust.forgive(now);
+        for guest in self.tenants.values_mut().flat_map(|tenant| tenant.guests.values_mut()) {
+            guest.account(now, &mut self.trust);
+        }
         self.reservations.retain(|_, reservation| {
-            if is_awaited(reservation) {
-                reservation.granted = now;
+            if self.tenants.get(&reservation.key).is_some_and(|tenant| tenant.is_fetching) {
+                (reservation.granted, reservation.counted) = (now, now);
+            } else if reservation.has_core && now >= reservation.granted + PUNCTUAL {
+                self.trust.disappoint(now, std::mem::replace(&mut reservation.counted, now));
             }
-            reservation.has_core &= !self.trust.is_lost() || now < reservation.granted + SHORT_LIFE;
             now < reservation.granted + RESERVATION_LIFE
         });
         let reserved = |key: &JobKey| self.reservations.values().any(|reservation| reservation.key == *key);
@@ -136,7 +137,7 @@ impl Ledger {
 
     pub fn observe_guest(&mut self, key: JobKey, pid: Pid, sample: GuestSample) {
         if let Some(guest) = self.tenants.get_mut(&key).and_then(|tenant| tenant.guests.get_mut(&pid)) {
-            guest.observe(sample, &self.trust);
+            guest.observe(sample);
         }
     }
 
@@ -149,7 +150,7 @@ impl Ledger {
         let tenant = self.tenant(key, home);
         let mut before = std::mem::take(&mut tenant.guests);
         let expected_bytes = tenant.expected_bytes;
-        let newcomer = || Guest::new(false, expected_bytes);
+        let newcomer = || Guest::new(None, expected_bytes);
         tenant.guests = pids.map(|pid| (pid, before.remove(&pid).unwrap_or_else(newcomer))).collect();
     }
 
@@ -157,7 +158,7 @@ impl Ledger {
     pub fn admit(&mut self, key: JobKey, reservation: u64, pid: Pid) {
         if let (Some(room), Some(tenant)) = (self.take_reservation(key, reservation), self.tenants.get_mut(&key)) {
             tenant.expected_bytes = room.memory_bytes;
-            tenant.guests.insert(pid, Guest::new(room.has_core, room.memory_bytes));
+            tenant.guests.insert(pid, Guest::new(room.has_core.then_some(room.counted), room.memory_bytes));
         }
     }
 
@@ -183,7 +184,8 @@ impl Ledger {
         self.tenant(ask.key, home);
         self.next_reservation += 1;
         let has_core = !matches!(ask.claim, Claim::Crowd { .. } | Claim::Insist);
-        let reservation = Reservation { key: ask.key, has_core, memory_bytes: ask.memory_bytes, granted: now };
+        let reservation =
+            Reservation { key: ask.key, has_core, memory_bytes: ask.memory_bytes, granted: now, counted: now };
         self.reservations.insert(self.next_reservation, reservation);
         Ok(self.next_reservation)
     }
@@ -237,10 +239,7 @@ impl Ledger {
     }
 
     pub fn spare_cores(&self) -> u32 {
-        self.spare_beside(self.load())
-    }
-
-    fn spare_beside(&self, load: f32) -> u32 {
+        let load = self.load() - self.doubted_load();
         if self.state() == NodeState::Up { (self.limits.slots as f32 - load + 1.0 - SPARE) as u32 } else { 0 }
     }
 
@@ -271,7 +270,7 @@ impl Ledger {
         let guest_load = self.tenants.values().map(Tenant::load).sum::<f32>();
         // An owner's load sends nobody away until it has lasted.
         let own_load = if self.is_home { self.sample.own_load } else { 0.0 };
-        if own_load + guest_load < self.limits.slots as f32 + OVERLOAD {
+        if own_load + guest_load - self.doubted_load() < self.limits.slots as f32 + OVERLOAD {
             return Vec::new();
         }
         // A job that crowds only itself may do so. Stopping its processes could stop the very ones that others await.
@@ -319,6 +318,10 @@ impl Ledger {
     fn tenant(&mut self, key: JobKey, home: &NodeId) -> &mut Tenant {
         let new = || Tenant { home: home.clone(), guests: BTreeMap::new(), expected_bytes: 0, is_fetching: false };
         self.tenants.entry(key).or_insert_with(new)
+    }
+
+    fn doubted_load(&self) -> f32 {
+        self.trust.discount(self.guests().map(Guest::load_on_trust).sum::<f32>() + self.cores_reserved() as f32)
     }
 
     fn cores_reserved(&self) -> usize {
