@@ -26,6 +26,7 @@ use crate::workload::Workload;
 
 /// Measures roam in a lab on this machine, and prints the headline figure last. Needs root.
 #[derive(Parser)]
+#[group(skip)]
 struct Options {
     /// What to measure. The default is everything but the demo
     parts: Vec<Part>,
@@ -159,15 +160,17 @@ fn main() -> Result<()> {
             Part::Night => nights.push(night::Kind::Night),
             Part::NightAtBirth => nights.push(night::Kind::AtBirth),
             Part::Morning => nights.push(night::Kind::Morning),
-            Part::Rest => {
-                size.nodes.map_or(vec![10, 100, 1000], |nodes| vec![nodes]).into_iter().try_for_each(scale::rest)?
-            }
-            Part::Split => scale::split(size.nodes.unwrap_or(1000))?,
-            Part::Herd => scale::herd(size.nodes.unwrap_or(320), scale::News::Prompt)?,
-            Part::HerdLate => scale::herd(size.nodes.unwrap_or(320), scale::News::LateGossip)?,
-            Part::HerdAllLate => scale::herd(size.nodes.unwrap_or(320), scale::News::AllLate)?,
-            Part::NeedleBusy => scale::one_busy(size.nodes.unwrap_or(1000))?,
-            Part::NeedleIdle => scale::one_idle(size.nodes.unwrap_or(1000))?,
+            Part::Rest => size
+                .nodes
+                .map_or(vec![10, 100, scale::nodes(&size, 1000)], |nodes| vec![nodes])
+                .into_iter()
+                .try_for_each(scale::rest)?,
+            Part::Split => scale::split(scale::nodes(&size, 1000))?,
+            Part::Herd => scale::herd(scale::nodes(&size, 320), scale::News::Prompt)?,
+            Part::HerdLate => scale::herd(scale::nodes(&size, 320), scale::News::LateGossip)?,
+            Part::HerdAllLate => scale::herd(scale::nodes(&size, 320), scale::News::AllLate)?,
+            Part::NeedleBusy => scale::one_busy(scale::nodes(&size, 1000))?,
+            Part::NeedleIdle => scale::one_idle(scale::nodes(&size, 1000))?,
             Part::Demo => demo::run()?,
         }
     }

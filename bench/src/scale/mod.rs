@@ -19,7 +19,7 @@ pub use rest::rest;
 use roam_tests::{Lab, LabBuilder, Launch, Node, PATIENCE, Value, millis, seconds, wait_until};
 pub use split::split;
 
-use crate::machine;
+use crate::{Size, machine};
 
 const PROMISE_SECONDS: f64 = 30.0;
 /// A wait is measured to its end even if it breaks the promise, but not for ever.
@@ -34,6 +34,11 @@ struct Cluster {
     procs: Vec<PathBuf>,
     /// How long `roam lab up` took, which ends when every node lists every other.
     start_seconds: f64,
+}
+
+/// As many nodes as were asked for, or else as many of `wanted` as this machine can carry.
+pub fn nodes(size: &Size, wanted: usize) -> usize {
+    size.nodes.unwrap_or(wanted.min(32 * machine::cores()))
 }
 
 /// The part of a core that each node's programs get. Together they take a quarter of the machine.
