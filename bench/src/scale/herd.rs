@@ -49,7 +49,8 @@ pub fn herd(nodes: usize, news: News) -> Result<()> {
     let moves = cluster.moves(cluster.all())? - before;
     let is_return =
         |event: &Value| event["kind"] == "moved" && idle.clone().any(|node| event["from"] == format!("n{node}"));
-    let pushed_back = cluster.on_each(0..busy, |node| node.events()).into_iter().flatten().filter(is_return).count();
+    let pushed_back =
+        cluster.on_each(0..busy, |node| cluster.list(node, "events")).into_iter().flatten().filter(is_return).count();
     println!(
         "  {moves} moves, where {} is the least; {pushed_back} pushed back; at most {most_guests} on a node of one slot",
         idle.len()

@@ -123,9 +123,16 @@ impl Cluster {
         began
     }
 
+    /// What `roam WORD --json` lists on a node. On a hundredth of a core that would take seconds.
+    fn list(&self, node: Node, word: &str) -> Vec<Value> {
+        let text = self.lab.command(&["exec", "--system", &node.name(), "--", "roam", word, "--json"]).finish().ok();
+        let rows = text.lines().map(|line| line.parse::<Value>().expect("JSON"));
+        rows.flat_map(|rows| rows.as_array().cloned().unwrap_or(vec![rows])).collect()
+    }
+
     /// The moves that the homes among `nodes` have made. Fails if they have lost a process.
     fn moves(&self, nodes: Range<usize>) -> Result<u64> {
-        let jobs: Vec<Value> = self.on_each(nodes, |node| node.jobs()).into_iter().flatten().collect();
+        let jobs: Vec<Value> = self.on_each(nodes, |node| self.list(node, "jobs")).into_iter().flatten().collect();
         let sum = |field: &str| jobs.iter().filter_map(|job| job[field].as_u64()).sum::<u64>();
         ensure!(sum("lost") == 0, "{} processes were lost", sum("lost"));
         Ok(sum("moves"))

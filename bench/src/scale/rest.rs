@@ -49,7 +49,7 @@ pub fn rest(nodes: usize) -> Result<()> {
         println!("  {unit:16} median {:6.2}, most {most:6.2} (limit {limit})", median(values));
         within &= most <= limit;
     }
-    let up = |node: roam_tests::Node| node.nodes().iter().filter(|row| row["state"] == "up").count();
+    let up = |node: roam_tests::Node| cluster.list(node, "nodes").iter().filter(|row| row["state"] == "up").count();
     ensure!(cluster.on_each(0..nodes.min(16), up).iter().all(|up| *up == nodes), "a node is thought to be down");
     ensure!(within, "a daemon is over a limit");
     Ok(())

@@ -15,7 +15,7 @@ pub fn split(nodes: usize) -> Result<()> {
     cluster.lab.partition(&Vec::from_iter(0..half), &Vec::from_iter(half..nodes));
     // A few nodes on either side of the cut speak for all.
     let await_view = |since: Instant, up: &dyn Fn(usize) -> usize| {
-        let count = |node: Node| node.nodes().iter().filter(|row| row["state"] != "down").count();
+        let count = |node: Node| cluster.list(node, "nodes").iter().filter(|row| row["state"] != "down").count();
         let viewers = half.saturating_sub(4)..nodes.min(half + 4);
         while !cluster.on_each(viewers.clone(), count).into_iter().eq(viewers.clone().map(up)) {
             ensure!(since.elapsed() < GIVE_UP, "the nodes do not agree on who is up");

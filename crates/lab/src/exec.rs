@@ -46,10 +46,11 @@ impl Seat {
     }
 }
 
-pub fn exec(node: Node, user: Option<u32>, words: &[OsString]) -> Result<ExitCode> {
+pub fn exec(node: Node, user: Option<u32>, system: bool, words: &[OsString]) -> Result<ExitCode> {
     let init = node.require_on()?;
     let open = |path| File::options().write(true).open(path);
-    let cgroups = node.login_cgroup().join_files().iter().map(open).collect::<Result<Vec<_>, _>>();
+    let cgroup = if system { node.init().cgroup } else { node.login_cgroup() };
+    let cgroups = cgroup.join_files().iter().map(open).collect::<Result<Vec<_>, _>>();
     let cgroups = cgroups.context("opening the node's cgroups")?;
     let (one_thread, seat, signals) = (OneThread::check()?, Seat::find(), HeldSignals::hold());
     let in_front = terminal_of(seat).is_some_and(|terminal| tcgetpgrp(terminal) == Ok(getpgrp()));

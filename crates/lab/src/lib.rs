@@ -34,6 +34,9 @@ pub enum Command {
         /// Run it as this user, not as root
         #[arg(long, value_name = "UID")]
         user: Option<u32>,
+        /// Beside the daemon, where a fraction of a core does not hold it up and it is not taken for the owner's work
+        #[arg(long, hide = true)]
+        system: bool,
         #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
         command: Vec<OsString>,
     },
@@ -94,7 +97,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
     let lab = || Lab::open(&folder);
     match command {
         Command::Up(options) => up::up(&folder, &options)?,
-        Command::Exec { node, user, command } => return exec::exec(lab()?.node(&node)?, user, &command),
+        Command::Exec { node, user, system, command } => {
+            return exec::exec(lab()?.node(&node)?, user, system, &command);
+        }
         Command::Status { nodes, json } => status::print(&lab()?, &nodes, json)?,
         Command::Crash(nodes) => faults::crash(&lab()?, &nodes.names)?,
         Command::Restart { nodes, wipe } => faults::restart(&lab()?, &nodes.names, wipe)?,

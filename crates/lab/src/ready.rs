@@ -41,8 +41,10 @@ pub fn wait_until_all_see(viewers: &[Node], wanted: &[Node], limit: Duration) ->
 fn sees(viewer: Node, wanted: &[Node]) -> Result<()> {
     ensure!(viewer.is_running(), "it is not running");
     let mut command = viewer.lab.command();
-    let output =
-        command.args(["exec", &viewer.name(), "--", "roam", "nodes", "--json"]).stdin(Stdio::null()).output()?;
+    let output = command
+        .args(["exec", "--system", &viewer.name(), "--", "roam", "nodes", "--json"])
+        .stdin(Stdio::null())
+        .output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     let rows: Vec<Row> = serde_json::from_slice(&output.stdout).context("reading `roam nodes --json`")?;
     let alive: HashSet<String> = rows.into_iter().filter(|row| row.state != "down").map(|row| row.name).collect();
