@@ -54,13 +54,15 @@ impl Guest {
 
     pub fn observe(&mut self, sample: GuestSample) {
         let is_busy = sample.runnable >= BUSY;
+        // It may have begun to compute in the middle of this sample, which must not make it look half idle.
+        let before = if is_busy { self.load() } else { self.measured };
         self.grace = match sample {
             GuestSample { starting: true, .. } | GuestSample { loading: true, .. } if self.has_core => GRACE_SAMPLES,
             _ if is_busy => 0,
             _ => self.grace.saturating_sub(1),
         };
         self.busy_samples = self.busy_samples.saturating_add((is_busy && self.grace == 0).into());
-        self.measured = next_load(self.measured, sample.runnable);
+        self.measured = next_load(before, sample.runnable);
         self.memory_bytes = sample.memory_bytes;
     }
 
@@ -109,5 +111,21 @@ impl Trust {
     /// How much of the load that is taken on trust is not believed.
     pub fn discount(&self, load: f32) -> f32 {
         if self.wasted >= WASTE_LIMIT { load.min(OVERBOOKING) } else { 0.0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guest_that_begins_to_compute_in_the_middle_of_a_sample_keeps_its_core() {
+        for part in [0.1, 0.4, 0.5, 0.6, 0.9] {
+            let mut guest = Guest::new(Some(Duration::ZERO), 0);
+            for (runnable, loading) in [(0.0, true), (part, false), (1.0, false)] {
+                guest.observe(GuestSample { runnable, loading, ..GuestSample::default() });
+                assert!(guest.load() > 1.0 - SPARE, "{part}");
+            }
+        }
     }
 }
