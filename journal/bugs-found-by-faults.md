@@ -25,8 +25,11 @@ The first six were suspected from reading, and each was seen to fail before it w
 | Eight busy processes of the host's owner killed all eight guests | see `leases.md` | `races::an_owner_who_starves…` |
 | A parent was frozen for a move to a dead host, and saw its child's loss too late. The promise checker found this | give the move up after 2 s of silence | `races::a_move_to_a_silent_host…` |
 | A loss that crossed an exec ended by SIGKILL, because dealing SIGPWR needed the stub. The matrix found this in one run of two | deal it without | `races::a_loss_that_crosses_an_exec…` |
-| A threaded process was killed as it moved home, and was never seen to end. The checker's `crowding` run found this, once in 1,334 processes. The leader was a zombie and the other threads stood in their exit stops, so a request must have crossed the SIGKILL and let the leader out of its own. That cause is read from the remains; the race was not reproduced | a wait for a stop gives up on a zombie | `tracer::tests::nobody_waits_…` |
-| A wait on a shared futex gave EFAULT, in one run of 55 of `shared_futexes`. It was frozen before the runner had taken its notice, passed for an interrupted wait, and went on in the host's kernel. Stops, and 16 threads that waited all the time, did not reproduce it; a wait just after a fork did within a second | look at a wait again before resuming it | `shared_memory::a_wait_that_is_frozen_…` |
+| A threaded process was killed as it moved home, and was never seen to end. The checker's `crowding` run found this, once in 1,334 processes. The leader was a zombie and the other threads stood in their exit stops, so a request must have crossed the SIGKILL and let the leader out of its own. That cause was read from the remains, and later reproduced: see below | a wait for a stop gives up on a zombie | `races::threaded_processes_…`, `tracer::tests::nobody_waits_…` |
+| A wait on a shared futex gave EFAULT, in one run of 55 of `shared_futexes`. It was frozen before the runner had taken its notice, passed for an interrupted wait, and went on in the host's kernel. Stops, and 16 threads that waited all the time, did not reproduce it; a wait just after a fork did within a second | look at a wait again before resuming it | `shared_memory::a_wait_that_is_frozen_…`, which passed 11 times of 11 without the fix on a busy machine; so also `…a_wait_that_its_runner_…` |
+| Three processes in two storms died of SIGSEGV on arriving at a host whose disk was being filled. That fault swaps the cache for a copy. The runner had hashed what it wrote, but opened the draft again *by name*, and mapped the half-filled copy | use the file only if it is the one that was written, or hash it again | `races::a_file_that_is_replaced…` |
+| One of those moves had been frozen for 8 s, the time allowed for a handshake, and a host that might feed it was paused | a feeder has 3 s, as when it falls silent later | none times it |
+| A call through the vsyscall page gave -513 in 2 runs of about 6 on starved cores. The kernel cannot restart such a call, so a freeze leaked its own code. `getcpu`, which goes home and had no test, failed every time | the filter stops it, it is skipped, and made again through the vDSO | `small_programs::time::vsyscall` |
 
 ## Idle nodes that took themselves for busy
 In storms on 20 nodes, work waited up to 40 s beside an idle node, and 27 s on a quiet machine. All five suspects were in gossip:
@@ -42,6 +45,33 @@ counted its own core as taken.
 | granted cores that went to one sleeper after another, or to a process on a host that was cut off | 2 to 10 s each, in chains | a host counts the time for which a core has been idle on trust. After 4 s it believes only what it measures or is receiving, and keeps a core reserved for 1 s | `placement::reservations_that_nobody_uses…` in the simulator |
 
 Every presumption had a limit; their sum had none. The simulator could not have shown it, since none of its moves fails.
+
+## Making rare failures common
+Waiting for a busy machine gave one failure in a day. Eight copies of a test on the same two cores gave one in a few minutes.
+
+| what was run | before | after |
+|---|---|---|
+| threaded processes killed at random under `--shuffle 0`, with the zombie's fix taken out and put back | 3 hangs in 190 kills, with just the remains that the checker had found | none in 400 |
+| `traitors::a_home_that_garbles…` | 4 failures in 71, one after the same 158 s as the first | none in 165 |
+| `shared_futexes` and `signals_to_self`, once seen to fail with their output lost | not run on the old code | none in 227 and 101 |
+
+The traitor's failure was the test's own. It killed its user's processes a second after starting the job, but logging in can take
+longer than that. The kill then found nobody, and the garbled job was left to hang, as it may. In each of seven such hangs made by
+hand the job had no signal pending, and the kill's PID was lower than the keeper's. The second now starts once the job has logged in.
+The first guess, that this was the zombie leader again, was wrong. With the order put right, 2,389 jobs of 19 kinds, a third of
+them garbled, were killed at a random moment if they lasted so long, and every one ended.
+
+Not explained: `thread_churn` ended once by SIGPWR, at a load of 450 to 700, before losses were logged with their reasons.
+
+## Families and relays
+Six families ride along in each lab of the matrix. The source has each one's template, and a second child is held on its way to the
+destination: before it asks for a feeder, before and after it draws, when it has all, at the feeder, and frozen at home. No
+fault may lose one, and no fault of the feeder may fail the move. That found nothing new.
+
+## Left as it is
+A socket's own timeout can end late, since nothing tells when a native `read` began. Stopping every `read` at home would tell, at
+60 µs each; a filter added at `setsockopt` would miss sockets that are inherited or duplicated. Neither seemed worth it for a
+timeout that is never early.
 
 ## The clock, after home's has stood still
 A host's readings follow the highest line under home's clock. A suspended home's monotonic clock stops, so that line ran

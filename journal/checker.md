@@ -18,7 +18,7 @@ can only sample. The checker was written from the documents, without reading roa
 | `NeverLost` | missed: the 30 s storm had no fault longer than 10 s, and the rule wanted two more writes from a survivor that exits after one | every deck of faults has a long pause; the rule asks only that the process lived on |
 | `NeverSpread` | missed: on 3 nodes, a fault every 5 s excused the waiting before it reached 30 s (19 s at most) | faults come in bursts, with peace between |
 | `NoClockFloor` | 0 to 2 catches in 15 s, with readings a beat of 20,000 hashes apart | readings 256 hashes apart: 4 catches on 2 cores, 12 on many |
-| `RepeatedCall` | doubled none of about 47,000 writes in 12 runs; the one doubled step of another run was caught | not among the tests |
+| `RepeatedCall` | doubled none of about 47,000 writes in 12 runs; the one doubled step of another run was caught | now strikes at every hundredth call, and is among the tests |
 
 ## False alarms
 - 11 processes of one storm died by SIGSEGV, those that were traced just as their host's disk was freed. The fault itself
@@ -27,6 +27,8 @@ can only sample. The checker was written from the documents, without reading roa
   exec'd. Bodies without a card are now recorded too, and matched by their PID.
 - Ten losses were timed from a cut of over 10 s, most of which the home had spent paused. The host died later, of a pause;
   a cut now counts as a death only after 10 s in which home was awake, as `docs/promises.md` had it all along.
+- A process was accused of sitting out a cut of 13 s. It had exec'd as the cut began, and waited at home without a card. The
+  rule now asks that the body was still on its host when the cut ended.
 - `kill` through `roam lab exec` took up to 9 s on a loaded machine. It now goes through the node's `/proc` directly.
 
 ## Bugs found

@@ -62,4 +62,13 @@ The keeper first counted silence from when bytes *arrived*. The checker then saw
 had been cut off just before, and when the cut healed its kernel delivered what the runner had sent long ago. Counting from the
 last proven moment alone is unsafe, since a late request would then be granted a lease that outlasts the verdict. So each renewal
 carries a token that the next request echoes; a host is also lost 8 s after its newest token, and only a request with a token under
-1.5 s old is granted. The simulator and the model do not cover this second test; a unit test and a lab test do.
+1.5 s old is granted. A unit test and a lab test came with it, and these two later:
+
+- **A model** lets the network deliver any old request at any time, and grants it as if it had just been made: 1,018,500 states.
+  Queues of requests and answers, as in the first model, were reckoned at hundreds of millions of states and not tried.
+- **The simulation** had hidden the bug: it counted a host's death from the last bytes that *arrived*, just as the keeper did. It now
+  counts from when the runner last ran, paused hosts included. Without the echo it fails at seed 48, and if old requests are granted,
+  at seed 6,433. With it, 510,000 seeds made 20 million moves and 211,874 losses with no finding. The slowest verdict took 8.30 s.
+
+A round trip that stayed between 1.5 and 8 s would be granted no lease and yet not be lost, so its bodies would stay frozen. That is
+from reading; no queue in the lab is so long.

@@ -104,6 +104,22 @@ fn a_wait_that_is_frozen_as_it_begins_still_finds_the_shared_futex() {
     home.last_travel().assert_was_away(&[]);
 }
 
+/// The same without luck, which a busy machine does not have: the runner is stopped, and a signal cuts the call short.
+#[test]
+fn a_wait_that_its_runner_has_not_seen_still_finds_the_shared_futex() {
+    let lab = Lab::with_nodes(2);
+    let (home, host) = (lab.node(0), lab.node(1));
+    let (job, pid) = home.start_program("--on n1", "try_futex computing");
+    let body = host.body(pid).expect("a body on n1").pid;
+    let reach = |state| format!("timeout 2 sh -c 'until grep -q \"^State:.{state}\" /proc/{body}/status; do :; done'");
+    let (runs, waits) = (reach("R"), reach("S"));
+    let cut = format!("{runs}; kill -STOP $runner; {waits}; kill -USR2 {body}; kill -CONT $runner");
+    host.shell(&format!("runner=$(pgrep -x roam-runner); for _ in 1 2 3 4 5; do {cut}; done"));
+    home.shell(&format!("kill -USR1 {pid}"));
+    job.wait().ok();
+    home.last_travel().assert_was_away(&[]);
+}
+
 const WRITER: &str = r#"
 import ctypes, os, sys
 libc, file = ctypes.CDLL(None), os.open("table", os.O_RDWR)

@@ -11,7 +11,7 @@ use roam_protocol::link::{News, Report};
 use roam_protocol::listing::{JobRow, MoveRow, ProcessRow, ProcessState};
 use roam_protocol::placement::Sample;
 use roam_protocol::timeline::Doing;
-use roam_protocol::usage::Usage;
+use roam_protocol::usage::{Rusage, Usage};
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -86,6 +86,8 @@ pub struct Facts {
     pub used_away: Usage,
     /// All that it had used anywhere, as its last body counted it.
     pub last_body_total: Usage,
+    /// Its `RUSAGE_CHILDREN` since it last made a snapshot, and what that would have been without.
+    pub go_between: Option<Box<[Rusage; 2]>>,
     /// Used away by descendants that it has reaped.
     reaped_away: Usage,
     /// The same for dead children that it may not have reaped yet.
@@ -132,6 +134,11 @@ impl Facts {
             self.children_away();
         }
         self.unreaped_away.push((pid, away));
+    }
+
+    /// Once it has reaped a child of its own, a go-between's few milliseconds are left among that child's.
+    pub fn without_go_betweens(&self, children: Rusage) -> Rusage {
+        self.go_between.as_ref().filter(|accounts| accounts[0] == children).map_or(children, |accounts| accounts[1])
     }
 
     pub fn dead_child_away(&self, pid: Pid) -> Option<Usage> {

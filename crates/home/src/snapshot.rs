@@ -128,13 +128,29 @@ async fn fork_orphan(job: &Job, leader: &Tracee) -> anyhow::Result<Frozen> {
     let (orphan, tracee) = (fork(&go_between.0, 0).await, go_between.0.clone());
     drop(go_between);
     while tracee.stop().await.is_ok() {}
-    Script::one(leader, libc::SYS_wait4, &[tracee.tid() as u64, 0, libc::__WCLONE as u32 as u64]).await?;
+    reap(job, leader, tracee.tid()).await?;
     let orphan = orphan?;
     if job.record(Pid(Stat::of_thread(orphan.0.tid())?.parent())).is_some() {
         job.has_subreaper.set(true);
     }
     ensure!(!job.has_subreaper.get(), ADOPTS_ORPHANS);
     Ok(orphan)
+}
+
+/// The kernel counts the go-between among the children of `parent`, so its account from before is kept.
+async fn reap(job: &Job, parent: &Tracee, go_between: i32) -> io::Result<()> {
+    let mut script = Script::default();
+    let (before, after) = (script.room(18), script.room(18));
+    script.call(libc::SYS_getrusage, &[libc::RUSAGE_CHILDREN as u64, before]);
+    script.attempt(libc::SYS_wait4, &[go_between as u64, 0, libc::__WCLONE as u32 as u64]);
+    script.call(libc::SYS_getrusage, &[libc::RUSAGE_CHILDREN as u64, after]);
+    let results = script.run(parent).await?;
+    if let Some(record) = job.record(Pid(parent.tid())) {
+        let mut facts = record.facts.borrow_mut();
+        let own = facts.without_go_betweens(results.words(before));
+        facts.go_between = Some(Box::new([results.words(after), own]));
+    }
+    Ok(())
 }
 
 async fn estrange(snapshot: &Tracee, image: &Image, ranges: &Ranges) -> io::Result<()> {

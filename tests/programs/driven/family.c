@@ -3,6 +3,9 @@
 
 // Whatever was done to save sending the table must not show in it.
 static void check(char *table, size_t size, long seed) {
+    struct rusage children;
+    OK(getrusage(RUSAGE_CHILDREN, &children));
+    CHECK(is_zero(&children, sizeof children));
     EQ(*(long *)table, seed);
     EQ(is_zero(table + PAGE, PAGE), seed % 2);
     CHECK(is_filled(table + 2 * PAGE, size - 2 * PAGE, 1));

@@ -53,7 +53,10 @@ impl Process {
         let _ = match registers.orig_rax as i64 {
             _ if result < 0 => Ok(()),
             libc::SYS_getrusage => match args[0] as i32 {
-                libc::RUSAGE_CHILDREN => add_rusage(args[1], children()),
+                libc::RUSAGE_CHILDREN => tracee.read_words(args[1]).and_then(|at_home| {
+                    let at_home = self.record.facts.borrow().without_go_betweens(at_home);
+                    tracee.write_words(args[1], &children().added_to(at_home))
+                }),
                 libc::RUSAGE_THREAD => add_rusage(args[1], self.thread_away(tid)),
                 _ => add_rusage(args[1], self.process_away(self.threads[&tid].group)),
             },
