@@ -20,6 +20,7 @@ use crate::chronicle::Story;
 use crate::chute::Chute;
 use crate::hosts::Seat;
 use crate::job::Job;
+use crate::lending::Reading;
 use crate::why::CallTally;
 
 const NS_PER_S: f64 = 1e9;
@@ -36,7 +37,8 @@ pub struct Record {
     pub story: RefCell<Story>,
     pub calls: CallTally,
     /// Its reads and writes and their bytes, as the kernel has counted them, if it has made no call at home since.
-    pub kernel_io: Cell<Option<(u64, u64)>>,
+    pub kernel_io: Cell<Option<[u64; 3]>>,
+    pub reading: RefCell<Reading>,
 }
 
 pub enum Mail {
@@ -157,8 +159,8 @@ impl Facts {
 
 impl Record {
     pub fn new(pid: Pid, parent: Option<Pid>) -> Self {
-        let (bell, inbox, chute, facts, story, calls, kernel_io) = Default::default();
-        Self { pid, parent, bell, inbox, chute, facts, story, calls, kernel_io }
+        let (bell, inbox, chute, facts, story, calls, kernel_io, reading) = Default::default();
+        Self { pid, parent, bell, inbox, chute, facts, story, calls, kernel_io, reading }
     }
 
     pub fn post(&self, mail: Mail) {
@@ -209,14 +211,16 @@ impl Record {
 
     /// The reads and writes that were made at home, by the process, its deputy or a clerk, and their bytes.
     fn io(&self, facts: &Facts) -> (u64, u64) {
-        let (calls, bytes) = self.kernel_io.get().filter(|_| facts.stay.is_some()).unwrap_or_else(|| {
-            let io = Fields::of(self.pid.0, "io").ok();
-            let sum = |keys: [&str; 2]| io.as_ref().map_or(0, |io| keys.iter().map(|key| io.number(key, 10)).sum());
-            (sum(["syscr", "syscw"]), sum(["rchar", "wchar"]))
-        });
-        self.kernel_io.set(facts.stay.as_ref().map(|_| (calls, bytes)));
-        let unseen = facts.used_away + self.written_through_chute();
-        (calls.saturating_add(unseen.writes), bytes.saturating_add(unseen.written_bytes))
+        let counts @ [reads, writes, bytes] =
+            self.kernel_io.get().filter(|_| facts.stay.is_some()).unwrap_or_else(|| {
+                let io = Fields::of(self.pid.0, "io").ok();
+                let count = |key| io.as_ref().map_or(0, |io| io.number(key, 10));
+                [count("syscr"), count("syscw"), count("rchar") + count("wchar")]
+            });
+        self.kernel_io.set(facts.stay.as_ref().map(|_| counts));
+        let (unseen, mut reading) = (facts.used_away + self.written_through_chute(), self.reading.borrow_mut());
+        let calls = reading.weigh(self.pid, reads, facts.stay.is_some(), &facts.away()).saturating_add(writes);
+        (calls.saturating_add(unseen.writes), (bytes + reading.fetched_bytes).saturating_add(unseen.written_bytes))
     }
 
     /// What has not been added to its facts yet.

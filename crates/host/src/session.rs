@@ -227,7 +227,10 @@ impl Recipient for Inbox {
                 berth.arriving_under.set(Some(plan.reservation));
                 body::build(berth, plan);
             }
-            ToHost::Order(epoch, order) => {
+            ToHost::Order(epoch, mut order) => {
+                if let Order::Offer(_, grant) = &mut order {
+                    session.borrowed.borrow_mut().take_in(grant);
+                }
                 // Orders for a forked child may follow at once, before its parent's task has got to it.
                 let child = match &order {
                     Order::Reply { outcome: Outcome::Born { epoch: Some(child), .. }, .. } => {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Pid;
+use crate::marshal::Packet;
 
 pub const BLOCK_BYTES: u64 = 16 << 10;
 /// In one fetch.
@@ -87,4 +88,15 @@ pub struct LentFile {
     pub status: [u64; 18],
     /// Its first blocks, unless the host has been sent them before.
     pub start: ByteBuf,
+}
+
+/// Whether the call opens what may be a file to lend.
+pub fn opens_input(packet: &Packet) -> bool {
+    let flags = match packet.nr() as i64 {
+        libc::SYS_open => packet.args()[1] as i32,
+        libc::SYS_openat => packet.args()[2] as i32,
+        _ => return false,
+    };
+    let is_kernels = [&b"/proc/"[..], b"/sys/"].iter().any(|start| packet.inputs().starts_with(start));
+    flags & (libc::O_ACCMODE | libc::O_DIRECTORY | libc::O_PATH | libc::O_DIRECT) == 0 && !is_kernels
 }

@@ -8,7 +8,7 @@ use crate::access::Access;
 use crate::clock::Stamp;
 use crate::cpu::Cpu;
 use crate::image::{FileId, Image, Limits, Rights};
-use crate::lending::{Borrowing, Lending};
+use crate::lending::{Borrowing, Grant, Lending};
 use crate::marshal::{Outputs, Packet};
 use crate::usage::Usage;
 use crate::views::{Sight, View};
@@ -133,6 +133,8 @@ pub enum Order {
     },
     /// It shares the positions of these descriptors with no other process.
     Unshared(Vec<i32>),
+    /// For the descriptor that the thread's next reply brings.
+    Offer(Pid, Box<Grant>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

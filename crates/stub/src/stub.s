@@ -45,9 +45,15 @@
     add rax, [r9]
     cmp rax, [r9 + 8]
     cmovb rax, [r9 + 8]
-    xor edx, edx
-    mov ecx, 1000000000
-    div rcx
+    # Divides by a billion, which is 2^9 times 5^9.
+    mov rcx, rax
+    shr rax, 9
+    mov rdx, 0x44b82fa09b5a53
+    mul rdx
+    shr rdx, 11
+    mov rax, rdx
+    imul rdx, rdx, -1000000000
+    add rdx, rcx
 .endm
 
 # Makes the call for real. Being outside the gate, it goes to the runner.

@@ -5,6 +5,7 @@ mod mounts;
 mod paths;
 mod pledges;
 mod provenance;
+mod reading;
 mod watcher;
 
 use std::cell::{Cell, RefCell};
@@ -16,7 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use roam_os::sandbox::borrow_descriptor;
-use roam_protocol::lending::{Borrowing, Grant, Lending, MOST_DESCRIPTORS, Pledge, Wish};
+use roam_protocol::lending::{BLOCK_BYTES, Borrowing, Grant, Lending, MOST_BLOCKS, MOST_DESCRIPTORS, Pledge, Wish};
 use roam_protocol::{Epoch, Pid};
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -24,6 +25,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use self::mounts::Inode;
 use self::paths::Rights;
 pub use self::provenance::Provenance;
+pub use self::reading::Reading;
 use self::watcher::Watcher;
 use crate::hosts::Host;
 use crate::job::Job;
@@ -68,6 +70,8 @@ impl Lender {
                 host.lend(Lending::Granted(grant.unwrap_or_default()));
             }
             (Borrowing::Fetch(file, blocks), _) => {
+                let bytes = blocks.end.saturating_sub(blocks.start).min(MOST_BLOCKS) * BLOCK_BYTES;
+                live.inspect(|record| record.reading.borrow_mut().fetched_bytes += bytes);
                 host.account.fetches.borrow_mut().push_back((file, blocks));
                 host.account.fetched.notify_one();
             }
@@ -83,6 +87,11 @@ impl Lender {
             }
             _ => {}
         }
+    }
+
+    /// Lends a file that has just been opened, without waiting for the wish that most opens are followed by.
+    pub fn offer(&self, job: &Rc<Job>, host: &Rc<Host>, pid: Pid, descriptor: i32) -> Option<Grant> {
+        self.grant(job, host, pid, pid, Wish::File(descriptor)).ok()
     }
 
     /// Revokes whatever a call that has returned by now has changed.

@@ -4,6 +4,8 @@
 //! and the keeper sees each of these. So it notes which files were open at the last fork: any other is the process's own.
 
 use std::collections::HashSet;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -58,22 +60,38 @@ impl Lender {
     }
 }
 
+/// Whether it has a plain file open only for reading.
+pub fn has_input_file(Pid(pid): Pid) -> bool {
+    // A descriptor's link has the mode in which it was opened.
+    let is_input = |number: i32| {
+        fs::symlink_metadata(format!("/proc/{pid}/fd/{number}")).is_ok_and(|link| link.mode() & 0o600 == 0o400)
+    };
+    open_descriptors(pid).iter().flatten().any(|(number, inode)| inode.is_file() && is_input(*number))
+}
+
 /// Its plain files. `None` if it has too many descriptors, or could send and receive them.
 fn open_files(Pid(pid): Pid) -> Option<Vec<(i32, Key)>> {
-    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let mut folder = Dir::new(rustix::fs::open(format!("/proc/{pid}/fd"), flags, Mode::empty()).ok()?).ok()?;
-    let (mut files, mut count) = (Vec::new(), 0);
-    while let Some(entry) = folder.read() {
-        let entry = entry.ok()?;
-        let Ok(descriptor) = entry.file_name().to_str().ok()?.parse() else { continue };
-        let inode = Inode::at(folder.fd().ok()?, entry.file_name()).ok()?;
+    let mut files = Vec::new();
+    for (descriptor, inode) in open_descriptors(pid)? {
         let family = || sockopt::socket_domain(borrow_descriptor(pid, descriptor).ok()?).ok();
-        count += 1;
-        if count > MOST_DESCRIPTORS || inode.kind == FileType::Socket && family()? == AddressFamily::UNIX {
+        if inode.kind == FileType::Socket && family()? == AddressFamily::UNIX {
             return None;
         } else if inode.is_file() {
             files.push((descriptor, (inode.device, inode.number)));
         }
     }
     Some(files)
+}
+
+fn open_descriptors(pid: i32) -> Option<Vec<(i32, Inode)>> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let mut folder = Dir::new(rustix::fs::open(format!("/proc/{pid}/fd"), flags, Mode::empty()).ok()?).ok()?;
+    let mut descriptors = Vec::new();
+    while let Some(entry) = folder.read() {
+        let entry = entry.ok()?;
+        let Ok(descriptor) = entry.file_name().to_str().ok()?.parse() else { continue };
+        (descriptors.len() < MOST_DESCRIPTORS).then_some(())?;
+        descriptors.push((descriptor, Inode::at(folder.fd().ok()?, entry.file_name()).ok()?));
+    }
+    Some(descriptors)
 }

@@ -170,6 +170,7 @@ impl Process {
             }
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
                 self.recall_for(obstacles::descriptor(self.pid, Path::new(&format!("/proc/{tid}/fd/{result}"))));
+                self.offer_file(tid, &packet, result as i32);
             }
             nr if privileges::may_change(nr as u64, &args) => {
                 self.recall_for(privileges::check(tid, self.job.spec.uid))

@@ -2,7 +2,9 @@
 
 use roam_abi::filter::{Exposure, exposure};
 use roam_protocol::Pid;
+use roam_protocol::lending::opens_input;
 use roam_protocol::link::Order;
+use roam_protocol::marshal::Packet;
 
 use super::Process;
 use crate::lending::Provenance;
@@ -46,6 +48,15 @@ impl Process {
         };
         if !unshared.is_empty() {
             self.order(Order::Unshared(unshared));
+        }
+    }
+
+    /// Goes just before the reply to an `open`.
+    pub(super) fn offer_file(&self, tid: Pid, open: &Packet, descriptor: i32) {
+        let is_wanted = opens_input(open) && self.recall.is_none() && self.threads[&tid].group == self.pid;
+        let Some(body) = self.custody.live().filter(|_| is_wanted) else { return };
+        if let Some(grant) = self.job.lender.offer(&self.job, &body.host, self.pid, descriptor) {
+            body.order(Order::Offer(tid, Box::new(grant)));
         }
     }
 

@@ -10,15 +10,11 @@ use std::rc::Rc;
 use roam_abi::cpu::words_of;
 use roam_abi::table::{self, Arg};
 use roam_protocol::Pid;
-use roam_protocol::lending::{Borrowing, MOST_DESCRIPTORS};
+use roam_protocol::lending::{Borrowing, Grant, MOST_DESCRIPTORS, opens_input};
 use roam_protocol::link::{Outcome, Request};
-use roam_protocol::marshal::Packet;
 
 use super::Body;
 use crate::borrowed::Wished;
-
-/// Opening one of these is not worth a wish.
-const NEVER_LENT: [&[u8]; 2] = [b"/proc/", b"/sys/"];
 
 /// One `open`, which duplicates share.
 #[derive(Default)]
@@ -48,8 +44,8 @@ pub(super) enum Effect {
     None,
     /// It may move the positions of these descriptors.
     Uses(Vec<i32>),
-    /// It makes a descriptor that is only for reading.
-    Opens,
+    /// It makes a descriptor that is only for reading, and home may have offered its file.
+    Opens(Option<Wished>),
     /// It changes what descriptors or paths stand for. Until it has ended, other threads' answers prove nothing.
     Upsets {
         /// Unshared again if it succeeds.
@@ -74,8 +70,8 @@ impl Descriptors {
         self.get(descriptor).or_else(|| self.add(descriptor, Shared::default()))
     }
 
-    pub fn add_unshared(&mut self, descriptor: i32) {
-        self.add(descriptor, Rc::new(RefCell::new(Opening { is_unshared: true, ..Opening::default() })));
+    pub fn add_unshared(&mut self, descriptor: i32) -> Option<Shared> {
+        self.add(descriptor, Rc::new(RefCell::new(Opening { is_unshared: true, ..Opening::default() })))
     }
 
     fn add(&mut self, descriptor: i32, opening: Shared) -> Option<Shared> {
@@ -96,8 +92,7 @@ impl Descriptors {
         };
         let [first, second, third, ..] = packet.args().map(|arg| arg as i32);
         match packet.nr() as i64 {
-            libc::SYS_open => opening(packet, second),
-            libc::SYS_openat => opening(packet, third),
+            _ if opens_input(packet) => Effect::Opens(None),
             libc::SYS_close => self.upset(|descriptor| descriptor == first, None),
             libc::SYS_close_range if third as u32 & libc::CLOSE_RANGE_CLOEXEC != 0 => Effect::None,
             libc::SYS_close_range => {
@@ -144,15 +139,6 @@ impl Descriptors {
     }
 }
 
-fn opening(packet: &Packet, flags: i32) -> Effect {
-    let is_plain = flags & (libc::O_ACCMODE | libc::O_DIRECTORY | libc::O_PATH | libc::O_DIRECT) == 0;
-    if is_plain && !NEVER_LENT.iter().any(|start| packet.inputs().starts_with(start)) {
-        Effect::Opens
-    } else {
-        Effect::None
-    }
-}
-
 impl Body {
     /// Before any request goes home.
     pub(super) fn begin_effect(&mut self, tid: Pid, request: &Request) -> Effect {
@@ -172,13 +158,28 @@ impl Body {
         self.descriptors.upsets += u64::from(matches!(effect, Effect::Upsets { .. }));
         let (&Outcome::Done { result: result @ 0.., .. }, true) = (outcome, is_sure) else { return };
         match effect {
-            Effect::Opens => self.descriptors.add_unshared(result as i32),
+            Effect::Opens(offer) => {
+                let opening = self.descriptors.add_unshared(result as i32);
+                // Another thread can have guessed the number.
+                if let Some(opening) = opening.filter(|opening| !self.is_in_use(opening)) {
+                    // Without an offer, a wish would be refused too, at least until home has seen one read.
+                    opening.borrow_mut().misses = if offer.is_some() { 0 } else { 2 };
+                    opening.borrow_mut().loan = offer;
+                }
+            }
             Effect::Upsets { suspended, original } => {
                 suspended.iter().for_each(|opening| opening.borrow_mut().is_unshared = true);
                 original.and_then(|original| self.descriptors.add(result as i32, original));
             }
             _ => {}
         }
+    }
+
+    pub(super) fn take_offer(&mut self, tid: Pid, grant: Grant) -> anyhow::Result<()> {
+        if let Some(Effect::Opens(offer)) = self.thread(tid)?.call.as_mut().map(|call| &mut call.effect) {
+            *offer = Some(Wished::new(grant.into()));
+        }
+        Ok(())
     }
 
     /// A vfork child has descriptors and a working directory of its own.

@@ -245,9 +245,10 @@ impl Body {
                 Ok(())
             }
             Order::Unshared(descriptors) => {
-                descriptors.into_iter().for_each(|descriptor| self.descriptors.add_unshared(descriptor));
+                descriptors.into_iter().for_each(|descriptor| drop(self.descriptors.add_unshared(descriptor)));
                 Ok(())
             }
+            Order::Offer(tid, grant) => self.take_offer(tid, *grant),
             Order::Limits(limits) => Ok(arrival::set_limits(&self.tracee(self.pid)?, limits)?),
         }
     }

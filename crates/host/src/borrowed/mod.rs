@@ -58,13 +58,18 @@ impl Borrowed {
         pledges.iter().all(|pledge| self.standing.contains(pledge))
     }
 
+    /// To be called as a grant comes off the link, since its revocation may be next.
+    pub fn take_in(&mut self, grant: &mut Grant) {
+        self.standing.extend(&grant.pledges);
+        if let Some(file) = &mut grant.file {
+            self.blocks.put_start(file.pledge, &std::mem::take(&mut file.start));
+        }
+    }
+
     pub fn receive(&mut self, message: Lending) {
         match message {
             Lending::Granted(mut grant) => {
-                self.standing.extend(&grant.pledges);
-                if let Some(file) = &mut grant.file {
-                    self.blocks.put_start(file.pledge, &std::mem::take(&mut file.start));
-                }
+                self.take_in(&mut grant);
                 self.wishes.pop_front().map(|wished| wished.set(grant));
             }
             Lending::Blocks(file, blocks, bytes) => self.blocks.arrived(file, blocks, &bytes),
