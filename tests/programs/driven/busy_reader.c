@@ -1,20 +1,21 @@
-// Two children compute for ever, with a read of the file `records` after every 20 µs or so.
+// Two children compute for ever, with a read of the file `records` after every 20 µs or so. After a SIGUSR1, one only reads.
 #include "records.h"
 
 int main(void) {
     write_records();
+    handle(SIGUSR1, count_signal, SA_RESTART);
     for (int child = 0; child < 2; child++)
         IN_CHILD({
             int fd = OK(open("records", O_RDONLY));
             for (uint64_t state = 0;; OK(lseek(fd, 0, SEEK_SET)))
                 for (long number = 0; number < RECORDS; number++) {
                     EQ(next_record(fd), number);
-                    for (int i = 0; i < 8000; i++) {
+                    for (int i = 0; i < (handled ? 0 : 8000); i++) {
                         state ^= next_random(&state);
                         __asm__ volatile("" : "+r"(state));
                     }
                 }
         });
-    wait(NULL);
+    TEMP_FAILURE_RETRY(wait(NULL));
     return 1;
 }

@@ -132,3 +132,15 @@ fn a_guest_whose_home_died_on_its_way_in_keeps_no_work_from_an_idle_core() {
     let _second = start_spinners(other, 0, 2);
     wait_until("other work on its way", PROMISED, || host.nodes()[1]["guests"] == 2);
 }
+
+#[test]
+fn a_reader_of_a_lent_file_leaves_if_it_computes_and_comes_home_if_it_only_reads() {
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    home.install(&program("busy_reader"));
+    let _job = home.run("", "busy_reader");
+    wait_until("one to compute away", PATIENCE, || total(home, "calls_local") > 50_000.0);
+    home.shell(&format!("kill -USR1 {}", home.ps().iter().map(|row| format!("{} ", row["pid"])).collect::<String>()))
+        .ok();
+    wait_until("it to come home", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n0"));
+}
