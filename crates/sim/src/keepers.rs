@@ -183,6 +183,7 @@ impl World {
             Order::Tell(mut need) => {
                 let variant = self.cluster.variant;
                 need.closing &= ![Variant::NoLoans, Variant::SharesOnly].contains(&variant);
+                need.brisk &= ![Variant::NoOverlap, Variant::TwoPerCore].contains(&variant);
                 need.crowd.take_if(|(claim, _)| {
                     *claim == Claim::Turn
                         && [Variant::NoTurns, Variant::SharesOnly, Variant::AtBirthOnly].contains(&variant)

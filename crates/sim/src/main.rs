@@ -6,8 +6,14 @@ use std::time::Duration;
 use roam_sim::night::Night;
 use roam_sim::{Behaviour, Cluster, Variant, Workload, World};
 
-const VARIANTS: [Variant; 5] =
-    [Variant::Full, Variant::NoSiblings, Variant::NoInvitations, Variant::AtBirthOnly, Variant::TwoPerCore];
+const VARIANTS: [Variant; 6] = [
+    Variant::Full,
+    Variant::NoSiblings,
+    Variant::NoInvitations,
+    Variant::AtBirthOnly,
+    Variant::NoOverlap,
+    Variant::TwoPerCore,
+];
 
 fn main() {
     let experiments: [(&str, fn()); 11] = [

@@ -50,6 +50,8 @@ pub enum Variant {
     NoTurns,
     /// Neither of those.
     SharesOnly,
+    /// A core always waits for its next process.
+    NoOverlap,
     /// Each core is given a second process, so that it never waits for the next.
     TwoPerCore,
 }

@@ -44,8 +44,9 @@ pub struct Demand {
     pub cores: u32,
     /// Processes that could run, and have no core.
     pub waiting: u32,
-    /// See [`Need::closing`].
+    /// See [`Need::closing`] and [`Need::brisk`].
     pub closing: bool,
+    pub brisk: bool,
 }
 
 impl Demand {
@@ -138,6 +139,8 @@ pub struct Need {
     pub waiting: u32,
     /// It will soon need no cores at all, so the others can lend it some.
     pub closing: bool,
+    /// It has waves of short processes to go, so that the gaps between them on a core add up.
+    pub brisk: bool,
     /// How many of those it could start to move now.
     pub wanted: u32,
     /// The offers that it had seen when it said so.

@@ -194,7 +194,7 @@ impl Policy {
                 held_on.entry(host).or_insert_with(|| process.growth_bytes(&self.kinds));
             }
         }
-        need.closing = self.is_closing(cores);
+        (need.closing, need.brisk) = (self.is_closing(cores), self.is_brisk(need.waiting));
         need.held_on = held_on.into_iter().map(|(host, bytes)| (host.clone(), bytes)).collect();
         need
     }

@@ -142,6 +142,7 @@ impl Home {
             // Only a short queue's exact length matters to anyone.
             waiting: coarse(job.need.waiting.saturating_sub(job.unseen()).into()) as u32,
             closing: job.need.closing,
+            brisk: job.need.brisk,
         };
         let mut all: Vec<Demand> =
             self.jobs.iter().map(demand).filter(|demand| demand.cores + demand.waiting > 0).collect();
@@ -154,6 +155,7 @@ impl Home {
                 cores: 0,
                 waiting: 0,
                 closing: false,
+                brisk: false,
             });
             (sum.cores, sum.waiting) = (sum.cores + cores, sum.waiting + waiting);
         }

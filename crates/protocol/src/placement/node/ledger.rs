@@ -14,6 +14,7 @@ const RESERVATION_LIFE: Duration = Duration::from_secs(10);
 /// One that is not taken up within this time is wasting its core.
 const PUNCTUAL: Duration = Duration::from_millis(1500);
 const RESERVATION_LIMIT: usize = 4096;
+const CORES_PER_OVERLAP: u32 = 4;
 /// The part of the guests' limit that is never granted, for processes that grow more than was expected.
 const MARGIN_DIVISOR: u64 = 10;
 
@@ -49,6 +50,8 @@ pub struct Ledger {
     draining: bool,
     /// The machine is about to be switched off.
     closing: bool,
+    /// How many processes beyond its cores it takes for now.
+    overlap: u32,
     sample: NodeSample,
     is_home: bool,
     owner: Owner,
@@ -85,6 +88,7 @@ impl Ledger {
             limits,
             draining: false,
             closing: false,
+            overlap: 0,
             sample: NodeSample::default(),
             is_home: false,
             owner: Owner::default(),
@@ -139,6 +143,10 @@ impl Ledger {
         if let Some(guest) = self.tenants.get_mut(&key).and_then(|tenant| tenant.guests.get_mut(&pid)) {
             guest.observe(sample);
         }
+    }
+
+    pub(super) fn set_overlapping(&mut self, is_overlapping: bool) {
+        self.overlap = if is_overlapping && !self.is_home { self.limits.slots.div_ceil(CORES_PER_OVERLAP) } else { 0 };
     }
 
     pub fn set_fetching(&mut self, key: JobKey, is_fetching: bool) {
@@ -240,7 +248,11 @@ impl Ledger {
 
     pub fn spare_cores(&self) -> u32 {
         let load = self.load() - self.doubted_load();
-        if self.state() == NodeState::Up { (self.limits.slots as f32 - load + 1.0 - SPARE) as u32 } else { 0 }
+        if self.state() == NodeState::Up {
+            ((self.limits.slots + self.overlap) as f32 - load + 1.0 - SPARE) as u32
+        } else {
+            0
+        }
     }
 
     pub fn free_memory_bytes(&self) -> u64 {

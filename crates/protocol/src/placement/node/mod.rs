@@ -104,6 +104,7 @@ impl Placer {
         let own_load = sample.own_load.max(self.home.load().min(self.ledger.limits().slots) as f32);
         self.ledger.observe(now, NodeSample { own_load, ..sample }, !self.home.is_empty());
         self.home.observe(sample);
+        self.consider_overlap(now);
         if self.ledger.spare_cores() > spare_before {
             self.invite_soon(now);
         }
@@ -181,6 +182,7 @@ impl Placer {
         if ask.claim == Claim::Share {
             self.shares = self.board.shares(now);
         }
+        self.consider_overlap(now);
         let reservation = self.ledger.reserve(now, home, ask, &self.shares)?;
         (self.next_invitation, self.invitation_pause) = (now + INVITATION_PAUSES.0, INVITATION_PAUSES.0);
         Ok(reservation)
@@ -229,6 +231,18 @@ impl Placer {
     /// A job lost processes with `host`.
     pub fn lost(&mut self, now: Duration, host: &NodeId) {
         self.seeker.lost(now, host);
+    }
+
+    /// A brisk job's next process starts beside the last, so that no core waits for it. Other jobs would never see an
+    /// idle core then, so it is only for a job that has the cluster to itself.
+    fn consider_overlap(&mut self, now: Duration) {
+        let is_brisk = |(key, home): (JobKey, &NodeId)| {
+            let demands = self.board.get(home).map_or(&[][..], |report| &report.demands);
+            demands.iter().any(|demand| demand.job == Demand::job_of(key) && demand.brisk)
+        };
+        let hungry = || self.board.homes(now).flat_map(|report| &report.demands).filter(|demand| demand.waiting > 0);
+        let is_overlapping = self.ledger.tenants().any(is_brisk) && hungry().nth(1).is_none();
+        self.ledger.set_overlapping(is_overlapping);
     }
 
     fn refresh_shares(&mut self, now: Duration) {

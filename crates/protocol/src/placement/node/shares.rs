@@ -110,8 +110,14 @@ mod tests {
     #[test]
     fn researchers_get_equal_parts_however_many_jobs_they_start() {
         let key = |job| JobKey([job; 16]);
-        let demand =
-            |job, user, cores, waiting| Demand { job: Demand::job_of(key(job)), user, cores, waiting, closing: false };
+        let demand = |job, user, cores, waiting| Demand {
+            job: Demand::job_of(key(job)),
+            user,
+            cores,
+            waiting,
+            closing: false,
+            brisk: false,
+        };
         let home = Report {
             cpu: 0,
             node: NodeId("n0".into()),
