@@ -58,7 +58,8 @@ pub struct Lab {
     /// The cgroup in which `up` ran.
     pub parent_cgroup: Cgroup,
     pub cgroup_name: String,
-    pub link_bits_per_second: Option<u64>,
+    /// For each node.
+    pub link_bits_per_second: Vec<Option<u64>>,
     pub machines: Vec<Machine>,
 }
 

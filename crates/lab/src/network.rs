@@ -55,7 +55,7 @@ pub fn become_node(node: Node) -> Result<()> {
          neighbour add {GATEWAY} lladdr {SWITCH_MAC} dev eth0 nud permanent
          route add {SUBNET} via {GATEWAY} dev eth0 onlink\n"
     ))?;
-    shape(node.lab, ["eth0".into()])
+    shape(&[node], |_| "eth0".into())
 }
 
 pub fn connect(lab: &Lab, nodes: &[Node]) -> Result<()> {
@@ -67,7 +67,7 @@ pub fn connect(lab: &Lab, nodes: &[Node]) -> Result<()> {
              route add {address}/32 dev {port}"
         )
     });
-    in_switch(lab, || ip(&script).and_then(|()| shape(lab, nodes.iter().map(|node| node.name()))))
+    in_switch(lab, || ip(&script).and_then(|()| shape(nodes, |node| node.name())))
 }
 
 /// Takes away the nodes' cables, where they have one.
@@ -119,14 +119,17 @@ fn new_network() -> Result<()> {
     Ok(())
 }
 
-/// Limits what each device sends.
-fn shape(lab: &Lab, devices: impl IntoIterator<Item = String>) -> Result<()> {
-    let Some(rate) = lab.link_bits_per_second else { return Ok(()) };
-    // The bucket must hold one offloaded segment of 64 kB with its headers, and bridge a timer that comes 1 ms late.
-    let burst = (rate / 8 / 1000).max(72 << 10);
-    let limit = burst + rate / 8 / 50;
-    let line = |device| format!("qdisc add dev {device} root tbf rate {rate}bit burst {burst} limit {limit}\n");
-    run("tc", &["-batch", "-"], "iproute2", &devices.into_iter().map(line).collect::<String>())
+/// Limits what one end of each node's cable sends.
+fn shape(nodes: &[Node], device: impl Fn(Node) -> String) -> Result<()> {
+    let line = |&node: &Node| {
+        let rate = node.lab.link_bits_per_second[node.index]?;
+        // The bucket must hold one offloaded segment of 64 kB with its headers, and bridge a timer that comes 1 ms late.
+        let burst = (rate / 8 / 1000).max(72 << 10);
+        let limit = burst + rate / 8 / 50;
+        Some(format!("qdisc add dev {} root tbf rate {rate}bit burst {burst} limit {limit}\n", device(node)))
+    };
+    let script: String = nodes.iter().filter_map(line).collect();
+    if script.is_empty() { Ok(()) } else { run("tc", &["-batch", "-"], "iproute2", &script) }
 }
 
 fn lines(nodes: &[Node], line: impl Fn(Node) -> String) -> String {

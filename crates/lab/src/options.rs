@@ -25,9 +25,9 @@ pub struct Up {
     /// The CPU features that the jobs of each node, or of the one named, are shown; repeatable
     #[arg(long, value_name = "[NODE=]FEATURES", value_parser = |text: &str| Setting::parse(text, parse_features))]
     baseline: Vec<Setting<Option<String>>>,
-    /// The speed of each node's link, each way, like 1gbit or 100mbit [default: unshaped]
-    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
-    pub(crate) link: Option<u64>,
+    /// The speed of each node's link, or of the one named, each way, like 1gbit or 100mbit; repeatable [default: unshaped]
+    #[arg(long, value_name = "[NODE=]RATE", value_parser = |text: &str| Setting::parse(text, |text| parse_rate(text).map(Some)))]
+    link: Vec<Setting<Option<u64>>>,
     /// Turn automatic moves off
     #[arg(long)]
     pub(crate) manual: bool,
@@ -62,6 +62,10 @@ impl Up {
         let features = by_node(self.nodes.into(), None, &self.cpu_features)?;
         let both = features.into_iter().zip(by_node(self.nodes.into(), None, &self.baseline)?);
         Ok(both.map(|(features, baseline)| line("cpu_features", features) + &line("baseline", baseline)).collect())
+    }
+
+    pub(crate) fn links_by_node(&self) -> Result<Vec<Option<u64>>> {
+        by_node(self.nodes.into(), None, &self.link)
     }
 
     pub(crate) fn memory_by_node(&self) -> Result<Vec<u64>> {

@@ -28,7 +28,7 @@ pub fn up(folder: &Folder, options: &Up) -> Result<()> {
         folder: folder.clone(),
         parent_cgroup: Cgroup::own()?,
         cgroup_name: folder.cgroup_name()?,
-        link_bits_per_second: options.link,
+        link_bits_per_second: options.links_by_node()?,
         machines: Vec::new(),
     };
     let started = claim_machines(&mut lab, &cpus, &memory, settings).and_then(|()| start(&lab, options.manual));
