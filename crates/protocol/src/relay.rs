@@ -24,10 +24,9 @@ impl<Host: Clone + PartialEq> Relay<Host> {
     /// Where `host` should get it; `None` for home. That is always a host that asked earlier, so no ring can form.
     pub fn wants(&mut self, host: Host) -> Option<Host> {
         self.lacks(&host);
-        let is_free = |holder: &&Holder<Host>| {
-            self.holders.iter().filter(|other| other.fed_by.as_ref() == Some(&holder.host)).count() < 2
-        };
-        let source = self.holders.iter().rev().filter(is_free).max_by_key(|holder| holder.has_all);
+        let is_free =
+            |holder: &&Holder<Host>| self.holders.iter().all(|other| other.fed_by.as_ref() != Some(&holder.host));
+        let source = self.holders.iter().filter(is_free).max_by_key(|holder| holder.has_all);
         let fed_by = source.map(|holder| holder.host.clone());
         self.holders.push(Holder { host, has_all: false, fed_by: fed_by.clone() });
         fed_by
@@ -58,10 +57,10 @@ mod tests {
     #[test]
     fn hosts_that_ask_together_form_a_chain_and_later_ones_get_a_whole_copy() {
         let mut relay = Relay::default();
-        assert_eq!([1, 2, 3].map(|host| relay.wants(host)), [None, Some(1), Some(1)]);
+        assert_eq!([1, 2, 3].map(|host| relay.wants(host)), [None, Some(1), Some(2)]);
         relay.has(1);
         relay.has(2);
-        assert_eq!([4, 5].map(|host| relay.wants(host)), [Some(1), Some(2)]);
+        assert_eq!([4, 5].map(|host| relay.wants(host)), [Some(1), Some(4)]);
         [1, 2, 3, 4, 5].iter().for_each(|host| relay.lacks(host));
         assert_eq!(relay.wants(6), None);
     }
