@@ -75,6 +75,10 @@ impl LabBuilder {
         self.option("--link", rate.into())
     }
 
+    pub fn node_link(self, node: usize, rate: &str) -> Self {
+        self.option("--link", format!("n{node}={rate}"))
+    }
+
     /// Lets roam move processes by itself.
     pub fn automatic(mut self) -> Self {
         self.manual = false;

@@ -116,6 +116,23 @@ os.wait()
     assert_eq!(count("running", "n1") + count("moving", "n0"), 1, "{:#?}", home.events());
 }
 
+#[test]
+fn a_host_with_a_slow_link_does_not_hold_up_those_behind_it() {
+    let lab = Lab::builder(4).link("100mbit").node_link(2, "2mbit").up();
+    let home = lab.node(0);
+    let (_job, children) = start_family(&home, 96, 3);
+    let moves: Vec<_> = (children.iter().zip(1..))
+        .map(|(child, host)| {
+            let mover = home.mover(*child, &format!("n{host}")).spawn();
+            wait_until("something to come", PATIENCE, || lab.node(host).bytes_received() > MB / 4);
+            mover
+        })
+        .collect();
+    moves[2].wait().ok();
+    assert!(lab.node(2).bytes_received() < 64 * MB, "n3 had to wait for n2");
+    assert!(home.bytes_sent() < 150 * MB, "home sent {} bytes", home.bytes_sent());
+}
+
 /// `fault` strikes n1 while it feeds n2, which feeds n3.
 fn a_relay_fails(fault: fn(&Lab)) {
     let lab = Lab::builder(4).link("100mbit").up();

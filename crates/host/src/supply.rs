@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -18,6 +19,8 @@ use crate::Runner;
 
 /// Pieces on their way from home at a time, for each stock.
 const WINDOW: u64 = 4;
+/// Feeders that are tried in turn, if each steps aside.
+const MOST_FEEDERS: usize = 8;
 const GONE: &str = "the link to home is gone";
 
 pub struct Supply {
@@ -49,7 +52,7 @@ impl Supply {
 
     pub fn offer(&self, stock: &Arc<Stock>) {
         self.runner.shelf.put(stock);
-        self.tell(stock, Holding::Has);
+        self.tell(stock, if stock.lags() { Holding::Lacks } else { Holding::Has });
     }
 
     pub fn withdraw(&self, stock: &Stock) {
@@ -69,20 +72,7 @@ impl Supply {
 
     async fn fetch(&self, stock: &Arc<Stock>, mut deliveries: mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
         if is_relayed(stock) && self.trusts_relays.get() {
-            stock_point("wanting", stock.id.len).await;
-            self.tell(stock, Holding::Wants);
-            let source = loop {
-                if let Delivery::Source(source) = deliveries.recv().await.context(GONE)? {
-                    break source;
-                }
-            };
-            stock_point("drawing", stock.id.len).await;
-            if let Some(peer) = source
-                && let Err(error) = self.runner.carrier.draw(peer.clone(), stock.clone()).await
-            {
-                tracing::debug!(node = %peer.node, %error, "a relay failed");
-            }
-            stock_point("drawn", stock.id.len).await;
+            self.draw(stock, &mut deliveries).await?;
         }
         let mut asked = stock.filled();
         let was_relayed = asked > 0;
@@ -104,6 +94,29 @@ impl Supply {
         }
         ensure!(stock.is_true(), "it has changed at home since it was named");
         stock_point("stocked", stock.id.len).await;
+        Ok(())
+    }
+
+    /// Gets as much as other hosts will give.
+    async fn draw(&self, stock: &Arc<Stock>, deliveries: &mut mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
+        for _ in 0..MOST_FEEDERS {
+            stock_point("wanting", stock.id.len).await;
+            self.tell(stock, Holding::Wants);
+            let source = loop {
+                if let Delivery::Source(source) = deliveries.recv().await.context(GONE)? {
+                    break source;
+                }
+            };
+            stock_point("drawing", stock.id.len).await;
+            let Some(peer) = source else { break };
+            let Err(error) = self.runner.carrier.draw(peer.clone(), stock.clone()).await else { break };
+            tracing::debug!(node = %peer.node, %error, "a relay failed");
+            // After a silence, a process has waited long enough. In a famine, all the chain would ask at once.
+            if error.kind() != io::ErrorKind::UnexpectedEof {
+                break;
+            }
+        }
+        stock_point("drawn", stock.id.len).await;
         Ok(())
     }
 

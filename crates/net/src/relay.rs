@@ -1,4 +1,6 @@
-//! One host feeding another from a stock that may itself still be filling. Each piece is its length, then its bytes.
+//! One host feeding another from a stock that may itself still be filling.
+//!
+//! Each piece is its length, how much more the feeder has, and then its bytes.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,15 +18,19 @@ const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 /// A feeder may be alive but cut off from its own source, and a process is frozen meanwhile.
 const FAMINE: Duration = Duration::from_secs(6);
+/// A host that gains less than a third of what its feeder does in this time would hold up the whole chain behind it.
+const PACE_WINDOW: Duration = Duration::from_millis(500);
+const PACE_DIVISOR: u64 = 3;
 
-/// Gives up when `gentle` is set: the node's owner needs it, and home can do the feeding.
+/// Leaves the feeding to another when this node lags, or when `gentle` is set, since its owner needs it.
 pub(crate) async fn feed(mut to: Stream, stock: &Stock, mut offset: u64, gentle: &AtomicBool) -> io::Result<()> {
-    while offset < stock.id.len && !gentle.load(Ordering::Relaxed) {
+    while offset < stock.id.len && !gentle.load(Ordering::Relaxed) && !stock.lags() {
         let _ = tokio::time::timeout(SIGN_OF_LIFE, stock.wait_for(offset)).await;
         let piece = stock.piece(offset)?;
         offset += piece.len() as u64;
         let send = async {
-            to.write_u32_le(piece.len() as u32).await?;
+            to.write_all(&[piece.len() as u64, stock.filled().saturating_sub(offset)].map(u64::to_le_bytes).concat())
+                .await?;
             to.write_all(&piece).await?;
             to.flush().await
         };
@@ -35,19 +41,27 @@ pub(crate) async fn feed(mut to: Stream, stock: &Stock, mut offset: u64, gentle:
 }
 
 pub async fn draw(mut from: impl AsyncReadExt + Unpin, stock: &Stock) -> io::Result<()> {
-    let (mut piece, mut fed) = (Vec::new(), Instant::now());
+    let (mut piece, mut fed, mut pace) = (Vec::new(), Instant::now(), None);
     while stock.filled() < stock.id.len {
         let receive = async {
-            let len = u64::from(from.read_u32_le().await?);
+            let (len, backlog) = (from.read_u64_le().await?, from.read_u64_le().await?);
             piece.resize((len <= FILE_PIECE_BYTES).then_some(len as usize).ok_or(io::ErrorKind::InvalidData)?, 0);
-            from.read_exact(&mut piece).await
+            from.read_exact(&mut piece).await.map(|_| backlog)
         };
-        tokio::time::timeout(SILENCE, receive).await??;
+        let backlog = tokio::time::timeout(SILENCE, receive).await??;
         if !piece.is_empty() {
             stock.append(stock.filled(), &piece)?;
             fed = Instant::now();
         } else if fed.elapsed() > FAMINE {
             return Err(io::ErrorKind::TimedOut.into());
+        }
+        let (since, own, backlog_then) = *pace.get_or_insert((fed, stock.filled(), backlog));
+        if since.elapsed() >= PACE_WINDOW {
+            stock.set_lags(
+                backlog.saturating_sub(backlog_then) / (PACE_DIVISOR - 1)
+                    > (stock.filled() - own).max(FILE_PIECE_BYTES),
+            );
+            pace = None;
         }
     }
     Ok(())

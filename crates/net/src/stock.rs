@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use roam_protocol::image::FileId;
@@ -21,6 +22,8 @@ pub struct Stock {
     hasher: Mutex<blake3::Hasher>,
     /// `None` once it is known that it will never be whole.
     filled: watch::Sender<Option<u64>>,
+    /// It has been seen to fill much more slowly than the one that fed it.
+    lags: AtomicBool,
 }
 
 /// Where the bytes lie.
@@ -84,19 +87,25 @@ impl Stock {
             hasher.update(&place.read(offset, len)?);
         }
         let id = FileId { hash: hasher.finalize().into(), len };
-        Ok(Self { id, place, hasher: Mutex::new(hasher), filled: watch::Sender::new(Some(len)) })
+        Ok(Self { id, place, hasher: Mutex::new(hasher), filled: watch::Sender::new(Some(len)), lags: false.into() })
     }
 
     /// For bytes that have been named elsewhere. Whoever fetches them checks that.
     pub fn whole(id: FileId, place: Place) -> Self {
-        Self { id, hasher: Mutex::default(), place, filled: watch::Sender::new(Some(id.len)) }
+        Self { id, hasher: Mutex::default(), place, filled: watch::Sender::new(Some(id.len)), lags: false.into() }
     }
 
     pub fn empty(id: FileId, place: Place) -> io::Result<Self> {
         if id.len != place.len() {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a template's length is not that of its pages"));
         }
-        Ok(Self { id, hasher: Mutex::new(place.hasher()), place, filled: watch::Sender::new(Some(0)) })
+        Ok(Self {
+            id,
+            hasher: Mutex::new(place.hasher()),
+            place,
+            filled: watch::Sender::new(Some(0)),
+            lags: false.into(),
+        })
     }
 
     pub fn filled(&self) -> u64 {
@@ -122,6 +131,14 @@ impl Stock {
         hasher.update(bytes);
         self.filled.send_modify(|filled| *filled = filled.map(|filled| filled + bytes.len() as u64));
         Ok(())
+    }
+
+    pub fn lags(&self) -> bool {
+        self.lags.load(Ordering::Relaxed)
+    }
+
+    pub fn set_lags(&self, lags: bool) {
+        self.lags.fetch_or(lags, Ordering::Relaxed);
     }
 
     pub fn give_up(&self) {

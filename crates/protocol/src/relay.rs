@@ -21,15 +21,24 @@ impl<Host> Default for Relay<Host> {
 }
 
 impl<Host: Clone + PartialEq> Relay<Host> {
-    /// Where `host` should get it; `None` for home. That is always a host that asked earlier, so no ring can form.
+    /// Where `host` should get it; `None` for home. That is a host that has all or asked earlier, so no ring can form.
+    /// One that asks again keeps its place in the chain, and its feeder has failed.
     pub fn wants(&mut self, host: Host) -> Option<Host> {
-        self.lacks(&host);
+        let place_of = |relay: &Self| relay.holders.iter().position(|holder| holder.host == host);
+        if let Some(failed) = place_of(self).and_then(|place| self.holders[place].fed_by.clone()) {
+            self.lacks(&failed);
+        }
+        let place = place_of(self).unwrap_or_else(|| {
+            self.holders.push(Holder { host: host.clone(), has_all: false, fed_by: None });
+            self.holders.len() - 1
+        });
+        self.holders[place].has_all = false;
         let is_free =
             |holder: &&Holder<Host>| self.holders.iter().all(|other| other.fed_by.as_ref() != Some(&holder.host));
-        let source = self.holders.iter().filter(is_free).max_by_key(|holder| holder.has_all);
-        let fed_by = source.map(|holder| holder.host.clone());
-        self.holders.push(Holder { host, has_all: false, fed_by: fed_by.clone() });
-        fed_by
+        let ahead = self.holders.iter().enumerate().filter(|(at, holder)| *at < place || holder.has_all);
+        let source = ahead.map(|(_, holder)| holder).filter(is_free).max_by_key(|holder| holder.has_all);
+        self.holders[place].fed_by = source.map(|holder| holder.host.clone());
+        self.holders[place].fed_by.clone()
     }
 
     pub fn has(&mut self, host: Host) {
@@ -39,7 +48,7 @@ impl<Host: Clone + PartialEq> Relay<Host> {
         }
     }
 
-    /// Whoever it was feeding finds that out by itself, and turns to home.
+    /// Whoever it was feeding finds that out by itself, and asks again.
     pub fn lacks(&mut self, host: &Host) {
         self.holders.retain(|holder| holder.host != *host);
         self.holders.iter_mut().for_each(|holder| drop(holder.fed_by.take_if(|source| source == host)));
@@ -63,5 +72,12 @@ mod tests {
         assert_eq!([4, 5].map(|host| relay.wants(host)), [Some(1), Some(4)]);
         [1, 2, 3, 4, 5].iter().for_each(|host| relay.lacks(host));
         assert_eq!(relay.wants(6), None);
+    }
+
+    #[test]
+    fn the_chain_closes_over_a_feeder_that_fails() {
+        let mut relay = Relay::default();
+        assert_eq!([1, 2, 3, 4].map(|host| relay.wants(host)), [None, Some(1), Some(2), Some(3)]);
+        assert_eq!([3, 3, 5].map(|host| relay.wants(host)), [Some(1), None, Some(4)]);
     }
 }
