@@ -128,7 +128,15 @@ impl Seeker {
         let shortfall = if hosts.is_empty() { Shortfall::Cpu } else { Shortfall::Memory };
         job.shortfall = (any_is_idle && !any_fits).then_some(shortfall);
         hosts.sort_by_cached_key(|(report, heard)| {
-            (held_on(job, report).is_none(), self.losses_at(&report.node), !is_fresh(*heard), self.rank(report))
+            // A guest that seems to sleep may only be loading its libraries.
+            let is_occupied = report.guests >= report.slots;
+            (
+                held_on(job, report).is_none(),
+                self.losses_at(&report.node),
+                is_occupied,
+                !is_fresh(*heard),
+                self.rank(report),
+            )
         });
         for (report, _) in hosts {
             let Some(memory_bytes) = memory_to_ask(job, report) else { continue };
