@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, bail, ensure};
 use roam_faults::stock_point;
 use roam_net::channel::Outbox;
+use roam_net::relay;
 use roam_net::stock::Stock;
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, FILE_PIECE_BYTES, Holding, ToHome};
@@ -19,7 +20,7 @@ use crate::Runner;
 
 /// Pieces on their way from home at a time, for each stock.
 const WINDOW: u64 = 4;
-/// Feeders that are tried in turn, if each steps aside.
+/// Feeders that are tried in turn, before home.
 const MOST_FEEDERS: usize = 8;
 const GONE: &str = "the link to home is gone";
 
@@ -99,6 +100,7 @@ impl Supply {
 
     /// Gets as much as other hosts will give.
     async fn draw(&self, stock: &Arc<Stock>, deliveries: &mut mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
+        let mut silences = 0;
         for _ in 0..MOST_FEEDERS {
             stock_point("wanting", stock.id.len).await;
             self.tell(stock, Holding::Wants);
@@ -111,8 +113,9 @@ impl Supply {
             let Some(peer) = source else { break };
             let Err(error) = self.runner.carrier.draw(peer.clone(), stock.clone()).await else { break };
             tracing::debug!(node = %peer.node, %error, "a relay failed");
-            // After a silence, a process has waited long enough. In a famine, all the chain would ask at once.
-            if error.kind() != io::ErrorKind::UnexpectedEof {
+            // After two silences, a process has waited long enough. In a famine, all the chain would ask at once.
+            silences += u32::from(error.kind() == io::ErrorKind::TimedOut);
+            if silences == 2 || error.kind() == relay::FAMISHED {
                 break;
             }
         }

@@ -18,6 +18,7 @@ const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 /// A feeder may be alive but cut off from its own source, and a process is frozen meanwhile.
 const FAMINE: Duration = Duration::from_secs(6);
+pub const FAMISHED: io::ErrorKind = io::ErrorKind::HostUnreachable;
 /// A host that gains less than a third of what its feeder does in this time would hold up the whole chain behind it.
 const PACE_WINDOW: Duration = Duration::from_millis(500);
 const PACE_DIVISOR: u64 = 3;
@@ -53,7 +54,7 @@ pub async fn draw(mut from: impl AsyncReadExt + Unpin, stock: &Stock) -> io::Res
             stock.append(stock.filled(), &piece)?;
             fed = Instant::now();
         } else if fed.elapsed() > FAMINE {
-            return Err(io::ErrorKind::TimedOut.into());
+            return Err(FAMISHED.into());
         }
         let (since, own, backlog_then) = *pace.get_or_insert((fed, stock.filled(), backlog));
         if since.elapsed() >= PACE_WINDOW {
