@@ -63,6 +63,7 @@ pub fn offer(record: &Rc<Record>, epoch: Epoch, call: Call) -> Option<Call> {
         let habit = writer.habits.iter_mut().find(|habit| habit.descriptor == packet.args()[0] as i32)?;
         let taken = (habit.clerk.clone()?, habit.outlet.take_if(|outlet| outlet.takes(packet))?);
         writer.is_writing = true;
+        chute.host.outbox.promise();
         record.calls.add(packet.nr());
         Some(taken)
     };
@@ -79,6 +80,7 @@ pub fn finish(job: &Job, record: &Record, Slip { outlet, call, result }: Slip) {
     let habit = writer.habits.iter_mut().find(|habit| habit.clerk.is_some() && habit.outlet.is_none());
     let habit = habit.expect("the outlet's place");
     writer.is_writing = false;
+    chute.host.outbox.redeem();
     let Some(result) = result else {
         habit.clerk = None;
         record.inbox.borrow_mut().push_front(Mail::News(chute.epoch, News::Call(call)));

@@ -86,8 +86,9 @@ impl Clerk {
     }
 
     fn hand_over(&self) {
-        let batch = self.batch.take();
-        if !batch.is_empty() {
+        let len = self.batch.borrow().len();
+        if len > 0 {
+            let batch = self.batch.replace(Vec::with_capacity(len));
             self.thread.send(batch).expect("a clerk's thread outlasts it");
         }
     }

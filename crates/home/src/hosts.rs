@@ -49,7 +49,7 @@ pub struct Host {
     /// Its CPU lacks features that home has, and that the job has not been shown.
     pub is_weaker: Cell<bool>,
     pub account: Account,
-    outbox: Outbox<ToHost>,
+    pub outbox: Outbox<ToHost>,
     state: watch::Sender<State>,
     vigil: RefCell<Vigil>,
     tenants: RefCell<HashMap<Epoch, Rc<Record>>>,

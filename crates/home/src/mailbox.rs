@@ -25,6 +25,9 @@ struct Segment {
     /// For each mailbox in use, the bell of its process.
     bells: RefCell<Vec<Option<Bell>>>,
     free: RefCell<Vec<usize>>,
+    /// The futexes of deputies that have a call and have not been woken yet.
+    unwoken: RefCell<Vec<u64>>,
+    posted: Notify,
 }
 
 pub struct Mailbox {
@@ -66,14 +69,23 @@ impl PostOffice {
         for (offset, word) in (0..).step_by(8).zip(words_of(&[code::bytes(), &[0; 7]].concat())) {
             words.word(offset).store(word, Relaxed);
         }
-        let segment =
-            Rc::new(Segment { id, words: Arc::new(words), bells: RefCell::default(), free: RefCell::default() });
+        let (bells, free, unwoken, posted) = Default::default();
+        let segment = Rc::new(Segment { id, words: Arc::new(words), bells, free, unwoken, posted });
+        tokio::task::spawn_local(segment.clone().wake_deputies());
         tokio::task::spawn_local(segment.clone().answer_doorbell());
         Ok(self.segment.get_or_init(|| segment))
     }
 }
 
 impl Segment {
+    /// Waking an idle core is dear, and one waking serves all the deputies that are queued on it in the meantime.
+    async fn wake_deputies(self: Rc<Self>) {
+        loop {
+            self.posted.notified().await;
+            self.unwoken.borrow_mut().drain(..).for_each(|futex| self.words.wake(futex));
+        }
+    }
+
     /// A futex cannot be waited for together with descriptors, so a thread waits for it and passes the word on.
     async fn answer_doorbell(self: Rc<Self>) {
         let rang = Arc::new(Notify::new());
@@ -104,7 +116,8 @@ impl Mailbox {
             words.word(offset).store(word, Relaxed);
         }
         words.futex(self.at(mailbox::STATE)).store(mailbox::POSTED, Release);
-        words.wake(self.at(mailbox::STATE));
+        self.segment.unwoken.borrow_mut().push(self.at(mailbox::STATE));
+        self.segment.posted.notify_one();
     }
 
     pub fn result(&self) -> Option<i64> {

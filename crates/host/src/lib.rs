@@ -12,6 +12,7 @@ mod cache;
 mod clock;
 mod depot;
 pub mod instruction;
+mod intake;
 mod limits;
 mod meter;
 mod sandbox;

@@ -32,6 +32,7 @@ use rustix::net::{
 };
 use tokio::sync::{Mutex, OnceCell};
 
+use crate::intake;
 use crate::{Runner, limits};
 
 /// A body has handlers for only these two signals, and neither ever runs: see `body::signals`.
@@ -107,13 +108,13 @@ impl Sandbox {
     }
 
     pub async fn listen(&self) -> io::Result<()> {
-        loop {
-            let notice = self.listener.next().await?;
+        intake::run(&self.listener, |notice| {
             if let Some(caller) = self.callers.borrow().get(&notice.tid).and_then(Weak::upgrade) {
                 caller.notice.set(Some(notice));
                 caller.tracee.ring();
             }
-        }
+        })
+        .await
     }
 
     /// Whether it has as many threads and processes as a job should have on one host.

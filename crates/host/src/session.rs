@@ -44,7 +44,6 @@ pub struct Session {
     pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
     pub backlog: Backlog,
-    cores: usize,
     lease: Cell<Lease>,
     /// From the latest renewal, to be echoed.
     token: Cell<u64>,
@@ -106,7 +105,6 @@ impl Session {
             cpu,
             slots: RefCell::default(),
             backlog: Backlog::default(),
-            cores: std::thread::available_parallelism().map_or(1, usize::from),
             lease: Cell::new(Lease::new(lease_now_ns())),
             token: Cell::new(0),
             lapsed: Cell::new(false),
@@ -238,9 +236,6 @@ impl Recipient for Inbox {
                     }
                     _ => None,
                 };
-                if matches!(order, Order::Reply { .. }) {
-                    session.outbox.expect_message(session.cores);
-                }
                 let slot = session.slots.borrow().get(&epoch).cloned();
                 slot.inspect(|slot| slot.post(order, child));
             }

@@ -19,8 +19,8 @@ const FRAGMENT_BYTES: usize = 32 << 10;
 const BATCH_LIMIT_BYTES: usize = 257 << 20;
 const URGENT: u32 = 1 << 31;
 const LAST: u32 = 1 << 30;
-/// A batch waits for expected messages until it has this many, or for this long.
-const WORTHWHILE_BATCH: usize = 32;
+/// A batch waits for promised messages until it has this many times as many, or for this long.
+const WORTHWHILE_MAJORITY: usize = 3;
 const LINGER: Duration = Duration::from_millis(1);
 
 /// Its length is bounded by its users: each thread has one call at a time, and each fetch a window.
@@ -36,15 +36,14 @@ struct Lanes<T> {
     /// How many have been queued.
     queued: Cell<u64>,
     progressed: Notify,
-    /// How many are likely to be queued soon, and how many of their senders can be at work at once.
-    expected: Cell<usize>,
-    cores: Cell<usize>,
+    /// How many are about to be queued.
+    promised: Cell<usize>,
 }
 
 impl<T> Default for Outbox<T> {
     fn default() -> Self {
-        let (ordinary, urgent, filled, written, queued, progressed, expected, cores) = Default::default();
-        Self(Rc::new(Lanes { ordinary, urgent, filled, written, queued, progressed, expected, cores }))
+        let (ordinary, urgent, filled, written, queued, progressed, promised) = Default::default();
+        Self(Rc::new(Lanes { ordinary, urgent, filled, written, queued, progressed, promised }))
     }
 }
 
@@ -60,22 +59,22 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
             self.0.ordinary.borrow_mut().push_back(message);
             self.0.queued.update(|count| count + 1);
         });
-        self.0.expected.update(|count| count.saturating_sub(1));
         if self.len() == 1 || !self.should_linger() {
             self.0.filled.notify_one();
         }
     }
 
-    /// A sender has been answered, and is likely to send again as soon as it has had one of the `cores`. While such
-    /// senders queue for a core, a message loses nothing by waiting for theirs, and sending it alone would delay them all.
-    pub fn expect_message(&self, cores: usize) {
-        self.0.expected.update(|count| count + 1);
-        self.0.cores.set(cores);
+    /// A message will be sent in a moment, just after `redeem`. Waiting for it costs less than a batch of its own would.
+    pub fn promise(&self) {
+        self.0.promised.update(|count| count + 1);
+    }
+
+    pub fn redeem(&self) {
+        self.0.promised.update(|count| count.saturating_sub(1));
     }
 
     fn should_linger(&self) -> bool {
-        let expected = self.0.expected.get();
-        expected > self.0.cores.get() && self.len() < expected.min(WORTHWHILE_BATCH) && self.0.urgent.borrow().is_none()
+        self.len() < WORTHWHILE_MAJORITY * self.0.promised.get() && self.0.urgent.borrow().is_none()
     }
 
     async fn linger(&self) {
@@ -85,7 +84,7 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
             }
         };
         if tokio::time::timeout(LINGER, company).await.is_err() {
-            self.0.expected.set(0);
+            self.0.promised.set(0);
         }
     }
 
@@ -133,7 +132,7 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
         to: &mut (impl AsyncWrite + Unpin),
         preface: impl Fn() -> P,
     ) -> io::Result<()> {
-        let mut batch = Vec::new();
+        let mut batch = Vec::with_capacity(FRAGMENT_BYTES.min(64 * self.len()));
         while batch.len() < FRAGMENT_BYTES {
             let Some(message) = self.0.ordinary.borrow_mut().pop_front() else { break };
             batch = append(batch, &message)?;

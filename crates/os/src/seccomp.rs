@@ -1,5 +1,6 @@
 //! Wearing a seccomp filter, and listening to one.
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 
@@ -46,35 +47,43 @@ pub struct Notice {
     pub native: bool,
 }
 
-pub struct Listener(AsyncFd<OwnedFd>);
+pub struct Listener {
+    descriptor: AsyncFd<OwnedFd>,
+    /// About how many threads have been answered, and have not called since.
+    pub released: Cell<usize>,
+}
 
 impl Listener {
     pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
         // Wakes the other side on this core, nine times faster. Kernels before 6.6 refuse, and are only slower.
         // SAFETY: the argument is a number.
         unsafe { libc::ioctl(descriptor.as_raw_fd(), SET_FLAGS, SYNC_WAKE_UP) };
-        Ok(Self(crate::watch(descriptor)?))
+        Ok(Self { descriptor: crate::watch(descriptor)?, released: Cell::new(0) })
     }
 
-    pub async fn next(&self) -> io::Result<Notice> {
+    /// Returns when there may be a call, which there need not be again until `receive` has found none.
+    pub async fn stirred(&self) -> io::Result<()> {
+        self.descriptor.readable().await.map(|mut ready| ready.clear_ready())
+    }
+
+    pub fn receive(&self) -> io::Result<Option<Notice>> {
         loop {
-            let mut ready = self.0.readable().await?;
             // Receiving has no non-blocking form, but does not block once a poll has seen a call.
-            let mut poll = [PollFd::new(self.0.get_ref(), PollFlags::IN)];
+            let mut poll = [PollFd::new(self.descriptor.get_ref(), PollFlags::IN)];
             rustix::io::retry_on_intr(|| rustix::event::poll(&mut poll, Some(&Timespec::default())))?;
             if poll[0].revents().contains(PollFlags::HUP) {
                 return Err(io::ErrorKind::BrokenPipe.into());
             } else if !poll[0].revents().contains(PollFlags::IN) {
-                ready.clear_ready();
-                continue;
+                return Ok(None);
             }
             let mut raw = [0u64; 10];
             // SAFETY: `raw` is a whole, zeroed `seccomp_notif`.
-            match crate::check(unsafe { libc::ioctl(self.0.as_raw_fd(), RECEIVE, &mut raw) }.into()) {
+            match crate::check(unsafe { libc::ioctl(self.descriptor.as_raw_fd(), RECEIVE, &mut raw) }.into()) {
                 Ok(_) => {
+                    self.released.update(|count| count.saturating_sub(1));
                     let [id, tid, call, _, args @ ..] = raw;
                     let native = (call >> 32) as u32 == NATIVE_ARCHITECTURE;
-                    return Ok(Notice { id, tid: tid as i32, nr: call as u32 as u64, args, native });
+                    return Ok(Some(Notice { id, tid: tid as i32, nr: call as u32 as u64, args, native }));
                 }
                 // The caller was interrupted first.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EINTR)) => {}
@@ -94,8 +103,9 @@ impl Listener {
     }
 
     fn send(&self, mut response: [u64; 3]) {
+        self.released.update(|count| count + 1);
         // It fails only when the caller has died, which is reported in its own way.
         // SAFETY: `response` is a whole `seccomp_notif_resp`.
-        unsafe { libc::ioctl(self.0.as_raw_fd(), SEND, &mut response) };
+        unsafe { libc::ioctl(self.descriptor.as_raw_fd(), SEND, &mut response) };
     }
 }
