@@ -17,6 +17,7 @@ use crate::{Size, machine, timed};
 const HANG_LENGTHS: f64 = 40.0;
 
 #[derive(Args)]
+#[group(skip)]
 #[command(next_help_heading = "The night, whose --nodes is 60 by default")]
 #[group(id = "night-options")]
 pub struct Options {
