@@ -7,10 +7,11 @@ use crate::timed::seconds_for;
 use crate::{Size, median};
 
 /// A name, a script, and what it leaves in the file `out`.
-const JOBS: [(&str, &str, u64); 3] = [
+const JOBS: [(&str, &str, u64); 4] = [
     ("10,000 runs of true", "for ((i = 0; i < 10000; i++)); do /bin/true || exit; done; echo $i >out", 6),
-    ("64-byte writes", "exec dd if=/dev/zero of=out bs=64 count=2M status=none", 128 << 20),
-    ("4 kB reads and writes", "exec dd if=/dev/zero of=/dev/null bs=4k count=4M status=none 2>out", 0),
+    ("4 kB writes to a file", "exec dd if=/dev/zero of=out bs=4k count=256k status=none", 1 << 30),
+    ("64-byte writes to it", "exec dd if=/dev/zero of=out bs=64 count=2M status=none", 128 << 20),
+    ("4 kB to /dev/null", "exec dd if=/dev/zero of=/dev/null bs=4k count=4M status=none 2>out", 0),
 ];
 
 pub fn measure(size: &Size) -> Result<()> {

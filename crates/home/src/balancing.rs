@@ -2,7 +2,7 @@
 //!
 //! The policy is the truth about who is held. A process is only told that there is news, and then looks it up.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub struct Balancer {
     policy: Option<RefCell<Policy>>,
     started: Instant,
     stirred: Notify,
+    /// As of its last decision: see `Policy::is_calm`.
+    is_calm: Cell<bool>,
 }
 
 impl Balancer {
@@ -37,13 +39,23 @@ impl Balancer {
         let is_free = spec.options.on.is_none() && spec.options.shuffle_ms.is_none();
         let automatic = spec.automatic && !Bug::NeverSpread.is_planted();
         let policy = is_free.then(|| RefCell::new(Policy::new(Duration::ZERO, spec.root, spec.room, automatic)));
-        Self { policy, started: Instant::now(), stirred: Notify::new() }
+        Self { policy, started: Instant::now(), stirred: Notify::new(), is_calm: Cell::new(false) }
     }
 
     /// Tells the policy something, if there is one. Its orders follow once the keeper has dealt with what else is ready.
     pub fn tell<T>(&self, news: impl FnOnce(&mut Policy, Duration) -> T) -> Option<T> {
         self.stirred.notify_one();
         self.consult(news)
+    }
+
+    /// The same for a birth, an exec or an end. A script has thousands, which can wait for the next tick.
+    pub fn tell_of(&self, pid: Pid, news: impl FnOnce(&mut Policy, Duration)) {
+        self.consult(|policy, now| {
+            news(policy, now);
+            if !self.is_calm.get() || policy.is_held(pid) {
+                self.stirred.notify_one();
+            }
+        });
     }
 
     pub fn consult<T>(&self, question: impl FnOnce(&mut Policy, Duration) -> T) -> Option<T> {
@@ -78,6 +90,7 @@ pub async fn balance(job: Rc<Job>) {
         for order in balancer.consult(Policy::poll).unwrap_or_default() {
             carry_out(&job, order);
         }
+        balancer.is_calm.set(balancer.consult(|policy, now| policy.is_calm(now)) == Some(true));
         let count = job.processes.borrow().len() as u32;
         if count > FEW_PROCESSES {
             sleep(PAUSE_PER_PROCESS * count).await;

@@ -15,7 +15,7 @@ const SPANS_PER_PROCESS: usize = 256;
 /// Of processes that have ended. With the texts, a chronicle stays below 6 MB.
 const SPANS_PER_JOB: usize = 50_000;
 const TEXT_LIMIT: usize = 8192;
-const TEXT_LIMIT_BYTES: usize = 160;
+pub const TEXT_LIMIT_BYTES: usize = 160;
 const NODE_LIMIT: usize = u16::MAX as usize;
 /// A process that never leaves home and is over within this time is only counted.
 const FLEETING_US: u64 = 20_000;

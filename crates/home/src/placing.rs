@@ -76,13 +76,13 @@ impl Placing {
 
     pub fn born(&mut self) {
         let Record { pid, parent, .. } = *self.record;
-        self.job.balancer.tell(|policy, now| policy.born(now, pid, parent, self.place()));
+        self.job.balancer.tell_of(pid, |policy, now| policy.born(now, pid, parent, self.place()));
         self.fresh();
     }
 
     pub fn began_program(&mut self) {
         let Record { pid, parent, .. } = *self.record;
-        self.job.balancer.tell(|policy, now| {
+        self.job.balancer.tell_of(pid, |policy, now| {
             let program = std::fs::read_link(format!("/proc/{pid}/exe")).unwrap_or_default();
             policy.exec(now, pid, parent, &program.to_string_lossy(), self.cpu(self.record.cpu_ns_at_home()));
         });
@@ -90,7 +90,7 @@ impl Placing {
     }
 
     pub fn ended(&self, cpu_ns_at_home: u64) {
-        self.job.balancer.tell(|policy, _| policy.ended(self.record.pid, self.cpu(cpu_ns_at_home)));
+        self.job.balancer.tell_of(self.record.pid, |policy, _| policy.ended(self.record.pid, self.cpu(cpu_ns_at_home)));
     }
 
     pub fn set_job_stopped(&mut self, stopped: bool) {

@@ -16,6 +16,7 @@ use roam_protocol::listing::EventKind;
 use roam_protocol::usage::Usage;
 
 use super::{Process, Thread};
+use crate::chronicle::TEXT_LIMIT_BYTES;
 use crate::job::Job;
 use crate::privileges;
 use crate::record::{Mail, Stay};
@@ -79,6 +80,7 @@ impl Process {
             _ => 0,
         };
         if let Some(mut process) = self.adopt(tid, child, flags)? {
+            process.thread(child)?.is_newborn = true;
             process.placing.born();
             process.provenance = self.share_descriptors(child, process.is_held());
             process.spawn();
@@ -191,12 +193,13 @@ impl Process {
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.bell);
         let was_away = self.deputy.is_some();
+        let command = first_words(&tracee).unwrap_or_else(|| procfs::command_line(self.pid.0));
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.recall, self.views, self.draft) = Default::default();
         self.sharing = Default::default();
         self.family = Default::default();
         self.record.facts.borrow_mut().forget_program();
-        self.record.story.borrow_mut().begin_program(&procfs::command_line(self.pid.0));
+        self.record.story.borrow_mut().begin_program(&command);
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();
         self.survey_descriptors(was_away);
@@ -211,4 +214,13 @@ impl Process {
         thread.lent_to = None;
         if thread.parked { self.release(tid).await } else { Ok(()) }
     }
+}
+
+/// The start of the command line of a program that has yet to run. Its stack is much cheaper to read than its /proc.
+fn first_words(thread: &Tracee) -> Option<String> {
+    let [count, first] = thread.read_words(thread.registers().ok()?.rsp).ok()?;
+    let mut bytes = [0; TEXT_LIMIT_BYTES];
+    let len @ 1.. = thread.read_some(first, &mut bytes) else { return None };
+    let words: Vec<_> = bytes[..len].split(|byte| *byte == 0).take(count as usize).collect();
+    Some(String::from_utf8_lossy(&words.join(&b' ')).into_owned())
 }

@@ -89,6 +89,8 @@ struct Thread {
     group: Pid,
     /// In a ptrace stop, with registers that are outside any call.
     parked: bool,
+    /// Forked at home, and yet to report its first stop, at which it is in no call.
+    is_newborn: bool,
     owed: Option<Owed>,
     resumed: Option<Resumed>,
     entry: Entry,
@@ -114,6 +116,7 @@ impl Thread {
             tracee,
             group,
             parked: false,
+            is_newborn: false,
             owed: None,
             resumed: None,
             entry: Entry::default(),
@@ -159,7 +162,7 @@ impl Process {
     }
 
     fn spawn(mut self) {
-        tokio::task::spawn_local(async move {
+        tokio::task::spawn_local(Box::pin(async move {
             while !self.threads.is_empty() {
                 self.keep_story();
                 if let Err(error) = self.turn().await {
@@ -168,9 +171,10 @@ impl Process {
             }
             self.job.remove(&self.record);
             self.record.inbox.borrow_mut().clear();
-        });
+        }));
     }
 
+    /// Moves are boxed, since a task is as large as the largest thing that it may do.
     async fn turn(&mut self) -> anyhow::Result<()> {
         self.recall_if_copies_are_stale();
         if let Some((tid, status)) = self.next_status() {
@@ -180,12 +184,12 @@ impl Process {
         } else if let Some((tid, result)) = self.finished_call() {
             self.on_result(tid, result).await
         } else if let Some(recall) = self.recall.take_if(|_| !self.custody.is_drafting()) {
-            self.come_home(recall).await
+            Box::pin(self.come_home(recall)).await
         } else if let Some(mail) = self.next_mail() {
             match mail {
                 Mail::News(epoch, news) => self.on_news(epoch, news).await,
                 Mail::Move(order) if self.placing.is_stale(&order) => Ok(()),
-                Mail::Move(order) => self.obey(order).await,
+                Mail::Move(order) => Box::pin(self.obey(order)).await,
                 Mail::Limited => self.heed_limits(),
                 Mail::Holding => self.hold_or_release().await,
             }

@@ -17,6 +17,7 @@ impl Process {
         self.close_outlets();
         let thread = self.thread(tid)?;
         thread.parked = false;
+        let is_newborn = std::mem::take(&mut thread.is_newborn);
         let was_resting = thread.resting.take();
         if let Some(registers) = was_resting.filter(|_| !status.is_final()) {
             thread.tracee.set_registers(registers)?;
@@ -26,6 +27,7 @@ impl Process {
         match status {
             // Natively no instruction comes before the signal, but a body's would. The signal's own stop will do.
             Status::Trap if is_leaving && self.has_signal_to_take(tid) => self.resume(tid, 0),
+            Status::Trap if is_newborn && !self.halting && !self.is_held() => self.resume(tid, 0),
             Status::Trap | Status::GroupStop => {
                 self.park(tid)?;
                 self.release(tid).await

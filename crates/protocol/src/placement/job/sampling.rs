@@ -20,6 +20,11 @@ impl Policy {
         }
     }
 
+    /// Whether all its processes are running at home, and the next tick is near.
+    pub fn is_calm(&self, now: Duration) -> bool {
+        self.processes.values().all(|process| process.is_home() && process.is_running()) && self.tick_period(now) < TICK
+    }
+
     /// The processes at home to sample now: all that are awake, and some of those that slept when last seen. If one
     /// of these has woken, the others may have too.
     pub fn to_sample(&mut self) -> Vec<Pid> {
