@@ -11,14 +11,16 @@
 enum { OWN, LOG, FCNTL };
 static const long MS = 1000000, SECOND = 1000000000;
 // Long enough for the last child to hear of a round before the first begins it.
-static const long NOTICE_PER_CHILD = 500000;
+static const long NOTICE_PER_CHILD = 300000;
+// Calls are counted only after this, by when every child has woken and made its first.
+static const long RUN_UP_PER_CHILD = 400000;
 
 typedef struct {
-    long start, end, what;
+    long wake, start, end, what;
 } Round;
 
 typedef struct {
-    long child, number, filler[6];
+    long child, number, counted, filler[5];
 } Record;
 
 static long now(void) {
@@ -38,9 +40,9 @@ static int open_file(long child, int flags) {
 static void serve(long child, int log, int plan, int tallies, const sigset_t *go) {
     int files[] = {[OWN] = open_file(child, O_WRONLY | O_APPEND), [LOG] = log};
     for (Round round; sigwaitinfo(go, NULL) > 0 && pread(plan, &round, sizeof round, 0) == sizeof round;) {
-        clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){round.start / SECOND, round.start % SECOND}, NULL);
+        clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){round.wake / SECOND, round.wake % SECOND}, NULL);
         Record record = {.child = child};
-        for (; now() < round.end; record.number++)
+        for (long time; (time = now()) < round.end; record.number++, record.counted += time >= round.start)
             if (round.what == FCNTL ? fcntl(log, F_GETOWN) < 0 : write(files[round.what], &record, 64) != 64) err(1, "call");
         if (write(tallies, &record, sizeof record) != sizeof record) err(1, "report");
     }
@@ -62,14 +64,13 @@ static double collect(int tallies, Round round, long count) {
     for (long i = 0; i < count; i++) {
         Record record;
         if (read(tallies, &record, sizeof record) != sizeof record) err(1, "hear from a child");
-        total += made[record.child] = record.number;
+        made[record.child] = record.number, total += record.counted;
     }
     for (long child = 0; child < count && round.what == OWN; child++) check_file(child, found, count);
     if (round.what == LOG) check_file(-1, found, count);
     if (round.what != FCNTL && memcmp(made, found, count * sizeof *made) != 0) errx(1, "records are missing");
     free(made), free(found);
-    // A child's last call may have ended after the round did.
-    return (total - count) * 1e9 / (round.end - round.start);
+    return total * 1e9 / (round.end - round.start);
 }
 
 static void mourn(int signal) { _exit(128 + signal); }
@@ -91,8 +92,8 @@ int main(int argc, char **argv) {
     for (long child = 0; child < processes; child++) printf("%d%c", children[child], child + 1 < processes ? ' ' : '\n');
 
     for (char what[8]; fflush(stdout) == 0 && scanf("%ld %ld %7s", &count, &ms, what) == 3;) {
-        long start = now() + 100 * MS + count * NOTICE_PER_CHILD;
-        Round round = {start, start + ms * MS, !strcmp(what, "own") ? OWN : !strcmp(what, "log") ? LOG : FCNTL};
+        long wake = now() + 50 * MS + count * NOTICE_PER_CHILD, start = wake + count * RUN_UP_PER_CHILD;
+        Round round = {wake, start, start + ms * MS, !strcmp(what, "own") ? OWN : !strcmp(what, "log") ? LOG : FCNTL};
         if (pwrite(plan, &round, sizeof round, 0) != sizeof round) err(1, "write the plan");
         for (long child = 0; child < count; child++) kill(children[child], SIGUSR1);
         while (now() < start) usleep(10000);

@@ -62,8 +62,12 @@ impl Balancer {
         Some(question(&mut self.policy.as_ref()?.borrow_mut(), self.started.elapsed()))
     }
 
-    pub fn advise(&self, advice: Advice) {
-        self.tell(|policy, now| match advice {
+    /// Hosts repeat themselves, so a large job leaves all but offers to its next tick.
+    pub fn advise(&self, advice: Advice, processes: usize) {
+        if matches!(advice, Advice::Offer(_)) || processes <= FEW_PROCESSES as usize {
+            self.stirred.notify_one();
+        }
+        self.consult(|policy, now| match advice {
             Advice::Allowance(..) if Bug::AtBirthOnly.is_planted() => {}
             Advice::Offer(offer) if Bug::AtBirthOnly.is_planted() && offer.claim == Claim::Share => {
                 policy.decline(offer)

@@ -1,10 +1,10 @@
 //! The shared memory through which deputy threads get their calls, so that they need no descriptor of roam's.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{LazyCell, OnceCell, RefCell};
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, mpsc};
 
 use roam_abi::cpu::{Registers, words_of};
 use roam_os::shared::SharedWords;
@@ -12,6 +12,9 @@ use roam_os::tracee::Bell;
 use roam_stub::code;
 use roam_stub::layout::{CODE, mailbox, segment};
 use tokio::sync::Notify;
+
+/// So many deputies to be woken at once.
+const CROWD: usize = 4;
 
 /// Makes the job's segment when its first process leaves.
 pub struct PostOffice {
@@ -78,11 +81,21 @@ impl PostOffice {
 }
 
 impl Segment {
-    /// Waking an idle core is dear, and one waking serves all the deputies that are queued on it in the meantime.
+    /// A deputy that wakes often takes its waker's core, so a crowd of them is left to a thread that has no other work.
     async fn wake_deputies(self: Rc<Self>) {
+        let waker = LazyCell::new(|| {
+            let (words, (waker, crowds)) = (self.words.clone(), mpsc::channel::<Vec<u64>>());
+            std::thread::spawn(move || crowds.into_iter().flatten().for_each(|futex| words.wake(futex)));
+            waker
+        });
         loop {
             self.posted.notified().await;
-            self.unwoken.borrow_mut().drain(..).for_each(|futex| self.words.wake(futex));
+            let mut unwoken = self.unwoken.borrow_mut();
+            if unwoken.len() < CROWD {
+                unwoken.drain(..).for_each(|futex| self.words.wake(futex));
+            } else {
+                waker.send(std::mem::take(&mut unwoken)).expect("the thread lasts as long as its channel");
+            }
         }
     }
 

@@ -19,7 +19,7 @@ pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
             Incoming::Connected => _ = job.balancer.tell(|policy, _| policy.reconnected()),
             Incoming::Message(ToKeeper::Advice(advice), _) => {
                 crate::evacuation::heed(&job, &advice);
-                job.balancer.advise(advice);
+                job.balancer.advise(advice, job.processes.borrow().len());
             }
             Incoming::Message(ToKeeper::Reserved { id, grant }, _) => job.reserved(id, grant),
             Incoming::Message(ToKeeper::Ask { id, question }, _) => {
