@@ -18,7 +18,7 @@ use roam_os::procfs;
 use roam_os::sandbox::borrow_descriptor;
 use roam_protocol::Pid;
 use roam_protocol::marshal::Packet;
-use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev};
+use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, makedev, statx};
 use rustix::io::{Errno, ReadWriteFlags};
 use rustix::process::{Resource, getrlimit};
 
@@ -61,8 +61,9 @@ impl Outlet {
         ensure!(!job.shares_descriptors.get(), "another process could close it");
         ensure!(getrlimit(Resource::Fsize).current.is_none() && is_unlimited(tid), "file sizes are limited");
 
-        let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
-        let status = rustix::fs::statx(CWD, format!("/proc/{tid}/fd/{descriptor}"), AtFlags::STATX_DONT_SYNC, wanted)?;
+        // By its path first, since even closing a duplicate could wait for a server.
+        let (wanted, quickly) = (StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID, AtFlags::STATX_DONT_SYNC);
+        let status = statx(CWD, format!("/proc/{tid}/fd/{descriptor}"), quickly, wanted)?;
         let device = makedev(status.stx_dev_major, status.stx_dev_minor);
         let lane = match FileType::from_raw_mode(status.stx_mode.into()) {
             FileType::Fifo => Lane::Pipe(device, status.stx_ino),
@@ -82,6 +83,10 @@ impl Outlet {
         };
         let clerk = job.clerks.hire(job, FileCredentials::of(tid.0)?, lane)?;
         let (file, is_pipe) = (borrow_descriptor(tid.0, descriptor)?, matches!(lane, Lane::Pipe(..)));
+        // The job's user can make a deputy do anything, at any moment.
+        let identity = |status: &Statx| (status.stx_mnt_id, status.stx_ino, status.stx_mode);
+        let borrowed = statx(&file, "", quickly | AtFlags::EMPTY_PATH, wanted)?;
+        ensure!(identity(&borrowed) == identity(&status), "it was replaced");
         Ok((Self { file, is_pipe, limit_read: Instant::now(), _counted: outlets.open.clone() }, clerk))
     }
 
