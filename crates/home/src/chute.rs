@@ -6,12 +6,15 @@
 //! Only writes go this way. Their result tells the body nothing, so it cannot learn of something before the signal that
 //! came first, which only a deputy's call would wait for.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::rc::Rc;
 
 use roam_protocol::handoff::Turnstile;
 use roam_protocol::link::{Call, News, Order, Outcome, Request};
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, Pid};
+use smallvec::SmallVec;
 
 use crate::clerks::{Clerk, Slip};
 use crate::hosts::Host;
@@ -19,21 +22,24 @@ use crate::job::Job;
 use crate::outlet::Outlet;
 use crate::record::{Mail, Record};
 
-/// A process's side of the short way. All that its writes need is moved here, where it is quick to reach.
+/// Which of a host's writers are one process's.
 pub struct Chute {
     pub host: Rc<Host>,
-    pub epoch: Epoch,
-    /// How many changes the watches had seen when it was opened.
-    pub changes: u64,
-    pub writers: Vec<Writer>,
-    pub is_shut: bool,
+    pub keys: Vec<(Epoch, Pid)>,
 }
+
+/// All that the writes from one host need lies together here. Reaching into each process cost a quarter of the keeper's time.
+#[derive(Default)]
+pub struct Writers(pub RefCell<HashMap<(Epoch, Pid), Writer>>);
 
 /// A thread that has no call in hand.
 pub struct Writer {
-    pub tid: Pid,
+    pub record: Rc<Record>,
     pub turnstile: Turnstile,
-    pub habits: Vec<Habit>,
+    /// Those that have an outlet.
+    pub habits: SmallVec<[Habit; 1]>,
+    /// How many changes the watches had seen when its chute was opened. `None` once that is shut.
+    pub opened: Option<u64>,
     pub is_writing: bool,
     /// The result of a write that the task has to answer, with its sequence number.
     pub unanswered: Option<(u64, i64)>,
@@ -50,54 +56,65 @@ pub struct Habit {
     pub outlet: Option<Outlet>,
 }
 
+impl Chute {
+    /// Lets no more writes in, and says whether some are still inside.
+    pub fn shut(&self) -> bool {
+        let mut writers = self.host.writers.0.borrow_mut();
+        let shut = |key| {
+            let writer = writers.get_mut(key)?;
+            writer.opened = None;
+            writer.is_writing.then_some(())
+        };
+        self.keys.iter().filter_map(shut).count() > 0
+    }
+
+    pub fn usage(&self) -> Usage {
+        let writers = self.host.writers.0.borrow();
+        self.keys.iter().filter_map(|key| writers.get(key)).fold(Usage::default(), |sum, writer| sum + writer.usage())
+    }
+}
+
 /// Gives the call back if it has to go the long way.
-pub fn offer(record: &Rc<Record>, epoch: Epoch, call: Call) -> Option<Call> {
-    let mut chute = record.chute.borrow_mut();
-    let mut admit = || {
-        // Earlier mail comes first.
-        let chute = chute.as_mut().filter(|chute| chute.epoch == epoch && !chute.is_shut)?;
-        let (Request::Packet(packet), true) = (&call.request, record.inbox.borrow().is_empty()) else { return None };
-        let writer = chute.writers.iter_mut().find(|writer| writer.tid == call.tid)?;
-        let is_new = writer.turnstile.clone().admit(call.sequence, call.withdrawals);
-        (is_new && !writer.is_writing && writer.unanswered.is_none()).then_some(())?;
+pub fn offer(host: &Rc<Host>, epoch: Epoch, call: Call) -> Option<Call> {
+    let admit = || {
+        let (Request::Packet(packet), mut writers) = (&call.request, host.writers.0.borrow_mut()) else { return None };
+        let writer =
+            writers.get_mut(&(epoch, call.tid)).filter(|writer| writer.opened.is_some() && !writer.is_writing)?;
+        writer.turnstile.clone().admit(call.sequence, call.withdrawals).then_some(())?;
         let habit = writer.habits.iter_mut().find(|habit| habit.descriptor == packet.args()[0] as i32)?;
         let taken = (habit.clerk.clone()?, habit.outlet.take_if(|outlet| outlet.takes(packet))?);
         writer.is_writing = true;
-        chute.host.outbox.promise();
-        record.calls.add(packet.nr());
         Some(taken)
     };
     let Some((clerk, outlet)) = admit() else { return Some(call) };
-    clerk.take(record.clone(), Slip { outlet, call, result: None });
+    host.outbox.promise();
+    clerk.take(host.clone(), Slip { outlet, epoch, call, result: None });
     None
 }
 
 /// A clerk is done with the slip, and the watches have caught up since.
-pub fn finish(job: &Job, record: &Record, Slip { outlet, call, result }: Slip) {
-    let mut chute = record.chute.borrow_mut();
-    let chute = chute.as_mut().expect("a chute stays until it is empty");
-    let writer = chute.writers.iter_mut().find(|writer| writer.tid == call.tid).expect("the slip's writer");
+pub fn finish(job: &Job, host: &Host, Slip { outlet, epoch, call, result }: Slip) {
+    let mut writers = host.writers.0.borrow_mut();
+    let writer = writers.get_mut(&(epoch, call.tid)).expect("a writer stays while it writes");
     let habit = writer.habits.iter_mut().find(|habit| habit.clerk.is_some() && habit.outlet.is_none());
     let habit = habit.expect("the outlet's place");
     writer.is_writing = false;
-    chute.host.outbox.redeem();
+    host.outbox.redeem();
     let Some(result) = result else {
-        habit.clerk = None;
-        record.inbox.borrow_mut().push_front(Mail::News(chute.epoch, News::Call(call)));
-        return record.bell.notify_one();
+        (habit.clerk, writer.opened) = (None, None);
+        writer.record.inbox.borrow_mut().push_front(Mail::News(epoch, News::Call(call)));
+        return writer.record.bell.notify_one();
     };
     habit.outlet = Some(outlet);
     writer.turnstile.admit(call.sequence, call.withdrawals);
     (writer.writes, writer.written_bytes) = (writer.writes + 1, writer.written_bytes + result.max(0) as u64);
     job.totals.borrow_mut().calls_forwarded += 1;
-    if chute.is_shut || chute.changes != job.watches.changes() {
-        writer.unanswered = Some((call.sequence, result));
-        return record.bell.notify_one();
+    if writer.opened != Some(job.watches.changes()) {
+        (writer.unanswered, writer.opened) = (Some((call.sequence, result)), None);
+        return writer.record.bell.notify_one();
     }
     let outcome = Outcome::Done { result, outputs: Default::default() };
-    chute
-        .host
-        .order(chute.epoch, Order::Reply { tid: call.tid, sequence: call.sequence, outcome, signals: Vec::new() });
+    host.order(epoch, Order::Reply { tid: call.tid, sequence: call.sequence, outcome, signals: Vec::new() });
 }
 
 impl Writer {

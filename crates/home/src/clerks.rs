@@ -11,13 +11,14 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use roam_os::credentials::FileCredentials;
+use roam_protocol::Epoch;
 use roam_protocol::link::{Call, Request};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::hosts::Host;
 use crate::job::Job;
 use crate::outlet::Outlet;
-use crate::record::Record;
 
 const MOST_CLERKS: usize = 16;
 /// A batch of this size is handed over at once, so that the clerk works while the keeper gathers the next.
@@ -41,13 +42,14 @@ pub struct Clerk {
     batch: RefCell<Vec<Slip>>,
     begun: Rc<Notify>,
     thread: mpsc::Sender<Vec<Slip>>,
-    /// Whose the slips are, in their order.
-    writers: RefCell<VecDeque<Rc<Record>>>,
+    /// Where the slips came from, in their order.
+    hosts: RefCell<VecDeque<Rc<Host>>>,
 }
 
 /// A write on its way to a clerk's thread and back.
 pub struct Slip {
     pub outlet: Outlet,
+    pub epoch: Epoch,
     pub call: Call,
     /// With none, nothing has happened.
     pub result: Option<i64>,
@@ -64,8 +66,8 @@ impl Clerks {
         }
         let ((thread, batches), (finish, finished)) = (mpsc::channel(), unbounded_channel());
         std::thread::Builder::new().name("roam-clerk".to_owned()).spawn(move || work(&credentials, batches, finish))?;
-        let (batch, begun, writers) = Default::default();
-        let clerk = Rc::new(Clerk { batch, begun, thread, writers });
+        let (batch, begun, hosts) = Default::default();
+        let clerk = Rc::new(Clerk { batch, begun, thread, hosts });
         tokio::task::spawn_local(carry(job.clone(), Rc::downgrade(&clerk), clerk.begun.clone(), finished));
         hired.insert(key, Rc::downgrade(&clerk));
         Ok(clerk)
@@ -73,9 +75,9 @@ impl Clerks {
 }
 
 impl Clerk {
-    /// The slip comes back to the writer's chute.
-    pub fn take(&self, writer: Rc<Record>, slip: Slip) {
-        self.writers.borrow_mut().push_back(writer);
+    /// The slip comes back to `chute::finish`.
+    pub fn take(&self, host: Rc<Host>, slip: Slip) {
+        self.hosts.borrow_mut().push_back(host);
         self.batch.borrow_mut().push(slip);
         let len = self.batch.borrow().len();
         match len {
@@ -105,8 +107,8 @@ async fn carry(job: Rc<Job>, clerk: Weak<Clerk>, begun: Rc<Notify>, mut finished
         clerk.hand_over();
         let Some(batch) = batch else { continue };
         job.watches.catch_up(&job);
-        for (slip, writer) in batch.into_iter().zip(std::iter::from_fn(|| clerk.writers.borrow_mut().pop_front())) {
-            crate::chute::finish(&job, &writer, slip);
+        for (slip, host) in batch.into_iter().zip(std::iter::from_fn(|| clerk.hosts.borrow_mut().pop_front())) {
+            crate::chute::finish(&job, &host, slip);
         }
     }
 }
@@ -115,7 +117,7 @@ fn work(credentials: &FileCredentials, batches: mpsc::Receiver<Vec<Slip>>, finis
     let is_able = credentials.assume().inspect_err(|error| tracing::debug!(%error, "no clerk")).is_ok();
     for mut batch in batches {
         let now = Instant::now();
-        for Slip { outlet, call, result } in batch.iter_mut().filter(|_| is_able) {
+        for Slip { outlet, call, result, .. } in batch.iter_mut().filter(|_| is_able) {
             if let Request::Packet(packet) = &call.request {
                 *result = outlet.write(call.tid, packet, now);
             }

@@ -50,6 +50,7 @@ pub struct Host {
     pub is_weaker: Cell<bool>,
     pub account: Account,
     pub outbox: Outbox<ToHost>,
+    pub writers: chute::Writers,
     state: watch::Sender<State>,
     vigil: RefCell<Vigil>,
     tenants: RefCell<HashMap<Epoch, Rc<Record>>>,
@@ -102,8 +103,8 @@ impl Hosts {
 impl Host {
     fn link(job: &Rc<Job>, peer: Peer) -> Rc<Self> {
         let (state, vigil) = (watch::Sender::new(State::Dialling), RefCell::new(Vigil::new(monotonic_ns())));
-        let (is_weaker, account, outbox, tenants, lookers, looks) = Default::default();
-        let host = Rc::new(Self { peer, is_weaker, account, outbox, state, vigil, tenants, lookers, looks });
+        let (is_weaker, account, outbox, writers, tenants, lookers, looks) = Default::default();
+        let host = Rc::new(Self { peer, is_weaker, account, outbox, writers, state, vigil, tenants, lookers, looks });
         let link = Link {
             echo: RefCell::new(Echo::new(monotonic_ns())),
             job: job.clone(),
@@ -336,8 +337,8 @@ impl Recipient for Link {
             }
             // A host is heard only about the bodies that it has been given.
             ToHome::News(epoch, News::Call(call)) => {
-                if let Some(record) = tenants.get(&epoch)
-                    && let Some(call) = chute::offer(record, epoch, call)
+                if let Some(call) = chute::offer(&self.host, epoch, call)
+                    && let Some(record) = tenants.get(&epoch)
                 {
                     record.post(Mail::News(epoch, News::Call(call)));
                 }

@@ -164,6 +164,8 @@ impl Record {
     }
 
     pub fn post(&self, mail: Mail) {
+        // No later write may overtake it.
+        self.chute.borrow().as_ref().map(Chute::shut);
         self.inbox.borrow_mut().push_back(mail);
         self.bell.notify_one();
     }
@@ -191,7 +193,7 @@ impl Record {
     pub fn sample(&self, job: &Job) -> Sample {
         let (facts, time) = (self.facts.borrow(), Duration::from_nanos);
         let (io_calls, io_bytes) = self.io(&facts);
-        let forwarded_calls = self.calls.count();
+        let forwarded_calls = self.forwarded_calls();
         if let Some(Stay { report: Report { usage, resident_bytes, runnable }, .. }) = facts.stay {
             let (cpu, system) = (time(usage.cpu_ns), time(usage.system_ns));
             return Sample { cpu, system, memory_bytes: resident_bytes, runnable, io_calls, io_bytes, forwarded_calls };
@@ -223,10 +225,13 @@ impl Record {
         (calls.saturating_add(unseen.writes), (bytes + reading.fetched_bytes).saturating_add(unseen.written_bytes))
     }
 
+    pub fn forwarded_calls(&self) -> u64 {
+        self.calls.count() + self.written_through_chute().writes
+    }
+
     /// What has not been added to its facts yet.
     pub fn written_through_chute(&self) -> Usage {
-        let chute = self.chute.borrow();
-        chute.iter().flat_map(|chute| &chute.writers).fold(Usage::default(), |sum, writer| sum + writer.usage())
+        self.chute.borrow().as_ref().map(Chute::usage).unwrap_or_default()
     }
 
     /// Returns its own CPU seconds.

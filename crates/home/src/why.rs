@@ -33,6 +33,13 @@ impl CallTally {
         self.count.get()
     }
 
+    /// Those that clerks have made.
+    pub fn add_writes(&self, count: u64) {
+        let votes = count.min(u8::MAX.into());
+        (0..votes).for_each(|_| self.add(libc::SYS_write as u64));
+        self.count.update(|before| before + count - votes);
+    }
+
     pub fn add(&self, nr: u64) {
         self.count.update(|count| count + 1);
         self.leader.update(|(leader, lead)| match lead {
@@ -78,16 +85,18 @@ pub async fn pace(job: &Job, record: &Record) -> Option<String> {
     let is_free = || record.facts.borrow().doing() == Doing::Running && !job.tracer.is_job_stopped(record.pid.0);
     let moves = record.facts.borrow().moves;
     is_free().then_some(())?;
-    let (began, cpu_before, calls_before) = (reading(record).await, record.cpu_ns(), record.calls.count.get());
+    let (began, cpu_before, calls_before) = (reading(record).await, record.cpu_ns(), record.forwarded_calls());
     sleep(WATCH).await;
     let seconds = (reading(record).await - began).as_secs_f64();
     (is_free() && record.facts.borrow().moves == moves && job.record(record.pid).is_some()).then_some(())?;
 
     let cores = record.cpu_ns().saturating_sub(cpu_before) as f64 / 1e9 / seconds;
-    let calls = (record.calls.count.get() - calls_before) as f64 / seconds;
+    let calls = (record.forwarded_calls() - calls_before) as f64 / seconds;
     let percent = format!("{:.0}% of a core", cores * 100.0);
     if calls >= CHATTY {
-        let (call, slow) = (table::name(record.calls.leader.get().0), if cores < FULL_SPEED { "only " } else { "" });
+        let only_writes = record.written_through_chute().writes > u8::MAX.into();
+        let commonest = if only_writes { libc::SYS_write as u64 } else { record.calls.leader.get().0 };
+        let (call, slow) = (table::name(commonest), if cores < FULL_SPEED { "only " } else { "" });
         Some(format!(
             "It computes with {slow}{percent}, and waits for home in {calls:.0} calls a second, such as {call}."
         ))

@@ -6,6 +6,7 @@ use roam_protocol::marshal::Packet;
 
 use super::Process;
 use crate::chute::{Chute, Habit, Writer};
+use crate::desk::Desk;
 use crate::outlet::Outlet;
 
 /// The deputy makes this many writes to a descriptor first. Opening an outlet costs about as much as one of them. They
@@ -43,40 +44,50 @@ impl Upset {
 impl Process {
     /// For a task that is about to wait for its bell.
     pub(super) fn open_chute(&mut self) {
-        let takes_calls = !self.is_held() && !self.placing.shuffles_at_calls();
+        let takes_calls = !self.is_held() && !self.placing.shuffles_at_calls() && self.record.inbox.borrow().is_empty();
         let Some(body) = self.custody.live().filter(|body| takes_calls && self.custody.admits(body.epoch)) else {
             return;
         };
-        let writers = self.threads.iter_mut().filter(|(_, thread)| !thread.parked).filter_map(|(&tid, thread)| {
-            let desk = thread.desk.as_mut().filter(|desk| desk.habits.iter().any(|habit| habit.outlet.is_some()))?;
-            (desk.in_hand.is_none() && desk.waiting.is_none() && desk.remainder.is_none()).then_some(())?;
-            let (turnstile, habits) = (desk.turnstile, std::mem::take(&mut desk.habits));
-            Some(Writer { tid, turnstile, habits, is_writing: false, unanswered: None, writes: 0, written_bytes: 0 })
-        });
-        let writers: Vec<_> = writers.collect();
-        if !writers.is_empty() {
-            let (host, epoch, changes) = (body.host.clone(), body.epoch, self.job.watches.changes());
-            self.record.chute.replace(Some(Chute { host, epoch, changes, writers, is_shut: false }));
+        let (mut writers, mut keys) = (body.host.writers.0.borrow_mut(), Vec::new());
+        for (&tid, thread) in self.threads.iter_mut().filter(|(_, thread)| !thread.parked) {
+            let is_idle =
+                |desk: &&mut Desk| desk.in_hand.is_none() && desk.waiting.is_none() && desk.remainder.is_none();
+            let Some(desk) = thread.desk.as_mut().filter(is_idle) else { continue };
+            let writer = Writer {
+                record: self.record.clone(),
+                turnstile: desk.turnstile,
+                habits: desk.habits.extract_if(.., |habit| habit.outlet.is_some()).collect(),
+                opened: Some(self.job.watches.changes()),
+                is_writing: false,
+                unanswered: None,
+                writes: 0,
+                written_bytes: 0,
+            };
+            if !writer.habits.is_empty() {
+                writers.insert((body.epoch, tid), writer);
+                keys.push((body.epoch, tid));
+            }
         }
+        self.record.chute.replace((!keys.is_empty()).then(|| Chute { host: body.host.clone(), keys }));
     }
 
     pub(super) async fn shut_chute(&mut self) {
-        let is_busy = |chute: &mut Chute| {
-            chute.is_shut = true;
-            chute.writers.iter().any(|writer| writer.is_writing)
-        };
-        while self.record.chute.borrow_mut().as_mut().is_some_and(is_busy) {
+        while self.record.chute.borrow().as_ref().is_some_and(Chute::shut) {
             self.record.bell.notified().await;
         }
-        for writer in self.record.chute.take().into_iter().flat_map(|chute| chute.writers) {
+        let Some(Chute { host, keys }) = self.record.chute.take() else { return };
+        for key @ (_, tid) in keys {
+            let Some(writer) = host.writers.0.borrow_mut().remove(&key) else { continue };
             self.record.facts.borrow_mut().used_away += writer.usage();
-            let Ok(thread) = self.thread(writer.tid) else { continue };
+            self.record.calls.add_writes(writer.writes);
+            let Ok(thread) = self.thread(tid) else { continue };
             thread.used_away += writer.usage();
             if let Some(desk) = &mut thread.desk {
-                (desk.turnstile, desk.habits) = (writer.turnstile, writer.habits);
+                desk.turnstile = writer.turnstile;
+                desk.habits.splice(..0, writer.habits);
             }
             if let Some((sequence, result)) = writer.unanswered {
-                self.reply(writer.tid, sequence, Outcome::Done { result, outputs: Default::default() }, Vec::new());
+                self.reply(tid, sequence, Outcome::Done { result, outputs: Default::default() }, Vec::new());
             }
         }
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::holding::HOME_SLACK;
 use super::process::{Process, State};
 use super::queue::{Links, Waiting};
 use super::{Order, Policy, Reason};
@@ -92,7 +91,7 @@ impl Policy {
             return;
         };
         let (process, home_load) = (&self.processes[&waiting.birth], self.loads().get(&Destination::Home).copied());
-        if home_load.unwrap_or(0.0) < (self.room.cores + HOME_SLACK) as f32
+        if home_load.unwrap_or(0.0) < self.most_busy_at_home(now) as f32
             && links.has_room_for(process)
             && self.fits_at_home(process, self.spare_home_bytes())
         {

@@ -71,7 +71,12 @@ impl Policy {
                 && process.io_bound.is_none()
                 && !process.spared
         };
-        self.hold_all_but(now, self.room.cores + HOME_SLACK, Reason::Load, presses);
+        self.hold_all_but(now, self.most_busy_at_home(now), Reason::Load, presses);
+    }
+
+    /// A saturated home has slack only for a swap: its keeper and its user need what is left.
+    pub(super) fn most_busy_at_home(&self, now: Duration) -> u32 {
+        self.room.cores + if self.budget.is_saturated(now) { 1 } else { HOME_SLACK }
     }
 
     pub(super) fn obey_hosts(&mut self, now: Duration) {
