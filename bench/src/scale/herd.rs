@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use roam_tests::{Value, millis, seconds};
 
-use super::{Cluster, judge, plan, share, start_job};
+use super::{Cluster, judge, plan, share};
 
 const LIMIT_SECONDS: f64 = 10.0;
 const MOST_MOVES: f64 = 1.2;
@@ -33,11 +33,8 @@ pub fn herd(nodes: usize, news: News) -> Result<()> {
     };
     println!("herd: {busy} crowded nodes and {} that fall idle, of {} cores{late}; lab", idle.len(), share(nodes));
     let cluster = Cluster::up(plan);
-    cluster.on_each(cluster.all(), |node| start_job(node, 1));
-    cluster.waits(cluster.all(), Instant::now());
-    cluster.on_each(0..busy, |node| start_job(node, 2));
+    cluster.fill(|node| if node < busy { 3 } else { 1 });
     sleep(seconds(QUIET_SECONDS));
-    let before = cluster.moves(cluster.all())?;
 
     let fell_idle = cluster.end_jobs(idle.clone());
     let verdict = judge("until an idle node had work", &cluster.waits(idle.clone(), fell_idle), limit);
@@ -46,7 +43,7 @@ pub fn herd(nodes: usize, news: News) -> Result<()> {
         most_guests = idle.clone().map(|node| cluster.computing(node)).fold(most_guests, usize::max);
         sleep(millis(50));
     }
-    let moves = cluster.moves(cluster.all())? - before;
+    let moves = cluster.moves(cluster.all())?;
     let is_return =
         |event: &Value| event["kind"] == "moved" && idle.clone().any(|node| event["from"] == format!("n{node}"));
     let pushed_back =

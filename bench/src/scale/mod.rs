@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 pub use herd::{News, herd};
 pub use needle::{one_busy, one_idle};
 pub use rest::rest;
-use roam_tests::{Lab, LabBuilder, Launch, Node, PATIENCE, Value, millis, seconds, wait_until};
+use roam_tests::{Job, Lab, LabBuilder, Launch, Node, PATIENCE, Value, millis, seconds, wait_until};
 pub use split::split;
 
 use crate::{Size, machine};
@@ -24,6 +24,8 @@ use crate::{Size, machine};
 const PROMISE_SECONDS: f64 = 30.0;
 /// A wait is measured to its end even if it breaks the promise, but not for ever.
 const GIVE_UP: Duration = seconds(120);
+/// Until the work of starting jobs no longer shows in a node's load.
+const SETTLING: Duration = seconds(5);
 /// The cores of a home that feeds the whole cluster.
 const HOME_CORES: usize = 4;
 
@@ -62,7 +64,8 @@ impl Cluster {
         let lab = plan.up();
         let start_seconds = began.elapsed().as_secs_f64();
         machine::install_workloads(lab.node(0));
-        lab.nodes().skip(1).for_each(|node| node.install(&lab.node(0).home().join("spin")));
+        let spin = lab.node(0).home().join("spin");
+        lab.nodes().skip(1).for_each(|node| fs::hard_link(&spin, node.home().join("spin")).expect("install spin"));
         let rows: Value = lab.command(&["status", "--json"]).finish().ok().parse().expect("the lab's status");
         let window = |row: &Value| {
             let pids = row["pids"].as_array().into_iter().flatten();
@@ -123,9 +126,24 @@ impl Cluster {
         began
     }
 
-    /// What `roam WORD --json` lists on a node. On a hundredth of a core that would take seconds.
+    /// Gives each node a job of so many processes. All are drained meanwhile, so that each job stays at its home.
+    fn fill(&self, processes: impl Fn(usize) -> usize) {
+        self.on_each(self.all(), |node| self.roam(node, &["drain"]));
+        let starting: Vec<Job> = self.all().map(|node| launch(self.lab.node(node), processes(node)).spawn()).collect();
+        starting.iter().for_each(|shell| drop(shell.wait().ok()));
+        wait_until("every job to start", PATIENCE, || self.all().all(|node| self.computing(node) > 0));
+        sleep(SETTLING);
+        self.on_each(self.all(), |node| self.roam(node, &["undrain"]));
+    }
+
+    /// Runs `roam` beside a node's daemon. On a hundredth of a core it would take seconds.
+    fn roam(&self, node: Node, words: &[&str]) -> String {
+        self.lab.command(&[&["exec", "--system", &node.name(), "--", "roam"], words].concat()).finish().ok()
+    }
+
+    /// What `roam WORD --json` lists on a node.
     fn list(&self, node: Node, word: &str) -> Vec<Value> {
-        let text = self.lab.command(&["exec", "--system", &node.name(), "--", "roam", word, "--json"]).finish().ok();
+        let text = self.roam(node, &[word, "--json"]);
         let rows = text.lines().map(|line| line.parse::<Value>().expect("JSON"));
         rows.flat_map(|rows| rows.as_array().cloned().unwrap_or(vec![rows])).collect()
     }
@@ -140,8 +158,12 @@ impl Cluster {
 }
 
 /// Starts a job of endless processes, which ends with the lab.
+fn launch(home: Node, processes: usize) -> Launch {
+    home.command(&["setsid", "--fork", "roam", "run", "./spin", &processes.to_string()])
+}
+
 fn start_job(home: Node, processes: usize) {
-    home.shell(&format!("setsid roam run ./spin {processes} </dev/null >/dev/null 2>&1 &")).ok();
+    launch(home, processes).finish().ok();
 }
 
 /// The folders of a node's processes.

@@ -26,9 +26,8 @@ pub fn one_idle(nodes: usize) -> Result<()> {
     println!("needle: one idle node and one crowded among {nodes} full ones of {} cores; lab", share(nodes));
     ensure!(nodes >= 4 * TRIALS, "this needs {} nodes", 4 * TRIALS);
     let cluster = Cluster::up(plan(nodes));
-    cluster.on_each(cluster.all(), |node| start_job(node, 1));
-    cluster.waits(cluster.all(), Instant::now());
-    sleep(seconds(10));
+    cluster.fill(|_| 1);
+    sleep(seconds(5));
 
     let mut waits = [Vec::new(), Vec::new()];
     for trial in 0..2 * TRIALS {
