@@ -137,6 +137,11 @@ impl Machine {
         Some(GuestSample { runnable, starting, loading: false, memory_bytes })
     }
 
+    /// CPU time as a slot's time, in which the node's load is measured.
+    pub fn in_slots(&self, cpu: Duration) -> Duration {
+        self.confinement.as_ref().map_or(cpu, |(_, share)| cpu.div_f64(*share))
+    }
+
     pub fn has_sampled(&self, pid: i32) -> bool {
         self.bodies.contains_key(&pid)
     }

@@ -137,6 +137,7 @@ impl Daemon {
     }
 
     pub fn set_need(&self, job: &KeeperSpec, need: Need) {
+        let need = Need { home_cpu: self.placing.machine.borrow().in_slots(need.home_cpu), ..need };
         self.placing.tell(|placer| placer.set_need(job.key, job.job, &job.user, need));
     }
 
