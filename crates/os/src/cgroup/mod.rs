@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 /// On v2 a cgroup cannot have both processes and children with limits, so its processes move to a child of this name.
 const LEAF: &str = "roam-leaf";
+const BALANCING: &str = "cpuset.sched_load_balance";
 const V2_CONTROLLERS: [&str; 4] = ["cpu", "cpuset", "memory", "pids"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +179,11 @@ impl Folder {
         make_folder(&self.path)?;
         // A new v1 cpuset is empty, and nothing can join it.
         if self.version == Version::V1 && self.controllers.contains(&Controller::Cpuset) {
+            // Unless it leaves the balancing of load to an ancestor, each change has the kernel go through all cpusets.
+            let balances = |folder: &Path| read(folder.join(BALANCING)).is_ok_and(|flag| flag.trim() == "1");
+            if parent.ancestors().take_while(|folder| folder.starts_with(&self.mount)).any(balances) {
+                self.write(BALANCING, "0")?;
+            }
             for file in ["cpuset.cpus", "cpuset.mems"] {
                 if self.read(file)?.trim().is_empty() {
                     self.write(file, read(parent.join(file))?)?;
