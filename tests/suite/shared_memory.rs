@@ -111,10 +111,14 @@ fn a_wait_that_its_runner_has_not_seen_still_finds_the_shared_futex() {
     let (home, host) = (lab.node(0), lab.node(1));
     let (job, pid) = home.start_program("--on n1", "try_futex computing");
     let body = host.body(pid).expect("a body on n1").pid;
-    let reach = |state| format!("timeout 2 sh -c 'until grep -q \"^State:.{state}\" /proc/{body}/status; do :; done'");
-    let (runs, waits) = (reach("R"), reach("S"));
-    let cut = format!("{runs}; kill -STOP $runner; {waits}; kill -USR2 {body}; kill -CONT $runner");
-    host.shell(&format!("runner=$(pgrep -x roam-runner); for _ in 1 2 3 4 5; do {cut}; done"));
+    // A call that the runner had taken already is not cut short, and then that round gives up before the lease does.
+    let script = r#"
+        reach() { timeout 1 sh -c "until grep -q '^State:.$1' /proc/$body/status; do sleep 0.05; done"; }
+        runner=$(pgrep -x roam-runner)
+        for _ in 1 2 3; do
+            reach R; kill -STOP $runner; reach S; kill -USR2 $body; reach t; kill -CONT $runner
+        done"#;
+    host.shell(&format!("body={body}; {script}"));
     home.shell(&format!("kill -USR1 {pid}"));
     job.wait().ok();
     home.last_travel().assert_was_away(&[]);

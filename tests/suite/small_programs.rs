@@ -19,9 +19,10 @@ fn passes_everywhere(name: &str, reasons_for_home: &[&str]) {
         travel
     });
     // The busier programs call for as long as something lasts, and get less far when they are moved all the time.
+    // Even the shortest makes some ten calls that only home can answer while it loads.
     let least = (on.calls_forwarded / 3).min(100);
     assert!(
-        at_every_call.calls_forwarded >= least && at_every_call.moves >= least / 2,
+        at_every_call.calls_forwarded >= least && at_every_call.moves >= (least / 2).max(4),
         "{at_every_call:?}, but {on:?}"
     );
 }
