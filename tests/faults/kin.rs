@@ -1,8 +1,8 @@
 //! The matrix's families. The source has each one's template, and is to pass it on to the destination.
 //!
-//! No move of theirs can be committed to a node after it has been struck for good, so none of them may ever be lost.
+//! They are held before any host has said "ready". So a child may be lost only with a host that can still say it.
 
-use roam_tests::{Job, Lab};
+use roam_tests::{Job, Lab, SIGPWR};
 
 use crate::Hold;
 use crate::cases::{DESTINATION, HOME, SOURCE};
@@ -62,7 +62,10 @@ impl<'lab> Kin<'lab> {
         let (outcome, moved) = (self.job.wait(), self.movers[1].wait());
         // A busy machine can keep the destination itself silent for too long.
         let may_fail = fault.touches(HOME) || fault.touches(DESTINATION) || moved.stderr.contains("n2 does not answer");
-        if !fault.ends_jobs() && !outcome.stdout.ends_with("passed\n") {
+        let may_be_lost = fault.lets_hosts_speak() && !matches!(fault, Fault::KillProcesses(_));
+        let was_lost = outcome.stderr.lines().count() == 1 && outcome.stderr.contains(&format!("status is {SIGPWR},"));
+        let is_excused = fault.ends_jobs() || may_be_lost && was_lost;
+        if !is_excused && !outcome.stdout.ends_with("passed\n") {
             return Some(format!("the family at {} failed: {outcome:?}", self.point));
         }
         (moved.code != 0 && !may_fail).then(|| format!("the relay at {} cost more than time: {moved:?}", self.point))
