@@ -69,3 +69,8 @@ workers that share state through `flock`, renames, SQLite, a shared offset and s
 
 **Ctrl-C could go unheard.** After Ctrl-Z and `fg`, 2,000 processes woke on a one-core home. Their shell looked busy there, and was held
 in the moment when it had SIGINT blocked, so the signal could not release it. A process that has had eight children is now never held for load.
+
+**`kill` of a held subshell did nothing** until its turn came, which might be hours. A shell blocks SIGTERM around `fork`, and the child is
+held before it can unblock it. Polling `/proc` for pending signals would cost every held process something all the time. Instead it rests with
+SIGHUP, SIGINT, SIGQUIT and SIGTERM unblocked. If one comes, the keeper restores the mask and passes it on, which makes the kernel queue it
+again unchanged, and lets the process run. A process with several threads, or one that is held away, still waits.

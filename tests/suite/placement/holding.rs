@@ -67,6 +67,43 @@ fn held_processes_are_listed_and_signalled_as_usual() {
     job.wait().ok();
 }
 
+/// A shell blocks SIGTERM around `fork`, so that is how its children are held.
+#[test]
+fn a_held_subshell_can_be_killed() {
+    let lab = Lab::builder(1).automatic().up();
+    let home = lab.node(0);
+    let _job = home.run("", "bash -c 'for i in {1..40}; do (while :; do :; done) & done; wait'");
+    let held =
+        || home.ps().into_iter().filter(|row| row["state"] == "held" && row["cpu_seconds"].as_f64() < Some(0.002));
+    let victim = roam_tests::wait_for("holds", PATIENCE, || held().nth(20))["pid"].to_string();
+    home.shell(&format!("kill -{SIGTERM} {victim}")).ok();
+    wait_until("its end", seconds(30), || home.shell(&format!("kill -0 {victim}")).code != 0);
+}
+
+#[test]
+fn a_blocked_signal_that_ends_a_hold_stays_blocked_and_keeps_its_sender() {
+    const DEAF: &str = "
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+for _ in range(20):
+    if os.fork() == 0:
+        while signal.SIGTERM not in signal.sigpending():
+            sum(range(1_000_000))
+        assert signal.pthread_sigmask(signal.SIG_BLOCK, []) == {signal.SIGTERM}
+        print('from', signal.sigwaitinfo([signal.SIGTERM]).si_pid, signal.sigpending(), flush=True)
+        os._exit(0)
+signal.pause()
+";
+    let lab = Lab::builder(1).automatic().up();
+    let home = lab.node(0);
+    home.write("deaf.py", DEAF);
+    let job = home.run("", "/usr/bin/python3 deaf.py");
+    let held = || home.ps().into_iter().filter(|row| row["state"] == "held").nth(10);
+    let victim = roam_tests::wait_for("holds", PATIENCE, held)["pid"].to_string();
+    let sender = home.shell(&format!("kill -{SIGTERM} {victim}; echo $$")).ok();
+    assert_eq!(job.next_line(), format!("from {sender} set()"));
+}
+
 /// Ten parents, each with a sleeping child. Once there is a file `go`, they compute, and look out for its end.
 const BUSY_PARENTS: &str = r#"
 import os, time

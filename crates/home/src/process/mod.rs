@@ -17,6 +17,7 @@ mod looking;
 mod moving;
 mod parking;
 mod provenance;
+mod resting;
 mod sharing;
 mod signals;
 mod stops;
@@ -25,7 +26,6 @@ mod writes;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use roam_abi::cpu::Registers;
 use roam_image::draft::Draft;
 use roam_image::vectors::ForeignFrame;
 use roam_os::tracee::{Status, Tracee};
@@ -42,6 +42,7 @@ use self::deaths::Doom;
 use self::deputy::Deputy;
 use self::looking::Allowance;
 use self::moving::Recall;
+use self::resting::Rest;
 use crate::desk::Desk;
 use crate::family::Member;
 use crate::hosts::Tenancy;
@@ -104,8 +105,10 @@ struct Thread {
     has_errand: bool,
     /// Stays parked until this vfork child is done with the memory.
     lent_to: Option<Pid>,
-    /// Its own registers, while it is held.
-    resting: Option<Registers>,
+    /// Set while it is held.
+    resting: Option<Rest>,
+    /// Signals that have ended a hold although it blocks them. Each does so once.
+    roused_by: u64,
     desk: Option<Desk>,
     used_away: Usage,
 }
@@ -126,6 +129,7 @@ impl Thread {
             has_errand: false,
             lent_to: None,
             resting: None,
+            roused_by: 0,
             desk: None,
             used_away: Usage::default(),
         }

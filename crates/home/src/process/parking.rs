@@ -3,8 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use roam_abi::cpu::Registers;
+use anyhow::ensure;
 use roam_image::interrupted::is_restart;
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
@@ -15,7 +14,7 @@ use roam_stub::code;
 use tokio::time::Instant;
 
 use super::signals::MOST_AT_ONCE;
-use super::{Process, Thread, deputy};
+use super::{Process, Thread};
 use crate::owed::Owed;
 
 /// A thread that does not stop within this is waiting for a disk or a network file system.
@@ -133,11 +132,7 @@ impl Process {
             (thread.owed, thread.entry.began_ns, thread.has_errand) = (None, None, false);
         }
         if is_held && thread.desk.is_none() {
-            // Asleep in a call rather than in a ptrace stop, it is listed and takes signals as usual.
-            let site = deputy::call_site(&thread.tracee).context("holding it")?;
-            roam_image::thread::abort_sequence(&thread.tracee, thread.tracee.rseq()?)?;
-            let registers = *thread.resting.insert(thread.tracee.registers()?);
-            thread.tracee.set_registers(Registers { rax: libc::SYS_pause as u64, ..registers.at(site) })?;
+            self.lay_to_rest(tid)?;
         }
         self.resume(tid, 0)
     }

@@ -9,7 +9,6 @@ use roam_stub::code;
 
 use super::{Process, accounting};
 use crate::owed::{Entry, Owed};
-use crate::record::Mail;
 
 impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
@@ -18,12 +17,11 @@ impl Process {
         let thread = self.thread(tid)?;
         thread.parked = false;
         let is_newborn = std::mem::take(&mut thread.is_newborn);
-        let was_resting = thread.resting.take();
-        if let Some(registers) = was_resting.filter(|_| !status.is_final()) {
-            thread.tracee.set_registers(registers)?;
+        if let Some(rest) = thread.resting.take().filter(|_| !status.is_final()) {
+            self.rise(tid, rest, if let Status::Signal(signal) = status { Some(signal) } else { None })?;
         }
-        let is_leaving = thread.desk.is_none() && self.halting;
         let thread = &self.threads[&tid];
+        let is_leaving = thread.desk.is_none() && self.halting;
         match status {
             // Natively no instruction comes before the signal, but a body's would. The signal's own stop will do.
             Status::Trap if is_leaving && self.has_signal_to_take(tid) => self.resume(tid, 0),
@@ -64,9 +62,7 @@ impl Process {
             tracee.interrupt()?;
         }
         if is_held && Fields::of(tid.0, "status")?.number("SigCgt", 16) & roam_abi::cpu::signal_bit(signal) != 0 {
-            self.placing.wake();
-            // Its other threads are resting too.
-            self.record.post(Mail::Holding);
+            self.end_hold();
         }
         self.proceed(tid, signal)
     }
