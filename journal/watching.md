@@ -55,7 +55,7 @@ For `make -j` and `xargs -P` any forecast would say "two seconds" for an hour. A
 At 80 columns, 1,000 symbols take 15 of 24 lines. Sorting nodes into a bar by state is compact but hides which node is down, and
 scrolling hides the rest. So the map takes the most detailed form that fits in half the screen: a named bar, a symbol, or a symbol for
 several neighbours, among which one that is down always shows. Colour only repeats what the symbols say, so `NO_COLOR` loses nothing.
-Each screen asks 32 nodes for news, and relies on gossip for the others.
+Each screen asks 32 nodes for news, and relies on gossip for the others. It was looked at in a lab of 1,000 nodes, at 80x24, 100x28 and 200x60.
 
 ## Telling of a loss
 The shell's "Power failure" names neither host nor cause. A line on the job's stderr would change its files and pipes, which no run

@@ -38,6 +38,10 @@ impl Tracker {
         }
     }
 
+    pub fn has_seen_work(&self) -> bool {
+        self.lengths.count() > 0
+    }
+
     fn cores(&mut self, age: Duration, cpu_seconds: f64) -> f64 {
         while self.readings.get(1).is_some_and(|(then, _)| age >= *then + PACE_WINDOW) {
             self.readings.pop_front();

@@ -130,7 +130,8 @@ impl Process {
         self.placing.ended(cpu_ns);
         let cpu_seconds = self.record.count_into(&mut self.job.totals.borrow_mut(), cpu_ns);
         self.job.chronicle.borrow_mut().close(&self.record, (cpu_seconds * 1e9) as u64);
-        if !self.record.story.borrow().is_lost() {
+        let is_launcher = self.pid == self.job.spec.root && self.job.tracker.borrow().has_seen_work();
+        if !is_launcher && !self.record.story.borrow().is_lost() {
             self.job.tracker.borrow_mut().ended(cpu_seconds, self.job.totals.borrow().processes);
         }
         let mut facts = self.record.facts.borrow_mut();
