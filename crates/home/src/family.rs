@@ -135,13 +135,15 @@ impl Member {
     }
 }
 
-/// Lets a snapshot go once nobody has left with it for a while, since the family may long have freed those pages.
+/// Lets a snapshot go once nobody has left with it for a while, and the family has freed those pages. Until then it
+/// costs nothing, and an heir may need it on its next host.
 async fn retire(family: Weak<Family>, snapshot: Weak<Snapshot>) {
     loop {
         tokio::time::sleep(LINGER / 4).await;
         let (Some(family), Some(snapshot)) = (family.upgrade(), snapshot.upgrade()) else { return };
         let mut estate = family.estate.lock().await;
-        if estate.inherited.is_none_or(|inherited| inherited.elapsed() > LINGER) {
+        let is_worth_keeping = estate.heirs > 1 && snapshot.is_shared();
+        if estate.inherited.is_none_or(|inherited| inherited.elapsed() > LINGER) && !is_worth_keeping {
             estate.latest.take_if(|latest| Rc::ptr_eq(latest, &snapshot));
         }
     }

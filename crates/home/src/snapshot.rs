@@ -77,6 +77,11 @@ impl Snapshot {
         Ok(Inheritance { template: Template { pid, ..self.template.clone() }, ranges })
     }
 
+    /// It takes little memory of its own, since the family still has those pages at home.
+    pub fn is_shared(&self) -> bool {
+        family::is_mostly_shared(&self.holder.borrow().process.0, &self.template.ranges)
+    }
+
     /// The same bytes in a fork of the heir, which has most of them already: those of `equal`.
     async fn follow(&self, heir: Heir<'_>, old: &Holder, equal: &Ranges) -> anyhow::Result<Rc<Holder>> {
         let Template { contents, ranges, .. } = &self.template;

@@ -16,7 +16,6 @@ use roam_os::huge::{self, Gatherer};
 use roam_os::tracee::{Bell, Frozen, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::image::{self, FileId};
-use roam_protocol::ranges;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
@@ -102,11 +101,9 @@ impl Template {
         &self.process.0
     }
 
-    /// Whether bodies share half its pages, by a sample. If not, it mostly takes memory that nobody has reserved.
+    /// If bodies do not share it, it mostly takes memory that nobody has reserved.
     fn is_shared(&self) -> bool {
-        let sample = family::sample(&self.description.ranges, 64);
-        family::shared_pages(self.tracee(), &sample)
-            .is_ok_and(|shared| 2 * ranges::bytes(&shared) >= ranges::bytes(&sample))
+        family::is_mostly_shared(self.tracee(), &self.description.ranges)
     }
 
     /// A parked body that has all the template's pages.

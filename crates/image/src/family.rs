@@ -45,6 +45,12 @@ pub fn shared_pages(thread: &Tracee, ranges: &Ranges) -> io::Result<Ranges> {
     })
 }
 
+/// Whether others map half of those pages too, by a sample.
+pub fn is_mostly_shared(thread: &Tracee, ranges: &Ranges) -> bool {
+    let sample = sample(ranges, 64);
+    shared_pages(thread, &sample).is_ok_and(|shared| 2 * ranges::bytes(&shared) >= ranges::bytes(&sample))
+}
+
 /// The pages of `ranges` for which both processes, which must not be running, map the same frame.
 pub fn same_pages(one: &Tracee, other: &Tracee, ranges: &Ranges) -> io::Result<Ranges> {
     let (one, other) = (pagemap(one)?, pagemap(other)?);
