@@ -26,12 +26,22 @@ A body's mappings are carved out of two huge ones in the template. Mapping the i
 have left seams, across which `mremap` fails.
 
 ## The relay
-Hosts that ask together form a chain and pass bytes on as they come. A tree would make each inner host send two copies
-through one link, and so take twice as long; a swarm needs a map of who has which piece. The chain's weakness is its slowest
-member. A host whose feeder fails turns to home, and a feeder that is only waiting says so twice a second, or the whole
-chain below a dead host would turn to home at once. Only the chain was built.
+Hosts that ask together form a chain and pass bytes on as they come. A swarm would need a map of who has which piece, and was not built.
+Three designs were: a Python parent of 80 MB, whose children go to 11 hosts. Lab, 100 Mbit/s links so that the link is the limit, one run each.
 
-With four hosts and a 64 MB table, home sends under 90 MB (`tests/suite/families.rs`).
+| seconds until the middle host runs, and the last fast one | all links equal | the third host at 10 Mbit/s |
+|---|---|---|
+| binary tree (commit ac60da1) | 21.7, 22.4 | 23.3, over 45 |
+| chain | 13.9, 13.9 | over 45, over 45 |
+| **chain from which a slow host steps out** | 13.1, 13.9 | 16.8, 17.2 |
+
+In a tree each inner host sends two copies through one link. The plain chain was our first choice, and we knew of its slowest member, but not that
+it would hold up nine hosts of eleven. Now each piece says how far ahead the feeder is. A host that gains less than a third of what its feeder does stops
+feeding, and the one behind it asks home again and keeps its place. That does not help if the first host is the slow one, since home is always
+ahead.
+
+A host whose feeder fails asks again in the same way, and turns to home after two silences. A feeder that is only waiting says so twice a second, or the
+whole chain below a dead host would give up at once. With four hosts and a 64 MB table, home sends under 90 MB (`tests/suite/families.rs`).
 
 ## What went wrong
 Placement let a node send two large images at a time, so the chain would never have been longer than two. A fork that has
@@ -39,5 +49,5 @@ not run now counts as having no bytes of its own.
 
 A cold review then found three more. Each process kept its snapshot for life, so a parent that made fresh data for each child left
 625 MB in six snapshots at home, and twice its children's memory on the host. Now only a family's latest is kept, for 30 s after its
-last use; snapshots that serve one child become rarer; and a host drops a template that its bodies hardly share. And a feeder that was
+last use or while the family still has its pages; snapshots that serve one child become rarer; and a host drops a template that its bodies hardly share. And a feeder that was
 cut off from home alone went on sending signs of life, which froze a process between two healthy nodes for the whole cut.

@@ -28,7 +28,7 @@ With 300 crowded homes and 20 nodes that fall idle together, all 20 had work aft
 10 s late, after 2.4 s (simulated).
 
 The guess was that the next process would have to be on its host before the last one ends. A second process for each core gains 2% for
-half-second tasks and loses 3 to 8% in the tail of longer ones, so it was left out.
+half-second tasks and loses 3 to 8% in the tail of longer ones, so it is done only for [brisk jobs](gaps.md).
 
 ## Shares
 Homes publish how many cores each job has and how many processes wait. Every node divides the cores in use among researchers, and each
