@@ -96,27 +96,6 @@ fn hosts_feed_each_other_and_nothing_outlasts_the_family() {
 }
 
 #[test]
-fn a_host_that_waits_long_for_the_table_is_sent_no_second_child_for_its_core() {
-    const FARM: &str = "
-import os
-table = os.urandom(48 << 20)
-for _ in range(8):
-    if os.fork() == 0:
-        while True: pass
-os.wait()
-";
-    // The table takes longer than a reservation lasts.
-    let lab = Lab::builder(2).link("25mbit").automatic().up();
-    let home = lab.node(0);
-    home.write("farm.py", FARM);
-    let _job = home.run("", "/usr/bin/python3 farm.py");
-    let count =
-        |state: &str, node: &str| home.ps().iter().filter(|row| row["state"] == state && row["node"] == node).count();
-    wait_until("a child to arrive", PATIENCE, || count("running", "n1") > 0);
-    assert_eq!(count("running", "n1") + count("moving", "n0"), 1, "{:#?}", home.events());
-}
-
-#[test]
 fn a_host_with_a_slow_link_does_not_hold_up_those_behind_it() {
     let lab = Lab::builder(4).link("100mbit").node_link(2, "2mbit").up();
     let home = lab.node(0);

@@ -364,3 +364,23 @@ impl Tenant {
         self.guests.values().map(Guest::load).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reservation_lasts_for_as_long_as_its_guest_waits_for_bytes() {
+        for is_fetching in [true, false] {
+            let mut ledger = Ledger::new(Limits { slots: 1, total_bytes: 8 << 30, reserve_bytes: 0 }, 0);
+            let sample =
+                NodeSample { interval: Duration::from_secs(1), available_bytes: 8 << 30, ..NodeSample::default() };
+            let (home, ask) = (NodeId("n0".into()), Ask { key: JobKey([1; 16]), memory_bytes: 1, claim: Claim::Spare });
+            ledger.observe(Duration::ZERO, sample, false);
+            ledger.reserve(Duration::ZERO, &home, ask, &Shares::default()).unwrap();
+            ledger.set_fetching(ask.key, is_fetching);
+            (1..30).for_each(|second| ledger.observe(Duration::from_secs(second), sample, false));
+            assert_eq!(ledger.spare_cores(), u32::from(!is_fetching));
+        }
+    }
+}
