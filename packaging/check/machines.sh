@@ -42,7 +42,7 @@ switch_on() {
   local options="root=/dev/vda rw console=ttyS0 systemd.hostname=$1"
   [[ $1 != c ]] || options+=" systemd.unified_cgroup_hierarchy=0"
   rm -f "$work/$1".{in,out} && mkfifo "$work/$1".{in,out}
-  qemu-system-x86_64 -accel tcg -cpu Westmere -smp 2 -m 1G -display none -serial "file:$work/$1.console" \
+  qemu-system-x86_64 -accel tcg -cpu max,la57=off -smp 2 -m 1G -display none -serial "file:$work/$1.console" \
     -monitor "pipe:$work/$1" -kernel "$work/kernel" -initrd "$work/initrd" -append "$options" \
     -drive "file=$work/disk,format=raw,if=virtio,snapshot=on" \
     -nic "tap,ifname=to-$1,script=no,model=virtio-net-pci,mac=52:54:00:00:00:0${NUMBER[$1]}" &

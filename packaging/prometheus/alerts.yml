@@ -32,6 +32,12 @@ groups:
         annotations:
           summary: An upgrade has split the cluster for a day; see roam_info and roam_upgrade_waiting.
 
+      - alert: RoamCertificateNotRenewed
+        expr: roam_certificate_life_ratio < 0.3
+        for: 2h
+        annotations:
+          summary: "{{ $labels.instance }} cannot renew its certificate; is the first machine's daemon running?"
+
       - alert: RoamCacheDiskFull
         expr: roam_cache_disk_free_bytes < 2 ^ 30
         for: 30m

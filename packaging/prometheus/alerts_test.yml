@@ -13,8 +13,9 @@ tests:
       - { series: 'roam_spare_cores{instance="b"}', values: 4x300 }
       - { series: 'roam_slots{instance="b"}', values: 8x300 }
       - { series: 'roam_cache_disk_free_bytes{instance="a"}', values: 1000x300 }
+      - { series: 'roam_certificate_life_ratio{instance="a"}', values: 0.2x300 }
     promql_expr_test:
-      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 25h, exp_samples: [{ value: 6 }] }
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 25h, exp_samples: [{ value: 7 }] }
   - interval: 5m
     input_series:
       - { series: 'up{job="roam",instance="a"}', values: 1x300 }
@@ -26,5 +27,6 @@ tests:
       - { series: 'roam_spare_cores{instance="b"}', values: 0x300 }
       - { series: 'roam_slots{instance="b"}', values: 8x300 }
       - { series: 'roam_cache_disk_free_bytes{instance="a"}', values: 5000000000x300 }
+      - { series: 'roam_certificate_life_ratio{instance="a"}', values: 1x300 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 25h, exp_samples: [] }

@@ -130,6 +130,33 @@ fn a_node_that_was_off_hears_of_a_revocation_from_any_other() {
     assert_can_host(sleeper, 1);
 }
 
+#[test]
+fn certificates_are_renewed_under_a_running_job_and_that_of_a_node_which_was_off_expires() {
+    let lab = Lab::with_nodes(4);
+    lab.nodes().for_each(forget_cluster);
+    let (first, home, host, sleeper) = (lab.node(0), lab.node(1), lab.node(2), lab.node(3));
+    first.exec(&["roam", "init", "--lifetime", "30s"]).ok();
+    wait_to_see(first, &["n0"]);
+    // With a bad setting, its daemon does not start.
+    sleeper.shell("echo 'port = 0' >>/etc/roam/roam.toml").ok();
+    for node in [home, host, sleeper] {
+        node.exec(&["roam", "join", "--config", "/dev/null", &invite(first)]).ok();
+    }
+    wait_until("n1 to find n2", PATIENCE, || home.run_on(2, "true").wait().code == 0);
+    let (job, pid) = home.start_program("", "hold_memory 1");
+
+    let has_expired = || sleeper.exec(&["roam", "doctor"]).stdout.contains("it has expired");
+    wait_until("the first certificates to expire", PATIENCE, has_expired);
+    home.move_to(pid, "n0");
+    home.move_to(pid, "n2");
+    job.assert_intact();
+    sleeper.shell("sed -i /^port/d /etc/roam/roam.toml").ok();
+    wait_until("n3 to be refused", PATIENCE, || sleeper.log().contains("Expired"));
+
+    first.exec(&["roam", "revoke", "n2"]).ok();
+    assert_eq!(job.wait().signal(), Some(SIGPWR));
+}
+
 /// Prints how many bytes each kind of knock, and a datagram, is answered with.
 const PROBE: &str = "
 import os, socket, ssl, sys

@@ -17,6 +17,10 @@ const ADDRESS_LIMIT: usize = 4;
 pub enum Enrolment {
     /// Found a cluster, with this machine as its first node
     Init {
+        /// Have certificates expire after this time, like 365d. Nodes renew them half way, for which this machine must be on
+        /// [default: they never expire]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        lifetime: Option<Duration>,
         #[command(flatten)]
         newcomer: Newcomer,
     },
@@ -69,10 +73,10 @@ impl Enrolment {
     pub fn run(self) -> Result<()> {
         ensure!(rustix::process::geteuid().is_root(), "only root can change who is in the cluster; use sudo");
         match self {
-            Self::Init { newcomer } => {
+            Self::Init { lifetime, newcomer } => {
                 let (node, settings) = newcomer.resolve()?;
-                Authority::found(&node, settings.identity())?;
-                println!("{node} has founded a cluster. {} Then `roam invite` each other machine.", start(&settings));
+                Authority::found_with(&node, &settings.identity(), lifetime)?;
+                println!("{node} has founded a cluster. {} Each other machine needs a `roam invite`.", start(&settings));
             }
             Self::Invite { expires, address, files } => {
                 let settings = files.settings()?;

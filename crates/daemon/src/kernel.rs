@@ -37,6 +37,13 @@ pub fn features() -> Vec<Feature> {
             "install Linux 5.19 or later",
         ),
         feature(
+            "XSAVE",
+            Always,
+            std::arch::is_x86_feature_detected!("xsave"),
+            no_move,
+            "boot without `noxsave`, or give the virtual machine a CPU of 2011 or later",
+        ),
+        feature(
             "ptrace",
             Always,
             setting("kernel/yama/ptrace_scope") != Some(3),

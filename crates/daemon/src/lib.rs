@@ -142,6 +142,7 @@ async fn serve(settings: Settings) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     daemon.placing.tell(|placer| placer.set_cpu(daemon.spec.cpu.class().tag()));
     daemon.measure(0);
+    spawn_local(daemon.clone().keep_certificate());
     spawn_local(daemon.clone().watch_owner());
     spawn_local(daemon.clone().serve_metrics());
     spawn_local(daemon.clone().place());

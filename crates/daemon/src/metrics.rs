@@ -96,6 +96,9 @@ impl Daemon {
         page.value(u8::from(self.versions.awaited.get().is_some()));
         page.begin("outdated_jobs", "Keepers and runners of another protocol.").value(self.versions.orphans.get());
 
+        page.begin("certificate_life_ratio", "The part of its life that is left. It is renewed at a half.");
+        page.value(self.identity.term().map_or(1.0, |term| term.left().div_duration_f32(term.lifetime)));
+
         page.begin("state", "1 for the state that the node is in.");
         for (name, state) in
             [("up", NodeState::Up), ("draining", NodeState::Draining), ("owner-active", NodeState::OwnerActive)]

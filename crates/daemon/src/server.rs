@@ -93,6 +93,9 @@ impl Daemon {
             (Knock::Runner(tag), socket) => self.hand_to_runner(tag, socket).await,
             (Knock::Invitation(tag), socket) => self.admit(tag, socket).await,
             (Knock::Charter(tag), socket) if tag == Tag::of_cluster(&self.identity) => self.give_charter(socket).await,
+            (Knock::Renewal(tag), socket) if tag == Tag::of_cluster(&self.identity) => {
+                roam_net::enrolment::grant_renewal(&self.identity, socket).await.map_err(io::Error::other)
+            }
             (Knock::Daemon(tag), socket) if tag == Tag::of_daemons(&self.identity) => {
                 let (stream, node) = link::accept(&self.identity, socket).await?;
                 drop(place);

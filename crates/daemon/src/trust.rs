@@ -1,4 +1,4 @@
-//! The daemon's part in who belongs: admitting the invited, and spreading and acting on revocations.
+//! The daemon's part in who belongs: admitting the invited, renewing certificates, and spreading and acting on revocations.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
@@ -7,14 +7,15 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
+use anyhow::Context;
 use rand::seq::IteratorRandom;
 use roam_net::identity::Identity;
 use roam_net::link::{self, Door, Tag};
 use roam_net::{charter, enrolment, frame};
-use roam_protocol::Peer;
+use roam_protocol::{NodeId, Peer};
 use tokio::time::timeout;
 
-use crate::Daemon;
+use crate::{Daemon, explain};
 
 /// A newcomer is told of this many members besides the one that invited it.
 const SEEDS: usize = 7;
@@ -22,6 +23,8 @@ const SEEDS: usize = 7;
 const FETCH_LIMIT: usize = 8;
 const FETCH_PAUSE: Duration = Duration::from_secs(1);
 const FETCH_PATIENCE: Duration = Duration::from_secs(2);
+/// A certificate is looked at so often in its life, and at least once in this time.
+const RENEWAL_CHECKS: (u32, Duration) = (40, Duration::from_hours(1));
 
 pub struct Trust {
     /// The edition of the charter that the daemon has acted on.
@@ -50,6 +53,36 @@ impl Daemon {
         if let Some(edition) = self.heed_charter() {
             self.announce_charter(edition);
         }
+    }
+
+    /// Returns at once if certificates do not expire.
+    pub async fn keep_certificate(self: Rc<Self>) {
+        while let Some(term) = self.identity.term() {
+            if term.is_due() {
+                match self.renew_at(&term.first_node).await {
+                    Ok(()) => tracing::info!("the certificate has been renewed"),
+                    Err(error) => {
+                        tracing::warn!(
+                            seconds_left = term.left().as_secs(),
+                            "renewing the certificate: {}",
+                            explain(&error)
+                        );
+                    }
+                }
+            }
+            tokio::time::sleep((term.lifetime / RENEWAL_CHECKS.0).min(RENEWAL_CHECKS.1)).await;
+        }
+    }
+
+    async fn renew_at(&self, first: &NodeId) -> anyhow::Result<()> {
+        if first == self.node() {
+            return enrolment::renew(&self.identity, None).await;
+        }
+        let member = self.find_member(first).await.ok();
+        let foreigner =
+            self.versions.foreigners.borrow().get(first).map(|&(address, _)| Peer { node: first.clone(), address });
+        let peer = member.or(foreigner).with_context(|| format!("{first}, the first machine, must be running"))?;
+        enrolment::renew(&self.identity, Some(&peer)).await
     }
 
     pub async fn give_charter(&self, socket: OwnedFd) -> io::Result<()> {

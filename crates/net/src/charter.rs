@@ -27,13 +27,16 @@ const FRESH: Duration = Duration::from_millis(250);
 
 pub type GossipKey = [u8; 32];
 
-/// Names one certificate.
+/// Names a member by its name and key. The bytes of its certificate would not do: they change when it is renewed, and
+/// anyone can turn a signature into another that is as good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 32]);
 
 impl Fingerprint {
     pub fn of(certificate: &CertificateDer) -> Self {
-        Self(blake3::hash(certificate).into())
+        let read = webpki::EndEntityCert::try_from(certificate).ok();
+        let parts = read.map(|read| [read.subject(), &read.subject_public_key_info()].concat());
+        Self(blake3::hash(parts.as_deref().unwrap_or(certificate)).into())
     }
 }
 

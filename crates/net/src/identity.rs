@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use roam_protocol::NodeId;
@@ -13,6 +13,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::charter::{Fingerprint, Register};
+use crate::enrolment::Term;
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "node.pem";
@@ -27,24 +28,77 @@ const NAME_SUFFIX: &str = ".node.roam";
 #[derive(Clone)]
 pub struct Identity {
     node: NodeId,
-    pub(crate) client: Arc<ClientConfig>,
-    pub(crate) server: Arc<ServerConfig>,
-    /// For those who come with an invitation, and have no certificate yet.
-    pub(crate) porter: Arc<ServerConfig>,
+    tls: Arc<Mutex<Tls>>,
     pub(crate) register: Arc<Register>,
     pub(crate) folder: PathBuf,
+}
+
+#[derive(Clone)]
+pub(crate) struct Tls {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    /// For those who come with an invitation, and have no certificate yet.
+    pub porter: Arc<ServerConfig>,
+    term: Option<Term>,
 }
 
 impl Identity {
     /// Reads what enrolment wrote.
     pub fn load(folder: &Path) -> Result<Self> {
-        let mut roots = RootCertStore::empty();
         let authority: CertificateDer = read_pem(&folder.join(AUTHORITY_FILE))?;
-        roots.add(authority.clone())?;
-        let roots = Arc::new(roots);
         let certificate: CertificateDer = read_pem(&folder.join(CERTIFICATE_FILE))?;
+        let (node, tls) = (named_in(&certificate)?, Arc::new(Mutex::new(Tls::new(folder, certificate)?)));
+        let register = Arc::new(Register::open(folder.join(CHARTER_FILE), authority)?);
+        Ok(Self { node, tls, register, folder: folder.to_owned() })
+    }
+
+    /// Whether other nodes would accept this one's certificate now, as far as it knows.
+    pub fn check(&self) -> Result<()> {
+        let certificate: CertificateDer = read_pem(&self.folder.join(CERTIFICATE_FILE))?;
+        let mut roots = RootCertStore::empty();
+        roots.add(read_pem(&self.folder.join(AUTHORITY_FILE))?)?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider()).build()?;
+        verifier
+            .verify_client_cert(&certificate, &[], UnixTime::now())
+            .context("the node's certificate is not good")?;
+        ensure!(!self.register.current().bars(Fingerprint::of(&certificate)), "this node has been revoked");
+        Ok(())
+    }
+
+    /// None if the certificate never expires.
+    pub fn term(&self) -> Option<Term> {
+        self.tls().term
+    }
+
+    /// A job may outlast its node's certificate, so each process looks for the next by itself.
+    pub(crate) fn tls(&self) -> Tls {
+        let mut tls = self.tls.lock().expect("never poisoned");
+        if tls.term.as_ref().is_some_and(Term::is_due)
+            && let Ok(certificate) = read_pem(&self.folder.join(CERTIFICATE_FILE))
+            && Term::of(&certificate) != tls.term
+            && let Ok(renewed) = Tls::new(&self.folder, certificate)
+        {
+            *tls = renewed;
+        }
+        tls.clone()
+    }
+
+    pub fn register(&self) -> &Register {
+        &self.register
+    }
+
+    pub fn node(&self) -> &NodeId {
+        &self.node
+    }
+}
+
+impl Tls {
+    fn new(folder: &Path, certificate: CertificateDer<'static>) -> Result<Tls> {
+        let mut roots = RootCertStore::empty();
+        roots.add(read_pem(&folder.join(AUTHORITY_FILE))?)?;
+        let roots = Arc::new(roots);
         let key: PrivateKeyDer = read_pem(&folder.join(KEY_FILE))?;
-        let node = named_in(&certificate)?;
+        let term = Term::of(&certificate);
 
         let provider = provider();
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -65,29 +119,7 @@ impl Identity {
         // The node's name would travel in the clear.
         client.enable_sni = false;
         let (client, server, porter) = (Arc::new(client), Arc::new(server), Arc::new(porter));
-        let register = Arc::new(Register::open(folder.join(CHARTER_FILE), authority)?);
-        Ok(Self { node, client, server, porter, register, folder: folder.to_owned() })
-    }
-
-    /// Whether other nodes would accept this one's certificate now, as far as it knows.
-    pub fn check(&self) -> Result<()> {
-        let certificate: CertificateDer = read_pem(&self.folder.join(CERTIFICATE_FILE))?;
-        let mut roots = RootCertStore::empty();
-        roots.add(read_pem(&self.folder.join(AUTHORITY_FILE))?)?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), provider()).build()?;
-        verifier
-            .verify_client_cert(&certificate, &[], UnixTime::now())
-            .context("the node's certificate is not good")?;
-        ensure!(!self.register.current().bars(Fingerprint::of(&certificate)), "this node has been revoked");
-        Ok(())
-    }
-
-    pub fn register(&self) -> &Register {
-        &self.register
-    }
-
-    pub fn node(&self) -> &NodeId {
-        &self.node
+        Ok(Tls { client, server, porter, term })
     }
 }
 

@@ -40,6 +40,8 @@ pub enum Door {
     Runner(JobKey),
     /// The daemon, for its charter alone, whatever protocol it speaks.
     Charter,
+    /// The first machine's daemon, for a new certificate, likewise.
+    Renewal,
 }
 
 /// Names a secret to anyone listening without giving it away.
@@ -84,6 +86,7 @@ pub enum Knock {
     Runner(JobTag),
     Invitation(Tag),
     Charter(Tag),
+    Renewal(Tag),
 }
 
 /// Connects to `peer`, which must prove that it is the node named.
@@ -110,11 +113,12 @@ async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<S
     let asked = match door {
         Door::Daemon => Knock::Daemon(Tag::of_daemons(identity)),
         Door::Charter => Knock::Charter(Tag::of_cluster(identity)),
+        Door::Renewal => Knock::Renewal(Tag::of_cluster(identity)),
         Door::Runner(key) => Knock::Runner(key.into()),
     };
     knock(&mut tcp, asked).await?;
     let socket = Guarded::new(tcp, identity.register.clone());
-    Ok(identify(TlsConnector::from(identity.client.clone()).connect(name, socket).await?.into())?.0)
+    Ok(identify(TlsConnector::from(identity.tls().client).connect(name, socket).await?.into())?.0)
 }
 
 pub(crate) async fn knock(tcp: &mut TcpStream, knock: Knock) -> io::Result<()> {
@@ -123,6 +127,7 @@ pub(crate) async fn knock(tcp: &mut TcpStream, knock: Knock) -> io::Result<()> {
         Knock::Runner(tag) => (1, tag),
         Knock::Invitation(tag) => (2, tag),
         Knock::Charter(tag) => (3, tag),
+        Knock::Renewal(tag) => (4, tag),
     };
     tcp.write_all(&[&MAGIC[..], &[VERSION, kind], &tag].concat()).await
 }
@@ -138,6 +143,7 @@ pub async fn read_knock(mut tcp: TcpStream) -> io::Result<(Knock, OwnedFd)> {
         (MAGIC, VERSION, 1) => Knock::Runner(Tag(tag)),
         (MAGIC, VERSION, 2) => Knock::Invitation(Tag(tag)),
         (MAGIC, VERSION, 3) => Knock::Charter(Tag(tag)),
+        (MAGIC, VERSION, 4) => Knock::Renewal(Tag(tag)),
         (MAGIC, ..) => return refuse(format!("the peer speaks version {version}, and this node {VERSION}")),
         _ => return refuse("the peer is not roam".to_owned()),
     };
@@ -147,7 +153,7 @@ pub async fn read_knock(mut tcp: TcpStream) -> io::Result<(Knock, OwnedFd)> {
 /// Completes a connection whose preamble has been read, and says which node is at the other end.
 pub async fn accept(identity: &Identity, socket: OwnedFd) -> io::Result<(Stream, NodeId)> {
     let socket = Guarded::new(adopt(socket)?, identity.register.clone());
-    identify(in_time(TlsAcceptor::from(identity.server.clone()).accept(socket)).await?.into())
+    identify(in_time(TlsAcceptor::from(identity.tls().server).accept(socket)).await?.into())
 }
 
 pub(crate) fn adopt(socket: OwnedFd) -> io::Result<TcpStream> {

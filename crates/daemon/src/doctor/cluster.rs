@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use roam_net::enrolment::{self, Term};
+use roam_net::frame;
 use roam_net::identity::Identity;
 use roam_net::link::{self, Door};
 use roam_net::version::Protocol;
-use roam_net::{enrolment, frame};
 use roam_protocol::Peer;
 use roam_protocol::listing::{NodeRow, NodeState};
 use tokio::net::TcpStream;
@@ -35,9 +36,22 @@ pub fn certificate(found: &mut Findings, settings: &Settings) -> Option<Identity
     let anew = "remove node.pem, `roam revoke` the node, and join with a new token";
     let identity =
         Identity::load(&settings.identity()).inspect_err(|error| found.fail(format!("{error:#}; {anew}"))).ok()?;
-    match identity.check() {
-        Ok(()) => found.ok(format!("this is {}, by the word of the cluster's authority", identity.node())),
-        Err(error) => found.fail(format!("{error:#}; {anew}")),
+    let days = |term: &Term| term.left().as_secs() / (24 * 3600);
+    match (identity.check(), identity.term()) {
+        (_, Some(term)) if term.left().is_zero() => {
+            found.fail(format!("it has expired; correct this machine's clock if that is ahead, or {anew}"));
+            return None;
+        }
+        (Err(error), _) => found.fail(format!("{error:#}; {anew}")),
+        (_, Some(term)) if term.left() < term.lifetime / 5 * 2 => found.warn(format!(
+            "it has {} days left, and should have been renewed; have the daemon run here and on {}",
+            days(&term),
+            term.first_node
+        )),
+        (_, Some(term)) => {
+            found.ok(format!("it names {}, has {} days left, and is renewed in time", identity.node(), days(&term)))
+        }
+        (_, None) => found.ok(format!("it names {}, and never expires", identity.node())),
     }
     Some(identity)
 }

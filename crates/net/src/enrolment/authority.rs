@@ -2,14 +2,18 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
-use rcgen::{PublicKeyData, SignatureAlgorithm};
+use rcgen::{PublicKeyData, SanType, SignatureAlgorithm};
 use roam_protocol::NodeId;
+use rustls::pki_types::CertificateDer;
 
+use super::Term;
 use super::credentials::{Credentials, PUBLIC, SECRET, check_room, flush, is_member, write_file};
 use crate::charter::{Charter, Fingerprint, SignedCharter};
 use crate::identity::{self, AUTHORITY_FILE, CERTIFICATE_FILE, CHARTER_FILE, read_pem};
@@ -21,11 +25,15 @@ const KEY_FILE: &str = "ca.key";
 const MEMBERS: &str = "members";
 pub(super) const INVITATIONS: &str = "invitations";
 const NAME_LIMIT: usize = 63;
+const LIFETIMES: Range<Duration> = Duration::from_secs(10)..Duration::from_hours(101 * 365 * 24);
+pub(super) const POINT_BYTES: usize = 65;
 
 pub struct Authority {
     /// The identity folder of the node that keeps it.
     identity: PathBuf,
     issuer: Issuer<'static, KeyPair>,
+    /// That of the first node's own certificate, which all others follow.
+    term: Option<Term>,
 }
 
 /// A node's public key, as a point of P-256.
@@ -34,7 +42,12 @@ pub(super) struct PublicKey<'a>(pub &'a [u8]);
 impl Authority {
     /// Founds a new cluster, whose first member is `node` with its identity in `folder`.
     pub fn found(node: &NodeId, folder: impl AsRef<Path>) -> Result<Self> {
-        let folder = folder.as_ref();
+        Self::found_with(node, folder.as_ref(), None)
+    }
+
+    /// With a `lifetime`, its members' certificates expire unless they are renewed.
+    pub fn found_with(node: &NodeId, folder: &Path, lifetime: Option<Duration>) -> Result<Self> {
+        ensure!(lifetime.is_none_or(|time| LIFETIMES.contains(&time)), "a lifetime must be from 10 s to 100 years");
         check_name(node)?;
         ensure!(!is_member(folder), "this machine is in a cluster already; its identity is in {}", folder.display());
         let (key, own) = (new_key()?, folder.join(FOLDER));
@@ -48,7 +61,8 @@ impl Authority {
         write_file(&own.join(KEY_FILE), SECRET, key.serialize_pem().as_bytes())?;
         write_file(&folder.join(AUTHORITY_FILE), PUBLIC, parameters().self_signed(&key)?.pem().as_bytes())?;
         write_file(&folder.join(CHARTER_FILE), SECRET, &Charter::first().sign(&key)?.to_bytes())?;
-        let authority = Self { identity: folder.to_owned(), issuer: Issuer::new(parameters(), key) };
+        let term = lifetime.map(|lifetime| Term { expires: SystemTime::now(), lifetime, first_node: node.clone() });
+        let authority = Self { identity: folder.to_owned(), issuer: Issuer::new(parameters(), key), term };
         authority.issue(node, folder)?;
         [own.join(MEMBERS), own, folder.to_owned()].iter().try_for_each(|folder| flush(folder)).map(|()| authority)
     }
@@ -66,7 +80,8 @@ impl Authority {
             _ => anyhow!("reading {}: {error}", path.display()),
         })?;
         let key = KeyPair::from_pem(&key).with_context(|| format!("reading {}", path.display()))?;
-        Ok(Self { identity: folder.to_owned(), issuer: Issuer::new(parameters(), key) })
+        let term = Term::of(&read_pem(&folder.join(CERTIFICATE_FILE))?);
+        Ok(Self { identity: folder.to_owned(), issuer: Issuer::new(parameters(), key), term })
     }
 
     /// Writes into `folder` all that `node` needs to be a member.
@@ -91,6 +106,19 @@ impl Authority {
         fs::remove_file(&record).with_context(|| format!("removing {}", record.display()))
     }
 
+    /// A member's latest certificate, made now if the one on record is due.
+    pub(super) fn renew(&self, node: &NodeId) -> Result<String> {
+        let _turn = self.take_turn()?;
+        let (path, record): (_, CertificateDer) = (self.record_of(node), read_pem(&self.record_of(node))?);
+        // The asker's clock may be a little ahead.
+        if Term::of(&record).is_none_or(|term| term.left() > term.lifetime / 4 * 3) {
+            return Ok(fs::read_to_string(path)?);
+        }
+        let key = webpki::EndEntityCert::try_from(&record)?.subject_public_key_info();
+        let point = key.last_chunk::<POINT_BYTES>().context("the key on record is not of the kind that roam uses")?;
+        Ok(self.certify(node, &PublicKey(point))?.certificate_pem)
+    }
+
     /// Two certificates with one name would let either node pass for the other.
     pub(super) fn check_vacancy(&self, node: &NodeId) -> Result<()> {
         check_name(node)?;
@@ -105,6 +133,13 @@ impl Authority {
         let mut params = CertificateParams::new([identity::server_name(node)?.to_str().into_owned()])?;
         params.distinguished_name.push(DnType::CommonName, node.0.as_str());
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        if let Some(term) = &self.term {
+            // Its start stays far in the past, so that only a clock which is ahead can do harm.
+            let term = Term { expires: SystemTime::now() + term.lifetime, ..term.clone() };
+            params.subject_alt_names.push(SanType::URI(term.uri().try_into()?));
+            // X.509 names the last second in which it is good.
+            params.not_after = (term.expires - Duration::from_secs(1)).into();
+        }
         let certificate_pem = params.signed_by(key, &self.issuer).context("signing the node's certificate")?.pem();
         // On record before it exists anywhere else, so that it can always be revoked.
         write_file(&self.record_of(node), PUBLIC, certificate_pem.as_bytes())?;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use roam_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::authority::{Authority, INVITATIONS, PublicKey};
+use super::authority::{Authority, INVITATIONS, POINT_BYTES, PublicKey};
 use super::credentials::{Credentials, SECRET, flush, write_file};
 use super::joining::Application;
 use super::token::{Secret, Token};
@@ -16,7 +16,6 @@ use crate::link::Tag;
 
 /// An invitation is kept for this long after it expires, so that its holder can be told what is wrong.
 const MEMORY: Duration = Duration::from_hours(30 * 24);
-const POINT_BYTES: usize = 65;
 const ADVICE: &str = "get a new one with `roam invite`";
 
 #[derive(Serialize, Deserialize)]

@@ -104,7 +104,7 @@ async fn apply(mut stream: TlsStream<TcpStream>, inviter: &str, token: &Token, n
 pub async fn admit(identity: &Identity, tag: Tag, socket: OwnedFd, seeds: Vec<SocketAddr>) -> Result<NodeId> {
     let authority = Authority::open(&identity.folder)?;
     ensure!(authority.has_invited(tag), "its token is unknown");
-    let mut stream = in_time(TlsAcceptor::from(identity.porter.clone()).accept(link::adopt(socket)?)).await?;
+    let mut stream = in_time(TlsAcceptor::from(identity.tls().porter).accept(link::adopt(socket)?)).await?;
     let application: Application = in_time(frame::read(&mut stream, APPLICATION_LIMIT_BYTES)).await?;
     let node = application.node.clone();
     let credentials = tokio::task::spawn_blocking(move || authority.redeem(&application)).await?;

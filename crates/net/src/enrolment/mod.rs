@@ -1,14 +1,16 @@
 //! How a machine becomes a member of a cluster, and how it stops being one.
 //!
-//! The first machine keeps the [`Authority`]. It is needed to invite, to admit and to revoke, and for nothing else.
+//! The first machine keeps the [`Authority`]. It is needed to invite, to admit, to renew and to revoke, and for nothing else.
 
 mod authority;
 pub(crate) mod credentials;
 mod invitations;
 mod joining;
+mod renewal;
 mod token;
 
 pub use authority::Authority;
 pub use credentials::{is_member, seeds};
 pub use joining::{Application, Welcome, admit, join};
+pub use renewal::{Term, grant_renewal, renew};
 pub use token::Token;

@@ -6,6 +6,10 @@ use roam_net::identity::Identity;
 use roam_net::link::{self, Door, JobTag, Knock, Stream};
 use roam_net::{charter::SignedCharter, frame};
 use roam_protocol::{JobKey, NodeId, Peer};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use tokio::net::TcpListener;
 
 use crate::{Cluster, name};
@@ -51,6 +55,37 @@ async fn a_revoked_node_loses_its_links_and_gets_no_more_though_its_name_is_give
     assert!(meet(&successor, n0, "n0").await.is_ok());
     assert!(meet(&revoked, n0, "n0").await.is_err());
     assert!(meet(n0, &revoked, "n1").await.is_err());
+}
+
+/// The same certificate with the other signature that is good for it: `(r, n - s)` for `(r, s)`.
+fn with_twin_signature(der: &[u8]) -> Vec<u8> {
+    const ORDER: (u128, u128) = (0xffffffff00000000ffffffffffffffff, 0xbce6faada7179e84f3b9cac2fc632551);
+    const ALGORITHM_BYTES: usize = 12;
+    let signature_at = 8 + usize::from(u16::from_be_bytes([der[6], der[7]])) + ALGORITHM_BYTES;
+    let (r, s) = der[signature_at + 5..].split_at(2 + usize::from(der[signature_at + 6]));
+    let s = [&[0; 32], &s[2..]].concat();
+    let half = |from_end: usize| u128::from_be_bytes(s[s.len() - from_end..][..16].try_into().unwrap());
+    let (low, borrow) = ORDER.1.overflowing_sub(half(16));
+    let mut twin = [&[0][..], &(ORDER.0 - half(32) - u128::from(borrow)).to_be_bytes(), &low.to_be_bytes()].concat();
+    while twin[0] == 0 && twin[1] < 0x80 {
+        twin.remove(0);
+    }
+    let wrap = |tag: u8, parts: &[&[u8]]| [&[tag, parts.concat().len() as u8], &parts.concat()[..]].concat();
+    let body = [&der[4..signature_at], &wrap(3, &[&[0], &wrap(0x30, &[r, &wrap(2, &[&twin])])])].concat();
+    [&[0x30, 0x82], &(body.len() as u16).to_be_bytes(), &body[..]].concat()
+}
+
+#[tokio::test]
+async fn a_revoked_node_cannot_come_back_by_altering_its_certificate() {
+    let cluster = Cluster::new();
+    cluster.member("n1");
+    let path = cluster.folder_of("n1").join("node.pem");
+    let twin = STANDARD.encode(with_twin_signature(&CertificateDer::from_pem_file(&path).unwrap()));
+    std::fs::write(path, format!("-----BEGIN CERTIFICATE-----\n{twin}\n-----END CERTIFICATE-----\n")).unwrap();
+    let disguised = Identity::load(&cluster.folder_of("n1")).unwrap();
+    assert!(meet(&disguised, &cluster.first, "n0").await.is_ok());
+    cluster.revoke("n1");
+    assert!(meet(&disguised, &cluster.first, "n0").await.is_err());
 }
 
 #[test]
