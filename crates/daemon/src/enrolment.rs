@@ -76,7 +76,10 @@ impl Enrolment {
             Self::Init { lifetime, newcomer } => {
                 let (node, settings) = newcomer.resolve()?;
                 Authority::found_with(&node, &settings.identity(), lifetime)?;
-                println!("{node} has founded a cluster. {} Each other machine needs a `roam invite`.", start(&settings));
+                println!(
+                    "{node} has founded a cluster. {} Each other machine needs a `roam invite`.",
+                    start(&settings)
+                );
             }
             Self::Invite { expires, address, files } => {
                 let settings = files.settings()?;

@@ -2,14 +2,14 @@
 
 use std::io::{self, ErrorKind};
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use roam_net::identity::Identity;
 use roam_net::link::{self, Door, JobTag, Knock, Stream};
 use roam_net::{charter::SignedCharter, frame};
 use roam_protocol::{JobKey, NodeId, Peer};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use tokio::net::TcpListener;
 
 use crate::{Cluster, name};
