@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use roam_net::enrolment::{self, Authority, Token};
 use roam_protocol::NodeId;
 
-use crate::{Settings, systemd};
+use crate::{Settings, roster, systemd};
 
 /// A token names this many of the machine's addresses at most.
 const ADDRESS_LIMIT: usize = 4;
@@ -146,11 +146,17 @@ fn addresses(given: Option<String>, settings: &Settings) -> Result<Vec<String>> 
     }
 }
 
-/// Other files than the usual ones are for some other daemon than the service.
+/// Gives a new member a fresh start, and says what is left to do.
 fn start(settings: &Settings) -> &'static str {
+    // Other files than the usual ones are for some other daemon than this machine's own.
     let is_usual = settings.config.is_none() && settings.identity() == Settings::default().identity();
-    if is_usual && let Some(started) = systemd::start_daemon() {
-        return if started { "Its daemon is running." } else { "Its daemon did not start; `roam doctor` says why." };
+    let started = is_usual.then(|| {
+        roster::forget(&settings.state());
+        systemd::start_daemon()
+    });
+    match started.flatten() {
+        Some(true) => "Its daemon is running.",
+        Some(false) => "Its daemon did not start; `roam doctor` says why.",
+        None => "Start `roam daemon`, or restart it if it is running.",
     }
-    "Start `roam daemon`, or restart it if it is running."
 }

@@ -42,6 +42,11 @@ impl Daemon {
     }
 }
 
+/// For a node that enters a cluster, and may have been in another.
+pub fn forget(state: &Path) {
+    let _ = fs::remove_file(state.join(FILE));
+}
+
 fn read(path: &Path) -> Roster {
     fs::read(path).ok().and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default()
 }

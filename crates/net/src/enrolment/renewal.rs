@@ -9,6 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use roam_protocol::{NodeId, Peer};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use tokio::task::spawn_blocking;
 
 use super::Authority;
 use super::credentials::{PUBLIC, write_file};
@@ -60,17 +61,23 @@ pub async fn renew(identity: &Identity, first: Option<&Peer>) -> Result<()> {
             let answer = in_time(frame::read::<Result<String, String>>(&mut stream, ANSWER_LIMIT_BYTES)).await?;
             answer.map_err(|refusal| anyhow!(refusal))?
         }
-        None => Authority::open(&identity.folder)?.renew(identity.node())?,
+        None => reissue(identity, identity.node().clone()).await?,
     };
     let (path, new) = (identity.folder.join(CERTIFICATE_FILE), CertificateDer::from_pem_slice(pem.as_bytes())?);
     ensure!(Fingerprint::of(&new) == Fingerprint::of(&read_pem(&path)?), "the new certificate is another node's");
     ensure!(Term::of(&new).is_some_and(|term| !term.is_due()), "the first machine's clock is behind this one's");
-    Ok(write_file(&path, PUBLIC, pem.as_bytes())?)
+    Ok(spawn_blocking(move || write_file(&path, PUBLIC, pem.as_bytes())).await??)
 }
 
 /// Answers a member that has knocked for a renewal.
 pub async fn grant_renewal(identity: &Identity, socket: OwnedFd) -> Result<()> {
-    let ((mut stream, node), folder) = (link::accept(identity, socket).await?, identity.folder.clone());
-    let renewed = tokio::task::spawn_blocking(move || Authority::open(&folder)?.renew(&node)).await?;
-    Ok(in_time(frame::write(&mut stream, &renewed.map_err(|error| format!("{error:#}")))).await?)
+    let (mut stream, node) = link::accept(identity, socket).await?;
+    let renewed = reissue(identity, node).await.map_err(|error| format!("{error:#}"));
+    Ok(in_time(frame::write(&mut stream, &renewed)).await?)
+}
+
+/// Not on the daemon's thread, since it waits for the disk.
+async fn reissue(first: &Identity, node: NodeId) -> Result<String> {
+    let folder = first.folder.clone();
+    spawn_blocking(move || Authority::open(&folder)?.renew(&node)).await?
 }
