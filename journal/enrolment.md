@@ -40,7 +40,15 @@ when the receiver restarts. So a datagram also names the receiver's *run*, a ran
 refused once. A first contact costs three datagrams instead of one, and each has up to 31 more bytes. It is sent again under the same
 number, so the refusal cannot itself be used to deliver it twice.
 
+## Renewal, added later
+Certificates that never expire need no renewal, but then a forgotten machine is a member for ever. Certificates that do expire
+make the first machine and the clocks matter, which rule 7 and the promises under stepped clocks forbid. Neither suits everyone,
+so expiry is a choice at `roam init`, and off by default. A renewal keeps the name and the key, and only `not_after` moves.
+
 ## What went wrong
+- **A revoked node could come back.** The charter named a certificate by the hash of its bytes, and `(r, n - s)` is as good an
+  ECDSA signature as `(r, s)`. This was noticed while asking what a revocation should name once certificates change. A test that
+  makes the twin got a link after its revocation. Now the charter names the subject and the key.
 - The first lab did not start: rcgen's default key is P-384, and the authority labelled the point as P-256. All keys are P-256 now.
 - Syncing every file made `lab up` of 100 nodes take 5.0 s against 3.1 s (one run each, on a busy machine). Now only real
   enrolment and replacements are synced.

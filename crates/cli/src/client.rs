@@ -13,9 +13,12 @@ use anyhow::{Context, Result, anyhow};
 use roam_net::frame;
 use roam_net::local::{self, MESSAGE_LIMIT_BYTES};
 use roam_protocol::local::{Hello, Reply, Request};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{RecvFlags, recv};
 
 /// A socket that nobody listens on was left by a daemon, which may be restarting.
-const RESTART_PATIENCE: Duration = Duration::from_secs(1);
+const RESTART_PATIENCE: Duration = Duration::from_secs(2);
+const TRIES: u32 = 3;
 const HUNG_UP: &str = "the daemon stopped before it had answered; try again when it is back";
 
 /// Once a command has had a reply, it is too late to start it over.
@@ -25,24 +28,16 @@ pub struct Client(UnixStream);
 
 impl Client {
     pub fn ask(request: Request) -> Result<Client> {
-        let path = std::env::var_os("ROAM_SOCKET").map_or(roam_daemon::DEFAULT_SOCKET.into(), PathBuf::from);
-        let start = Instant::now();
-        let mut socket = loop {
-            match UnixStream::connect(&path) {
-                Ok(socket) => break socket,
-                Err(error) if error.kind() == ErrorKind::ConnectionRefused && start.elapsed() < RESTART_PATIENCE => {
-                    std::thread::sleep(Duration::from_millis(20));
-                }
-                Err(error) => {
-                    let path = path.display();
-                    return Err(anyhow!(
-                        "no daemon answers at {path} ({error}); as root, `systemctl start roam` or run `roam daemon`"
-                    ));
-                }
+        let opening = local::opening(&Hello::Command(request))?;
+        for _ in 0..TRIES {
+            let mut socket = connect()?;
+            // Only a socket that was closed with the request unread is reset. Then it is safe to ask the next daemon.
+            let is_reset = |socket| retry_on_intr(|| recv(socket, &mut [0], RecvFlags::PEEK)) == Err(Errno::CONNRESET);
+            if socket.write_all(&opening).is_ok() && !is_reset(&socket) {
+                return Ok(Client(socket));
             }
-        };
-        socket.write_all(&local::opening(&Hello::Command(request))?).map_err(|_| anyhow!(HUNG_UP))?;
-        Ok(Client(socket))
+        }
+        Err(anyhow!(HUNG_UP))
     }
 
     /// The next reply. The daemon's refusal is an error.
@@ -65,6 +60,25 @@ impl Client {
         self.0.read_exact(&mut header[begun..])?;
         let mut body = vec![0; frame::length(header, MESSAGE_LIMIT_BYTES)?];
         self.0.read_exact(&mut body).map(|()| body)
+    }
+}
+
+fn connect() -> Result<UnixStream> {
+    let path = std::env::var_os("ROAM_SOCKET").map_or(roam_daemon::DEFAULT_SOCKET.into(), PathBuf::from);
+    let start = Instant::now();
+    loop {
+        match UnixStream::connect(&path) {
+            Ok(socket) => return Ok(socket),
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused && start.elapsed() < RESTART_PATIENCE => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            Err(error) => {
+                let path = path.display();
+                return Err(anyhow!(
+                    "no daemon answers at {path} ({error}); as root, `systemctl start roam` or run `roam daemon`"
+                ));
+            }
+        }
     }
 }
 

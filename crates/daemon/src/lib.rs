@@ -158,6 +158,7 @@ async fn serve(settings: Settings) -> Result<()> {
             return Err(daemon.versions.become_installed());
         }
     }
+    daemon.versions.finish_commands().await;
     daemon.leave_cluster();
     Ok(())
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use roam_net::link::{self, Knock, Tag};
 use roam_net::local::{self, Greeting};
 use roam_net::version::Protocol;
-use roam_protocol::local::Hello;
+use roam_protocol::local::{Hello, Request};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -37,11 +37,14 @@ impl Listeners {
             .await
             .map_err(|error| anyhow!(trouble::listening("TCP", address, "port", &error)))?;
         let path = settings.socket();
-        let restarted = fs::remove_file(&path).is_ok();
+        // In one step, so that a command never finds the socket missing, or closed to it.
+        let (restarted, draft) = (path.exists(), path.with_extension("new"));
+        let _ = fs::remove_file(&draft);
         let bind = || {
             fs::DirBuilder::new().recursive(true).mode(0o755).create(path.parent().unwrap_or(&path))?;
-            let listener = UnixListener::bind(&path)?;
-            fs::set_permissions(&path, Permissions::from_mode(0o666))?;
+            let listener = UnixListener::bind(&draft)?;
+            fs::set_permissions(&draft, Permissions::from_mode(0o666))?;
+            fs::rename(&draft, &path)?;
             io::Result::Ok(listener)
         };
         let local = bind().with_context(|| format!("listening on {}", path.display()))?;
@@ -68,6 +71,7 @@ impl Daemon {
         let caller = Caller { uid: credentials.uid(), pid: credentials.pid().unwrap_or(0) };
         let (mut reader, writer) = local::split(socket);
         let (greeting, _): (Greeting, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
+        let share = if greeting.is_command { Some(self.versions.admit_command().await) } else { None };
         if greeting.protocol != Protocol::own() && (greeting.is_command || caller.uid == 0) {
             timeout(HELLO_TIMEOUT, reader.recv::<()>(HELLO_LIMIT_BYTES)).await??;
             drop(place);
@@ -77,6 +81,7 @@ impl Daemon {
         drop(place);
         match hello {
             Hello::Command(request) => {
+                let _share = share.filter(|_| !matches!(request, Request::Events { follow: true }));
                 if Instant::now() < open {
                     sleep_until(open).await;
                 }

@@ -11,7 +11,8 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use roam_net::local::{Greeting, MESSAGE_LIMIT_BYTES, Reader, Writer};
@@ -26,6 +27,7 @@ use crate::commands::Caller;
 
 const FOREIGNER_LIMIT: usize = 4096;
 const IDLE_CHECK: Duration = Duration::from_secs(1);
+const COMMAND_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Versions {
     /// Where this program was when it started, and so where an upgrade puts the next.
@@ -36,12 +38,32 @@ pub struct Versions {
     pub foreigners: RefCell<BTreeMap<NodeId, (SocketAddr, Protocol)>>,
     /// Keepers and runners of another protocol, which a restart has left behind.
     pub orphans: Cell<u32>,
+    /// Each command that is being served has a share in this. There is none to be had once the daemon is about to go.
+    commands: RefCell<Option<Rc<()>>>,
 }
 
 impl Versions {
     pub fn new() -> Result<Versions> {
         let program = std::env::current_exe().context("finding this program")?;
-        Ok(Versions { program, awaited: Cell::default(), foreigners: RefCell::default(), orphans: Cell::default() })
+        let (awaited, foreigners, orphans) = Default::default();
+        Ok(Versions { program, awaited, foreigners, orphans, commands: RefCell::new(Some(Rc::default())) })
+    }
+
+    /// To be held while a command is served. One that comes too late is left unread, and so knows that it may ask again.
+    pub async fn admit_command(&self) -> Rc<()> {
+        let share = self.commands.borrow().clone();
+        match share {
+            Some(share) => share,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Takes no more commands, and gives those that are under way a moment to end.
+    pub async fn finish_commands(&self) {
+        let (Some(shares), start) = (self.commands.take(), Instant::now()) else { return };
+        while Rc::strong_count(&shares) > 1 && start.elapsed() < COMMAND_PATIENCE {
+            sleep(Duration::from_millis(2)).await;
+        }
     }
 
     /// Returns only on failure.
@@ -88,7 +110,8 @@ impl Daemon {
             }
             versions.awaited.set(None);
             match versions.installed_protocol().await {
-                Ok(protocol) if protocol == Protocol::own() || self.is_without_jobs() => return,
+                Ok(protocol) if protocol == Protocol::own() => return versions.finish_commands().await,
+                Ok(_) if self.is_without_jobs() => return,
                 Ok(protocol) => {
                     tracing::info!(%protocol, "the installed program speaks another protocol, and starts when no job is left here");
                     versions.awaited.set(Some(protocol));
@@ -106,7 +129,10 @@ impl Daemon {
 
     fn is_without_jobs(&self) -> bool {
         // Those of a daemon that has just started may not have come back yet.
-        self.now() > IDLE_CHECK && self.keepers.borrow().is_empty() && self.runners.borrow().is_empty()
+        self.now() > IDLE_CHECK
+            && self.versions.commands.borrow().iter().all(|shares| Rc::strong_count(shares) == 1)
+            && self.keepers.borrow().is_empty()
+            && self.runners.borrow().is_empty()
     }
 
     /// A command is lent this daemon's own program to become. A keeper or runner is left to finish with what it has.

@@ -40,6 +40,22 @@ fn a_program_of_the_same_protocol_takes_over_running_jobs_at_once() {
 }
 
 #[test]
+fn no_job_fails_to_start_because_of_a_reload() {
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    let jobs = node.spawn("until [ -e enough ]; do roam run true || exit; touch ran; done");
+    for number in 2..8 {
+        let ran = node.home().join("ran");
+        wait_until("another job", PATIENCE, || std::fs::remove_file(&ran).is_ok() || !jobs.is_running());
+        assert!(jobs.is_running(), "{}", jobs.stderr());
+        signal_daemon(node, "HUP");
+        wait_for_start(node, number);
+    }
+    node.write("enough", "");
+    jobs.wait().ok();
+}
+
+#[test]
 fn a_reload_with_a_bad_setting_leaves_the_daemon_as_it_was() {
     let lab = Lab::with_nodes(1);
     let node = lab.node(0);

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 /// Has a file for each session, so that an empty machine costs no process.
 const FOLDER: &str = "/run/systemd/sessions";
-const PROPERTIES: &str = "--property=Class,State,Remote,Type,IdleHint,IdleSinceHint,LockedHint";
+const PROPERTIES: [&str; 7] = ["Class", "State", "Remote", "Type", "IdleHint", "IdleSinceHint", "LockedHint"];
 /// A desktop says by itself when it is idle. Of a text console logind tells only when it was last used.
 const CONSOLE_IDLE: Duration = Duration::from_mins(5);
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -33,18 +33,32 @@ pub async fn someone_present(yield_to: YieldTo) -> Result<Option<&'static str>> 
     if yield_to == YieldTo::Load {
         return Ok(None);
     }
+    let listing = match list().await {
+        // loginctl gives up at a session that has just ended.
+        Err(_) => list().await?,
+        Ok(listing) => listing,
+    };
+    Ok(judge(&listing, yield_to, SystemTime::now()))
+}
+
+async fn list() -> Result<String> {
     let entries = fs::read_dir(FOLDER).with_context(|| format!("logind is not running: reading {FOLDER}"))?;
     let names = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
     let sessions: Vec<_> = names.filter(|name| !name.contains('.')).collect();
     if sessions.is_empty() {
-        return Ok(None);
+        return Ok(String::new());
     }
-    let output = Command::new("loginctl").args(["show-session", PROPERTIES]).args(sessions).kill_on_drop(true).output();
-    let output = timeout(PATIENCE, output).await.context("logind does not answer")?.context("starting loginctl")?;
-    let present = judge(&String::from_utf8_lossy(&output.stdout), yield_to, SystemTime::now());
-    // It also fails when a session has just ended.
-    ensure!(present.is_some() || output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(present)
+    let mut command = Command::new("loginctl");
+    command.arg("show-session").args(PROPERTIES.map(|name| format!("--property={name}"))).args(sessions);
+    let output = timeout(PATIENCE, command.env_remove("NOTIFY_SOCKET").kill_on_drop(true).output()).await;
+    let output = output.context("logind does not answer")?.context("starting loginctl")?;
+    let listing = String::from_utf8_lossy(&output.stdout).into_owned();
+    ensure!(
+        output.status.success() && listing.contains("Class="),
+        "loginctl: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
+    Ok(listing)
 }
 
 fn judge(listing: &str, yield_to: YieldTo, now: SystemTime) -> Option<&'static str> {
