@@ -27,7 +27,7 @@ use crate::commands::Caller;
 
 const FOREIGNER_LIMIT: usize = 4096;
 const IDLE_CHECK: Duration = Duration::from_secs(1);
-const COMMAND_PATIENCE: Duration = Duration::from_secs(2);
+const COMMAND_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Versions {
     /// Where this program was when it started, and so where an upgrade puts the next.
@@ -58,7 +58,7 @@ impl Versions {
         }
     }
 
-    /// Takes no more commands, and gives those that are under way a moment to end.
+    /// Takes no more commands, and waits for those that are under way.
     pub async fn finish_commands(&self) {
         let (Some(shares), start) = (self.commands.take(), Instant::now()) else { return };
         while Rc::strong_count(&shares) > 1 && start.elapsed() < COMMAND_PATIENCE {
