@@ -42,9 +42,24 @@ counted its own core as taken.
 | a reservation for `--shuffle`, `--on` or `roam move`, whose move was then refused or stalled | 10 s each, and they overlapped | these come however busy the host is, so they reserve memory and no core | `spreading::a_stream_of_guests_that_only_sleep…` |
 | any newcomer, until it had computed for 20 ms. Most of the storm's only sleep | 2 s each, and one came every second | only a guest that was granted a core is taken to need one | the same |
 | a guest on its way in from a home that had crashed. Found by reading, once the above were known | until the runner gave up: 600 s | not once the lease has lapsed | `spreading::a_guest_whose_home_died…` |
-| granted cores that went to one sleeper after another, or to a process on a host that was cut off | 2 to 10 s each, in chains | a host counts the time for which a core has been idle on trust. After 4 s it believes only what it measures or is receiving, and keeps a core reserved for 1 s | `placement::reservations_that_nobody_uses…` in the simulator |
+| granted cores that went to one sleeper after another, or to a process on a host that was cut off | 2 to 10 s each, in chains | a host counts the time wasted by grants that came to nothing. After 3 s it grants three more than it has, until one computes | `placement::reservations_that_nobody_uses…` in the simulator |
 
 Every presumption had a limit; their sum had none. The simulator could not have shown it, since none of its moves fails.
+
+| seeds 2 and 4; lab, at a load of 100 to 700 | longest wait | waits of 12 s or more |
+|---|---|---|
+| before | 24 s, 20 s | 15, 22 |
+| the first three fixes (each seed twice) | 12 s, 16 s; 20 s, 12 s | 3, 2; 13, 3 |
+| and, after 4 s of waste, believe only what is measured or arriving (41cf291) | 19 s, 22 s | 3, 7 |
+| overbook instead (f809fcd) | 18 s, 16 s | 3, 5 |
+| the same with the fix below, at a load of 600 | 17 s, 19 s | not counted |
+
+The third row gained nothing: on that machine a move took a second, so a host still tried one sleeper a second. The runs are too few and too noisy to rank the
+fixes; overbooking was kept because the logs show it trying three or four a second. What remains is a lottery at home. Most of the storm's held
+newborns turn out to sleep, nothing tells them from those that compute, and a host is idle until it draws one that does.
+
+The fix had a bug of its own. A guest's measured load now began at 0, so one that began to compute in mid-sample counted as 0.55, and its core was granted
+again. A test that expected one guest hung on two, in two runs of three on the busy machine (`guest::tests::a_guest_that_begins…`).
 
 ## Making rare failures common
 Waiting for a busy machine gave one failure in a day. Eight copies of a test on the same two cores gave one in a few minutes.

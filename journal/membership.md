@@ -11,25 +11,48 @@ handshake and nothing more: runners start only for a reservation, which comes ov
 A runner retires after 30 s without a link, perhaps just as a grant names it. Rather than a retirement protocol, the daemon starts
 a successor whenever a connection asks for a job that holds a reservation, and a dial that is hung up on is repeated twice.
 
-## SWIM for who is up, our own datagrams for the rest
-`foca` does failure detection. Three things were built beside it, each from reading its source rather than from a measurement:
-- It announces to a member, whose name must be known, and seeds are bare addresses. So every hint carries its sender's
-  identity, and a hint from a stranger is a join.
-- Its answer to an announcement is one packet of random members, a few dozen. To collect a thousand that way takes hundreds
-  of rounds. Every hint says how many members its sender knows, and a node that knows fewer fetches the whole list over TLS.
-- It calls on members that it believes dead only while some member is up, so a node that was cut off alone would stay alone.
-  The daemon makes those calls itself, every 1.5 s. One test splits five nodes three ways and heals them.
+## First `foca`, then checksums
+Until b75f235, whose parent has it, the `foca` crate did SWIM's failure detection. A newcomer fetched the whole list over TLS, since
+its answers hold a few dozen members. That served 300 idle nodes well. Then came splits, and a thousand:
 
-Load reports do not use its broadcasts, which have no priorities. Twice a second a node sends one packet to a random member: its own
-report, then reports about jobs, then other news, then six old ones to repair losses. Figures are rounded, so a quiet node has no
-news. Nothing urgent waits for this: see "Invitations" in `placement.md`. Nor does `roam nodes`, which asks up to 128 nodes directly.
+| lab, on a machine at a load of 100 to 700 | `foca` | as built |
+|---|---|---|
+| 300 idle nodes: CPU, and traffic in and out (median) | 0.30%, 6.0 kB/s | 0.23%, 5.4 kB/s |
+| 300 nodes in halves: eight nodes agree on who is up | not in 120 s (two runs) | 19 s |
+| a healed split of 20: a node's view of its own side | nearly all go down and come back | none goes down (simulated, 300) |
+| 1,000 nodes in their first two minutes: all daemons together | 14.6 cores | 3.7 cores |
 
-| idle daemon, lab | resident (of which private) | CPU | traffic each way |
-|---|---|---|---|
-| 10 nodes | 8.2 MB (0.7) | 0.35 to 0.39% | 0.6 to 0.8 kB/s |
-| 300 nodes, half a minute after they started | 8.7 to 9.1 MB (1.1 to 1.5) | 0.33 to 0.34% | 2.7 to 2.8 kB/s |
+The causes are read from its source. Each rumour is looked up by a scan of all members, which copied a name at every step. Each must be
+told a dozen times by every node, so a thousand changes take a thousand times as long as one. And "down" is final, so after a split every
+node must come back as another. A cheaper key would have cured only the first. Rumours suit few changes; a morning's boot, or a switch that fails, changes all.
 
-On a quieter machine `roam lab up`, which waits until every node lists every other, took 0.25 s for 4 nodes and 0.73 s for 24.
+So nodes compare tables instead (`protocol/src/membership`, 350 lines). A call carries one byte of salted checksum for each of 128 buckets, and
+each side sends the buckets that differ, 16 datagrams at most. No rumour is counted, a lost datagram needs no repair, and the list over TLS is gone.
+- **The call is the probe**, and its answer carries reports back, so they spread both ways. There are no indirect probes: a suspicion spreads,
+  and the suspect denies it through anyone who can reach it.
+- **Only members above suspicion count in the checksum.** Nodes need not agree on the dead, and a newcomer never learns of them.
+- **"Down" from another node is taken as "suspect".** Otherwise each half of a healed split would bury its own members on the other's word.
+- **A record travels with the node's report**, which is not passed on as news. As news, a thousand would fill every digest for minutes.
+
+## Load reports
+Twice a second a node calls a random member, and each sends its own report and a digest: hungry homes first, then other homes and idle nodes, then
+the rest, then six old reports to repair losses. All but the hungry share 400 bytes, which bounds the traffic of a cluster without work however its desktops
+flicker. Hunger has its own rank because 1,000 homes renew 200 reports a second, and a node hears about 100: the one with work to spare would be drowned.
+For the same reason homes tell each other directly only if one of the two is hungry. Both follow from that sum, and were not measured against the old rules.
+Nothing urgent waits for gossip: see "Invitations" in `placement.md`. Nor does `roam nodes`, which asks up to 128 nodes directly.
+
+## What broke at each size
+| nodes | what broke | the fix |
+|---|---|---|
+| 20 | the 30 s promise in a storm. Gossip was blamed, and was innocent | see `bugs-found-by-faults.md` |
+| 64 | on a fraction of a core, a job's own CPU time was not scaled as the node's load is, so every home seemed to have no core. Lone processes went from one idle node to the next: 338 moves where 16 were needed | scale it: 18 moves |
+| 300 | halves never agreed on who was up | the above |
+| 1,000 | `foca` took half the machine | the above |
+| 1,000 | `roam lab up` ran `roam nodes` inside each node's 0.008 of a core, sixteen at a time | it runs beside the daemon |
+| 1,000 | the lab booted 10 to 20 nodes a second. On cgroup v1 each write to a cpuset has the kernel rebuild the scheduler's domains from all of them, under one lock | the lab's cpusets leave balancing to their ancestor |
+
+The replay guard needed nothing. Its cost at this size is that for some minutes most calls are the first between their two nodes, and are sent twice.
+The figures are in `docs/benchmarks.md`.
 
 ## What the shared key means
 Datagrams are sealed with XChaCha20-Poly1305 under one key for the cluster; its nonces are long enough to be random for ever.

@@ -42,6 +42,8 @@ Ten minutes on each of the 13 targets, one core each on a busy machine, found no
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | 20.7 | 0.8 | 22.7 | 36.8 | 54.0 | 12.6 | 12.3 | 0.7 | 4.1 | 17.0 | 13.5 | 17.7 | 6.2 |
 
+`swim` has since gone with `foca`; `daemon` covers the membership that took its place.
+
 To see whether the targets can fail, five bugs were planted, each with 40 s from an empty corpus. Four were found: pages
 written before their mapping (after 214 inputs), a datagram counted twice (274), a read past scratch memory (87,717), an image
 over the stub (156,703). An overflow in the merging of `maps` was missed, and again with a seed: text is where they are weak.
