@@ -37,5 +37,8 @@ Pages in other frames are now compared by their bytes, if a sample says that it 
 moves into a fork of that child under the same name, so the comparison is made once and the old pages are freed. This also covers frames that
 the kernel has changed by itself.
 
+That was not enough. A child that has run has rewritten its fifth of the table, so its snapshot lacked what the others had, and home sent
+2.1 GB. The two now stay until a younger sibling has had time to leave.
+
 Two more things showed in those runs. A reservation ran out while its guest waited for the table, so every host took two children. And on a fresh
 virtual machine, 23 nodes that touch 800 MB each for the first time took 11 s longer than in the next run; the benchmark now warms the memory first.

@@ -28,6 +28,8 @@ const LINGER: Duration = Duration::from_secs(30);
 /// A parent of this size is put into huge pages, for at most so long.
 const GATHERED_FROM_BYTES: u64 = 16 << 20;
 const GATHERING_PATIENCE: Duration = Duration::from_secs(4);
+/// Time enough for it to fork again afterwards.
+const NEXT_FORK: Duration = Duration::from_millis(300);
 
 /// One process's part in its family.
 #[derive(Default)]
@@ -88,7 +90,9 @@ impl Member {
         if bytes >= GATHERED_FROM_BYTES.max(2 * self.family.gathered_bytes.get()) && has_room() {
             self.family.gathered_bytes.set(bytes);
             if let Ok(gatherer) = Gatherer::of(parent.0) {
+                job.balancer.tell(|policy, now| policy.keep_forks(parent, now + 2 * GATHERING_PATIENCE));
                 let _ = tokio::task::spawn_blocking(move || gather(parent, &gatherer)).await;
+                job.balancer.tell(|policy, now| policy.keep_forks(parent, now + NEXT_FORK));
             }
         }
     }

@@ -7,11 +7,21 @@ use super::holding::HOME_SLACK;
 use super::process::Process;
 use super::queue::Waiting;
 use super::{Order, Policy, Reason};
+use crate::Pid;
 
 /// A pool that has just been forked is watched as closely as a trial for so long.
 const WATCH: Duration = Duration::from_secs(1);
 
 impl Policy {
+    /// The forks that `parent` has at home stay there until then. Whoever leaves first founds the family's snapshot, and
+    /// one that has been running has rewritten much of what its unborn siblings will have in common.
+    pub fn keep_forks(&mut self, parent: Pid, until: Duration) {
+        let Some(kind) = self.get(parent).map(|parent| parent.kind.forked()) else { return };
+        let forks =
+            self.processes.values_mut().filter(|process| process.kind == kind && process.is_home() && !process.pinned);
+        forks.for_each(|process| process.stays_until = until);
+    }
+
     /// It is a pool once more of a kind are dormant than home would run side by side.
     pub(super) fn fell_dormant(&mut self, birth: u64) {
         let kind = self.processes[&birth].kind;
