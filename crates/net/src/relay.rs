@@ -1,6 +1,6 @@
 //! One host feeding another from a stock that may itself still be filling.
 //!
-//! Each piece is its length, how much more the feeder has, and then its bytes.
+//! Each piece is its length, its bytes, and how much more the feeder has by then.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,9 +30,9 @@ pub(crate) async fn feed(mut to: Stream, stock: &Stock, mut offset: u64, gentle:
         let piece = stock.piece(offset)?;
         offset += piece.len() as u64;
         let send = async {
-            to.write_all(&[piece.len() as u64, stock.filled().saturating_sub(offset)].map(u64::to_le_bytes).concat())
-                .await?;
+            to.write_u32_le(piece.len() as u32).await?;
             to.write_all(&piece).await?;
+            to.write_u64_le(stock.filled().saturating_sub(offset)).await?;
             to.flush().await
         };
         tokio::time::timeout(2 * SILENCE, send).await??;
@@ -45,17 +45,18 @@ pub async fn draw(mut from: impl AsyncReadExt + Unpin, stock: &Stock) -> io::Res
     let (mut piece, mut fed, mut pace) = (Vec::new(), Instant::now(), None);
     while stock.filled() < stock.id.len {
         let receive = async {
-            let (len, backlog) = (from.read_u64_le().await?, from.read_u64_le().await?);
+            let len = u64::from(from.read_u32_le().await?);
             piece.resize((len <= FILE_PIECE_BYTES).then_some(len as usize).ok_or(io::ErrorKind::InvalidData)?, 0);
-            from.read_exact(&mut piece).await.map(|_| backlog)
+            from.read_exact(&mut piece).await
         };
-        let backlog = tokio::time::timeout(SILENCE, receive).await??;
+        tokio::time::timeout(SILENCE, receive).await??;
         if !piece.is_empty() {
             stock.append(stock.filled(), &piece)?;
             fed = Instant::now();
         } else if fed.elapsed() > FAMINE {
             return Err(FAMISHED.into());
         }
+        let backlog = tokio::time::timeout(SILENCE, from.read_u64_le()).await??;
         let (since, own, backlog_then) = *pace.get_or_insert((fed, stock.filled(), backlog));
         if since.elapsed() >= PACE_WINDOW {
             stock.set_lags(
