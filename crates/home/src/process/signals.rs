@@ -31,6 +31,11 @@ const STORM: u32 = 500;
 impl Process {
     pub(super) async fn on_deputy_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
+        // No handler will run. Those that queued up while its host was silent take two stops each, and would delay its end.
+        if self.record.story.borrow().is_lost() {
+            tracee.set_mask(u64::MAX)?;
+            return Ok(tracee.resume_to_trap(0)?);
+        }
         if self.custody.live().is_some() && dumps_core(&tracee, signal)? {
             return self.take_signal_home(tid, signal).await;
         }

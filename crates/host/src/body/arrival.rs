@@ -147,6 +147,7 @@ impl Body {
         if let Some(wire) = &plan.pages {
             let bytes = pages::receive(&mut &wire[..], &room).await?;
             self.berth.tell(News::Step(epoch, Step::Built));
+            point("filled", pid).await;
             self.berth.tell(News::Step(epoch, Step::Ready { bytes }));
             return Ok(());
         }
