@@ -35,11 +35,11 @@ bare reference beside it.
 | the *chute*, which leaves the task asleep, and a 1 ms timer that gathers calls on the host (`e0f26d2`) | 208,000 | 162,000 | hosts spend 55 µs on each: the runner still wakes for every call |
 | the runner naps instead; home waits for both clerks before it replies | 254,000 | 156,000 | hosts 30 µs. A fifth of the keeper is the placement policy, stirred by hosts that repeat themselves |
 | the policy waits for its tick | 192,000 | 112,000 | a quarter of the keeper is reaching into each process's record |
-| all that a host's writes need in one table | @FINAL@ | @BARE@ | |
+| all that a host's writes need in one table | 386,000 to 402,000 | 152,000 to 164,000 | not profiled |
 
 The third and fourth rows include the first half second, in which deputies make each process's first writes; the later ones do not.
 
-**A wrong guess:** that the write itself and TLS would be the cost. Encryption is 2% of the keeper. A message costs its sender 35 to 50 µs here,
+**A wrong guess:** that the write itself and TLS would be the cost. Encryption is a few percent of the keeper. A message costs its sender 35 to 50 µs here,
 because the whole way through the switch and the waking of an idle virtual core are done on the sender's time. So 24 processes on 24 hosts, which can share no
 message, get 20,000 to 27,000 a second, and nothing counts but the size of batches.
 
@@ -47,4 +47,8 @@ message, get 20,000 to 27,000 a second, and nothing counts but the size of batch
 took its context switches from 0.9 to 0.24 for each call. It ends when a nap brings fewer than three calls, so bodies that compute pay once.
 
 ## Not solved
-@UNSOLVED@
+The target is four times the bare reference, and this is 2.5. In the last profile, one step before, the keeper's thread was busy 92% of the time, the two clerks 31% each, and
+hosts about a third. Of the keeper's time a quarter went in reaching records, since cured, a fifth in TCP, a seventh in `malloc`, and a tenth in waking other cores. No part is large
+enough alone. The next step is to give links and chutes threads of their own; the table of writers for each host is the state that would have to move.
+
+Reads, `writev` and all other calls still take the deputy, at 40,000 a second for each job.

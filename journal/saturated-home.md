@@ -16,10 +16,11 @@ takes the place of a quiet worker. A stalled job may still send a kept process a
 
 ## Fair and usable
 Nothing schedules calls between jobs. Each has one keeper thread and the same number of clerks, whatever its size, so the kernel's scheduler does that.
+It shares out time, not calls: a job with four times the processes got 1.1 times the deputies' calls of another, but 2.3 times the appends.
 Clerks leave two cores free, one for the keeper and one for the user. We had planned a limit on the deputies that are woken at once. It was not
 needed, since one thread cannot wake them as fast as three cores get through them.
 
-What made home slow for its user was the job's own workers: home ran four more than it has cores, and `ls` took 3.2 times as long. A saturated home now runs one more.
+What made home slow for its user was the job's own workers: home ran four more than it has cores, and `ls` took 3.2 times as long. A saturated home now runs one more, and it takes 2.04.
 
 ## Costs that grew with the job
 Moving 2,000 processes out one after the other took 9 ms of keeper for each (busy machine).
@@ -36,8 +37,8 @@ Descriptors were no trouble: a deputy needs none of the keeper's, and outlets st
 ## Jobs that cannot gain
 A command in a script stops five times: its parent at the fork, itself at birth, at the exec and at its death, and its parent for the SIGCHLD.
 That cost 250 µs on a native 840 µs, or 1.30. The profile is flat, since the keeper runs with cold caches each time. Reading the command line from the stack instead of `/proc`,
-not parking a newborn, leaving the policy alone until its tick, and a smaller task brought it to 1.26. With four cores each stop wakes another core, which is dearer still.
+not parking a newborn, leaving the policy alone until its tick, and a smaller task brought it to 1.26 over 2,000 runs, and 1.28 in the benchmark. With four cores each stop wakes another core, which is dearer still.
 No stop can go: each is where the keeper must act before the program does.
 
 A process that only does I/O never stops, but each call passes the job's filter. A filter of one instruction, `ALLOW`, costs the same as roam's (135 ns a call with either, 111 to 122 ns
-with none): the price is the kernel's slow way into a call. It cannot be put on later, since it must see what a process does before its first move.
+with none, best of 1,000 on the busy machine): the price is the kernel's slow way into a call. It cannot be put on later, since it must see what a process does before its first move.
