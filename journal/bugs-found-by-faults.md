@@ -106,3 +106,8 @@ keeps within seconds. The lab cannot stop a clock, so only the simulation tests 
 - Its ticks were timed futex waits, which need the runner. So it stood still during a fetch, and hid that bug too.
 - The expected fates had one-way cuts at home the wrong way round. A host's last word reaches a home that cannot send, and
   not one that cannot hear.
+
+## A loss that was slow to end
+In a short storm at a load of 1,700 on 32 cores, a process was declared lost on time and ended 8.7 s later. Dozens of signals had queued up for it while its
+host was silent, and the keeper delivered each, in two stops, before SIGPWR. It now blocks them. That this was the cause is not proven: at a like load, two
+processes with no signals and separate keepers took 3 s to die, and did so within the same 2 ms, which points to the machine.
