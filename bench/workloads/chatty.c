@@ -1,13 +1,14 @@
 // Makes a call after every slice of work: 40% clocks, 10% IDs and getrusage, 38% reads and seeks in an input file,
 // 10% stat, and 2% appends to one shared log. With CHATTY_CALLS=appends, every call is an append.
 // CHATTY_SLICE is the number of steps in a slice: as many as take 200 microseconds give 5,000 calls a CPU second.
+// With CHATTY_PACED set, it sleeps after every fifty calls, so as to make 5,000 a second at most.
 #include "work.h"
 #include <string.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <time.h>
 
-enum { INPUT_MB = 4, RECORD_WORDS = 32 };
+enum { INPUT_MB = 4, RECORD_WORDS = 32, ROUND_CALLS = 50, ROUND_NS = 10000000 };
 
 typedef struct {
     long index, appended;
@@ -62,6 +63,13 @@ static void mixed_call(Worker *worker, long number) {
     }
 }
 
+// Time that was lost is not made up for.
+static void pace(struct timespec *due, struct timespec now) {
+    if (now.tv_sec * 1000000000L + now.tv_nsec > due->tv_sec * 1000000000L + due->tv_nsec + ROUND_NS) *due = now;
+    if ((due->tv_nsec += ROUND_NS) >= 1000000000L) due->tv_sec++, due->tv_nsec -= 1000000000L;
+    clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, due, NULL);
+}
+
 static void write_input(uint64_t state) {
     Table input = random_table(INPUT_MB, &state);
     FILE *file = fopen("input", "w");
@@ -73,6 +81,7 @@ int main(int argc, char **argv) {
     Size size = size_from(argc, argv);
     long slice = atol(getenv("CHATTY_SLICE") ?: "200");
     int only_appends = strcmp(getenv("CHATTY_CALLS") ?: "", "appends") == 0;
+    int is_paced = getenv("CHATTY_PACED") != NULL;
     write_input(stream(size.seed, -1));
     Worker worker = {.log = open_results()};
 
@@ -82,9 +91,11 @@ int main(int argc, char **argv) {
     if ((worker.input = open("input", O_RDONLY)) < 0) err(1, "open the input");
     Table table = random_table(size.megabytes, &worker.state);
     double total = 0;
+    struct timespec due = {0};
     for (long number = 0; number < size.steps / slice; number++) {
         total += simulate(table, slice, &worker.state);
         only_appends ? append(&worker) : mixed_call(&worker, number);
+        if (is_paced && number % ROUND_CALLS == ROUND_CALLS - 1) pace(&due, worker.last_time);
     }
     report(worker.log, worker.index, total, worker.sum ^ checksum(table));
 }

@@ -206,7 +206,7 @@ fn campus() {
 }
 
 fn desktops(night: &Night, variant: Variant) -> Cluster {
-    let step = Duration::from_millis(500);
+    let step = Duration::from_secs(1);
     Cluster { cores: 8, memory_bytes: 16 << 30, step, variant, ..Cluster::of(night.cores / 8, night.seed) }
 }
 

@@ -153,6 +153,8 @@ impl Policy {
         self.processes.last_key_value().is_some_and(|(_, youngest)| youngest.pid == process.pid)
             && now >= process.started + delay
             && now >= self.next_awaited_trial
+            // A fork of a large parent takes longer than the delay.
+            && !self.processes.values().any(|other| other.is_launcher(now) && other.is_overseer() && other.is_running() && other.last.runnable)
             && (self.has_memory_for_trial(process) || process.growth_bytes(&self.kinds) <= TRIFLE_BYTES)
     }
 

@@ -21,6 +21,8 @@ const LEAST_LOAD: f32 = 0.2;
 /// A node sends two images at a time, or more if they are below this together. Images that share a link all arrive late.
 const LINK_BYTES: u64 = 32 << 20;
 const LEAST_IMAGE_BYTES: u64 = 512 << 10;
+/// Forks mostly wait for their family's memory, which reaches many hosts as soon as it reaches few.
+const LEAST_HEIR_BYTES: u64 = 128 << 10;
 /// Roughly how fast a process can make pages its own.
 const FILL_BYTES_PER_SECOND: f32 = 1e9;
 
@@ -50,7 +52,7 @@ fn image_bytes(process: &Process) -> u64 {
     let is_heir = process.kind.is_forked() && process.is_home();
     let written_bytes =
         if is_heir { (process.last.cpu.as_secs_f32() * FILL_BYTES_PER_SECOND) as u64 } else { u64::MAX };
-    process.last.memory_bytes.min(written_bytes).max(LEAST_IMAGE_BYTES)
+    process.last.memory_bytes.min(written_bytes).max(if is_heir { LEAST_HEIR_BYTES } else { LEAST_IMAGE_BYTES })
 }
 
 impl Policy {

@@ -14,6 +14,8 @@ const DEMAND_LIFE: Duration = Duration::from_secs(30);
 const REPAIRS: usize = 6;
 /// The most of a digest that goes to all but hungry homes. It bounds the traffic of a cluster without work.
 const LESSER_BYTES: usize = 400;
+/// A report without its name and demands.
+const BARE_BYTES: usize = 33;
 
 #[derive(Default)]
 pub struct Board {
@@ -113,7 +115,13 @@ impl Board {
         // A rumour has reached nearly everyone once each hearer has told about twice the logarithm of their number.
         let enough = 2 * (self.entries.len() + 2).ilog2();
         let mut news: Vec<&mut Entry> = self.entries.values_mut().filter(|entry| entry.times_told < enough).collect();
-        news.sort_by_key(|entry| (entry.urgency, entry.times_told, std::cmp::Reverse(entry.heard)));
+        let rank = |entry: &&mut Entry| (entry.urgency, entry.times_told, std::cmp::Reverse(entry.heard));
+        let most = room_bytes / BARE_BYTES;
+        if news.len() > most {
+            news.select_nth_unstable_by_key(most, rank);
+            news.truncate(most);
+        }
+        news.sort_by_key(rank);
 
         let mut digest = Vec::new();
         let mut lesser_bytes = LESSER_BYTES;
@@ -145,5 +153,5 @@ impl Board {
 
 /// An upper bound on the encoded size, for a machine with fewer than 16,384 cores, guests or gigabytes.
 fn most_bytes(report: &Report) -> usize {
-    report.node.0.len() + 33 + 17 * report.demands.len()
+    report.node.0.len() + BARE_BYTES + 17 * report.demands.len()
 }
