@@ -21,6 +21,10 @@ use crate::median;
 use crate::shift::{FIRST_USER, Follower, Native, Played, Shift, bash, folder_with_workloads};
 use crate::workload::Workload;
 
+/// In the overload, rates are printed this often, and calls are counted by the appends among them.
+const STRETCH: Duration = Duration::from_secs(10);
+const CALLS_PER_APPEND: usize = 50;
+
 #[derive(Subcommand)]
 pub enum Step {
     /// Found a cluster for benchmarks: FOLDER/NAME is for that machine's `roam daemon --identity`
@@ -71,6 +75,8 @@ pub struct Trial {
 enum Kind {
     Farm,
     Sweep,
+    /// Chatty processes that sleep so as to make 5,000 calls a second each
+    Overload,
     Night,
 }
 
@@ -95,8 +101,9 @@ impl Step {
                 // Small jobs have no process for most machines, and each begins at another.
                 let before: usize = trial.shifts()[..home].iter().map(|shift| shift.plan.processes).sum();
                 let part = (trial.index + trial.machines - before % trial.machines) % trial.machines;
+                let at_once = if shift.is_paced { shift.plan.processes } else { trial.slots };
                 if part < shift.plan.processes {
-                    Line::Native(home, shift.run_natively(part, trial.machines, trial.slots)?).print()?;
+                    Line::Native(home, shift.run_natively(part, trial.machines, at_once)?).print()?;
                 }
                 Ok(())
             }),
@@ -128,6 +135,7 @@ impl Trial {
         match self.kind {
             Kind::Farm => vec![Shift::new(Workload::Farm, seed, processes, seconds, megabytes)],
             Kind::Sweep => vec![Shift::new(Workload::Sweep, seed, processes, seconds, megabytes)],
+            Kind::Overload => vec![Shift::paced(seed, processes, seconds, megabytes)],
             Kind::Night => Shift::of_night(&night, 1.0),
         }
     }
@@ -151,6 +159,11 @@ impl Trial {
             shift.outcome(native, played, 1.0)
         };
         let jobs = shifts.iter().enumerate().map(outcome).collect::<Result<Vec<_>>>()?;
+        if self.kind == Kind::Overload {
+            ensure!(jobs[0].correct, "the job failed or gave wrong results");
+            println!("all {} processes gave the native results", self.processes);
+            return Ok(());
+        }
         let score = Score::of(&jobs, &[(0.0, slots as f64)]);
         for ((Shift { plan, .. }, job), efficiency) in shifts.iter().zip(&jobs).zip(&score.efficiencies) {
             let (mean, turnaround) = (job.work / plan.processes as f64, job.end - job.start);
@@ -179,15 +192,32 @@ fn one_at_a_time(lengths: &[f64], cores: usize) -> f64 {
     free_at.into_iter().fold(0.0, f64::max)
 }
 
-fn play(Shift { start, plan }: &Shift, home: usize, dusk: f64) -> Result<Played> {
+fn play(shift @ Shift { start, plan, .. }: &Shift, home: usize, dusk: f64) -> Result<Played> {
     let (folder, now) = (folder_with_workloads()?, || unix_time() - dusk);
     let mut follower = Follower::new(folder.path());
     thread::sleep(Duration::from_secs_f64((start - now()).max(0.0)));
     let (start, before, user) = (now(), Meters::read()?, FIRST_USER + home as u32);
-    let script = plan.command("exec roam run", plan.processes);
+    let script = shift.command("exec roam run", plan.processes);
     let mut job = bash(folder.path(), &script).uid(user).gid(user).stdout(io::stderr()).spawn()?;
+    let (mut stretch, mut lines, mut slowest) = (Meters::read()?, 0, Duration::ZERO);
     let status = loop {
-        follower.look(now());
+        lines += follower.look(now());
+        if shift.is_paced {
+            // As the home's own user would notice it.
+            let asked = Instant::now();
+            bash(folder.path(), "ls -l").output()?;
+            slowest = slowest.max(asked.elapsed());
+        }
+        if shift.is_paced && stretch.at.elapsed() >= STRETCH {
+            let (meters, calls) =
+                (Meters::read()?, (lines * CALLS_PER_APPEND) as f64 / stretch.at.elapsed().as_secs_f64());
+            eprintln!(
+                "{:.0} s: {calls:.0} calls a second; {}; `ls -l` took {slowest:.0?} at worst",
+                now(),
+                meters.since(&stretch)
+            );
+            (stretch, lines, slowest) = (meters, 0, Duration::ZERO);
+        }
         match job.try_wait()? {
             Some(status) => break status,
             None => thread::sleep(Duration::from_millis(100)),
@@ -195,7 +225,7 @@ fn play(Shift { start, plan }: &Shift, home: usize, dusk: f64) -> Result<Played>
     };
     let played = follower.finish(start, now(), status.success());
     eprintln!("{status} after {:.1} s; {}", played.end - start, Meters::read()?.since(&before));
-    Command::new("roam").arg("jobs").stdout(io::stderr()).status()?;
+    Command::new("roam").args(["jobs", "--json"]).stdout(io::stderr()).status()?;
     Ok(played)
 }
 

@@ -27,6 +27,7 @@ pub type Digests = BTreeMap<String, u64>;
 pub struct Shift {
     pub start: f64,
     pub plan: Plan,
+    pub is_paced: bool,
 }
 
 /// What a native run of a job, or of a part of it, gave.
@@ -51,8 +52,21 @@ impl Shift {
         let steps = (cpu_seconds * STEPS_PER_SECOND) as u64;
         Shift {
             start: 0.0,
+            is_paced: false,
             plan: Plan { workload, seed, processes, megabytes, steps, steps_per_second: STEPS_PER_SECOND },
         }
+    }
+
+    /// Chatty processes that compute for only two steps between calls, and sleep so as to last for `seconds`.
+    pub fn paced(seed: u32, processes: usize, seconds: f64, megabytes: usize) -> Shift {
+        let steps_per_second = 2.0 * 5000.0;
+        let steps = (seconds * steps_per_second) as u64;
+        let plan = Plan { workload: Workload::Chatty, seed, processes, megabytes, steps, steps_per_second };
+        Shift { start: 0.0, plan, is_paced: true }
+    }
+
+    pub fn command(&self, launcher: &str, at_once: usize) -> String {
+        format!("{}{}", if self.is_paced { "CHATTY_PACED=1 " } else { "" }, self.plan.command(launcher, at_once))
     }
 
     /// The jobs of a night whose slots are this part of a core.
@@ -76,7 +90,7 @@ impl Shift {
     /// Runs every `parts`th process here, `at_once` at a time.
     pub fn run_natively(&self, part: usize, parts: usize, at_once: usize) -> Result<Native> {
         let folder = folder_with_workloads()?;
-        let script = format!("TIMEFORMAT='%3U %3S'; time {}", self.plan.command("", at_once));
+        let script = format!("TIMEFORMAT='%3U %3S'; time {}", self.command("", at_once));
         let output =
             bash(folder.path(), &script).envs([("PART", part.to_string()), ("PARTS", parts.to_string())]).output()?;
         let errors = String::from_utf8_lossy(&output.stderr);
