@@ -110,7 +110,11 @@ pub async fn watch_effort(job: Rc<Job>) {
         let (runnable, interval) = (procfs::own_threads_runnable_ns(), then.elapsed());
         let most_ns = runnable.iter().filter_map(|(tid, ns)| ns.checked_sub(*before.get(tid)?)).max().unwrap_or(0);
         job.balancer.consult(|policy, now| {
-            policy.keeper_was_busy(now, Duration::from_nanos(most_ns).div_duration_f32(interval))
+            policy.keeper_was_busy(
+                now,
+                Duration::from_nanos(most_ns).div_duration_f32(interval),
+                job.tracer.stops.take(),
+            )
         });
         (before, then) = (runnable, Instant::now());
     }

@@ -15,6 +15,8 @@ const FULL: f32 = 0.85;
 const STARVED: f32 = 0.25;
 /// A process is a caller if its calls to an idle home would take this part of its CPU time.
 const CHATTY: f32 = 0.05;
+/// A stop at home costs the keeper as much as this many calls of guests.
+const CALLS_PER_STOP: u64 = 4;
 /// Chatter is judged over this much CPU time, or calls.
 const WINDOW: Duration = Duration::from_millis(25);
 /// Saturation is taken to last this long after it was seen, or each lull would send a wave away.
@@ -25,8 +27,9 @@ const WORTH_A_SWAP: f32 = 4.0;
 #[derive(Default)]
 pub(super) struct Budget {
     saturated_until: Duration,
-    /// What guests have read and written since the last look, and when that was.
+    /// What guests have read and written, and their calls, since the last look, and when that was.
     bytes: u64,
+    calls: u64,
     looked: Duration,
 }
 
@@ -68,6 +71,7 @@ impl Budget {
     pub fn observe(&mut self, process: &mut Process, sample: &Sample) {
         if !process.is_home() {
             self.bytes = self.bytes.saturating_add(sample.io_bytes.saturating_sub(process.last.io_bytes));
+            self.calls = self.calls.saturating_add(sample.forwarded_calls.saturating_sub(process.last.forwarded_calls));
         }
         process.chatter.observe(sample, process.is_home());
     }
@@ -79,7 +83,10 @@ impl Budget {
 
 impl Policy {
     /// `busy`: the part of the time since the last such call for which the keeper's busiest thread wanted a core.
-    pub fn keeper_was_busy(&mut self, now: Duration, busy: f32) {
+    /// `stops`: how often processes at home stopped for it meanwhile. That work is no reason to keep them there.
+    pub fn keeper_was_busy(&mut self, now: Duration, busy: f32, stops: u64) {
+        let calls = std::mem::take(&mut self.budget.calls);
+        let busy = if stops * CALLS_PER_STOP > calls { 0.0 } else { busy };
         let interval = now.saturating_sub(std::mem::replace(&mut self.budget.looked, now));
         let link = std::mem::take(&mut self.budget.bytes) as f32 / LINK_BYTES_PER_SECOND / interval.as_secs_f32();
         let (count, load) = self.callers().fold((0.0, 0.0), |(count, load), caller| (count + 1.0, load + caller.load));
@@ -174,7 +181,7 @@ mod tests {
                         Sample { cpu, forwarded_calls, runnable: rate > 0.5, ..last },
                     );
                 }
-                self.policy.keeper_was_busy(self.now, busy);
+                self.policy.keeper_was_busy(self.now, busy, 0);
                 self.orders.extend(self.policy.poll(self.now));
             }
         }
