@@ -58,6 +58,9 @@ pub struct Trial {
     /// Of each machine
     #[arg(long, default_value_t = 1)]
     slots: usize,
+    /// The slots that larger machines have besides, all together
+    #[arg(long, default_value_t = 0)]
+    more_slots: usize,
     #[arg(long)]
     seed: u32,
     /// For all but the night
@@ -152,7 +155,7 @@ impl Trial {
                 }
             }
         }
-        let (shifts, slots) = (self.shifts(), self.machines * self.slots);
+        let (shifts, slots) = (self.shifts(), self.machines * self.slots + self.more_slots);
         let outcome = |(home, shift): (usize, &Shift)| {
             let (native, played) =
                 natives.get(&home).zip(played.get(&home)).with_context(|| format!("no word of job {home}"))?;

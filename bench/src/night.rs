@@ -65,8 +65,7 @@ pub fn measure(kinds: &[Kind], size: &Size, options: &Options) -> Result<()> {
     );
 
     machine::build_workloads();
-    let natively =
-        |shift: &Shift| timed::check_interrupt().and_then(|()| shift.run_natively(0, 1, machine::cores() / 2 + 1));
+    let natively = |shift: &Shift| timed::check_interrupt().and_then(|()| shift.run_natively(0, 1, machine::cores()));
     let natives: Vec<Native> = setting.shifts.iter().map(natively).collect::<Result<_>>()?;
     kinds.iter().try_for_each(|kind| setting.score(*kind, &natives))
 }

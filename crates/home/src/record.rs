@@ -203,7 +203,8 @@ impl Record {
             cpu: time(self.cpu_ns_at_home().saturating_add(away.cpu_ns)),
             system: time(stat.as_ref().map_or(0, Stat::system_ns).saturating_add(away.system_ns)),
             memory_bytes: stat.as_ref().map_or(0, Stat::resident_bytes),
-            runnable: stat.is_some_and(|stat| matches!(stat.state, 'R' | 't'))
+            // As in the load average. Forks that queue for the locks of their family's memory do not want company.
+            runnable: stat.is_some_and(|stat| matches!(stat.state, 'R' | 't' | 'D'))
                 && !job.tracer.is_job_stopped(self.pid.0),
             io_calls,
             io_bytes,

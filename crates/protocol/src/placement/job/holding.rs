@@ -23,6 +23,8 @@ const GRACE: Duration = Duration::from_millis(200);
 const TRIFLE_BYTES: u64 = 4 << 20;
 /// Home keeps this part of its memory free. With less than half of that left, growing processes stop.
 const HOME_MARGIN_DIVISOR: u64 = 4;
+/// A fork that computes is expected to write to this part of its memory.
+const COPIED_DIVISOR: u64 = 4;
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(200);
 
 impl Policy {
@@ -123,6 +125,9 @@ impl Policy {
     pub(super) fn fits_at_home(&self, process: &Process, spare_bytes: u64) -> bool {
         let needed =
             if process.is_home() { process.growth_bytes(&self.kinds) } else { process.expected_bytes(&self.kinds) };
+        // A fork's size does not show the pages that it will copy.
+        let copies = process.kind.is_forked() && self.kinds[process.kind].is_long();
+        let needed = needed.max(if copies { process.last.memory_bytes / COPIED_DIVISOR } else { 0 });
         // Nothing is expected of the first or the largest of a kind, so for those it matters what they were doing.
         let kind = &self.kinds[process.kind];
         let predictable = (kind.is_helpers() || kind.expected_bytes > 0) && !process.growing;
@@ -154,7 +159,7 @@ impl Policy {
             && now >= process.started + delay
             && now >= self.next_awaited_trial
             // A fork of a large parent takes longer than the delay.
-            && !self.processes.values().any(|other| other.is_launcher(now) && other.is_overseer() && other.is_running() && other.last.runnable)
+            && !self.processes.values().any(|other| other.is_launcher(now) && other.is_overseer() && other.is_busy())
             && (self.has_memory_for_trial(process) || process.growth_bytes(&self.kinds) <= TRIFLE_BYTES)
     }
 
