@@ -50,7 +50,6 @@ the other's count both would take too much.
   threshold was lowered; the run was not repeated.)
 - **An owner's flicker sent guests away** before the owner counted as active. Only load that lasts 2 s does now.
 
-## Not solved
-A few waves of equal processes leave cores idle in the last wave: 0.62 for 30 on 24 cores, where one machine would share its cores evenly.
-Curing that means moving grown processes in a cluster that looks balanced, guided by the siblings' known length. Eight jobs of 500 one-minute,
-400 MB processes on 800 cores took 377 s where 300 s would be perfect (simulated): the tail, and 209 GB of stopped processes moved to other hosts.
+## The last wave
+A few waves of equal processes left cores idle in the last one: 0.62 for 30 on 24 cores, where one machine would share its cores evenly.
+[The night](night.md) has the cure, and what it leaves.

@@ -183,9 +183,9 @@ fn lab() {
     }
 }
 
-/// Ever more desktops, with a researcher for every fifteen. Each wants more than there is.
+/// Ever more desktops, with a researcher for every fifteen. Each wants more than there is. 10,000 would take 30 GB, and hours.
 fn campus() {
-    for nodes in [600, 2500, 10_000] {
+    for nodes in [600, 2500] {
         let mut world = World::new(desktops(&Night { cores: 8 * nodes, ..Night::full_size(1) }, Variant::Full));
         let (began, jobs) = (std::time::Instant::now(), nodes / 15);
         let mut in_use = Vec::new();
