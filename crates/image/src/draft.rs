@@ -101,7 +101,7 @@ impl Draft {
         self.mappings = image.mappings.clone();
         self.allowance_bytes = slack_bytes.max(ranges::bytes(&due) / 2);
         self.next_look = self.next_look.map(|_| Instant::now() + time_to_write(self.allowance_bytes));
-        Ok(Memory { file: pages.file.try_clone()?, ranges: due, blank, guards: Some(self.pagemap.try_clone()?) })
+        Ok(Memory { blank, guards: Some(self.pagemap.try_clone()?), ..Memory::new(pages.file.try_clone()?, due) })
     }
 
     /// When `must_rest` should be asked next.

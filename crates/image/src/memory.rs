@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use roam_abi::cpu::{PAGE, USER_END};
 use roam_net::pages::Memory;
+use roam_os::huge::Gatherer;
 use roam_os::maps::{self, Region};
 use roam_os::tracee::Tracee;
 use roam_protocol::image::{Backing, Image, Mapping, Trait};
@@ -69,7 +70,7 @@ pub fn private(image: &Image) -> Ranges {
 /// Where the image's pages may land.
 pub fn room_for_pages(thread: &Tracee, image: &Image) -> io::Result<Memory> {
     let file = File::options().write(true).open(format!("/proc/{}/mem", thread.live_tid()?))?;
-    Ok(Memory::new(file, private(image)))
+    Ok(Memory { gatherer: Gatherer::of(thread.live_tid()?).ok(), ..Memory::new(file, private(image)) })
 }
 
 /// An image comes from another machine, so nothing about it is taken for granted.

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use roam_os::huge::{self, Gatherer, HUGE_PAGE};
 use roam_os::writes;
 use roam_protocol::ranges::{self, Ranges};
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ pub struct Memory {
     pub blank: Ranges,
     /// The `pagemap` of a process that is running. A page that has lost its guard would only be sent again.
     pub guards: Option<File>,
+    /// For the receiver, which fills a huge page in a third of the time that small ones take.
+    pub gatherer: Option<Gatherer>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,19 +47,26 @@ enum Piece {
     End { total_bytes: u64 },
     /// Followed by `packed_len` bytes of zstd.
     Packed { address: u64, len: u64, packed_len: u64 },
+    /// Pages are about to fill this huge page, which has none yet.
+    Dense { block: u64 },
     /// A sign of life from a sender that has long found nothing worth sending.
     Nothing,
 }
 
 impl Memory {
     pub fn new(file: File, ranges: Ranges) -> Self {
-        Self { file, ranges, blank: Ranges::new(), guards: None }
+        Self { file, ranges, blank: Ranges::new(), guards: None, gatherer: None }
     }
 
     /// All that a connection would carry.
     pub async fn pack(&self) -> io::Result<Vec<u8>> {
         let mut wire = Vec::new();
         send(&mut wire, self, &false.into()).await.map(|_| wire)
+    }
+
+    fn holds(&self, address: u64, len: u64) -> bool {
+        let range = self.ranges.get(self.ranges.partition_point(|range| range.end <= address));
+        range.is_some_and(|range| range.start <= address && len <= range.end - address)
     }
 
     /// Reads what is worth sending of `piece` into its place in `bytes`, and says which parts those are.
@@ -102,9 +112,14 @@ fn pieces(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
 pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle: &AtomicBool) -> io::Result<u64> {
     let (mut wire, mut bytes, mut packer, mut worked) = (Vec::new(), Vec::new(), Packer::default(), thread_time());
     let (mut total_bytes, mut sent_bytes, mut looked_at) = (0, 0, 0);
+    let dense = huge::blocks(&ranges::intersect(&memory.ranges, &memory.blank));
     for piece in memory.ranges.iter().flat_map(pieces).collect::<Vec<_>>() {
         bytes.resize(bytes.len().max((piece.end - piece.start) as usize), 0);
-        for part in memory.read(&piece, &mut bytes)? {
+        let parts = memory.read(&piece, &mut bytes)?;
+        if ranges::bytes(&parts) == PIECE_BYTES && dense.binary_search(&piece.start).is_ok() {
+            wire.extend(frame::encode(&Piece::Dense { block: piece.start })?);
+        }
+        for part in parts {
             let (address, len, plain) = (part.start, part.end - part.start, &bytes[within(&piece, &part)]);
             let (heading, payload) = match packer.pack(plain) {
                 Some(packed) => (Piece::Packed { address, len, packed_len: packed.len() as u64 }, packed),
@@ -150,6 +165,8 @@ pub fn thread_time() -> Duration {
 }
 
 pub async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) -> io::Result<u64> {
+    const OUTSIDE: &str = "the image has pages outside its mappings";
+    let mut gatherer = memory.gatherer.as_ref();
     let invalid = |reason| io::Error::new(io::ErrorKind::InvalidData, reason);
     let (mut buffer, mut unpacked, mut unpacker, mut received) = (Vec::new(), Vec::new(), None, 0);
     loop {
@@ -157,15 +174,18 @@ pub async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) ->
             Piece::End { total_bytes } if total_bytes == received => return Ok(received),
             Piece::End { .. } => return Err(invalid("the image is truncated")),
             Piece::Nothing => continue,
+            Piece::Dense { block } if memory.holds(block, HUGE_PAGE) => {
+                // The kernel wants one small page there first. If it has no huge one, it has just looked hard.
+                gatherer =
+                    gatherer.filter(|gatherer| memory.file.write_at(&[0], block).is_ok() && gatherer.gather(block));
+                continue;
+            }
+            Piece::Dense { .. } => return Err(invalid(OUTSIDE)),
             Piece::Bytes { address, len } => (address, len, len),
             Piece::Packed { address, len, packed_len } => (address, len, packed_len),
         };
-        let range = memory.ranges.get(memory.ranges.partition_point(|range| range.end <= address));
-        if len > PIECE_BYTES
-            || wire_len > len
-            || !range.is_some_and(|range| range.start <= address && len <= range.end - address)
-        {
-            return Err(invalid("the image has pages outside its mappings"));
+        if len > PIECE_BYTES || wire_len > len || !memory.holds(address, len) {
+            return Err(invalid(OUTSIDE));
         }
         buffer.resize(buffer.len().max(wire_len as usize), 0);
         let mut bytes = &mut buffer[..wire_len as usize];
