@@ -44,7 +44,7 @@ fn a_process_that_outruns_its_link_is_slowed_down_and_not_frozen() {
     for to in &ROUTE[..3] {
         let moved = home.move_to(pid, to);
         assert_ran_meanwhile(&moved);
-        assert!(moved["bytes_sent"].as_u64() < Some(3 * 65 * MB), "{moved}");
+        assert!(moved["bytes_sent"].as_u64() < Some(5 * 65 * MB), "{moved}");
         assert!(Some(2.0 * longest_gap(&job)) < moved["total_ms"].as_f64(), "{moved}");
     }
 }

@@ -7,23 +7,28 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, Instant};
 
 use roam_abi::cpu::{PAGE, USER_END};
 use roam_net::pages::Memory;
+use roam_os::clock::{Cpu, process_cpu_ns};
 use roam_os::tracee::Tracee;
 use roam_os::writes::{self, Guards};
 use roam_protocol::image::{Backing, Image, Mapping, Revision, Trait};
+use roam_protocol::passes;
 use roam_protocol::ranges::{self, Ranges};
 
 use crate::memory::{self, span};
 use crate::process;
 use crate::script::Script;
 
-/// A process that outruns its link is stopped for this long at a time, and runs for a `SLICE` in between.
-pub const REST: Duration = Duration::from_millis(50);
+/// A process that outruns its link runs for this long at a time, and rests in between. It may get ten times as much if it
+/// shares a core with its keeper, since only guests are preempted at once.
 pub const SLICE: Duration = Duration::from_micros(150);
+/// A rest lets the link carry this many times what the process can write in its usual slice.
+const REST_FACTOR: f64 = 2.5;
+const RESTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(1);
 /// About as fast as a thread can take guards off.
 const FASTEST_BYTES_PER_S: f64 = 2e9;
 /// Looking for written pages may take one part in this many of the tracer's time.
@@ -41,6 +46,10 @@ pub struct Draft {
     allowance_bytes: u64,
     /// `None` once it has written more, until the end of the move.
     next_look: Option<Instant>,
+    /// Its CPU time when it last rested.
+    rested: Option<Duration>,
+    usual_slice: Duration,
+    link_bytes_per_s: f64,
 }
 
 impl Draft {
@@ -57,6 +66,9 @@ impl Draft {
             mappings: Vec::new(),
             touched: Ranges::new(),
             allowance_bytes: 0,
+            rested: None,
+            usual_slice: SLICE,
+            link_bytes_per_s: 1.0,
             next_look: Some(Instant::now()),
         })
     }
@@ -99,6 +111,7 @@ impl Draft {
         let blank = ranges::subtract(&pages.blank, &self.touched);
         self.touched = ranges::union(&ranges::union(&self.touched, inherited), &due);
         self.mappings = image.mappings.clone();
+        self.link_bytes_per_s = slack_bytes.max(1) as f64 / passes::FREEZE.as_secs_f64();
         self.allowance_bytes = slack_bytes.max(ranges::bytes(&due) / 2);
         self.next_look = self.next_look.map(|_| Instant::now() + time_to_write(self.allowance_bytes));
         Ok(Memory { blank, guards: Some(self.pagemap.try_clone()?), ..Memory::new(pages.file.try_clone()?, due) })
@@ -123,6 +136,20 @@ impl Draft {
             self.next_look = self.allowance_bytes.checked_sub(written).map(|left_bytes| start + pause(left_bytes));
         }
         self.next_look.is_none()
+    }
+
+    /// For a parked process. One that did not get a core in its last slice gets another slice at once.
+    pub async fn rest(&mut self, thread: &Tracee) {
+        let Ok(cpu) = thread.live_tid().and_then(|pid| process_cpu_ns(pid, Cpu::Total)).map(Duration::from_nanos)
+        else {
+            return;
+        };
+        let slice = self.rested.map_or(SLICE, |before| cpu.saturating_sub(before));
+        if slice >= SLICE {
+            (self.rested, self.usual_slice) = (Some(cpu), (15 * self.usual_slice + slice) / 16);
+            let rest = self.usual_slice.mul_f64(REST_FACTOR * FASTEST_BYTES_PER_S / self.link_bytes_per_s);
+            tokio::time::sleep(rest.clamp(*RESTS.start(), *RESTS.end())).await;
+        }
     }
 }
 

@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 /// What is left to send should keep the process frozen for no longer than this.
-const FREEZE: Duration = Duration::from_millis(25);
+pub const FREEZE: Duration = Duration::from_millis(25);
 /// Until a pass has measured the link: that much at 1 Gbit/s.
 const FIRST_SLACK_BYTES: u64 = 3 << 20;
 /// A stack and the arguments are always left.
 const LEAST_SLACK_BYTES: u64 = 128 << 10;
 const MOST_PASSES: u32 = 12;
-/// No move sends more than this many times the size of the process's first image before its last.
-const MOST_COPIES: u64 = 2;
+/// Passes end when this many have not left a quarter less than they found.
+const MOST_IN_VAIN: u32 = 3;
 
 #[derive(Default)]
 pub struct Passes {
     count: u32,
-    first_bytes: u64,
-    sent_bytes: u64,
+    in_vain: u32,
+    last_bytes: u64,
     /// The best so far, since short passes and skipped pages make a link look slower than it is.
     bytes_per_s: Option<f64>,
 }
@@ -24,10 +24,9 @@ pub struct Passes {
 impl Passes {
     /// Whether an image with this much to send should be sent while the process runs.
     pub fn want_another(&mut self, bytes: u64) -> bool {
-        if !self.have_begun() {
-            self.first_bytes = bytes;
-        }
-        bytes > self.slack_bytes() && self.count < MOST_PASSES && self.sent_bytes / MOST_COPIES <= self.first_bytes
+        let before = std::mem::replace(&mut self.last_bytes, bytes);
+        self.in_vain += u32::from(self.have_begun() && bytes > before - before / 4);
+        bytes > self.slack_bytes() && self.count < MOST_PASSES && self.in_vain < MOST_IN_VAIN
     }
 
     /// How much may be left for the last image.
@@ -42,7 +41,6 @@ impl Passes {
 
     pub fn carried(&mut self, bytes: u64, time: Duration) {
         self.count += 1;
-        self.sent_bytes = self.sent_bytes.saturating_add(bytes);
         self.bytes_per_s = Some(self.bytes_per_s.unwrap_or(0.0).max(bytes as f64 / time.as_secs_f64()));
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use roam_faults::point;
-use roam_image::draft::{Draft, REST, SLICE};
+use roam_image::draft::{Draft, SLICE};
 use roam_net::pages::Memory;
 use roam_protocol::image::Image;
 use roam_protocol::link::{Call, News, Order, Request, Step};
@@ -53,7 +53,10 @@ impl Process {
             self.detach().await.inspect_err(|error| self.stumble(error))?;
         }
         self.custody.thawed();
-        self.release_all().await.inspect_err(|error| self.stumble(error))?;
+        // One that has to rest would first keep the keeper from its core, and write as much as the pass carries.
+        if !self.draft.as_mut().is_some_and(|draft| draft.must_rest()) {
+            self.release_all().await.inspect_err(|error| self.stumble(error))?;
+        }
         trip.note_thaw();
         point("thawed", self.pid).await;
         Ok(())
@@ -114,8 +117,8 @@ impl Process {
     /// Keeps a process at home from outrunning its draft.
     pub(super) async fn rest(&mut self) -> anyhow::Result<()> {
         // A thread that cannot be stopped is not writing either.
-        if self.halt().await.is_ok() {
-            tokio::time::sleep(REST).await;
+        if let (Ok(()), Ok(leader), Some(draft)) = (self.halt().await, self.any_thread(), &mut self.draft) {
+            draft.rest(&leader).await;
         }
         self.release_all().await?;
         // No timer of the runtime's is this fine.

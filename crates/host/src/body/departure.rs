@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use roam_faults::point;
-use roam_image::draft::{Draft, REST, SLICE};
+use roam_image::draft::{Draft, SLICE};
 use roam_image::script::Script;
 use roam_image::{family, memory, process, thread};
 use roam_net::pages::Memory;
@@ -118,7 +118,9 @@ impl Body {
             return Ok(());
         }
         self.park_all().await?;
-        tokio::time::sleep(REST).await;
+        if let Some(draft) = self.departure.as_mut().and_then(|departure| departure.draft.as_mut()) {
+            draft.rest(self.threads[&self.pid].tracee()).await;
+        }
         self.lapsed = self.session.is_lapsed();
         self.release_all().await?;
         // No timer of the runtime's is this fine.

@@ -26,6 +26,8 @@ const STALL: Duration = Duration::from_secs(8);
 /// still gets 800 MB away within a minute.
 const REST_PER_WORK: u32 = 55;
 const LONGEST_REST: Duration = Duration::from_millis(200);
+/// A guest yields to its sender, which on a fast link and one core would keep it from running at all.
+const LONGEST_WORK: Duration = Duration::from_millis(30);
 
 /// A process's memory (its `/proc/PID/mem`), and the parts of it to send or to allow writes to.
 pub struct Memory {
@@ -149,6 +151,10 @@ pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle
                 packer = Packer::default();
             } else {
                 packer.sent(total_bytes - sent_bytes);
+                if memory.guards.is_some() && thread_time() > worked + LONGEST_WORK {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                    worked = thread_time();
+                }
             }
             wire.clear();
             (sent_bytes, looked_at) = (total_bytes, 0);
