@@ -127,7 +127,8 @@ impl Process {
         let next = self.custody.next().context("no destination")?;
         let (to, source) = (next.host.peer.clone(), self.record.host().unwrap_or_else(|| self.job.home().clone()));
         let (limits, reservation) = (deputy::limits(&self.any_thread()?)?, trip.reservation);
-        let few = pages.as_ref().filter(|pages| !is_draft && ranges::bytes(&pages.ranges) <= FEW_BYTES);
+        let is_only_image = !is_draft && image.revision.is_none();
+        let few = pages.as_ref().filter(|pages| is_only_image && ranges::bytes(&pages.ranges) <= FEW_BYTES);
         let enclosed = match few {
             Some(few) => Some(few.pack().await?.into()),
             None => None,
