@@ -1,0 +1,86 @@
+# Copying a process while it runs
+
+## The problem
+A move froze the process from the first byte to the last: 7.1 s for 800 MB at 1 Gbit/s. That is computing lost, and a
+frozen parent could not see that a child was lost, which broke the promise of 10 s. The figures after the change are in
+`docs/benchmarks.md`.
+
+## Following a memory map that changes
+| option | verdict |
+|---|---|
+| have userfaultfd report each `munmap`, `mremap` and `fork`, and replay them | not built: the thread sleeps until each event is read, and `mmap`, `brk` and `mprotect` send none |
+| fill two huge mappings at the destination and carve them at the end, as for a template | not built: a deputy has files in the way, and libraries would be fetched during the freeze |
+| take a whole image for each pass, and leave out the pages that are still write-protected | chosen |
+
+Nothing has to be followed, since a page that is dropped, moved or replaced loses its protection. A pass is the old hand-off
+without the commit, and to the process its freeze is a move that was given up, which the fault tests already covered. The
+first pass also finds any obstacle before 800 MB have gone, and brings the files and the family's template. The price is a
+capture for each pass: 30 ms for 800 MB in small pages, nearly all of it `/proc/PID/smaps`, the only place that shows a mapping's flags.
+
+Traps, most of them met on paper first:
+- Protecting and listing must be one `PAGEMAP_SCAN`, or a write between the two is hidden for good.
+- Registering a running process could cut a mapping that has just grown, and its `mremap` would then fail. So that is done in the freeze.
+- `MADV_DONTNEED` on a file's protected page leaves a mark that reads as "swapped, and unchanged". Only present pages count as unchanged.
+- A draft on its way home lands in the deputy, which goes on making calls. Its `mmap` could put a shared file under a late
+  page. So a `fork`, and the mapping or unmapping of a file, wait until that move is over.
+- The process must make the userfaultfd itself. It does so while parked, and it is closed before any thread runs.
+
+`tests/programs/driven/restless.c` does all these things at random. The small and the real programs were also run once with
+every move of `--shuffle 10` forced to be a draft, and gave their native results.
+
+**Left open.** A mapping made during a move does not merge with a protected neighbour, so an `mremap` across both, which works
+natively if they happen to merge, fails. `/proc/PID/smaps` shows `uw` meanwhile. The models in `crates/sim` know no drafts.
+
+## A process that writes faster than the link
+Passes then get no shorter, and rule 6 forbids fetching pages later. What is left is to slow the process down. It may write
+half of what a pass has to send. After that it runs in slices of 150 µs with rests of 50 ms until the move is over. A page that has been
+written again by the time that its turn comes is skipped, so leaving a host takes about 1.1 copies.
+
+This gains no computing over one long freeze. It keeps the process answering signals and children.
+
+**Wrong guess:** that a slice is as long as the keeper sleeps. It is for a guest, which yields at once (220 µs). At home, on
+one core, the process kept the core for 2 ms, and passes stopped shrinking:
+
+| 200 MB rewritten at full speed, from home, 1 Gbit/s; lab, busy machine | sent | longest stop |
+|---|---|---|
+| rests of 50 ms | 472 MB | 593 ms |
+| and a 100 µs scheduler slice for the keeper | 423 MB | 174 ms, but slices as long as before |
+| rests in proportion to the slices | 412 to 497 MB | 212 to 234 ms |
+| and no running between a capture and the first rest | 326 to 346 MB | 147 to 183 ms |
+
+Real-time priority for the keeper was refused on the test machine, so it was not tried.
+
+**Another:** that a guest runs while it is sent. On one core and an unshaped link its own sender starved it, for up to 928 ms.
+The sender now pauses for a millisecond after every 30 ms of work.
+
+Where there can be no draft, a frozen parent gives its move up a second after it has lost a child.
+
+## Bytes and cycles
+- Asking `PAGEMAP_SCAN` whether a page is a file's makes the kernel look at each page's descriptor. Such scans were 22% of
+  the sender's time. Anonymous mappings are no longer asked, and it is 2%.
+- The receiver spent 47% of its time in page faults and copying. It now has the kernel make a huge page wherever 2 MB are about to be filled:
+
+  | 800 MB at rest, unshaped; lab, three runs, ms | home to host | host to host | host to home | frozen, from a host |
+  |---|---|---|---|---|
+  | small pages (`a466a08`) | 1,232, 1,256, 1,355 | 1,645, 2,073, 1,565 | 1,246, 1,414, 1,256 | 27 to 42 |
+  | huge pages | 2,321, 1,197, 1,032 | 3,314, 1,247, 1,439 | 946, 872, 964 | 2 to 3 |
+
+  The two worst are from the first run. They are probably memory that the virtual machine had never touched.
+- `process_vm_readv` and `process_vm_writev` would save a copy at each end. They name a PID, which the carrier's thread cannot
+  keep from passing to another program, so they are not used.
+- Compression is decided by the clock: zstd is tried on one batch, and stays on while the time that it saves the link is
+  more than it takes. After a loss it waits twice as long, up to 16 MB.
+
+## A small move
+A move of 1 MB from home made over 800 calls in the keeper. A third were reads of `/proc` files in crumbs, and 18 opened `status`,
+mostly once for each part of each library. Now a file is looked at once, three scripts are one, and up to 512 kB of pages go with the image,
+which spares a newborn a round trip and its host a second connection.
+
+In a sweep, moves are now 15% of the keeper's time, about 1 ms for each process on a busy machine. Most of the rest is the calls of
+the dynamic linker, which runs after the move.
+
+A job's first move to a host takes 25 ms more. The profile is flat: a new runner, its namespaces, three TLS handshakes, and 2 MB
+of libraries that are hashed at both ends and written to the cache. Only a pool of idle runners would hide that, and it was not built.
+
+At first the last image of a draft brought its pages too. The fault matrix found that a destination which had gone deaf could
+then still say `Ready`, and take the process with it. A move with only one image has that window, between `Build` and `Run`.
