@@ -69,7 +69,8 @@ Where there can be no draft, a frozen parent gives its move up a second after it
 - `process_vm_readv` and `process_vm_writev` would save a copy at each end. They name a PID, which the carrier's thread cannot
   keep from passing to another program, so they are not used.
 - Compression is decided by the clock: zstd is tried on one batch, and stays on while the time that it saves the link is
-  more than it takes. After a loss it waits twice as long, up to 16 MB.
+  more than it takes. After a loss it waits twice as long, up to 16 MB. A gain has been seen only at 100 Mbit/s. At 1 Gbit/s, bytes of
+  two random bits were near the line: 200 MB went as 155, and no sooner (one run, busy machine).
 
 ## A small move
 A move of 1 MB from home made over 800 calls in the keeper. A third were reads of `/proc` files in crumbs, and 18 opened `status`,
