@@ -7,12 +7,16 @@ use crate::timed::seconds_for;
 use crate::{machine, median};
 
 /// Each is run several times in a row by one job, so that its host's cache is cold only the first time.
-const PROGRAMS: [(&str, usize, &str); 4] = [
+const PROGRAMS: [(&str, usize, &str); 5] = [
     ("Python with numpy", 5, "python3 -c \"import numpy; print(numpy.e)\""),
     ("sed, 32 MB through stdio", 3, "sed -n \\$= input"),
     ("md5sum, 32 MB", 3, "md5sum input"),
+    ("100 records of the 32 MB", 3, "for n in {1..100}; do echo $((n * 31 % 100 * 320000)); done | perl pick.pl"),
     ("grep in 300 small files", 3, "grep -rc define headers"),
 ];
+
+/// Prints the record at each offset that it is given.
+const PICK: &str = r#"open F, "input"; sysseek(F, $_, 0), sysread(F, $record, 256), print $record for <>"#;
 
 pub fn measure() -> Result<()> {
     for cores in [1, 4] {
@@ -22,6 +26,7 @@ pub fn measure() -> Result<()> {
         machine::install_workloads(home);
         let headers = "mkdir headers; ls /usr/include/linux/*.h | head -300 | xargs cp -t headers";
         home.shell(&format!("head -c 24M /dev/urandom | base64 >input; {headers}")).ok();
+        home.write("pick.pl", PICK);
         calls(home);
         if cores == 1 {
             programs(home)?;

@@ -11,16 +11,29 @@ static void serve(int fd) {
     for (long record; read(orders[0], &record, 1) == 1;) record = next_record(fd), OK(write(answers[1], &record, 8));
 }
 
+// Passes the file over a socket that was not there at the fork, and is gone afterwards.
+static int meet(bool listens, bool sends) {
+    struct sockaddr address = {AF_UNIX, "\0meeting"};
+    int end = OK(socket(AF_UNIX, SOCK_STREAM, 0));
+    if (listens) {
+        int listener = end;
+        OK(bind(listener, &address, sizeof address)), OK(listen(listener, 1)), put(answers[1], "!");
+        end = OK(accept(listener, NULL, NULL));
+    } else {
+        expect(answers[0], "!"), OK(connect(end, &address, sizeof address));
+    }
+    int fd = pass_descriptor(end, sends ? OK(open("records", O_RDONLY)) : -1);
+    return close(end), fd;
+}
+
 int main(int argc UNUSED, char **argv) {
-    int fd, copy = -1, pair[2];
+    int fd, copy = -1;
     char way = argv[1][0];
     write_records();
     OK(pipe(orders)), OK(pipe(answers));
     if (way == 's' || way == 'r') {
-        OK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair));
-        IN_CHILD(serve(pass_descriptor(pair[1], way == 's' ? -1 : OK(open("records", O_RDONLY)))));
-        fd = pass_descriptor(pair[0], way == 's' ? OK(open("records", O_RDONLY)) : -1);
-        close(pair[0]), close(pair[1]);
+        IN_CHILD(serve(meet(true, way == 'r')));
+        fd = meet(false, way == 's');
     } else {
         fd = OK(open("records", O_RDONLY));
         if (way == 'd') copy = OK(dup(fd));

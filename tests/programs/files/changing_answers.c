@@ -61,6 +61,8 @@ static void write_through_mapping(void) {
     mapped = OK(mmap(NULL, LENGTH, READ_WRITE, MAP_SHARED, writer, 0));
     close(writer);
     writer = -1;
+    // Home has looked at the open by then, and nothing tells it of the write.
+    sleep_for(50 * MS);
     mapped[3]++;
 }
 static void write_and_unmap(void) { write_through_mapping(), OK(munmap(mapped, LENGTH)), mapped = NULL; }
