@@ -104,3 +104,15 @@ for _ in range(50): os.read(file, 1), os.read(events, 16)";
     home.run_on(1, &format!("python3 -c \"{script}\"")).wait().ok();
     home.last_travel().assert_was_away(&[]);
 }
+
+#[test]
+fn what_a_host_knows_for_one_user_it_does_not_tell_another() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    home.shell("mkdir -m 700 private; echo secret >private/file").ok();
+    let asks = "for ((i = 0; i < 50; i++)); do [ -e private/file ] && read <private/file; done; echo found $REPLY";
+    let first = home.run_on(1, &format!("bash -c '{asks}; read'"));
+    assert_eq!(first.next_line(), "found secret");
+    assert_eq!(home.command_as(USER, &["roam", "run", "--on", "n1", "--", "bash", "-c", asks]).finish().ok(), "found");
+    assert!(home.last_travel().calls_local < 20);
+}

@@ -1,7 +1,7 @@
 // Asks about a file until a host would know the answers, has another process change it, and asks once more.
 //   changing_answers                     every change but the last, by a child or by the process itself
 //   changing_answers list                the names of the changes
-//   changing_answers CHANGE COMMAND...   one change; COMMAND, which ends in this program, does the asking
+//   changing_answers CHANGE COMMAND...   one change, in this folder; COMMAND, which ends in this program, does the asking
 #include "check.h"
 #include <sys/mount.h>
 
@@ -225,8 +225,8 @@ int main(int argc, char **argv) {
         for (int change = 0; change < COUNT(changes); change++) puts(changes[change].name);
         return 0;
     }
-    enter_scratch();
     if (argc > 2) run(change_named(argv[1]), true, argv + 2);
+    enter_scratch();
     for (int change = 0; change < COUNT(changes) - 1; change++) run(change, change % 2, NULL);
     same_name_elsewhere();
     mapped_before();
