@@ -110,9 +110,11 @@ fn what_a_host_knows_for_one_user_it_does_not_tell_another() {
     let lab = Lab::with_nodes(2);
     let home = lab.node(0);
     home.shell("mkdir -m 700 private; echo secret >private/file").ok();
-    let asks = "for ((i = 0; i < 50; i++)); do [ -e private/file ] && read <private/file; done; echo found $REPLY";
+    let asks = "for ((i = 0; i < 500; i++)); do [ -e private/file ]; done; read <private/file; echo found $REPLY";
     let first = home.run_on(1, &format!("bash -c '{asks}; read'"));
     assert_eq!(first.next_line(), "found secret");
     assert_eq!(home.command_as(USER, &["roam", "run", "--on", "n1", "--", "bash", "-c", asks]).finish().ok(), "found");
-    assert!(home.last_travel().calls_local < 20);
+    // Nor may the keeper watch, for this user, a folder that the user could not.
+    let travel = home.last_travel();
+    assert!(travel.calls_local < 250, "{travel:?}");
 }
