@@ -13,7 +13,7 @@ use anyhow::{bail, ensure};
 use roam_os::sandbox::borrow_descriptor;
 use roam_protocol::Pid;
 use roam_protocol::lending::{BLOCK_BYTES, Grant, LentFile, MOST_BLOCKS};
-use rustix::fs::{OFlags, fcntl_getfl, fstat, tell};
+use rustix::fs::{CWD, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::mounts::{Atime, Inode};
@@ -49,10 +49,12 @@ pub fn status_of(file: impl AsFd) -> io::Result<Status> {
 }
 
 pub fn lend(watcher: &mut Watcher, host: &Rc<Host>, pid: Pid, descriptor: i32) -> anyhow::Result<Grant> {
-    let file = borrow_descriptor(pid.0, descriptor)?;
-    let (inode, unusual) = (Inode::of(&file)?, OFlags::ACCMODE | OFlags::PATH | OFlags::DIRECT);
-    ensure!(inode.is_file() && !fcntl_getfl(&file)?.intersects(unusual));
-    let atime = watcher.atime(&inode)?;
+    // Looked at before it is duplicated, since closing even a duplicate waits for a FUSE daemon.
+    let inode = Inode::at(CWD, format!("/proc/{pid}/fd/{descriptor}"))?;
+    ensure!(inode.is_file());
+    let (atime, file) = (watcher.atime(&inode)?, borrow_descriptor(pid.0, descriptor)?);
+    let is_plain = !fcntl_getfl(&file)?.intersects(OFlags::ACCMODE | OFlags::PATH | OFlags::DIRECT);
+    ensure!(is_plain && Inode::of(&file)? == inode);
     // The first look spares a file the watch, and the second is the one that the pledge covers.
     let pledge = watcher.pledge_contents(&file, &inode, unmarked_until_s(atime, &file)?)?;
     unmarked_until_s(atime, &file)?;

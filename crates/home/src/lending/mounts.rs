@@ -25,7 +25,7 @@ impl Inode {
         Self::at(file, c"")
     }
 
-    pub fn at(folder: impl AsFd, name: &std::ffi::CStr) -> io::Result<Self> {
+    pub fn at(folder: impl AsFd, name: impl rustix::path::Arg) -> io::Result<Self> {
         let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
         let status = statx(folder, name, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted)?;
         Ok(Self {
