@@ -12,6 +12,7 @@ const RECEIVE: u64 = 0xc050_2100;
 const SEND: u64 = 0xc018_2101;
 const SET_FLAGS: u64 = 0x4008_2104;
 const SYNC_WAKE_UP: u64 = 1;
+const LONE_STREAK: u32 = 32;
 const CONTINUE: u64 = 1;
 pub(crate) const NATIVE_ARCHITECTURE: u32 = 0xc000_003e;
 
@@ -51,14 +52,26 @@ pub struct Listener {
     descriptor: AsyncFd<OwnedFd>,
     /// About how many threads have been answered, and have not called since.
     pub released: Cell<usize>,
+    /// The last caller, and how many calls in a row it has made.
+    streak: Cell<(i32, u32)>,
 }
 
 impl Listener {
     pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
-        // Wakes the other side on this core, nine times faster. Kernels before 6.6 refuse, and are only slower.
-        // SAFETY: the argument is a number.
-        unsafe { libc::ioctl(descriptor.as_raw_fd(), SET_FLAGS, SYNC_WAKE_UP) };
-        Ok(Self { descriptor: crate::watch(descriptor)?, released: Cell::new(0) })
+        Ok(Self { descriptor: crate::watch(descriptor)?, released: Cell::new(0), streak: Cell::default() })
+    }
+
+    /// A lone caller is woken on this core, which is several times faster. Several would all end up sharing it.
+    fn heed_caller(&self, tid: i32) {
+        let (last, before) = self.streak.get();
+        let now = if tid == last { before.saturating_add(1) } else { 0 };
+        self.streak.set((tid, now));
+        if (now >= LONE_STREAK) != (before >= LONE_STREAK) {
+            let flags = if now >= LONE_STREAK { SYNC_WAKE_UP } else { 0 };
+            // Kernels before 6.6 refuse, and are only slower.
+            // SAFETY: the argument is a number.
+            unsafe { libc::ioctl(self.descriptor.as_raw_fd(), SET_FLAGS, flags) };
+        }
     }
 
     /// Returns when there may be a call, which there need not be again until `receive` has found none.
@@ -82,6 +95,7 @@ impl Listener {
                 Ok(_) => {
                     self.released.update(|count| count.saturating_sub(1));
                     let [id, tid, call, _, args @ ..] = raw;
+                    self.heed_caller(tid as i32);
                     let native = (call >> 32) as u32 == NATIVE_ARCHITECTURE;
                     return Ok(Some(Notice { id, tid: tid as i32, nr: call as u32 as u64, args, native }));
                 }
