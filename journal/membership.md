@@ -49,7 +49,7 @@ Nothing urgent waits for gossip: see "Invitations" in `placement.md`. Nor does `
 | 300 | halves never agreed on who was up | the above |
 | 1,000 | `foca` took half the machine | the above |
 | 1,000 | `roam lab up` ran `roam nodes` inside each node's 0.008 of a core, sixteen at a time | it runs beside the daemon |
-| 1,000 | the lab booted 10 to 20 nodes a second. On cgroup v1 each write to a cpuset has the kernel rebuild the scheduler's domains from all of them, under one lock | the lab's cpusets leave balancing to their ancestor |
+| 1,000 | the lab booted 10 to 20 nodes a second. On cgroup v1 each write to a cpuset has the kernel rebuild the scheduler's domains from all of them, under one lock | the lab's cpusets leave balancing to their ancestor; the gain was not measured |
 
 The replay guard needed nothing. Its cost at this size is that for some minutes most calls are the first between their two nodes, and are sent twice.
 The figures are in `docs/benchmarks.md`.
