@@ -87,7 +87,8 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
             while needed.elapsed() < LINGER {
                 let incoming = tokio::time::timeout(LINGER / 10, receiver.recv()).await;
                 let session = runner.session.borrow().upgrade();
-                if incoming.is_ok() || session.is_some() {
+                // An owner who comes and goes must not keep it alive, and with it the daemon from its upgrade.
+                if session.is_some() || !matches!(incoming, Err(_) | Ok(Incoming::Message(ToRunner::Gentle(_), _))) {
                     needed = Instant::now();
                 }
                 match incoming {
