@@ -1,6 +1,6 @@
 # Upgrades, shutdowns and the unit
 
-Only the chosen options were built; the others were rejected by reasoning. Figures are from a lab on a machine at a load of 200 to 500.
+Only the chosen options were built; the others were rejected by reasoning. Figures are from a lab on a machine at a load of 200 or more.
 
 ## Knowing that two programs differ
 Messages are postcard, which does not describe itself: one of another layout is misread, not refused. The knock had a version
@@ -32,7 +32,7 @@ the descriptor of its own program, and the command execs that. A copy in `/run` 
 **Wrong guess:** that the moment of the exec was too short to matter. With `roam run true` in a loop, 30 reloads failed 24 of 974
 jobs. A command cannot simply ask again, since a keeper may be about to seize it. Now a daemon that is going stops reading
 commands and finishes those it has read. A socket closed with unread bytes is *reset*, so the command knows that nothing happened.
-The same loop then failed none.
+The same loop then failed 1 of 501 at a load of 2,600, while the daemon waited 2 s at most for those; with 10 s, none of 922.
 
 ## Shutdown
 `roam drain` waits for an idle core elsewhere, so in a full cluster a shutdown after it would lose every guest, and jobs with
@@ -46,6 +46,7 @@ Suspend is not handled. A hook in `system-sleep` runs when the network is down a
 The lab's stand-in for `loginctl` passed, and the feature did nothing: `--property=A,B` is a list to `systemctl`, but to
 `loginctl` one unknown name, for which it prints nothing and succeeds. It also gives up at a session that has just ended. And on
 an emulated CPU without XSAVE every move failed with "No such device" while `roam doctor` found nothing; that is a check now.
+One node never switched protocols: each of the check's own logins made its owner busy, and word of that counted as work for an idle runner.
 
 logind is polled through `loginctl`, and only if the settings ask. A client of D-Bus would be in every daemon, and would have to
 poll as well: a console's idleness is the time of its last use, and no signal tells of it.
