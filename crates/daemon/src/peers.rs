@@ -26,7 +26,7 @@ pub enum Request {
     /// With the home's report, so that the host judges by the job's present share, and the CPU that it is shown.
     Reserve(Ask, Report, Class),
     Release(JobKey, u64),
-    /// For `roam doctor`: whether the asker can be reached where its gossip says that it is.
+    /// For `roam doctor`: whether the asker is heard, and can be reached where its gossip says that it is.
     CallBack,
 }
 
@@ -34,7 +34,7 @@ pub enum Request {
 pub enum Response {
     Reserved(Result<u64, Refusal>, Report),
     Released,
-    CalledBack(bool),
+    CalledBack { by_tcp: bool, is_heard: bool },
 }
 
 /// One connection to each node that was asked lately. Requests take turns on it.
@@ -101,10 +101,14 @@ impl Daemon {
                     self.settle(&node, key, reservation);
                     Response::Released
                 }
-                Request::CallBack => Response::CalledBack(match self.find_member(&node).await {
-                    Ok(peer) => link::dial(&self.identity, &peer, Door::Charter).await.is_ok(),
-                    Err(_) => false,
-                }),
+                Request::CallBack => {
+                    let is_heard = self.gossip.members.borrow().is_up(&node);
+                    let by_tcp = match self.find_member(&node).await {
+                        Ok(peer) => link::dial(&self.identity, &peer, Door::Charter).await.is_ok(),
+                        Err(_) => false,
+                    };
+                    Response::CalledBack { by_tcp, is_heard }
+                }
             };
             timeout(IDLE_LIFE, frame::write(&mut stream, &response)).await??;
         }

@@ -60,6 +60,7 @@ fn a_firewall_is_found_from_both_sides() {
     assert_finds(open, "", &["no TCP reaches n1", "open TCP port 7626 there"]);
     assert_finds(walled, "", &["cannot be called by n0", "open TCP port 7626 here"]);
     block("udp");
-    wait_until("n1 to count as down", PATIENCE, || open.nodes()[1]["state"] == "down");
+    wait_until("n1 to hear nothing", PATIENCE, || walled.nodes()[0]["state"] == "down");
+    assert_finds(walled, "", &["no gossip reaches n0", "open UDP port 7626"]);
     assert_finds(open, "", &["no gossip reaches n1", "open UDP port 7626"]);
 }

@@ -82,9 +82,9 @@ pub async fn peers(found: &mut Findings, settings: &Settings, identity: &Identit
     let (mut no_udp, mut no_tcp, mut no_way_back) = (Vec::new(), Vec::new(), Vec::new());
     for (row, outcome) in visits.await {
         match (row.state == NodeState::Down, outcome) {
-            (true, Ok(_)) => no_udp.push(row),
+            (true, Ok(_)) | (_, Ok(Response::CalledBack { is_heard: false, .. })) => no_udp.push(row),
             (false, Err(_)) => no_tcp.push(row),
-            (false, Ok(false)) => no_way_back.push(row),
+            (false, Ok(Response::CalledBack { by_tcp: false, .. })) => no_way_back.push(row),
             _ => {}
         }
     }
@@ -106,11 +106,11 @@ pub async fn peers(found: &mut Findings, settings: &Settings, identity: &Identit
     }
 }
 
-/// Whether a node that answers can also call this one.
-async fn visit(identity: &Identity, row: &NodeRow) -> io::Result<bool> {
+/// Asks a node whether it hears this one, and to call it.
+async fn visit(identity: &Identity, row: &NodeRow) -> io::Result<Response> {
     let mut stream = link::dial(identity, &Peer { node: row.name.clone(), address: row.address }, Door::Daemon).await?;
     frame::write(&mut stream, &Request::CallBack).await?;
-    Ok(matches!(frame::read(&mut stream, 64).await?, Response::CalledBack(true)))
+    frame::read(&mut stream, 64).await
 }
 
 async fn loneliness(found: &mut Findings, settings: &Settings, daemon_runs: bool) {
