@@ -47,6 +47,7 @@ Nothing urgent waits for gossip: see "Invitations" in `placement.md`. Nor does `
 | 20 | the 30 s promise in a storm. Gossip was blamed, and was innocent | see `bugs-found-by-faults.md` |
 | 64 | on a fraction of a core, a job's own CPU time was not scaled as the node's load is, so every home seemed to have no core. Lone processes went from one idle node to the next: 338 moves where 16 were needed | scale it: 18 moves |
 | 300 | halves never agreed on who was up | the above |
+| 320 | the herd, on a starved machine: a host that needs 20 s for a sandbox sees its reservations go unused, overbooks, and starts some 20 runners, which cannot help | **not solved**. A reservation now counts as waste after 5 s, not 1.5 s, which was not measured again. The host should know that the delay is its own |
 | 1,000 | `foca` took half the machine | the above |
 | 1,000 | `roam lab up` ran `roam nodes` inside each node's 0.008 of a core, sixteen at a time | it runs beside the daemon |
 | 1,000 | the lab booted 10 to 20 nodes a second. On cgroup v1 each write to a cpuset has the kernel rebuild the scheduler's domains from all of them, under one lock | the lab's cpusets leave balancing to their ancestor; the gain was not measured |

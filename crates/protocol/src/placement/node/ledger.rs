@@ -11,8 +11,8 @@ use crate::placement::{Allowance, Ask, BUSY, Claim, OVERLOAD, Pressure, Refusal,
 use crate::{JobKey, NodeId, Pid};
 
 const RESERVATION_LIFE: Duration = Duration::from_secs(10);
-/// One that is not taken up within this time is wasting its core.
-const PUNCTUAL: Duration = Duration::from_millis(1500);
+/// One that is not taken up within this time is wasting its core. It is long, since the host may be the slow one.
+const PUNCTUAL: Duration = Duration::from_secs(5);
 const RESERVATION_LIMIT: usize = 4096;
 const CORES_PER_OVERLAP: u32 = 4;
 /// The part of the guests' limit that is never granted, for processes that grow more than was expected.
