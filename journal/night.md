@@ -50,5 +50,8 @@ It goes to the end of that home's list for an hour, the worst last. Shunning it 
 - **Only 64 forks could wait for their table at once**, so 99 hosts took two rounds of a minute. Now 256 can.
 - **The table took 60 s to reach 99 one-core hosts**, where one link would carry it in 15. They form one chain, as slow as its slowest hop, and when a hop fails the next turns to home. Not mended.
 - **The overload stayed at home**: 56 of 2,000 processes left, for 0.3 million calls a second. Those at home stop for the keeper at every `getrusage`. That filled it, so it called itself saturated and kept them there. Stops at home no longer count as saturation.
+  Then all 2,000 left, and reached 2.1 million. The keeper's main thread was still full; in a profile from the lab, half of it went in asking the kernel which of 2,000 tracees had stopped. The twenty that stay at home cause those stops.
+- **Real nights score far below simulated ones**: 0.61 in a busy lab and 0.39 on 120 machines, against 0.91, with processes of 15 s. The simulator has no calls, so it cannot show the worst of it: chatty guests that wait for home look idle, their hosts take up to
+  ten for two cores, and then stop them for other jobs' sake, 280 times for one job of 183. Turns then added 114 moves. Counting a guest that waits for home as load is the next thing to try. Why pools do as badly is not known.
 - **2,500 simulated nodes** still fill their cores, but when all jobs start together there are 140 refusals for each move, against 33 on 600 nodes. Every home asks every host for all the cores that it was last known to have, and learns of one host at a time. That grows with the square of the cluster, and is what breaks next. Asking for one core after a refusal should divide it by eight.
 - **10,000 nodes were not simulated to the end.** Every node keeps a report of every other, which is 3 MB in a daemon and 30 GB in the simulator, and the refusals would have taken it an hour and a half.
