@@ -30,6 +30,10 @@ Running it as the job's user would have the kernel close 1 to 6, and all like th
 and needs root for `map_files` and for frame numbers. Splitting it in two is the right next step; it was not tried.
 Until then, whatever the keeper opens or reads for a process needs the question "could its user?".
 
+The clerks fell into that trap. They copied a deputy's capabilities from `/proc`, where those of a user namespace look like real
+ones, and a user can have a deputy enter one by writing to its mailbox. With `CAP_FSETID` so gained, a write left a set-uid bit in place.
+A first try at proving it failed, only because the keeper lacked one of the 41 capabilities that were asked for.
+
 One gap is left in 2. If the PID changes hands in the microseconds between the first check and the seizing, the second check
 refuses it, and the keeper's exit kills that process.
 

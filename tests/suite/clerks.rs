@@ -1,6 +1,6 @@
 //! Writes that the keeper makes itself. `small_programs::files::steady_writes` checks what a program can see of them.
 
-use roam_tests::{Job, Lab, Node};
+use roam_tests::{Job, Lab, Node, program};
 
 const USER: u32 = 4242;
 
@@ -53,4 +53,27 @@ fn a_users_write_clears_the_set_uid_bit() {
         write_more(&writer);
         assert_eq!(lab.node(0).shell("stat -c %a out").ok(), "755");
     }
+}
+
+/// Its capabilities there give it no power over the machine's files.
+#[test]
+fn a_deputy_in_a_user_namespace_gains_nothing_by_a_clerk() {
+    const SPINNER: &str = r#"$SIG{USR1} = sub { $go = 1 };
+        syswrite STDOUT, "ready $$\n";
+        1 until $go;
+        for (1 .. 100) { chmod 04755, "out"; syswrite STDERR, "x" }"#;
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    if home.command_as(USER, &["unshare", "--user", "true"]).finish().code != 0 {
+        return println!("skipped: this machine's users cannot make namespaces");
+    }
+    home.install(&program("empower_deputy"));
+    home.write("spinner.pl", SPINNER);
+    home.shell(&format!("touch out; chown {USER} out")).ok();
+    let job = home.command_as(USER, &["bash", "-c", "exec roam run --on n1 perl spinner.pl 2>>out"]).spawn();
+    let pid = job.ready();
+    home.command_as(USER, &["empower_deputy"]).finish().ok();
+    home.shell(&format!("kill -USR1 {pid}")).ok();
+    job.wait().ok();
+    assert_eq!(home.shell("stat -c '%a %s' out").ok(), "755 100");
 }

@@ -81,7 +81,9 @@ impl Outlet {
             }
             kind => bail!("it is a {kind:?}"),
         };
-        let clerk = job.clerks.hire(job, FileCredentials::of(tid.0)?, lane)?;
+        let credentials = FileCredentials::of(tid.0)?;
+        ensure!(credentials.are_within(job.spec.uid), "it has more rights than its user");
+        let clerk = job.clerks.hire(job, credentials, lane)?;
         let (file, is_pipe) = (borrow_descriptor(tid.0, descriptor)?, matches!(lane, Lane::Pipe(..)));
         // The job's user can make a deputy do anything, at any moment.
         let identity = |status: &Statx| (status.stx_mnt_id, status.stx_ino, status.stx_mode);

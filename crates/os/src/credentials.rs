@@ -25,6 +25,11 @@ impl FileCredentials {
         Ok(Self { uid: for_files("Uid")?, gid: for_files("Gid")?, groups: ids("Groups"), capabilities })
     }
 
+    /// Whether they give no more than this user has. Capabilities that are another user namespace's would be real here.
+    pub fn are_within(&self, uid: u32) -> bool {
+        uid == 0 || self.uid == uid && self.capabilities == 0
+    }
+
     /// For the calling thread alone. Its other IDs stay, so the user can neither signal nor trace it.
     pub fn assume(&self) -> io::Result<()> {
         self.assume_ids()?;
