@@ -1,7 +1,7 @@
 //! Calls that a host answers by itself, and changes at home that it must not miss. `small_programs` has more, with moves:
 //! `changing_answers`, `positions` and `short_sleeps`.
 
-use roam_tests::{Lab, program};
+use roam_tests::{Lab, PATIENCE, program, wait_until};
 
 const USER: u32 = 4242;
 
@@ -117,4 +117,21 @@ fn what_a_host_knows_for_one_user_it_does_not_tell_another() {
     // Nor may the keeper watch, for this user, a folder that the user could not.
     let travel = home.last_travel();
     assert!(travel.calls_local < 250, "{travel:?}");
+}
+
+/// Each would keep the keeper waiting for that daemon, and with it the whole job.
+#[test]
+fn the_keeper_closes_no_file_of_a_fuse_daemons() {
+    if !std::path::Path::new("/dev/fuse").exists() {
+        return println!("skipped: this machine has no FUSE");
+    }
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    home.install(&program("count_flushes"));
+    let daemon = home.spawn("mkdir fuse; exec ./count_flushes fuse >closes");
+    wait_until("the mount", PATIENCE, || home.shell("grep -q ready closes").code == 0);
+    home.run_on(1, r#"perl -e 'for (1 .. 5) { open F, "fuse/file" or die; sysread F, $_, 1; close F }'"#).wait().ok();
+    home.last_travel().assert_was_away(&[]);
+    assert_eq!(home.read("closes").matches("closed").count(), 5);
+    drop(daemon);
 }
