@@ -81,8 +81,12 @@ Not explained: `thread_churn` ended once by SIGPWR, at a load of 450 to 700, bef
 ## Families and relays
 Six families ride along in each lab of the matrix. The source has each one's template, and a second child is held on its way to the
 destination: before it asks for a feeder, before and after it draws, when it has all, at the feeder, and frozen at home. No
-fault of the feeder may fail the move. The test first said that no fault may lose a child, which was wrong: a host that has gone
-deaf may already have the pages, say "ready", and be lost with the body that home then commits to it. Only that loss is allowed.
+fault may lose one, and no fault of the feeder may fail the move.
+
+It caught a shortcut. A few pages go with the image, so a host that had gone deaf while it waited for a template could still say
+"ready", and was lost with the body that home then committed to it. We first excused that loss in the test. But it made a healthy
+process depend on its destination for all of a build, which can take seconds. Now a build of over 10 ms is followed by one more
+round trip, and the test is as it was. Sending the pages again instead would have doubled a large family's load on home's link.
 
 ## Left as it is
 A socket's own timeout can end late, since nothing tells when a native `read` began. Stopping every `read` at home would tell, at

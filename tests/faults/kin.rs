@@ -1,8 +1,8 @@
 //! The matrix's families. The source has each one's template, and is to pass it on to the destination.
 //!
-//! They are held before any host has said "ready". So a child may be lost only with a host that can still say it.
+//! No move of theirs can be committed to a node after it has been struck for good, so none of them may ever be lost.
 
-use roam_tests::{Job, Lab, SIGPWR};
+use roam_tests::{Job, Lab, PATIENCE, wait_until};
 
 use crate::Hold;
 use crate::cases::{DESTINATION, HOME, SOURCE};
@@ -17,6 +17,9 @@ pub const POINTS: [(&str, usize); 6] = [
     ("frozen", HOME),
     ("feeding", SOURCE),
 ];
+
+/// A busy machine can keep the destination itself silent for too long.
+const SILENT: &str = "n2 does not answer";
 
 pub struct Kin<'lab> {
     point: &'static str,
@@ -44,8 +47,18 @@ impl<'lab> Kin<'lab> {
     }
 
     pub fn set_off(&mut self, lab: &Lab) {
-        self.movers.push(lab.node(HOME).mover(self.second, &lab.node(DESTINATION).name()).spawn());
-        self.holds[1].wait();
+        let ask = || lab.node(HOME).mover(self.second, &lab.node(DESTINATION).name()).spawn();
+        let mut mover = ask();
+        wait_until(&format!("the family to reach {}", self.point), PATIENCE, || {
+            let (has_ended, is_held) = (!mover.is_running(), self.holds[1].is_reached());
+            if has_ended && !is_held {
+                let outcome = mover.wait();
+                assert!(outcome.stderr.contains(SILENT), "the move missed {}: {outcome:?}", self.point);
+                mover = ask();
+            }
+            is_held
+        });
+        self.movers.push(mover);
     }
 
     pub fn release(&self) {
@@ -60,12 +73,8 @@ impl<'lab> Kin<'lab> {
     pub fn judge(&self, fault: Fault) -> Option<String> {
         self.job.close_input();
         let (outcome, moved) = (self.job.wait(), self.movers[1].wait());
-        // A busy machine can keep the destination itself silent for too long.
-        let may_fail = fault.touches(HOME) || fault.touches(DESTINATION) || moved.stderr.contains("n2 does not answer");
-        let may_be_lost = fault.lets_hosts_speak() && !matches!(fault, Fault::KillProcesses(_));
-        let was_lost = outcome.stderr.lines().count() == 1 && outcome.stderr.contains(&format!("status is {SIGPWR},"));
-        let is_excused = fault.ends_jobs() || may_be_lost && was_lost;
-        if !is_excused && !outcome.stdout.ends_with("passed\n") {
+        let may_fail = fault.touches(HOME) || fault.touches(DESTINATION) || moved.stderr.contains(SILENT);
+        if !fault.ends_jobs() && !outcome.stdout.ends_with("passed\n") {
             return Some(format!("the family at {} failed: {outcome:?}", self.point));
         }
         (moved.code != 0 && !may_fail).then(|| format!("the relay at {} cost more than time: {moved:?}", self.point))

@@ -27,7 +27,11 @@ impl<'lab> Hold<'lab> {
     #[track_caller]
     fn wait(&self) {
         let what = format!("{} on {}", self.file, self.node.name());
-        wait_until(&what, PATIENCE, || self.node.home().join(&self.file).exists());
+        wait_until(&what, PATIENCE, || self.is_reached());
+    }
+
+    fn is_reached(&self) -> bool {
+        self.node.home().join(&self.file).exists()
     }
 
     fn release(&self) {

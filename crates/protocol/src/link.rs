@@ -135,6 +135,8 @@ pub enum Order {
     Unshared(Vec<i32>),
     /// For the descriptor that the thread's next reply brings.
     Offer(Pid, Box<Grant>),
+    /// Answered by `Ready` again, which shows that the host still hears home.
+    Confirm,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

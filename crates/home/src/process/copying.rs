@@ -24,6 +24,9 @@ const MOURNING_PATIENCE: Duration = Duration::from_secs(1);
 /// So many pages go with the image, which saves a round trip and perhaps a connection. They hold up the calls on that
 /// link for 4 ms at 1 Gbit/s.
 const FEW_BYTES: u64 = 512 << 10;
+/// A host that had its pages from the start can say "ready" long after it has ceased to hear home. If it took longer than
+/// this, beside which a round trip is nothing, it is asked again.
+const BRISK: Duration = Duration::from_millis(10);
 
 /// One move under way.
 pub(super) struct Trip {
@@ -133,7 +136,7 @@ impl Process {
             Some(few) => Some(few.pack().await?.into()),
             None => None,
         };
-        let is_enclosed = enclosed.is_some();
+        let (is_enclosed, ordered) = (enclosed.is_some(), Instant::now());
         next.order(Order::Build(Box::new(Plan {
             image: image.clone(),
             is_draft,
@@ -155,6 +158,10 @@ impl Process {
         }
         let Step::Ready { bytes } = self.step(trip).await? else { bail!("{} answered out of turn", to.node) };
         trip.passes.carried(bytes, started.elapsed());
+        if is_enclosed && ordered.elapsed() > BRISK {
+            self.custody.next().context("no destination")?.order(Order::Confirm);
+            ensure!(matches!(self.step(trip).await?, Step::Ready { .. }), "{} answered out of turn", to.node);
+        }
         Ok(bytes)
     }
 

@@ -33,7 +33,7 @@ use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::handoff::Tickets;
 use roam_protocol::image::{Vdso, Wait};
-use roam_protocol::link::{News, Order, ToHome};
+use roam_protocol::link::{News, Order, Step, ToHome};
 use roam_protocol::usage::Usage;
 
 pub use self::arrival::build;
@@ -217,6 +217,10 @@ impl Body {
             Order::Draft { epoch, slack_bytes } => self.start_pass(epoch, slack_bytes).await,
             Order::Stay => {
                 self.stay();
+                Ok(())
+            }
+            Order::Confirm => {
+                self.berth.tell(News::Step(self.berth.epoch, Step::Ready { bytes: 0 }));
                 Ok(())
             }
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),
