@@ -53,6 +53,7 @@ Every presumption had a limit; their sum had none. The simulator could not have 
 | and, after 4 s of waste, believe only what is measured or arriving (41cf291) | 19 s, 22 s | 3, 7 |
 | overbook instead (f809fcd) | 18 s, 16 s | 3, 5 |
 | the same with the fix below, at a load of 600 | 17 s, 19 s | not counted |
+| as built (cbaf3d2), at a load of 200 | 11 s, 14 s | not counted |
 
 The third row gained nothing: on that machine a move took a second, so a host still tried one sleeper a second. The runs are too few and too noisy to rank the
 fixes; overbooking was kept because the logs show it trying three or four a second. What remains is a lottery at home. Most of the storm's held
