@@ -18,6 +18,7 @@ use roam_protocol::ranges;
 use tokio::sync::Mutex;
 
 use crate::job::Job;
+use crate::record::Record;
 use crate::snapshot::{Heir, Snapshot};
 
 /// Less than this is sent sooner than a snapshot is made.
@@ -89,7 +90,10 @@ impl Member {
         let has_room = || job.balancer.consult(|policy, _| policy.spare_home_bytes() > bytes) == Some(true);
         if bytes >= GATHERED_FROM_BYTES.max(2 * self.family.gathered_bytes.get()) && has_room() {
             self.family.gathered_bytes.set(bytes);
-            if let Ok(gatherer) = Gatherer::of(parent.0) {
+            // A parent must be free to hear of a lost child.
+            let is_away = |record: &Rc<Record>| record.parent == Some(parent) && record.host().is_some();
+            let has_child_away = job.processes.borrow().values().any(is_away);
+            if !has_child_away && let Ok(gatherer) = Gatherer::of(parent.0) {
                 job.balancer.tell(|policy, now| policy.keep_forks(parent, now + 2 * GATHERING_PATIENCE));
                 let _ = tokio::task::spawn_blocking(move || gather(parent, &gatherer)).await;
                 job.balancer.tell(|policy, now| policy.keep_forks(parent, now + NEXT_FORK));
