@@ -7,6 +7,7 @@ mod pledges;
 mod provenance;
 mod reading;
 mod watcher;
+mod written;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;

@@ -1,7 +1,7 @@
 //! Makes pledges, and finds out when they no longer hold.
 //!
 //! inotify misses a write through a mapping, but not the `open` before it. So a file is pledged only while nobody has it
-//! open for writing, and that is checked again whenever anybody opens it.
+//! open for writing, and that is checked again whenever anybody opens it. One that has had a writer is left alone for a while.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -10,9 +10,9 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use roam_os::procfs::Stat;
 use roam_os::writers::may_have_writers;
 use roam_protocol::Pid;
@@ -26,6 +26,7 @@ use tokio::io::unix::AsyncFd;
 use super::files::{Status, status_of};
 use super::mounts::{Atime, Inode, Mounts};
 use super::pledges::Pledges;
+use super::written::Written;
 use crate::hosts::Host;
 
 /// At either limit everything is revoked, and hosts wish again for what they still need.
@@ -72,6 +73,7 @@ pub struct Watcher {
     /// For each pledge of contents, its watch and the time at which a read would change the file's status.
     lent: HashMap<Pledge, (i32, u64)>,
     parents: HashMap<i32, (OwnedFd, Pledge)>,
+    written: Written,
 }
 
 #[derive(Default)]
@@ -86,8 +88,9 @@ impl Watcher {
         let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         epoll::add(&epoll, &inotify, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
-        let (events, (pledges, watched, suspects, lent, parents)) = (epoll.try_clone()?, Default::default());
-        Ok((Self { pledges, inotify, epoll, mounts: None, watched, suspects, lent, parents }, roam_os::watch(events)?))
+        let (events, (pledges, watched, suspects, lent, parents, written)) = (epoll.try_clone()?, Default::default());
+        let watcher = Self { pledges, inotify, epoll, mounts: None, watched, suspects, lent, parents, written };
+        Ok((watcher, roam_os::watch(events)?))
     }
 
     /// To be called before the pledges for one wish of `pid` are made.
@@ -159,7 +162,9 @@ impl Watcher {
             let Some((file, status)) = self.watched.get(&id).and_then(|watched| watched.held.as_ref()) else {
                 continue;
             };
-            if was_opened && may_have_writers(file) || status_of(file).ok().as_ref() != Some(status) {
+            if was_opened && may_have_writers(file) {
+                self.forget_written(id);
+            } else if status_of(file).ok().as_ref() != Some(status) {
                 self.forget(id);
             }
         }
@@ -190,6 +195,7 @@ impl Watcher {
 
     fn watch(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<(i32, Pledge)> {
         self.atime(inode)?;
+        ensure!(!inode.is_file() || !self.written.is_left_alone(&status_of(file)?, Instant::now()));
         let (path, has_status) =
             (format!("/proc/self/fd/{}", file.as_raw_fd()), matches!(aspect, Aspect::Status | Aspect::Contents));
         let events = match () {
@@ -200,7 +206,7 @@ impl Watcher {
         let id = inotify::add_watch(&self.inotify, &path, ITSELF | events | WatchFlags::MASK_ADD)?;
         let watched = self.watched.entry(id).or_default();
         if has_status && watched.held.is_none() {
-            match hold(&path, inode) {
+            match hold(&path, inode, &mut self.written) {
                 Ok(held) => watched.held = Some(held),
                 Err(error) => {
                     self.forget(id);
@@ -236,6 +242,7 @@ impl Watcher {
             None if event == ReadFlags::OPEN || event == ReadFlags::ACCESS => {
                 return *self.suspects.entry(id).or_default() |= event == ReadFlags::OPEN;
             }
+            None if event.intersects(ReadFlags::MODIFY | ReadFlags::CLOSE_WRITE) => return self.forget_written(id),
             None => return self.forget(id),
             Some(_) if event == ReadFlags::ACCESS || event == ReadFlags::MODIFY => return,
             // The owner of a symbolic link decides who may follow it.
@@ -260,6 +267,13 @@ impl Watcher {
         self.pledges.revoke(dead.map(|(_, pledge)| pledge));
     }
 
+    fn forget_written(&mut self, id: i32) {
+        if let Some((_, status)) = self.watched.get(&id).and_then(|watched| watched.held.as_ref()) {
+            self.written.note(status, Instant::now());
+        }
+        self.forget(id);
+    }
+
     fn forget(&mut self, id: i32) {
         let Some(watched) = self.watched.remove(&id) else { return };
         let _ = inotify::remove_watch(&self.inotify, id);
@@ -269,10 +283,13 @@ impl Watcher {
 }
 
 /// The keeper's own descriptor: a duplicate of the program's would keep its locks alive.
-fn hold(path: &str, inode: &Inode) -> anyhow::Result<(Arc<File>, Status)> {
+fn hold(path: &str, inode: &Inode, written: &mut Written) -> anyhow::Result<(Arc<File>, Status)> {
     let how = if inode.is_file() { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
     let file = File::from(rustix::fs::open(path, how | OFlags::CLOEXEC, Mode::empty())?);
-    ensure!(!inode.is_file() || !may_have_writers(&file));
+    if inode.is_file() && may_have_writers(&file) {
+        written.note(&status_of(&file)?, Instant::now());
+        bail!("it may have a writer");
+    }
     let status = status_of(&file)?;
     Ok((Arc::new(file), status))
 }
