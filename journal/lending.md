@@ -24,6 +24,21 @@ security modules and new flags need no code. The keeper only walks the path, *be
 Processes with the same credentials share the answers, which is what helps a program's start: each path is asked for once a process.
 Failed `open`s are left out, because a full descriptor table changes their error.
 
+## The look for writers gives a wrong answer
+While the lease is held, anybody's `open(O_WRONLY | O_NONBLOCK)` fails with `EAGAIN`. We thought that a microsecond was too short to meet,
+but each wish for a file that was being written made a fresh look, and so did the open that came with it.
+
+| way | verdict |
+|---|---|
+| Ask how the file was opened | Neither inotify nor fanotify says. |
+| Search `/proc` for writers | Misses descriptors in a socket's queue, and costs a walk of the machine for each open. |
+| Revoke at each open | Lending again takes the same look, and an input that many processes open would never stay lent. |
+| Never lend a file that has had a writer | Loses every file that a job writes and then reads, and those that reuse its inode. |
+| Leave it alone for a second, and twice as long each time | Chosen. Rare, but **not exact**: [what remains](../docs/lending.md#what-can-differ). |
+
+Lab, two runs of 10 s each, with a guest that opens, reads and `stat`s the file and a writer at home that opens it a million times:
+102 and 134 opens failed before, and none after. Only the pauses have a test, since the race can still be lost.
+
 ## The position
 `read` moves a position that lives at home, and that a parent, a sibling or a stranger may share.
 
