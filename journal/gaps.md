@@ -34,4 +34,6 @@ now done only while a job's processes last under 10 s, more than two waves of th
 | always | 0.996 | 1.007 | 0.824 |
 | **while the job is brisk** | 1.007 | 1.009 | 0.975 |
 
-A launcher that limits itself, like `xargs -P`, has no queue, and keeps the gap.
+A launcher that limits itself, like `xargs -P`, has no queue, and keeps the gap. That is the only comparison made in the lab: half-second tasks
+scored 0.908 from a shell loop and 0.880 from `xargs` (medians of three, with ranges that overlap). Farm's cores were 94 to 95% busy, against 93 to 94% before.
+So the gain is smaller than the gap suggested, and not shown beyond the noise.
