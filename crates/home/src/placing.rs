@@ -28,8 +28,8 @@ const BLOCKED: Duration = Duration::from_millis(1);
 const SHUFFLE_ROUND: u64 = 4;
 const ACCESSES_PER_MOVE: u32 = 3;
 const MOST_SPARED_CALLS: u32 = 16;
-/// Under `--shuffle`, a process stays this many times as long as its move froze it, or a large one would hardly run.
-const STAY_PER_FREEZE: u32 = 2;
+/// Under `--shuffle`, a process stays this many times as long as its move took, or moves would crowd out all else.
+const STAY_PER_MOVE: u32 = 2;
 
 #[derive(Default)]
 pub struct JobPlacing {
@@ -153,10 +153,10 @@ impl Placing {
         }
     }
 
-    /// The move that has just ended kept it from running for this long.
-    pub fn was_frozen(&mut self, frozen: Duration) {
+    /// The move that has just ended lasted this long.
+    pub fn took(&mut self, length: Duration) {
         if self.job.spec.options.shuffle_ms.is_some_and(|ms| ms > 0) {
-            self.due = self.due.map(|due| due.max(Instant::now() + STAY_PER_FREEZE * frozen));
+            self.due = self.due.map(|due| due.max(Instant::now() + STAY_PER_MOVE * length));
         }
     }
 

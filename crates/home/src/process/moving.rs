@@ -70,7 +70,7 @@ impl Process {
         match &outcome {
             Ok(row) => {
                 self.placing.moved(asker.is_some(), false);
-                self.placing.was_frozen(Duration::from_secs_f64(row.frozen_ms / 1e3));
+                self.placing.took(Duration::from_secs_f64(row.total_ms / 1e3));
             }
             Err(refusal) => self.refuse(to, format!("{refusal:#}"), asker.is_some()),
         }
