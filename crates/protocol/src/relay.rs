@@ -12,6 +12,7 @@ struct Holder<Host> {
     host: Host,
     has_all: bool,
     fed_by: Option<Host>,
+    is_doubted: bool,
 }
 
 impl<Host> Default for Relay<Host> {
@@ -24,19 +25,21 @@ impl<Host: Clone + PartialEq> Relay<Host> {
     /// Where `host` should get it; `None` for home. That is a host that has all or asked earlier, so no ring can form.
     /// One that asks again keeps its place in the chain, and its feeder has failed.
     pub fn wants(&mut self, host: Host) -> Option<Host> {
-        let place_of = |relay: &Self| relay.holders.iter().position(|holder| holder.host == host);
-        if let Some(failed) = place_of(self).and_then(|place| self.holders[place].fed_by.clone()) {
-            self.lacks(&failed);
-        }
-        let place = place_of(self).unwrap_or_else(|| {
-            self.holders.push(Holder { host: host.clone(), has_all: false, fed_by: None });
+        let place = self.holders.iter().position(|holder| holder.host == host).unwrap_or_else(|| {
+            self.holders.push(Holder { host, has_all: false, fed_by: None, is_doubted: false });
             self.holders.len() - 1
         });
+        let failed = self.holders[place].fed_by.take();
         self.holders[place].has_all = false;
-        let is_free =
-            |holder: &&Holder<Host>| self.holders.iter().all(|other| other.fed_by.as_ref() != Some(&holder.host));
+        // It leaves the chain, but not the list: the fault may be the asker's own.
+        self.holders.iter_mut().for_each(|holder| holder.is_doubted |= failed.as_ref() == Some(&holder.host));
+        let is_free = |holder: &&Holder<Host>| {
+            let mut chain = self.holders.iter().filter(|other| !other.is_doubted);
+            failed.as_ref() != Some(&holder.host) && chain.all(|other| other.fed_by.as_ref() != Some(&holder.host))
+        };
         let ahead = self.holders.iter().enumerate().filter(|(at, holder)| *at < place || holder.has_all);
-        let source = ahead.map(|(_, holder)| holder).filter(is_free).max_by_key(|holder| holder.has_all);
+        let free = ahead.map(|(_, holder)| holder).filter(is_free);
+        let source = free.max_by_key(|holder| (!holder.is_doubted, holder.has_all));
         self.holders[place].fed_by = source.map(|holder| holder.host.clone());
         self.holders[place].fed_by.clone()
     }
@@ -44,7 +47,7 @@ impl<Host: Clone + PartialEq> Relay<Host> {
     pub fn has(&mut self, host: Host) {
         match self.holders.iter_mut().find(|holder| holder.host == host) {
             Some(holder) => (holder.has_all, holder.fed_by) = (true, None),
-            None => self.holders.push(Holder { host, has_all: true, fed_by: None }),
+            None => self.holders.push(Holder { host, has_all: true, fed_by: None, is_doubted: false }),
         }
     }
 
@@ -78,6 +81,13 @@ mod tests {
     fn the_chain_closes_over_a_feeder_that_fails() {
         let mut relay = Relay::default();
         assert_eq!([1, 2, 3, 4].map(|host| relay.wants(host)), [None, Some(1), Some(2), Some(3)]);
-        assert_eq!([3, 3, 5].map(|host| relay.wants(host)), [Some(1), None, Some(4)]);
+        assert_eq!([3, 5].map(|host| relay.wants(host)), [Some(1), Some(4)]);
+    }
+
+    #[test]
+    fn a_slow_host_that_blames_its_feeder_does_not_take_it_from_the_others() {
+        let mut relay = Relay::default();
+        assert_eq!([1, 2, 3].map(|host| relay.wants(host)), [None, Some(1), Some(2)]);
+        assert_eq!([2, 3].map(|host| relay.wants(host)), [None, Some(1)]);
     }
 }
