@@ -116,3 +116,8 @@ keeps within seconds. The lab cannot stop a clock, so only the simulation tests 
 In a short storm at a load of 1,700 on 32 cores, a process was declared lost on time and ended 8.7 s later. Dozens of signals had queued up for it while its
 host was silent, and the keeper delivered each, in two stops, before SIGPWR. It now blocks them. That this was the cause is not proven: at a like load, two
 processes with no signals and separate keepers took 3 s to die, and did so within the same 2 ms, which points to the machine.
+
+## A loss that looked like a kill
+In storm 12 one lost process of a thousand ended by SIGKILL. Home had been paused in the very moment in which it declared the loss. The keeper gives a deputy
+2 s to stop, and kills one that does not; the pause used those up. That patience is now counted in ten spells, of which a pause takes one. The cause is read from
+the record's times and the code: no test can yet pause home at that point.

@@ -19,6 +19,8 @@ use crate::owed::Owed;
 
 /// A thread that does not stop within this is waiting for a disk or a network file system.
 const HALT_PATIENCE: Duration = Duration::from_secs(2);
+/// That time is counted in spells, so that a pause of home itself uses up only one.
+const HALT_SPELLS: u32 = 10;
 
 impl Process {
     /// Takes a thread that has trapped out of whatever call it was in, and notes what that call owes it.
@@ -58,7 +60,7 @@ impl Process {
     }
 
     async fn await_halt(&mut self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + HALT_PATIENCE;
+        let (mut deadline, mut spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, 0);
         loop {
             if let Some((tid, status)) = self.next_status() {
                 if let Err(error) = self.on_status(tid, status).await {
@@ -67,8 +69,9 @@ impl Process {
             } else if self.threads.values().all(|thread| thread.parked) {
                 ensure!(!self.threads.is_empty(), "it has ended");
                 return Ok(());
-            } else {
-                ensure!(self.wait_for_bell(Some(deadline)).await, "it is in a call that cannot be interrupted");
+            } else if !self.wait_for_bell(Some(deadline)).await {
+                (deadline, spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, spells + 1);
+                ensure!(spells < HALT_SPELLS, "it is in a call that cannot be interrupted");
             }
         }
     }
