@@ -150,7 +150,8 @@ async fn retire(family: Weak<Family>, snapshot: Weak<Snapshot>) {
         tokio::time::sleep(LINGER / 4).await;
         let (Some(family), Some(snapshot)) = (family.upgrade(), snapshot.upgrade()) else { return };
         let mut estate = family.estate.lock().await;
-        let is_worth_keeping = estate.heirs > 1 && snapshot.is_shared();
+        // Besides the family and this task, only a move that is under way holds it.
+        let is_worth_keeping = Rc::strong_count(&snapshot) > 2 || estate.heirs > 1 && snapshot.is_shared();
         if estate.inherited.is_none_or(|inherited| inherited.elapsed() > LINGER) && !is_worth_keeping {
             estate.latest.take_if(|latest| Rc::ptr_eq(latest, &snapshot));
         }
