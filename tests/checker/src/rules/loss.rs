@@ -138,6 +138,7 @@ fn killed_its_keeper(process: &Process, blow: &Blow) -> bool {
     let mut tracers = process.listings(process.began(), blow.begun).filter_map(|(_, listed)| Some(listed?.tracer));
     blow.fault == Fault::Kill(process.lane.home.node, Part::Keeper)
         && blow.begun < end
+        && process.began() < blow.struck + HARMLESS_SECONDS
         && tracers.all(|tracer| tracer == 0 || Some(tracer) == blow.victim)
 }
 
