@@ -29,6 +29,8 @@ All of it is walking page tables. It is worse on the real night: one keeper thre
 `MADV_COLLAPSE` changes no flag and no byte, and it is applied only where all 512 pages exist. It took 1.1 to 3.2 s for 800 MB on a
 busy virtual machine, so it is cut off after 4 s. Templates on hosts are made of huge pages as well, ahead of the bytes that fill them.
 
+With 2,000 children the farm then scored 1.030, 1.025 and 0.996, and kept the cores 93% busy, where it had kept them 37% busy with 500.
+
 ## What went wrong
 The first two children keep the small pages, so their frames match nobody's. We assumed that they would stay at home, being on trial. But
 they became surplus while the parent was being collapsed, left first, and gave the snapshot their frames. The first run took 27 s to start.

@@ -84,7 +84,7 @@ ptrace stop. Nor can a filter let `read` through to a real descriptor for a whil
 caller on the runner's core, so all callers end up there: three guests on a four-core host were on one core in each of 568 samples.
 Now the flag is set only while one thread makes all the calls. Then the three were on 2.7 cores on average, once the machine had idle ones; while it
 had none, as for those 568 samples, on 1.1. **That this cures the figure is not shown.** The one later run, of 80 processes on four such nodes of a busy
-machine, scored 0.52 with only 59% of its CPU time away, so there may be a second cause.
+machine, scored 0.52 with only 59% of its CPU time away, and one on a quiet machine 0.685. So there is a second cause.
 
 ## Sleeps
 A paced process sleeps between its calls, so its sleeps must stay on the host too. But then `ualarm(10000); usleep(50000)` depends

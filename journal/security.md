@@ -52,6 +52,9 @@ To see whether the targets can fail, five bugs were planted, each with 40 s from
 written before their mapping (after 214 inputs), a datagram counted twice (274), a read past scratch memory (87,717), an image
 over the stub (156,703). An overflow in the merging of `maps` was missed, and again with a seed: text is where they are weak.
 
+They were run again on `41c227d`, after pre-copy, lending and the new membership: ten minutes on each of the 12 targets that there are now, with 0.6 to 49 million
+inputs each, and no finding.
+
 The fuzzers cannot reach the state machines of keepers and runners, which need traced processes. A scripted hostile peer would
 have to follow every change of the protocol, so instead the real ones garble their own messages, in the build for fault tests.
 With 600 seeds each way, 383 jobs were spoilt by their home and 375 by their host; nothing panicked, every one could be killed,
