@@ -121,3 +121,8 @@ processes with no signals and separate keepers took 3 s to die, and did so withi
 In storm 12 one lost process of a thousand ended by SIGKILL. Home had been paused in the very moment in which it declared the loss. The keeper gives a deputy
 2 s to stop, and kills one that does not; the pause used those up. That patience is now counted in ten spells, of which a pause takes one. The cause is read from
 the record's times and the code: no test can yet pause home at that point.
+
+## A runner that never woke
+In storm 18 a runner served nobody for a minute, and kept three bodies that home had long declared lost. Its main thread was in `nanosleep`. That is how it
+slows down a body that outruns its link, and nothing in that loop was sure to let the runner's other tasks run. The loop now yields. This too is read from the
+remains: it has not been reproduced, and has no test.

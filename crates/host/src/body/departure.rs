@@ -125,6 +125,8 @@ impl Body {
         self.release_all().await?;
         // No timer of the runtime's is this fine.
         std::thread::sleep(SLICE);
+        // Nothing above need have waited, and the link and the other bodies must have their turn.
+        tokio::task::yield_now().await;
         Ok(())
     }
 
