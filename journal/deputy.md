@@ -14,8 +14,8 @@ Lab, one core a node, unshaped links. The ptrace variant was built only for call
 needs no shared memory and no doorbell thread, but each stop is collected by a `waitid` that walks all the job's threads, so
 it would get worse with 2,000 deputies. We kept the mailbox, at 0.77 of the time.
 
-The mailboxes are a System V segment, since that is the one kind of shared memory that needs no descriptor. A process whose
-table is full can still leave and come back.
+The mailboxes need no descriptor, so a process whose table is full can still leave and come back. They were first a System V
+segment; [mailboxes.md](mailboxes.md) says why each deputy now has anonymous memory instead.
 
 ## What stays in it
 A Python process of 200 MB leaves a deputy with 40 kB resident and 52 kB of page tables.

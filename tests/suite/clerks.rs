@@ -72,7 +72,7 @@ fn a_deputy_in_a_user_namespace_gains_nothing_by_a_clerk() {
     home.shell(&format!("touch out; chown {USER} out")).ok();
     let job = home.command_as(USER, &["bash", "-c", "exec roam run --on n1 perl spinner.pl 2>>out"]).spawn();
     let pid = job.ready();
-    home.command_as(USER, &["empower_deputy"]).finish().ok();
+    home.exec(&["empower_deputy", &pid.to_string()]).ok();
     home.shell(&format!("kill -USR1 {pid}")).ok();
     job.wait().ok();
     assert_eq!(home.shell("stat -c '%a %s' out").ok(), "755 100");

@@ -80,7 +80,7 @@ impl Job {
             shares_descriptors: Cell::new(false),
             watches: Watches::default(),
             lender: Lender::default(),
-            post: PostOffice::new(spec.uid),
+            post: PostOffice::default(),
             clerks: Clerks::default(),
             outlets: Outlets::default(),
             stamper: Stamper::new(),

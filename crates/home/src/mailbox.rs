@@ -1,164 +1,190 @@
-//! The shared memory through which deputy threads get their calls, so that they need no descriptor of roam's.
+//! The memory through which a deputy's threads get their calls, so that they need no descriptor of roam's.
+//!
+//! Each deputy maps its own, shared and anonymous, and the keeper maps it too. It has no name, ID or descriptor, so the
+//! only way in is through the deputy's address space, which the kernel opens only to those who may trace it.
 
-use std::cell::{LazyCell, OnceCell, RefCell};
+use std::cell::{Cell, LazyCell, OnceCell, RefCell};
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, mpsc};
 
 use roam_abi::cpu::{Registers, words_of};
-use roam_os::shared::SharedWords;
-use roam_os::tracee::Bell;
+use roam_image::script;
+use roam_os::shared::{SharedWords, WaitSet};
+use roam_os::tracee::{Bell, Tracee};
 use roam_stub::code;
 use roam_stub::layout::{CODE, mailbox, segment};
 use tokio::sync::Notify;
+use tokio::task::spawn_local;
 
 /// So many deputies to be woken at once.
 const CROWD: usize = 4;
+/// The deputies for which one thread waits. The kernel allows 127, but each wait costs time for every one of them.
+const GROUP_SIZE: usize = 16;
 
-/// Makes the job's segment when its first process leaves.
+/// Wakes the job's deputies, and is woken by them.
+#[derive(Default)]
 pub struct PostOffice {
-    uid: u32,
-    segment: OnceCell<Rc<Segment>>,
+    waker: OnceCell<Rc<Waker>>,
+    groups: RefCell<Vec<Rc<Group>>>,
 }
 
-struct Segment {
-    id: i32,
+/// One deputy's copy of the stub, its doorbell, and a mailbox for each of its threads.
+pub struct Segment {
     words: Arc<SharedWords>,
-    /// For each mailbox in use, the bell of its process.
-    bells: RefCell<Vec<Option<Bell>>>,
-    free: RefCell<Vec<usize>>,
-    /// The futexes of deputies that have a call and have not been woken yet.
-    unwoken: RefCell<Vec<u64>>,
-    posted: Notify,
+    bell: Bell,
+    /// The doorbell's count when the bell was last rung.
+    answered: Cell<u32>,
+    group: Rc<Group>,
+    waker: Rc<Waker>,
 }
 
 pub struct Mailbox {
     segment: Rc<Segment>,
-    index: usize,
+    offset: u64,
+}
+
+/// Deputies whose doorbells one thread waits for, since a futex cannot be waited for together with descriptors.
+struct Group {
+    doorbells: Arc<WaitSet>,
+    members: RefCell<Vec<Weak<Segment>>>,
+}
+
+#[derive(Default)]
+struct Waker {
+    /// The futexes of deputies that have a call and have not been woken yet.
+    unwoken: RefCell<Vec<(Arc<SharedWords>, u64)>>,
+    posted: Notify,
 }
 
 impl PostOffice {
-    pub fn new(uid: u32) -> Self {
-        Self { uid, segment: OnceCell::new() }
-    }
-
-    /// What a deputy passes to `shmat` to get the stub and the mailboxes.
-    pub fn segment_id(&self) -> io::Result<i32> {
-        Ok(self.segment()?.id)
-    }
-
-    pub fn mailbox(&self, bell: &Bell) -> io::Result<Mailbox> {
-        let segment = self.segment()?.clone();
-        let index = segment.free.borrow_mut().pop().unwrap_or_else(|| segment.bells.borrow().len());
-        if index as u64 == segment::MAILBOX_COUNT {
-            return Err(io::Error::other("the job has too many threads away"));
+    /// Gives a parked process a new segment, in the place of any that it has inherited. `site` is a `syscall`
+    /// instruction outside the stub, and `bell` is rung when one of its calls has finished.
+    pub async fn install(&self, thread: &Tracee, site: u64, bell: &Bell) -> io::Result<Rc<Segment>> {
+        let protection = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
+        let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED;
+        let args = [CODE, segment::LEN, protection as u64, flags as u64, u64::MAX, 0];
+        script::call_at(thread, site, libc::SYS_mmap, args).await?;
+        let segment = self.join(thread, bell);
+        if segment.is_err() {
+            script::call_at(thread, site, libc::SYS_munmap, [CODE, segment::LEN, 0, 0, 0, 0]).await?;
         }
-        let mut bells = segment.bells.borrow_mut();
-        let len = bells.len().max(index + 1);
-        bells.resize(len, None);
-        bells[index] = Some(bell.clone());
-        drop(bells);
-        let mailbox = Mailbox { segment, index };
-        mailbox.clear();
-        Ok(mailbox)
+        segment
     }
 
-    fn segment(&self) -> io::Result<&Rc<Segment>> {
-        if let Some(segment) = self.segment.get() {
-            return Ok(segment);
-        }
-        let (words, id) = SharedWords::segment(segment::LEN as usize, self.uid)?;
+    fn join(&self, thread: &Tracee, bell: &Bell) -> io::Result<Rc<Segment>> {
+        let words = Arc::new(SharedWords::of_tracee(thread, CODE..CODE + segment::LEN)?);
         for (offset, word) in (0..).step_by(8).zip(words_of(&[code::bytes(), &[0; 7]].concat())) {
             words.word(offset).store(word, Relaxed);
         }
-        let (bells, free, unwoken, posted) = Default::default();
-        let segment = Rc::new(Segment { id, words: Arc::new(words), bells, free, unwoken, posted });
-        tokio::task::spawn_local(segment.clone().wake_deputies());
-        tokio::task::spawn_local(segment.clone().answer_doorbell());
-        Ok(self.segment.get_or_init(|| segment))
+        let (group, waker) = (self.group_with_room()?, self.waker.get_or_init(Waker::start).clone());
+        let segment = Rc::new(Segment { words, bell: bell.clone(), answered: Cell::new(0), group, waker });
+        segment.group.members.borrow_mut().push(Rc::downgrade(&segment));
+        segment.group.doorbells.insert(segment.words.clone());
+        Ok(segment)
+    }
+
+    fn group_with_room(&self) -> io::Result<Rc<Group>> {
+        let mut groups = self.groups.borrow_mut();
+        if let Some(group) = groups.iter().find(|group| group.members.borrow().len() < GROUP_SIZE) {
+            return Ok(group.clone());
+        }
+        let group = Group::start()?;
+        groups.push(group.clone());
+        Ok(group)
     }
 }
 
-impl Segment {
+impl Group {
+    fn start() -> io::Result<Rc<Self>> {
+        let (doorbells, rang) = (Arc::new(WaitSet::new(segment::DOORBELL)), Arc::new(Notify::new()));
+        let (group, ring) = (Rc::new(Self { doorbells: doorbells.clone(), members: RefCell::default() }), rang.clone());
+        std::thread::Builder::new().spawn(move || doorbells.watch(|| ring.notify_one()))?;
+        spawn_local(group.clone().answer_doorbells(rang));
+        Ok(group)
+    }
+
+    async fn answer_doorbells(self: Rc<Self>, rang: Arc<Notify>) {
+        loop {
+            rang.notified().await;
+            for segment in self.members.borrow().iter().filter_map(Weak::upgrade) {
+                let count = segment.words.futex(segment::DOORBELL).load(Acquire);
+                if segment.answered.replace(count) != count {
+                    segment.bell.notify_one();
+                }
+            }
+        }
+    }
+}
+
+impl Waker {
+    fn start() -> Rc<Self> {
+        let waker = Rc::<Self>::default();
+        spawn_local(waker.clone().wake_deputies());
+        waker
+    }
+
     /// A deputy that wakes often takes its waker's core, so a crowd of them is left to a thread that has no other work.
     async fn wake_deputies(self: Rc<Self>) {
-        let waker = LazyCell::new(|| {
-            let (words, (waker, crowds)) = (self.words.clone(), mpsc::channel::<Vec<u64>>());
-            std::thread::spawn(move || crowds.into_iter().flatten().for_each(|futex| words.wake(futex)));
-            waker
+        let wake = |(words, futex): (Arc<SharedWords>, u64)| words.wake(futex);
+        let thread = LazyCell::new(|| {
+            let (thread, crowds) = mpsc::channel::<Vec<_>>();
+            std::thread::spawn(move || crowds.into_iter().flatten().for_each(wake));
+            thread
         });
         loop {
             self.posted.notified().await;
             let mut unwoken = self.unwoken.borrow_mut();
             if unwoken.len() < CROWD {
-                unwoken.drain(..).for_each(|futex| self.words.wake(futex));
+                unwoken.drain(..).for_each(wake);
             } else {
-                waker.send(std::mem::take(&mut unwoken)).expect("the thread lasts as long as its channel");
+                thread.send(std::mem::take(&mut unwoken)).expect("the thread lasts as long as its channel");
             }
         }
     }
+}
 
-    /// A futex cannot be waited for together with descriptors, so a thread waits for it and passes the word on.
-    async fn answer_doorbell(self: Rc<Self>) {
-        let rang = Arc::new(Notify::new());
-        let (words, ring) = (self.words.clone(), rang.clone());
-        std::thread::spawn(move || {
-            loop {
-                let seen = words.futex(segment::DOORBELL).load(Acquire);
-                ring.notify_one();
-                words.wait(segment::DOORBELL, seen);
-            }
-        });
-        loop {
-            rang.notified().await;
-            for (offset, bells) in (segment::FINISHED..).step_by(8).zip(self.bells.borrow().chunks(64)) {
-                let word = self.words.word(offset);
-                let finished = if word.load(Relaxed) == 0 { continue } else { word.swap(0, Acquire) };
-                let rung = bells.iter().enumerate().filter(|(bit, _)| finished >> bit & 1 != 0);
-                rung.filter_map(|(_, bell)| bell.as_ref()).for_each(|bell| bell.notify_one());
-            }
-        }
+impl Segment {
+    /// The empty mailbox of the thread that has this scratch area.
+    pub fn mailbox(self: &Rc<Self>, number: u64) -> Mailbox {
+        let mailbox = Mailbox { segment: self.clone(), offset: segment::MAILBOXES + number * mailbox::LEN };
+        mailbox.clear();
+        mailbox
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        self.group.members.borrow_mut().retain(|member| member.strong_count() > 0);
+        self.group.doorbells.remove(&self.words);
     }
 }
 
 impl Mailbox {
     pub fn post(&self, nr: u64, args: [u64; 6]) {
-        let words = &self.segment.words;
-        for (offset, word) in (self.at(mailbox::CALL)..).step_by(8).zip([nr].into_iter().chain(args)) {
+        let Segment { words, waker, .. } = &*self.segment;
+        for (offset, word) in (self.offset + mailbox::CALL..).step_by(8).zip([nr].into_iter().chain(args)) {
             words.word(offset).store(word, Relaxed);
         }
-        words.futex(self.at(mailbox::STATE)).store(mailbox::POSTED, Release);
-        self.segment.unwoken.borrow_mut().push(self.at(mailbox::STATE));
-        self.segment.posted.notify_one();
+        words.futex(self.offset + mailbox::STATE).store(mailbox::POSTED, Release);
+        waker.unwoken.borrow_mut().push((words.clone(), self.offset + mailbox::STATE));
+        waker.posted.notify_one();
     }
 
     pub fn result(&self) -> Option<i64> {
         let words = &self.segment.words;
-        let is_done = words.futex(self.at(mailbox::STATE)).load(Acquire) == mailbox::DONE;
-        is_done.then(|| words.word(self.at(mailbox::RESULT)).load(Relaxed) as i64)
+        let is_done = words.futex(self.offset + mailbox::STATE).load(Acquire) == mailbox::DONE;
+        is_done.then(|| words.word(self.offset + mailbox::RESULT).load(Relaxed) as i64)
     }
 
     /// Only for a thread that is stopped, or has finished its call.
     pub fn clear(&self) {
-        self.segment.words.futex(self.at(mailbox::STATE)).store(mailbox::EMPTY, Release);
+        self.segment.words.futex(self.offset + mailbox::STATE).store(mailbox::EMPTY, Release);
     }
 
     /// Registers with which a thread waits on this mailbox.
     pub fn serving(&self, registers: Registers) -> Registers {
-        let (word, bit) = (self.index as u64 / 64, self.index % 64);
-        let (rbx, r13, r14) = (CODE + self.at(0), CODE + segment::FINISHED + 8 * word, 1 << bit);
-        Registers { rbx, r13, r14, ..registers.at(code::serve()) }
-    }
-
-    fn at(&self, offset: u64) -> u64 {
-        segment::MAILBOXES + self.index as u64 * mailbox::LEN + offset
-    }
-}
-
-impl Drop for Mailbox {
-    fn drop(&mut self) {
-        self.segment.bells.borrow_mut()[self.index] = None;
-        self.segment.free.borrow_mut().push(self.index);
+        Registers { rbx: CODE + self.offset, ..registers.at(code::serve()) }
     }
 }

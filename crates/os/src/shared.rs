@@ -1,12 +1,20 @@
 //! Memory that is shared with tracees, seen as atomic words.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex};
 
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
+
+use crate::tracee::Tracee;
 
 pub struct SharedWords {
     start: usize,
@@ -14,31 +22,34 @@ pub struct SharedWords {
 }
 
 impl SharedWords {
-    /// A System V segment that `uid` may attach by its ID: the one kind of shared memory that needs no descriptor.
-    /// It vanishes with its last user.
-    pub fn segment(len: usize, uid: u32) -> io::Result<(Self, i32)> {
-        // SAFETY: the segment is new, `status` is valid for the calls, and attaching at null replaces nothing.
-        unsafe {
-            let id = crate::check(libc::shmget(libc::IPC_PRIVATE, len, libc::SHM_NORESERVE | 0o700).into())? as i32;
-            let start = crate::check(libc::shmat(id, std::ptr::null(), 0) as i64);
-            let mut status: libc::shmid_ds = std::mem::zeroed();
-            (status.shm_perm.uid, status.shm_perm.mode) = (uid, 0o700);
-            let given = crate::check(libc::shmctl(id, libc::IPC_SET, &mut status).into());
-            libc::shmctl(id, libc::IPC_RMID, std::ptr::null_mut());
-            let words = Self { start: start? as usize, len };
-            given.map(|_| (words, id))
+    /// The shared anonymous memory that a tracee has mapped at exactly these addresses.
+    pub fn of_tracee(tracee: &Tracee, range: Range<u64>) -> io::Result<Self> {
+        let link = format!("/proc/{}/map_files/{:x}-{:x}", tracee.live_tid()?, range.start, range.end);
+        // Whoever can trace it can have put a file there that it may only read, so nothing is opened before it is known.
+        let handle = File::options().read(true).custom_flags(libc::O_PATH).open(link)?;
+        let (path, len) = (own_link(&handle), range.end - range.start);
+        let is_anonymous = fs::read_link(&path)? == Path::new("/dev/zero (deleted)") && {
+            let (status, internal) = (handle.metadata()?, File::from(memfd_create("roam", MemfdFlags::CLOEXEC)?));
+            status.dev() == internal.metadata()?.dev() && status.len() == len
+        };
+        if !is_anonymous {
+            return Err(io::Error::other("its shared memory has been replaced"));
         }
+        Self::map(&File::options().read(true).write(true).open(path)?, len as usize)
     }
 
     /// Memory that others can map, but only to read, through the descriptor.
     pub fn published(len: usize) -> io::Result<(Self, OwnedFd)> {
-        let file = File::from(rustix::fs::memfd_create("roam", rustix::fs::MemfdFlags::CLOEXEC)?);
+        let file = File::from(memfd_create("roam", MemfdFlags::CLOEXEC)?);
         file.set_len(len as u64)?;
-        let read_only = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        Ok((Self::map(&file, len)?, File::open(own_link(&file))?.into()))
+    }
+
+    fn map(file: &File, len: usize) -> io::Result<Self> {
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: mapping at null replaces nothing.
-        let start = unsafe { rustix::mm::mmap(std::ptr::null_mut(), len, protection, MapFlags::SHARED, &file, 0) }?;
-        Ok((Self { start: start as usize, len }, read_only.into()))
+        let start = unsafe { rustix::mm::mmap(std::ptr::null_mut(), len, protection, MapFlags::SHARED, file, 0) }?;
+        Ok(Self { start: start as usize, len })
     }
 
     pub fn word(&self, offset: u64) -> &AtomicU64 {
@@ -50,11 +61,6 @@ impl SharedWords {
     pub fn futex(&self, offset: u64) -> &AtomicU32 {
         // SAFETY: as for `word`.
         unsafe { AtomicU32::from_ptr(self.place(offset).cast()) }
-    }
-
-    /// Returns at once unless the futex holds `seen`, and may return early.
-    pub fn wait(&self, offset: u64, seen: u32) {
-        let _ = futex::wait(self.futex(offset), futex::Flags::empty(), seen, None);
     }
 
     pub fn wake(&self, offset: u64) {
@@ -72,4 +78,56 @@ impl Drop for SharedWords {
         // SAFETY: no reference into the mapping outlives `self`.
         let _ = unsafe { rustix::mm::munmap(self.start as *mut _, self.len) };
     }
+}
+
+fn own_link(file: &File) -> String {
+    format!("/proc/thread-self/fd/{}", file.as_raw_fd())
+}
+
+/// The futexes at one offset in up to 127 pieces of shared memory, for one thread to wait for.
+pub struct WaitSet {
+    offset: u64,
+    members: Mutex<Vec<Arc<SharedWords>>>,
+    /// Counts the changes of `members`, and is waited for together with them.
+    changes: AtomicU32,
+}
+
+impl WaitSet {
+    pub fn new(offset: u64) -> Self {
+        Self { offset, members: Mutex::default(), changes: AtomicU32::new(0) }
+    }
+
+    pub fn insert(&self, words: Arc<SharedWords>) {
+        self.change(|members| members.push(words));
+    }
+
+    pub fn remove(&self, words: &Arc<SharedWords>) {
+        self.change(|members| members.retain(|member| !Arc::ptr_eq(member, words)));
+    }
+
+    /// Calls `changed` at least once after each time that a futex has been changed and woken. Never returns.
+    pub fn watch(&self, changed: impl Fn()) {
+        loop {
+            let changes = expect_unchanged(&self.changes);
+            let members = self.members.lock().expect("never poisoned").clone();
+            let futexes = members.iter().map(|words| expect_unchanged(words.futex(self.offset)));
+            let futexes: Vec<_> = futexes.chain([changes]).collect();
+            changed();
+            let _ = futex::waitv(&futexes, futex::WaitvFlags::empty(), None, futex::ClockId::Monotonic);
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Vec<Arc<SharedWords>>)) {
+        change(&mut self.members.lock().expect("never poisoned"));
+        self.changes.fetch_add(1, Release);
+        let _ = futex::wake(&self.changes, futex::Flags::empty(), 1);
+    }
+}
+
+fn expect_unchanged(word: &AtomicU32) -> futex::Wait {
+    let mut wait = futex::Wait::new();
+    wait.val = word.load(Acquire).into();
+    wait.uaddr = futex::WaitPtr::new(word.as_ptr().cast());
+    wait.flags = futex::WaitFlags::SIZE_U32;
+    wait
 }

@@ -15,17 +15,14 @@ pub const CLOCKS: u64 = CODE + PAGE;
 pub const LINE: u64 = 16;
 pub const CLOCK_IDS: u64 = 12;
 
-/// In a deputy the code is the start of a segment that the job's deputies share with their keeper. Offsets in it:
+/// In a deputy the code is the start of a segment that it shares with its keeper alone. Offsets in it:
 pub mod segment {
-    use super::PAGE;
+    use super::{MAX_THREADS, PAGE, mailbox};
 
     /// Counts the calls that have finished, so that the keeper can sleep on it.
     pub const DOORBELL: u64 = PAGE;
-    /// A bit for each mailbox whose call has finished.
-    pub const FINISHED: u64 = 2 * PAGE;
-    pub const MAILBOXES: u64 = 3 * PAGE;
-    pub const MAILBOX_COUNT: u64 = PAGE * 8;
-    pub const LEN: u64 = MAILBOXES + MAILBOX_COUNT * super::mailbox::LEN;
+    pub const MAILBOXES: u64 = DOORBELL + mailbox::LEN;
+    pub const LEN: u64 = (MAILBOXES + MAX_THREADS * mailbox::LEN).next_multiple_of(PAGE);
 }
 
 /// Offsets in a mailbox, and its states.

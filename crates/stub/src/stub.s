@@ -160,7 +160,7 @@ site halt
 site halted
     jmp roam_stub_halt
 
-# A deputy thread's whole life. rbx is its mailbox; r14 is its bit in the word at r13.
+# A deputy thread's whole life. rbx is its mailbox.
 site serve
     mov edx, [rbx + {state}]
     cmp edx, {posted}
@@ -181,7 +181,6 @@ site served
     mov [rbx + {result}], rax
     mov dword ptr [rbx + {state}], {done}
 site delivered
-    lock or [r13], r14
     lea rdi, [rip + roam_stub_start + {doorbell}]
     lock inc dword ptr [rdi]
     mov eax, {futex}

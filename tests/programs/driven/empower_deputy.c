@@ -1,17 +1,7 @@
-// Behind its keeper's back, has the first deputy of the only job enter a user namespace, and keep CAP_FSETID there.
-#include "check.h"
+// empower_deputy PID: behind its keeper's back, has a deputy enter a user namespace, and keep CAP_FSETID there.
+// Its user could do so through /proc/PID/mem. Root can map the mailbox, which makes the deputy easier to wake.
+#include "mailbox.h"
 #include <linux/capability.h>
-#include <linux/futex.h>
-#include <sys/shm.h>
-
-// As in `roam_stub::layout`.
-#define CODE 0x6a0000000000
-enum { MAILBOXES = 3 * PAGE, EMPTY = 0, POSTED = 1, DONE = 2 };
-
-typedef struct {
-    atomic_uint state;
-    long number, arguments[6], result;
-} Mailbox;
 
 static void call(Mailbox *mailbox, long number, long first, long second) {
     mailbox->number = number, mailbox->arguments[0] = first, mailbox->arguments[1] = second;
@@ -22,9 +12,9 @@ static void call(Mailbox *mailbox, long number, long first, long second) {
     mailbox->state = EMPTY;
 }
 
-int main(void) {
-    struct shmid_ds status;
-    char *segment = OK(shmat(OK(shmctl(0, SHM_STAT, &status)), NULL, 0));
+int main(int argc, char **argv) {
+    EQ(argc, 2);
+    char *segment = map_segment(atoi(argv[1]));
     Mailbox *mailbox = (Mailbox *)(segment + MAILBOXES);
     while (mailbox->state != EMPTY) sleep_for(MS);
     call(mailbox, SYS_unshare, CLONE_NEWUSER, 0);

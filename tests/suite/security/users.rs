@@ -83,14 +83,11 @@ fn a_process_comes_home_when_it_changes_its_user_or_hides_its_memory() {
 
 #[test]
 fn another_users_job_is_closed() {
-    const ATTACH: &str = "import ctypes; ids = [int(line.split()[1]) for line in list(open('/proc/sysvipc/shm'))[1:]]; \
-        print([ctypes.CDLL(None).shmat(id, None, 0o10000) != -1 for id in ids])";
     let lab = Lab::with_nodes(2);
     let home = lab.node(0);
     let (_job, pid) = python_away(home, ALICE, "pass");
     let by = |uid, words: &[&str]| home.command_as(uid, words).finish();
 
-    assert_eq!([ALICE, MALLORY].map(|uid| by(uid, &["python3", "-c", ATTACH]).ok()), ["[True]", "[False]"]);
     for words in [&["roam", "why", &pid.to_string()][..], &["roam", "move", &pid.to_string(), "home"]] {
         assert!(by(MALLORY, words).failure().contains("another user"));
     }

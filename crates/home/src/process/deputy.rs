@@ -17,16 +17,16 @@ use roam_os::tracee::{Status, Tracee};
 use roam_os::tracer;
 use roam_protocol::Pid;
 use roam_protocol::image::{Backing, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
-use roam_stub::layout::{CODE, MAX_THREADS, SCRIPT, ZONE};
+use roam_stub::layout::{MAX_THREADS, SCRIPT, ZONE};
 use roam_stub::vdso;
 
 use super::{Process, accounting};
 use crate::desk::Desk;
+use crate::mailbox::Segment;
 use crate::owed::{Owed, Remainder};
 use crate::watches::Watch;
 use crate::{obstacles, privileges, sharing};
 
-const SHM_EXEC: u64 = 0o100000;
 /// Far more than a vDSO function takes, even if the clock ticks in its middle.
 const MOST_STEPS: usize = 5000;
 
@@ -34,6 +34,7 @@ const MOST_STEPS: usize = 5000;
 pub(super) struct Deputy {
     /// A `syscall` instruction outside the stub.
     site: u64,
+    segment: Rc<Segment>,
     /// The kernel's own pages.
     vdso: Range<u64>,
     /// What `ps` shows, which stays at home.
@@ -56,10 +57,14 @@ impl Process {
             thread::abort_sequence(&tracee, tracee.rseq()?)?;
             step_out_of(&tracee, &vdso).await?;
         }
-        let segment = self.job.post.segment_id().context("making mailboxes")?;
-        script::call_at(&leader, site, libc::SYS_shmat, [segment as u64, CODE, SHM_EXEC, 0, 0, 0]).await?;
-        let deputy =
-            self.deputy.insert(Deputy { site, vdso: vdso.range.clone(), arguments: 0..0, watches: Vec::new() });
+        let segment = self.job.post.install(&leader, site, &self.record.bell).await.context("making mailboxes")?;
+        let deputy = self.deputy.insert(Deputy {
+            site,
+            segment,
+            vdso: vdso.range.clone(),
+            arguments: 0..0,
+            watches: Vec::new(),
+        });
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
         let args = [SCRIPT.start, SCRIPT.end - SCRIPT.start, protection as u64, flags as u64, u64::MAX, 0];
@@ -147,6 +152,11 @@ impl Process {
         let (tracee, mut script) = (self.thread(tid)?.tracee.clone(), Script::default());
         tracee.stop().await?;
         self.thread(tid)?.parked = true;
+        // A new process has inherited its parent's segment.
+        if tid == self.pid {
+            let deputy = self.deputy.as_mut().context("no deputy")?;
+            deputy.segment = self.job.post.install(&tracee, deputy.site, &self.record.bell).await?;
+        }
         self.give_desk(tid, &mut script)?;
         start_serving(&tracee, self.desk(tid)?, script).await?;
         tracee.set_mask(mask)?;
@@ -221,7 +231,7 @@ impl Process {
         taken.sort_unstable();
         let number =
             (0..MAX_THREADS).find(|number| taken.binary_search(number).is_err()).context("it has too many threads")?;
-        let desk = Desk::new(self.job.post.mailbox(&self.record.bell)?, number);
+        let desk = Desk::new(self.deputy.as_ref().context("no deputy")?.segment.mailbox(number), number);
         desk.map_scratch(script);
         self.thread(tid)?.desk = Some(desk);
         Ok(())
