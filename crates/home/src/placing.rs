@@ -102,7 +102,7 @@ impl Placing {
     /// It has a signal to handle, which should not have to wait for a core.
     pub fn wake(&self) {
         self.record.facts.borrow_mut().held = false;
-        self.job.balancer.tell(|policy, now| policy.woken(now, self.record.pid));
+        self.job.balancer.tell(|policy, _| policy.woken(self.record.pid));
         self.follow_policy();
     }
 

@@ -194,17 +194,28 @@ impl Record {
         let (facts, time) = (self.facts.borrow(), Duration::from_nanos);
         let (io_calls, io_bytes) = self.io(&facts);
         let forwarded_calls = self.forwarded_calls();
-        if let Some(Stay { report: Report { usage, resident_bytes, runnable }, .. }) = facts.stay {
+        if let Some(Stay { report: Report { at_ns, usage, resident_bytes, runnable }, .. }) = facts.stay {
             let (cpu, system) = (time(usage.cpu_ns), time(usage.system_ns));
-            return Sample { cpu, system, memory_bytes: resident_bytes, runnable, io_calls, io_bytes, forwarded_calls };
+            let (at, runnable) = (time(at_ns), runnable > 0);
+            return Sample {
+                at,
+                cpu,
+                system,
+                memory_bytes: resident_bytes,
+                runnable,
+                io_calls,
+                io_bytes,
+                forwarded_calls,
+            };
         }
         let (away, stat) = (facts.away(), Stat::of_process(self.pid.0).ok());
         Sample {
+            at: time(clock::monotonic_ns()),
             cpu: time(self.cpu_ns_at_home().saturating_add(away.cpu_ns)),
             system: time(stat.as_ref().map_or(0, Stat::system_ns).saturating_add(away.system_ns)),
             memory_bytes: stat.as_ref().map_or(0, Stat::resident_bytes),
             // As in the load average. Forks that queue for the locks of their family's memory do not want company.
-            runnable: stat.is_some_and(|stat| matches!(stat.state, 'R' | 't' | 'D'))
+            runnable: stat.is_some_and(|stat| procfs::threads_in(&['R', 't', 'D'], self.pid.0, &stat) > 0)
                 && !job.tracer.is_job_stopped(self.pid.0),
             io_calls,
             io_bytes,
@@ -249,8 +260,10 @@ impl Record {
     pub fn row(&self, job: &Job, job_stopped: bool) -> ProcessRow {
         let facts = self.facts.borrow();
         let runnable = match &facts.stay {
-            Some(stay) => stay.report.runnable,
-            None => Stat::of_thread(self.pid.0).is_ok_and(|stat| matches!(stat.state, 'R' | 't')),
+            Some(stay) => stay.report.runnable > 0,
+            None => {
+                Stat::of_thread(self.pid.0).is_ok_and(|stat| procfs::threads_in(&['R', 't'], self.pid.0, &stat) > 0)
+            }
         };
         let state = match facts.doing() {
             Doing::Moving => ProcessState::Moving,

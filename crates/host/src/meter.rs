@@ -1,6 +1,6 @@
 //! Measures what a body and its threads use, on top of what they had used before they came.
 
-use roam_os::clock::{Cpu, process_cpu_ns};
+use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
 use roam_os::procfs::{self, Fields, Stat};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
@@ -14,7 +14,6 @@ pub struct Meter {
     pid: Pid,
     leader: Tracee,
     tally: Tally,
-    reported_cpu_ns: u64,
     /// `None` until the body has its memory.
     title: Option<Title>,
 }
@@ -27,7 +26,7 @@ pub struct Tally {
 
 impl Meter {
     pub fn new(pid: Pid, leader: Tracee, before: Usage) -> Self {
-        Self { pid, leader, tally: Tally::new(before), reported_cpu_ns: 0, title: None }
+        Self { pid, leader, tally: Tally::new(before), title: None }
     }
 
     pub fn guest(&self, arriving_under: Option<u64>) -> Guest {
@@ -72,10 +71,8 @@ impl Meter {
 
     pub fn report(&mut self) -> Report {
         let (usage, stat) = (self.cpu(), self.leader.live_tid().and_then(Stat::of_process).ok());
-        let has_run = std::mem::replace(&mut self.reported_cpu_ns, usage.cpu_ns) < usage.cpu_ns;
-        // The state is the leader's alone, and a leader often just waits for its threads.
-        let runnable = stat.as_ref().is_some_and(|stat| stat.state == 'R' || stat.threads() > 1 && has_run);
-        Report { usage, resident_bytes: stat.map_or(0, |stat| stat.resident_bytes()), runnable }
+        let runnable = stat.as_ref().map_or(0, |stat| procfs::threads_in(&['R'], self.leader.tid(), stat));
+        Report { at_ns: monotonic_ns(), usage, resident_bytes: stat.map_or(0, |stat| stat.resident_bytes()), runnable }
     }
 }
 

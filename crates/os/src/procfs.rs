@@ -87,6 +87,16 @@ impl Fields {
     }
 }
 
+/// How many threads of a process are in one of these states. `stat` is the process's, whose state is only its first thread's.
+pub fn threads_in(states: &[char], pid: i32, stat: &Stat) -> u32 {
+    if stat.threads() <= 1 {
+        return states.contains(&stat.state).into();
+    }
+    let tids = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let stats = tids.filter_map(|tid| Stat::read(format!("/proc/{pid}/task/{}/stat", tid.file_name().display())).ok());
+    stats.filter(|stat| states.contains(&stat.state)).count() as u32
+}
+
 /// The exact CPU time of one thread, as of the last time that it left its core.
 pub fn thread_cpu_ns(tid: i32) -> io::Result<u64> {
     let text = read(format!("/proc/{tid}/schedstat"))?;

@@ -243,10 +243,13 @@ pub struct Signal {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// When it was measured, on the host's monotonic clock. Reports can arrive in bunches, so their arrivals give no rates.
+    pub at_ns: u64,
     /// As the process would be told it, time from before its arrival included.
     pub usage: Usage,
     pub resident_bytes: u64,
-    pub runnable: bool,
+    /// Its threads that are running, or waiting for a core.
+    pub runnable: u32,
 }
 
 /// What a connection for pages is asked to do next.

@@ -108,13 +108,16 @@ impl Job {
         let seconds = Duration::from_secs_f64;
         let sample = match self.processes.get(&pid) {
             Some(process) => Sample {
+                at: now,
                 cpu: seconds(process.cpu),
                 system: seconds(process.system),
                 memory_bytes: process.memory_bytes,
                 runnable: process.is_runnable(now),
                 ..Sample::default()
             },
-            None => Sample { cpu: seconds(self.launcher_cpu), runnable: self.is_launching(), ..Sample::default() },
+            None => {
+                Sample { at: now, cpu: seconds(self.launcher_cpu), runnable: self.is_launching(), ..Sample::default() }
+            }
         };
         self.policy.sampled(now, pid, sample);
         if variant == Variant::AtBirthOnly && sample.memory_bytes > FRESH_BYTES {

@@ -1,6 +1,6 @@
 //! Work finds idle cores, and stays put when there are none.
 
-use roam_tests::{Job, Lab, Node, PATIENCE, SIGKILL, program, wait_until};
+use roam_tests::{Job, Lab, Node, PATIENCE, SIGKILL, Value, program, wait_until};
 
 use super::{PROMISED, spinners, start_spinners, text, total};
 
@@ -143,4 +143,24 @@ fn a_reader_of_a_lent_file_leaves_if_it_computes_and_comes_home_if_it_only_reads
     home.shell(&format!("kill -USR1 {}", home.ps().iter().map(|row| format!("{} ", row["pid"])).collect::<String>()))
         .ok();
     wait_until("it to come home", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n0"));
+}
+
+/// Starts `count` processes of `workers SHAPE` on n0, and waits until they run on these nodes.
+#[track_caller]
+fn workers_spread(lab: &Lab, count: usize, shape: &str, nodes: &[&str]) {
+    let home = lab.node(0);
+    home.install(&program("workers"));
+    let _job = home.run("", &format!("bash -c 'for i in $(seq {count}); do workers {shape} & done; wait'"));
+    wait_until("the workers to spread", PROMISED, || {
+        let is_working =
+            |row: &Value| row["command"] == format!("workers {shape}") && row["cpu_seconds"].as_f64() > Some(0.5);
+        let mut places: Vec<String> = home.ps().into_iter().filter(is_working).map(|row| text(&row["node"])).collect();
+        places.sort();
+        places == nodes
+    });
+}
+
+#[test]
+fn processes_whose_main_thread_only_waits_leave_a_crowded_home() {
+    workers_spread(&Lab::builder(3).automatic().up(), 3, "joined", &["n0", "n1", "n2"]);
 }

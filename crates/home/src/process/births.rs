@@ -139,7 +139,7 @@ impl Process {
         point("deputy-forked", self.pid).await;
         let host = self.custody.live().context("a deputy without a body")?.host.clone();
         let body = host.admit(&process.record, self.job.next_epoch());
-        let report = Report { resident_bytes: self.record.resident_bytes(), runnable: true, ..Report::default() };
+        let report = Report { resident_bytes: self.record.resident_bytes(), runnable: 1, ..Report::default() };
         let stay = Stay { node: body.node().clone(), epoch: body.epoch, usage_on_arrival: report.usage, report };
         self.reply(tid, sequence, Outcome::Born { tid: child, epoch: Some(body.epoch) }, Vec::new());
         process.record.facts.borrow_mut().stay = Some(stay);

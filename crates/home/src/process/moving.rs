@@ -265,7 +265,7 @@ impl Process {
         };
         body.order(Order::Run);
         trip.note_thaw();
-        let report = Report { usage: image.usage, resident_bytes, runnable: true };
+        let report = Report { usage: image.usage, resident_bytes, runnable: 1, ..Report::default() };
         let stay = Stay { node: body.node().clone(), epoch: body.epoch, usage_on_arrival: image.usage, report };
         self.record.facts.borrow_mut().stay = Some(stay);
         if was_away { Ok(()) } else { self.become_deputy(image).await }

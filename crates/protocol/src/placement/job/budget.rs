@@ -178,7 +178,7 @@ mod tests {
                     self.policy.sampled(
                         self.now,
                         Pid(pid),
-                        Sample { cpu, forwarded_calls, runnable: rate > 0.5, ..last },
+                        Sample { at: self.now, cpu, forwarded_calls, runnable: rate > 0.5, ..last },
                     );
                 }
                 self.policy.keeper_was_busy(self.now, busy, 0);
@@ -222,5 +222,15 @@ mod tests {
         let leaving: Vec<_> =
             job.policy.queue(job.now).iter().map(|one| job.policy.processes[&one.birth].pid).collect();
         assert_eq!(leaving, [Pid(2)]);
+    }
+
+    #[test]
+    fn reports_that_arrive_together_do_not_inflate_the_jobs_cores() {
+        let mut job = Job::new();
+        job.pass(1, 0.0, &[(2, 1.0, 0), (3, 1.0, 0), (4, 1.0, 0)]);
+        let last = job.policy.get(Pid(3)).unwrap().last;
+        job.now += Duration::from_nanos(200);
+        job.policy.sampled(job.now, Pid(3), Sample { at: last.at + STEP, cpu: last.cpu + STEP, ..last });
+        assert_eq!(job.policy.deal(job.now).cores, 3);
     }
 }

@@ -159,7 +159,7 @@ impl Policy {
         process.worker |= matches!(waiting.reason, Reason::Newborn | Reason::Load);
         if process.place == to {
             process.spared |= waiting.reason == Reason::Load;
-            process.run(now);
+            process.run();
             self.orders.push(Order::Release(process.pid));
             self.lingering.extend(grant.map(|grant| (process.pid, now + LINGER, grant)));
         } else {

@@ -159,7 +159,7 @@ impl Policy {
             self.orders.push(Order::Return(grant.clone()));
         }
         process.end_trial(&mut self.kinds);
-        process.run(now);
+        process.run();
         match arrival {
             Arrival::Ordered => process.stays_until = now + STAY,
             Arrival::Chosen => process.stays_until = now + CHOSEN_STAY,
@@ -189,16 +189,16 @@ impl Policy {
     }
 
     /// A held process runs again without an order. It may be held anew.
-    pub fn woken(&mut self, now: Duration, pid: Pid) {
+    pub fn woken(&mut self, pid: Pid) {
         if let Some(process) = self.get_mut(pid).filter(|process| process.held_for().is_some()) {
-            process.run(now);
+            process.run();
         }
     }
 
     /// A child of this process was lost with its host, and it has been promised to see that in time.
     pub fn bereaved(&mut self, now: Duration, pid: Pid) {
         const TIME_TO_LOOK: Duration = Duration::from_secs(3);
-        self.woken(now, pid);
+        self.woken(pid);
         if let Some(process) = self.get_mut(pid) {
             process.awake_until = now + TIME_TO_LOOK;
         }

@@ -33,6 +33,8 @@ const IO_BOUND: f32 = 2.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
+    /// When it was taken, on the clock of the node that the process is on. Zero if it is only a guess.
+    pub at: Duration,
     /// Its own CPU time since its birth, wherever it ran, and the part of that spent in the kernel.
     pub cpu: Duration,
     pub system: Duration,
@@ -102,7 +104,6 @@ pub(super) struct Process {
     verdict: Verdict,
     /// How long it last had to wait after an attempt to be away came to nothing.
     retry: Duration,
-    sampled: Duration,
     /// Its CPU time when it last forked or exec'd. `None` until the next sample after a fork.
     work_began: Option<Duration>,
     window_began: Sample,
@@ -139,7 +140,6 @@ impl Process {
             dormant: false,
             was_roused: false,
             verdict: Verdict::None,
-            sampled: now,
             work_began: Some(last.cpu),
             window_began: last,
         }
@@ -184,8 +184,8 @@ impl Process {
     }
 
     /// Until it is sampled again, it is taken to fill a core.
-    pub fn run(&mut self, now: Duration) {
-        (self.state, self.sampled, self.surplus_since) = (State::Running, now, None);
+    pub fn run(&mut self) {
+        (self.state, self.last.at, self.surplus_since) = (State::Running, Duration::ZERO, None);
         (self.load, self.rate, self.growing, self.dormant) = (1.0, 1.0, false, false);
     }
 
@@ -208,7 +208,7 @@ impl Process {
     }
 
     pub fn begin_trial(&mut self, now: Duration, kinds: &mut Kinds) {
-        self.run(now);
+        self.run();
         (self.verdict, self.started) = (Verdict::OnTrial, now);
         kinds.begin_trial(self.kind);
     }
@@ -247,10 +247,12 @@ impl Process {
     }
 
     pub fn observe(&mut self, now: Duration, sample: Sample, kinds: &mut Kinds) {
-        let interval = now.saturating_sub(self.sampled);
+        // The first sample in a new place, or after a hold, has none to be compared with.
+        let interval = if self.last.at.is_zero() { Duration::ZERO } else { sample.at.saturating_sub(self.last.at) };
         self.observe_habits(now, sample);
-        if self.is_running() && !interval.is_zero() {
-            let rate = sample.cpu.saturating_sub(self.last.cpu).div_duration_f32(interval);
+        if self.is_running() {
+            let used = sample.cpu.saturating_sub(self.last.cpu);
+            let rate = if interval.is_zero() { f32::from(sample.runnable) } else { used.div_duration_f32(interval) };
             let weight = if self.is_on_trial() { 1.0 } else { interval.div_duration_f32(RATE_SMOOTHING).min(1.0) };
             self.rate += (rate - self.rate) * weight;
             self.load = next_load(self.load, rate.max(f32::from(sample.runnable)));
@@ -267,7 +269,7 @@ impl Process {
         if self.worker && !self.master {
             kinds[self.kind].expected_bytes = kinds[self.kind].expected_bytes.max(sample.memory_bytes);
         }
-        (self.last, self.sampled) = (sample, now);
+        self.last = sample;
     }
 
     fn observe_habits(&mut self, now: Duration, sample: Sample) {
