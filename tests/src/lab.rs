@@ -75,6 +75,11 @@ impl LabBuilder {
         self.option("--link", rate.into())
     }
 
+    /// Added to every round trip: `"1ms"`.
+    pub fn delay(self, time: &str) -> Self {
+        self.option("--delay", time.into())
+    }
+
     pub fn node_link(self, node: usize, rate: &str) -> Self {
         self.option("--link", format!("n{node}={rate}"))
     }

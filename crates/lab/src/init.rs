@@ -14,6 +14,7 @@ use rustix::fs::Mode;
 use rustix::process::{Pid, WaitOptions, setsid, umask, wait};
 use rustix::stdio::{dup2_stderr, dup2_stdout};
 
+use crate::delay::Delay;
 use crate::lab::{Lab, Node};
 use crate::options::Cpus;
 use crate::{files, network};
@@ -25,10 +26,12 @@ pub fn switch(lab: &Lab) -> Result<()> {
     start_afresh()?;
     lab.switch().cgroup.join()?;
     network::become_switch()?;
+    let delay = lab.delay.map(Delay::divert).transpose()?;
     if let Some(child) = OneThread::check()?.fork()? {
         return Ok(fs::write(lab.switch().pid_file, child.to_string())?);
     }
     speak_to(File::options().write(true).open("/dev/null")?)?;
+    delay.into_iter().for_each(Delay::start);
     loop {
         thread::park();
     }

@@ -13,6 +13,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roam_os::cgroup::Cgroup;
@@ -60,6 +61,9 @@ pub struct Lab {
     pub cgroup_name: String,
     /// For each node.
     pub link_bits_per_second: Vec<Option<u64>>,
+    /// Added to every round trip.
+    #[serde(default)]
+    pub delay: Option<Duration>,
     pub machines: Vec<Machine>,
 }
 

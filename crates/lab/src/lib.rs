@@ -4,6 +4,7 @@
 //! whatever is in the lab's cgroups. Namespaces and mounts hang on those processes, so ending them removes everything.
 
 mod cores;
+mod delay;
 mod exec;
 mod faults;
 mod files;

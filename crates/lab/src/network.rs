@@ -146,7 +146,7 @@ fn in_switch(lab: &Lab, work: impl FnOnce() -> Result<()> + Send) -> Result<()> 
     thread::scope(|scope| scope.spawn(inside).join().expect("a panic ends the process"))
 }
 
-fn ip(script: &str) -> Result<()> {
+pub fn ip(script: &str) -> Result<()> {
     run("ip", &["-batch", "-"], "iproute2", script)
 }
 

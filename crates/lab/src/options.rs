@@ -1,5 +1,7 @@
 //! The options of `roam lab up`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,9 @@ pub struct Up {
     /// The speed of each node's link, or of the one named, each way, like 1gbit or 100mbit; repeatable [default: unshaped]
     #[arg(long, value_name = "[NODE=]RATE", value_parser = |text: &str| Setting::parse(text, |text| parse_rate(text).map(Some)))]
     link: Vec<Setting<Option<u64>>>,
+    /// Add this much to the round trip between any two nodes, like 1ms or 300us
+    #[arg(long, value_name = "TIME", value_parser = parse_delay)]
+    pub(crate) delay: Option<Duration>,
     /// Turn automatic moves off
     #[arg(long)]
     pub(crate) manual: bool,
@@ -129,6 +134,13 @@ fn parse_rate(text: &str) -> Result<u64> {
     rate.filter(|&rate| rate >= 8000).context("give a rate like 100mbit or 1gbit, of at least 8kbit")
 }
 
+fn parse_delay(text: &str) -> Result<Duration> {
+    let delay = text.parse::<jiff::SignedDuration>().ok().and_then(|delay| Duration::try_from(delay).ok());
+    delay
+        .filter(|delay| *delay <= Duration::from_secs(1))
+        .context("give a time like 1ms, 0.5ms or 300us, of at most 1s")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -138,6 +150,8 @@ mod tests {
         assert_eq!(parse_memory("1.5G").unwrap(), 3 << 29);
         assert_eq!(parse_memory("64MiB").unwrap(), 64 << 20);
         assert_eq!(parse_rate("1Gbit").unwrap(), 1_000_000_000);
+        assert_eq!(parse_delay("0.5ms").unwrap(), Duration::from_micros(500));
+        assert!(parse_delay("1").is_err() && parse_delay("-1ms").is_err());
         assert!(parse_memory("8").is_err() && parse_rate("1g").is_err() && parse_cpus("1.5").is_err());
     }
 

@@ -29,6 +29,7 @@ pub fn up(folder: &Folder, options: &Up) -> Result<()> {
         parent_cgroup: Cgroup::own()?,
         cgroup_name: folder.cgroup_name()?,
         link_bits_per_second: options.links_by_node()?,
+        delay: options.delay,
         machines: Vec::new(),
     };
     let started = claim_machines(&mut lab, &cpus, &memory, settings).and_then(|()| start(&lab, options.manual));

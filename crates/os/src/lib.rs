@@ -18,6 +18,7 @@ pub mod shared;
 pub mod tcp;
 pub mod tracee;
 pub mod tracer;
+pub mod tun;
 pub mod writers;
 pub mod writes;
 

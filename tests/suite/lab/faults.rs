@@ -136,3 +136,24 @@ fn a_paused_node_can_be_crashed_restarted_and_taken_down() {
     lab.command(&["down"]).finish().ok();
     assert!(jobs.iter().all(|job| job.wait().signal() == Some(SIGKILL)));
 }
+
+#[test]
+fn a_delay_lengthens_every_round_trip_and_changes_no_byte() {
+    let lab = Lab::builder(2).delay("20ms").link("1gbit").up();
+    let echo = "s = socket.create_server(('', 9000)); print(); peer, _ = s.accept()
+while data := peer.recv(1 << 20): peer.sendall(data)";
+    let _server = python(lab.node(1), echo);
+    let client = python(
+        lab.node(0),
+        "s = socket.create_connection(('n1', 9000)); print()
+def trip(data):
+    start = time.monotonic(); s.sendall(data)
+    assert s.makefile('rb').read(len(data)) == data
+    return time.monotonic() - start
+print(min(trip(os.urandom(size)) for size in [1, 1, 1, 1, 100_000, 100_000, 100_000]))",
+    );
+    let fastest: f64 = client.next_line().parse().expect("seconds");
+    assert!((0.020..0.040).contains(&fastest), "{fastest}");
+    lab.partition(&[0], &[1]);
+    assert!(heard_by(&lab, 0).is_empty());
+}
