@@ -45,7 +45,9 @@ pub struct Registers {
 impl Registers {
     /// The call that the thread is entering or leaving.
     pub fn call(&self) -> Option<u64> {
-        (self.orig_rax as i32 >= 0).then_some(self.orig_rax)
+        // `syscall` keeps its return address in rcx. The kernel leaves `orig_rax` alone when it winds a thread back.
+        let is_wound_back = self.rip.wrapping_add(SYSCALL_LEN) == self.rcx;
+        (self.orig_rax as i32 >= 0 && !is_wound_back).then_some(u64::from(self.orig_rax as u32))
     }
 
     pub fn result(&self) -> i64 {

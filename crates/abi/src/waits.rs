@@ -1,9 +1,11 @@
-//! Which blocking calls carry a relative timeout, and where.
+//! What blocking calls do when they are woken early, and which of them carry a relative timeout.
 //!
-//! Such a call cannot simply be made again after a stop that the program must not notice: it needs the time that is left.
+//! A call with one cannot simply be made again after a stop that the program must not notice: it needs the time that is left.
 
 use linux_raw_sys::general::*;
 
+use crate::cpu::Registers;
+use crate::errno::ERESTART_RESTARTBLOCK;
 use crate::rule::{Rule, negative, null};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +72,61 @@ pub(crate) fn rule(nr: u64) -> &'static Rule<Option<Timeout>> {
 /// The relative timeout of a call. There is none if it is absent, null, zero milliseconds, infinite or absolute.
 pub fn timeout(nr: u64, args: &[u64; 6]) -> Option<Timeout> {
     *rule(nr).decide(args)
+}
+
+/// Whether the call fails with EINTR whenever it is woken, even if no handler runs.
+pub(crate) fn eintr_rule(nr: u64) -> &'static Rule<bool> {
+    const UNLESS_INSTANT: Rule<bool> = cases! { is!(3: 0) => Rule::Always(false), else Rule::Always(true) };
+    match nr as u32 {
+        nr if [__NR_epoll_wait, __NR_epoll_pwait].contains(&nr) => &UNLESS_INSTANT,
+        nr if [__NR_epoll_pwait2, __NR_rt_sigtimedwait, __NR_semop, __NR_semtimedop, __NR_io_getevents]
+            .contains(&nr) =>
+        {
+            &Rule::Always(true)
+        }
+        _ => &Rule::Always(false),
+    }
+}
+
+/// Whether the job's filter shows this wait to the keeper: it fails when it is woken, or the kernel does not count its
+/// timeout down in the caller's memory.
+pub fn is_watched(nr: u64, args: &[u64; 6]) -> bool {
+    *eintr_rule(nr).decide(args) || timeout(nr, args).is_some_and(|it| matches!(it.form, Form::Millis | Form::Timespec))
+}
+
+/// The argument that leads to the signal mask under which the call waits, if it has one of its own.
+pub fn mask_argument(nr: u64, args: &[u64; 6]) -> Option<usize> {
+    const MASKS: [(u32, usize); 6] = [
+        (__NR_rt_sigsuspend, 0),
+        (__NR_ppoll, 3),
+        (__NR_epoll_pwait, 4),
+        (__NR_epoll_pwait2, 4),
+        (__NR_pselect6, 5),
+        (__NR_io_pgetevents, 5),
+    ];
+    MASKS.iter().find(|(call, arg)| u64::from(*call) == nr && args[*arg] != 0).map(|(_, arg)| *arg)
+}
+
+/// Whether the call reads or replaces the thread's signal mask, or hands it to a new program.
+pub fn uses_mask(nr: u64, args: &[u64; 6]) -> bool {
+    let always = [__NR_rt_sigprocmask, __NR_rt_sigreturn, __NR_rt_sigpending, __NR_execve, __NR_execveat];
+    always.contains(&(nr as u32)) || mask_argument(nr, args).is_some()
+}
+
+/// A wait that was woken without a stop goes on as `restart_syscall`, which works only in the thread that began it.
+/// This names the call itself again. Of those that are not watched, only two go on so: a `poll` without a timeout, and a
+/// futex wait with a deadline. Arguments that would fit both are left alone.
+pub fn without_restart_call(stopped: Registers) -> Registers {
+    if stopped.call() != Some(__NR_restart_syscall.into()) || stopped.result() != -ERESTART_RESTARTBLOCK {
+        return stopped;
+    }
+    let [_, operation, poll_timeout, deadline, ..] = stopped.args();
+    let is_futex = operation as u32 & FUTEX_CMD_MASK as u32 == FUTEX_WAIT_BITSET && deadline != 0;
+    match (is_futex, (poll_timeout as i32) < 0) {
+        (true, false) => Registers { orig_rax: __NR_futex.into(), ..stopped },
+        (false, true) => Registers { orig_rax: __NR_poll.into(), ..stopped },
+        _ => stopped,
+    }
 }
 
 /// Where a sleep puts the time that is left when it is interrupted, and only then.

@@ -51,6 +51,17 @@ pub struct InHand {
     pub packet: Packet,
     /// As the deputy has them.
     pub args: [u64; 6],
+    pub review: Review,
+}
+
+/// Whether a result that looks cut short may still be taken back: see `process::wakeups`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Review {
+    Open,
+    /// The result is kept back until the thread has stopped.
+    Doubted,
+    /// The keeper has seen the call end by itself.
+    Closed,
 }
 
 /// How far a stopped thread had come with its call.
@@ -121,6 +132,14 @@ impl Desk {
     pub fn reset(&self, thread: &Tracee) -> io::Result<()> {
         self.mailbox.clear();
         thread.set_registers(self.idle(thread.registers()?))
+    }
+
+    pub fn is_open_to_review(&self) -> bool {
+        self.in_hand.as_ref().is_some_and(|call| call.review != Review::Closed)
+    }
+
+    pub fn review(&mut self, review: Review) {
+        self.in_hand.iter_mut().for_each(|call| call.review = review);
     }
 
     pub fn progress(&self, registers: &Registers) -> Progress {

@@ -4,30 +4,25 @@
 //! The thread is wound back to make the call again. Only on the way in and out are the arguments and the result changed,
 //! so that the timeout is the time that is left and a transfer goes on where it stopped.
 
-use std::fs;
 use std::io;
-use std::os::fd::OwnedFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 
-use roam_abi::cpu::{Registers, words_of};
-use roam_abi::errno::{ERESTARTNOHAND, ERESTARTNOINTR};
+use roam_abi::cpu::Registers;
+use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::waits::{self, Form};
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::monotonic_ns;
-use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
-use rustix::net::sockopt::{self, Timeout};
+
+use crate::transfer::Transfer;
 
 const NS_PER_S: u64 = 1_000_000_000;
 const NS_PER_MS: u64 = 1_000_000;
 const NS_PER_US: u64 = 1_000;
-/// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals.
-const MEMORY_DEVICES: u32 = 1;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Owed {
     pub deadline_ns: Option<u64>,
-    /// Bytes already transferred.
+    /// Bytes or messages already transferred.
     pub done: u64,
     /// When the timeout of the socket that it waits on ends.
     pub expiry_ns: Option<u64>,
@@ -66,8 +61,6 @@ pub struct Resumed {
     nr: u64,
     args: [u64; 6],
     done: u64,
-    /// For a transfer, the bytes that this go asked for.
-    asked: u64,
     pub expiry_ns: Option<u64>,
     pub is_expired: bool,
 }
@@ -90,11 +83,11 @@ impl Owed {
     /// What a stopped thread is owed, if anything.
     pub fn of(thread: &Tracee, registers: &Registers, entry: Entry) -> Option<Self> {
         let (nr, args, result) = (registers.call()?, registers.args(), registers.result());
-        let expiry_ns = || Some(entry.began_ns?.saturating_add(socket_timeout_ns(thread, nr, &args)?));
+        let transfer = Transfer::new(thread, nr, args);
+        let expiry_ns = || Some(entry.began_ns?.saturating_add(transfer.socket_timeout_ns()?));
         if result > 0 {
-            let is_short =
-                rest_of_transfer(thread, nr, args, result as u64).is_some() && waits_for_all(thread, nr, &args);
-            return is_short.then(|| Self { deadline_ns: None, done: result as u64, expiry_ns: expiry_ns() });
+            let done = result as u64;
+            return transfer.is_short(done).then(|| Self { deadline_ns: None, done, expiry_ns: expiry_ns() });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
         let is_sleep_cut = || waits::time_left(nr, &args).is_some() && deadline_ns(thread, nr, &args).is_some();
@@ -110,6 +103,11 @@ impl Owed {
         })
     }
 
+    /// False for an EINTR that no wake-up is known to cause. A file system or a filter might give it at every try.
+    pub fn explains(&self, leaving: &Registers) -> bool {
+        leaving.result() != EINTR || self.expiry_ns.is_some() || waits::is_watched(leaving.orig_rax, &leaving.args())
+    }
+
     /// The result of call `nr`, if its socket's timeout has ended.
     pub fn expired(&self, nr: u64) -> Option<i64> {
         let error = if nr == libc::SYS_connect as u64 { libc::EINPROGRESS } else { libc::EAGAIN };
@@ -117,11 +115,11 @@ impl Owed {
         (self.expiry_ns? <= monotonic_ns()).then_some(result)
     }
 
-    /// Changes the call that the thread is entering into what is left of it.
-    pub fn enter(self, thread: &Tracee) -> io::Result<Resumed> {
+    /// Changes the call that the thread is entering into what is left of it, which the signals in `flood` will not wake.
+    pub fn enter(self, thread: &Tracee, flood: u64) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
-        let mut resumed = Resumed { nr, args, done: self.done, asked: 0, expiry_ns: self.expiry_ns, is_expired: false };
+        let resumed = Resumed { nr, args, done: self.done, expiry_ns: self.expiry_ns, is_expired: false };
         if let (Some(deadline_ns), Some(timeout)) = (self.deadline_ns, waits::timeout(nr, &args)) {
             let (left_ns, arg) = (deadline_ns.saturating_sub(monotonic_ns()), &mut args[timeout.arg]);
             let (seconds, ns) = (left_ns / NS_PER_S, left_ns % NS_PER_S);
@@ -135,9 +133,12 @@ impl Owed {
                 Form::UpdatedTimeval => drop(put(*arg, ns.div_ceil(NS_PER_US))),
             }
         } else if self.done > 0 {
-            let nothing = Rest { nr: libc::SYS_sched_yield, args, len: u64::MAX };
-            let rest = rest_of_transfer(thread, nr, args, self.done).unwrap_or(nothing);
-            (registers.orig_rax, args, resumed.asked) = (rest.nr as u64, rest.args, rest.len);
+            let rest = Transfer::new(thread, nr, args).rest(self.done).map(Transfer::continuing);
+            (registers.orig_rax, args) =
+                rest.map_or((libc::SYS_sched_yield as u64, args), |rest| (rest.nr as u64, rest.args));
+        }
+        if flood != 0 {
+            block_in_call(thread, nr, &mut args, registers.spare_stack(48), flood);
         }
         registers.set_args(args);
         thread.set_registers(registers)?;
@@ -145,9 +146,21 @@ impl Owed {
     }
 }
 
+/// Points a call that has a signal mask of its own at a larger one, in three words of `room`.
+fn block_in_call(thread: &Tracee, nr: u64, args: &mut [u64; 6], room: u64, signals: u64) -> Option<()> {
+    let arg = waits::mask_argument(nr, args)?;
+    // `pselect6` and its like pass the mask's address and size in a structure.
+    let is_indirect = arg == 5;
+    let [address, size] = if is_indirect { thread.read_words(args[arg]).ok()? } else { [args[arg], 0] };
+    let [mask] = if address == 0 { [thread.mask().ok()?] } else { thread.read_words(address).ok()? };
+    thread.write_words(room, &[mask | signals, room, if address == 0 { 8 } else { size }]).ok()?;
+    args[arg] = if is_indirect { room + 8 } else { room };
+    Some(())
+}
+
 impl Resumed {
     /// Shows the thread that is leaving the call its own arguments, and the whole result.
-    /// Returns true if there is another buffer to go on with.
+    /// Returns true if it was a transfer that has ended by itself, short or not.
     pub fn leave(self, thread: &Tracee) -> io::Result<bool> {
         let mut registers = thread.registers()?;
         let result = registers.result();
@@ -158,16 +171,11 @@ impl Resumed {
         registers.set_args(self.args);
         if self.done > 0 {
             registers.rax = self.done + result.max(0) as u64;
-            if result <= 0 && !is_restart(result) && result != EINTR {
-                // The transfer has ended by itself, so later stops must not take it up again.
-                registers = registers.outside_call();
-            }
-        } else if result == EINTR {
-            // If another thread takes the signal that woke this one, there is no further stop at which to hide it.
-            registers.rax = -ERESTARTNOHAND as u64;
         }
-        thread.set_registers(registers)?;
-        Ok(self.done > 0 && result as u64 == self.asked && Owed::of(thread, &registers, Entry::default()).is_some())
+        // Later stops must not take such a transfer up again.
+        let has_ended = self.done > 0 && result <= 0 && !is_restart(result) && result != EINTR;
+        thread.set_registers(if has_ended { registers.outside_call() } else { registers })?;
+        Ok(has_ended)
     }
 }
 
@@ -175,113 +183,20 @@ impl Resumed {
 pub struct Remainder {
     owed: Owed,
     /// What the call has written so far.
-    received: Vec<u8>,
+    received: Vec<Vec<u8>>,
 }
 
 impl Remainder {
     /// From a thread that is wound back to before the call.
     pub fn take(owed: Owed, thread: &Tracee) -> io::Result<Self> {
-        let received = output(&thread.registers()?, owed).map(|(address, len)| thread.read(address, len));
-        Ok(Self { owed, received: received.transpose()?.unwrap_or_default() })
+        let registers = thread.registers()?;
+        Ok(Self { owed, received: Transfer::new(thread, registers.rax, registers.args()).received(owed.done)? })
     }
 
     /// To a thread that is about to make the call.
     pub fn give(self, thread: &Tracee) -> io::Result<Owed> {
-        output(&thread.registers()?, self.owed).inspect(|(address, _)| drop(thread.write(*address, &self.received)));
+        let registers = thread.registers()?;
+        Transfer::new(thread, registers.rax, registers.args()).take_over(self.owed.done, &self.received);
         Ok(self.owed)
     }
-}
-
-/// The address and length of what a transfer has written to memory.
-fn output(before_call: &Registers, owed: Owed) -> Option<(u64, usize)> {
-    match before_call.rax as i64 {
-        _ if owed.done == 0 => None,
-        libc::SYS_read | libc::SYS_recvfrom | libc::SYS_getdents64 => Some((before_call.rsi, owed.done as usize)),
-        libc::SYS_sendfile if before_call.rdx != 0 => Some((before_call.rdx, size_of::<libc::off_t>())),
-        _ => None,
-    }
-}
-
-struct Rest {
-    nr: i64,
-    args: [u64; 6],
-    len: u64,
-}
-
-/// A call that transfers the rest of the buffer in which byte `done` lies.
-fn rest_of_transfer(thread: &Tracee, nr: u64, mut args: [u64; 6], done: u64) -> Option<Rest> {
-    let (nr, buffer) = match nr as i64 {
-        nr @ (libc::SYS_write | libc::SYS_read | libc::SYS_sendto | libc::SYS_recvfrom) => (nr, 1),
-        libc::SYS_getdents64 => (libc::SYS_getdents64, 1),
-        libc::SYS_getrandom => (libc::SYS_getrandom, 0),
-        libc::SYS_sendfile => {
-            // The kernel has moved the offset on by itself.
-            args[3] = args[3].checked_sub(done).filter(|len| *len > 0)?;
-            return Some(Rest { nr: libc::SYS_sendfile, args, len: args[3] });
-        }
-        nr @ (libc::SYS_writev | libc::SYS_sendmsg) => {
-            let [_, _, vector, count] =
-                if nr == libc::SYS_writev { [0, 0, args[1], args[2]] } else { thread.read_words(args[1]).ok()? };
-            let vector = thread.read(vector, count.min(libc::UIO_MAXIOV as u64) as usize * 16).ok()?;
-            let (mut words, mut skipped) = (words_of(&vector), 0u64);
-            let (start, len) = std::iter::from_fn(|| words.next().zip(words.next())).find_map(|(start, len)| {
-                let into = done - skipped;
-                skipped = skipped.saturating_add(len);
-                (into < len).then(|| (start.wrapping_add(into), len - into))
-            })?;
-            let nr = if nr == libc::SYS_writev { libc::SYS_write } else { libc::SYS_sendto };
-            return Some(Rest { nr, args: [args[0], start, len, args[2], 0, 0], len });
-        }
-        _ => return None,
-    };
-    let len = args[buffer + 1].checked_sub(done).filter(|len| *len > 0)?;
-    (args[buffer], args[buffer + 1]) = (args[buffer].wrapping_add(done), len);
-    Some(Rest { nr, args, len })
-}
-
-/// Whether this transfer, left alone, returns only when it is complete.
-fn waits_for_all(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
-    let (tid, descriptor) = (thread.tid(), args[0] as i32);
-    let flags = match nr as i64 {
-        libc::SYS_getrandom | libc::SYS_getdents64 => return true,
-        libc::SYS_sendto | libc::SYS_recvfrom => args[3] as i32,
-        libc::SYS_sendmsg => args[2] as i32,
-        _ => 0,
-    };
-    let Ok(file) = fs::metadata(format!("/proc/{tid}/fd/{descriptor}")) else { return false };
-    let blocks = || {
-        let open_flags =
-            Fields::of(tid, &format!("fdinfo/{descriptor}")).map_or(u64::MAX, |info| info.number("flags", 8));
-        open_flags as i32 & libc::O_NONBLOCK == 0 && flags & libc::MSG_DONTWAIT == 0
-    };
-    let kind = file.file_type();
-    match nr as i64 {
-        libc::SYS_read => kind.is_char_device() && libc::major(file.rdev()) == MEMORY_DEVICES,
-        libc::SYS_sendfile => kind.is_file() || kind.is_socket() && blocks(),
-        libc::SYS_recvfrom => {
-            flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL && blocks() && is_stream(tid, descriptor)
-        }
-        _ => (kind.is_fifo() || kind.is_socket() || kind.is_char_device()) && blocks(),
-    }
-}
-
-fn is_stream(tid: i32, descriptor: i32) -> bool {
-    socket(tid, descriptor).is_some_and(|socket| sockopt::socket_type(socket) == Ok(rustix::net::SocketType::STREAM))
-}
-
-fn socket_timeout_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
-    let direction = match nr as i64 {
-        libc::SYS_read | libc::SYS_readv | libc::SYS_accept | libc::SYS_accept4 => Timeout::Recv,
-        libc::SYS_recvfrom | libc::SYS_recvmsg | libc::SYS_recvmmsg => Timeout::Recv,
-        libc::SYS_write | libc::SYS_writev | libc::SYS_connect | libc::SYS_sendfile => Timeout::Send,
-        libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => Timeout::Send,
-        _ => return None,
-    };
-    sockopt::socket_timeout(socket(thread.tid(), args[0] as i32)?, direction).ok()??.as_nanos().try_into().ok()
-}
-
-/// A duplicate of the descriptor, if it is a socket.
-fn socket(tid: i32, descriptor: i32) -> Option<OwnedFd> {
-    fs::metadata(format!("/proc/{tid}/fd/{descriptor}")).ok().filter(|file| file.file_type().is_socket())?;
-    roam_os::sandbox::borrow_descriptor(Fields::of(tid, "status").ok()?.number("Tgid", 10) as i32, descriptor).ok()
 }

@@ -86,8 +86,6 @@ pub struct Facts {
     pub threads_at_move: HashMap<Pid, (Usage, Usage)>,
     /// Used by bodies that are over.
     pub used_away: Usage,
-    /// All that it had used anywhere, as its last body counted it.
-    pub last_body_total: Usage,
     /// Its `RUSAGE_CHILDREN` since it last made a snapshot, and what that would have been without.
     pub go_between: Option<Box<[Rusage; 2]>>,
     /// Used away by descendants that it has reaped.
@@ -125,7 +123,7 @@ impl Facts {
 
     pub fn end_stay(&mut self, final_usage: Option<Usage>) {
         if let (Some(stay), Some(usage)) = (&mut self.stay, final_usage) {
-            (stay.report.usage, self.last_body_total) = (usage, usage);
+            stay.report.usage = usage;
         }
         self.used_away = self.away();
         self.stay = None;

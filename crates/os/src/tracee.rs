@@ -61,6 +61,7 @@ struct Shared {
     bell: RefCell<Option<Bell>>,
     reaped: Cell<bool>,
     job_stopped: Cell<bool>,
+    dumping_core: Cell<bool>,
 }
 
 /// A tracee that never runs by itself, and dies with this.
@@ -78,11 +79,12 @@ pub fn gone() -> io::Error {
 
 impl Tracee {
     pub(crate) fn new(tid: i32) -> Self {
-        let (statuses, bell, reaped, job_stopped) = Default::default();
-        Self(Rc::new(Shared { tid, statuses, bell, reaped, job_stopped }))
+        let (statuses, bell, reaped, job_stopped, dumping_core) = Default::default();
+        Self(Rc::new(Shared { tid, statuses, bell, reaped, job_stopped, dumping_core }))
     }
 
     pub(crate) fn push(&self, status: Status) {
+        self.0.dumping_core.set(false);
         match status {
             Status::Trap => self.0.job_stopped.set(false),
             Status::GroupStop => self.0.job_stopped.set(true),
@@ -196,7 +198,19 @@ impl Tracee {
 
     /// Asks for a `Trap`. A stopped thread gives it on resuming, before it runs an instruction or takes another signal.
     pub fn interrupt(&self) -> io::Result<()> {
-        self.plain(libc::PTRACE_INTERRUPT, 0)
+        if self.is_dumping_core() { Ok(()) } else { self.plain(libc::PTRACE_INTERRUPT, 0) }
+    }
+
+    /// Passes on a signal that dumps core. An interrupt would cut the dump short, so the thread gets none from now on.
+    /// If another thread has just changed the signal's action, it gives a `Trap` instead.
+    pub fn resume_to_dump_core(&self, signal: i32) -> io::Result<()> {
+        self.resume_to_trap(signal)?;
+        self.0.dumping_core.set(true);
+        Ok(())
+    }
+
+    pub fn is_dumping_core(&self) -> bool {
+        self.0.dumping_core.get()
     }
 
     /// Resumes for just long enough to act on `signal`, or to finish the call that it is in.

@@ -78,7 +78,8 @@ impl Decision {
 pub(super) fn compile(foreign: Decision, decide: impl Fn(u32) -> Decision) -> Vec<Instruction> {
     // Each run of numbers with one decision, by its first number. `LIMIT` stands for all that the table lacks.
     let mut runs: Vec<_> = (0..=LIMIT as u32).map(|nr| (nr, decide(nr))).collect();
-    runs.extend([(X32_BIT, foreign.clone()), (X32_BIT << 1, decide(LIMIT as u32))]);
+    // No call has a negative number, so the kernel answers ENOSYS. It would not restart one that had been stopped.
+    runs.extend([(X32_BIT, foreign.clone()), (X32_BIT << 1, Decision::Verdict(libc::SECCOMP_RET_ALLOW))]);
     runs.dedup_by(|next, run| next.1 == run.1);
 
     let mut program = Program::default();

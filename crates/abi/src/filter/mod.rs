@@ -91,13 +91,14 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report CPU time, reach into another process or bear on the lending of files, and those whose timeout the
-/// kernel does not count down in the caller's memory.
+/// that pin, report CPU time, reach into another process or bear on the lending of files, and the waits that the kernel
+/// cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
+        let exposing = Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW });
         let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
             Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => TRACE,
-            _ => Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW }),
+            _ => Decision::of(waits::eintr_rule(nr.into()), &|fails| if *fails { TRACE } else { exposing.clone() }),
         });
         let by_row = Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
             Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,

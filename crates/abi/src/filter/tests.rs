@@ -107,7 +107,7 @@ fn a_body_may_do_what_the_table_says_and_no_more() {
         let at_gate = GATE.contains(&call.ip);
         let expected = match Sysno::new(call.nr as usize) {
             _ if u64::from(call.nr) == HALT_CALL && call.ip == HALT => TRACE,
-            _ if table::route(call.nr.into(), &call.args) == Route::Body => ALLOW,
+            _ if (call.nr as i32) < 0 || table::route(call.nr.into(), &call.args) == Route::Body => ALLOW,
             Some(gettimeofday | time | getcpu) if call.ip == VSYSCALL => TRACE,
             Some(mmap) if call.args[3] & libc::MAP_HUGETLB as u64 != 0 => NOTIFY,
             Some(clock_gettime | mmap | munmap | mremap | msync | futex | close | recvmsg | exit) if at_gate => ALLOW,
@@ -127,6 +127,9 @@ fn home_stops_only_what_the_keeper_must_see() {
     for call in random_calls() {
         let timeout = waits::timeout(call.nr.into(), &call.args);
         let stops = match Sysno::new(call.nr as usize) {
+            _ if (call.nr as i32) < 0 => false,
+            Some(epoll_wait | epoll_pwait) => call.args[3] as i32 != 0,
+            Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
             Some(getppid) => call.ip == HALT,
             Some(getrusage | times | process_vm_readv | process_vm_writev | process_madvise) => true,
             Some(get_robust_list | prlimit64) => call.args[0] as i32 != 0,

@@ -4,12 +4,13 @@
 
 use std::io;
 
-use roam_image::script::{Results, Script};
+use roam_image::script::{Results, Script, call_at};
 use roam_os::procfs::TICK_NS;
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::usage::Usage;
+use roam_protocol::usage::{Rusage, Usage};
 
-use super::Process;
+use super::{Process, Thread};
 
 const NS_PER_S: u64 = 1_000_000_000;
 
@@ -40,12 +41,26 @@ pub(super) fn ask_at_home(script: &mut Script) -> impl Fn(&Results) -> [Usage; 2
     }
 }
 
+/// Has a thread that is leaving a call make `getrusage` from the same instruction. `None` if it has no stack to spare.
+async fn rusage_at_home(thread: &Tracee, who: i32) -> io::Result<Option<Rusage>> {
+    let registers = thread.registers()?;
+    let (site, room) = (registers.before_call(0).rip, registers.spare_stack(size_of::<Rusage>() as u64));
+    let Ok(before) = thread.read(room, size_of::<Rusage>()) else { return Ok(None) };
+    let asked = call_at(thread, site, libc::SYS_getrusage, [who as u64, room, 0, 0, 0, 0]).await;
+    let rusage = asked.and_then(|_| thread.read_words(room)).ok();
+    thread.write_some(room, &before);
+    Ok(rusage)
+}
+
 impl Process {
     /// For a thread that is leaving a call for which `asks_usage` held.
-    pub(super) fn correct_usage(&mut self, tid: Pid) -> io::Result<()> {
+    pub(super) async fn correct_usage(&mut self, tid: Pid) -> io::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
         let registers = tracee.registers()?;
         let (args, result) = (registers.args(), registers.result());
+        if registers.call() == Some(libc::SYS_times as u64) && result >= 0 && args[0] != 0 {
+            return self.correct_times(tid, args[0]).await;
+        }
         let children = || self.record.facts.borrow_mut().children_away();
         let add_rusage =
             |address, away: Usage| tracee.write_words(address, &away.added_to(tracee.read_words(address)?));
@@ -64,16 +79,6 @@ impl Process {
             libc::SYS_waitid => tracee
                 .read_words::<3>(args[2])
                 .and_then(|info| add_rusage(args[4], self.child_away(Pid(info[2] as i32)))),
-            libc::SYS_times => tracee.read_words::<4>(args[0]).and_then(|ticks| {
-                let group = self.threads[&tid].group;
-                let (own, children) = (self.process_away(group), children());
-                let away = [own.user_ns, own.system_ns, children.user_ns, children.system_ns];
-                // A body rounds the sum, which can give one tick more than rounding its two parts does.
-                let seen = self.job.record(group).map(|own| own.facts.borrow().last_body_total).unwrap_or_default();
-                let least = [seen.user_ns, seen.system_ns, 0, 0];
-                let sums = [0, 1, 2, 3].map(|at| (ticks[at] + away[at] / TICK_NS).max(least[at] / TICK_NS));
-                tracee.write_words(args[0], &sums)
-            }),
             libc::SYS_clock_gettime => tracee.read_words(args[1]).and_then(|[seconds, ns]| {
                 let ns = ns.saturating_add(self.clock_away_ns(tid, args[0] as i32));
                 tracee.write_words(args[1], &[seconds + ns / NS_PER_S, ns % NS_PER_S])
@@ -81,6 +86,33 @@ impl Process {
             _ => Ok(()),
         };
         Ok(())
+    }
+
+    /// Adding ticks would round twice, and give one fewer than the process or its child has already read. So the thread is
+    /// made to ask for the microseconds.
+    async fn correct_times(&mut self, tid: Pid, address: u64) -> io::Result<()> {
+        let Thread { tracee, group, .. } = &self.threads[&tid];
+        // The runner fills in a body's own time.
+        let own = if self.custody.live().is_some() { Usage::default() } else { self.process_away(*group) };
+        let (children, has_go_between) = {
+            let mut facts = self.record.facts.borrow_mut();
+            (facts.children_away(), facts.go_between.is_some())
+        };
+        let halves = [
+            (own.cpu_ns > 0, libc::RUSAGE_SELF, own),
+            (children.cpu_ns > 0 || has_go_between, libc::RUSAGE_CHILDREN, children),
+        ];
+        for (address, (_, who, away)) in (address..).step_by(16).zip(halves).filter(|(_, (is_wrong, ..))| *is_wrong) {
+            let Some(mut at_home) = rusage_at_home(tracee, who).await? else { continue };
+            if who == libc::RUSAGE_CHILDREN {
+                at_home = self.record.facts.borrow().without_go_betweens(at_home);
+            }
+            let sum = Usage::from_rusage(&at_home, 0) + away;
+            // The kernel has just written there, so this fails only if the program has unmapped it since.
+            let _ = tracee.write_words(address, &[sum.user_ns / TICK_NS, sum.system_ns / TICK_NS]);
+        }
+        // The calls have used up any trap that was due, as for a job-control stop.
+        if halves.iter().any(|(is_wrong, ..)| *is_wrong) { tracee.interrupt() } else { Ok(()) }
     }
 
     fn clock_away_ns(&self, tid: Pid, clock: i32) -> u64 {

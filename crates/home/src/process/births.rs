@@ -79,8 +79,12 @@ impl Process {
             libc::SYS_vfork => VM,
             _ => 0,
         };
-        if let Some(mut process) = self.adopt(tid, child, flags)? {
-            process.thread(child)?.is_newborn = true;
+        let shield = self.thread(tid)?.shield.for_child();
+        let mut process = self.adopt(tid, child, flags)?;
+        let newborn = process.as_mut().unwrap_or(self).thread(child)?;
+        (newborn.is_newborn, newborn.shield) = (true, shield);
+        self.note_birth(tid, flags & THREAD != 0);
+        if let Some(mut process) = process {
             process.placing.born();
             process.provenance = self.share_descriptors(child, process.is_held());
             process.spawn();
@@ -196,7 +200,7 @@ impl Process {
         let command = first_words(&tracee).unwrap_or_else(|| procfs::command_line(self.pid.0));
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.recall, self.views, self.draft) = Default::default();
-        self.sharing = Default::default();
+        (self.sharing, self.ignored) = Default::default();
         self.family = Default::default();
         self.record.facts.borrow_mut().forget_program();
         self.record.story.borrow_mut().begin_program(&command);

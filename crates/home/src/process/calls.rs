@@ -16,7 +16,7 @@ use roam_stub::code;
 
 use super::moving::Recall;
 use super::{Process, deputy};
-use crate::desk::{Desk, InHand};
+use crate::desk::{Desk, InHand, Review};
 use crate::{obstacles, privileges};
 
 impl Process {
@@ -100,7 +100,7 @@ impl Process {
         let (nr, args) = (packet.nr(), packet.lay_out(desk.buffers(), &scratch).context("a malformed call")?);
         tracing::trace!(%tid, call = table::name(nr), ?args);
         desk.mailbox.post(nr, args);
-        desk.in_hand = Some(InHand { sequence, packet, args });
+        desk.in_hand = Some(InHand { sequence, packet, args, review: Review::Open });
         let is_resumed = desk.remainder.is_some();
         if is_resumed {
             let mut registers = Registers { rax: nr, rip: code::serving(), ..desk.idle(thread.tracee.registers()?) };
@@ -123,11 +123,16 @@ impl Process {
     }
 
     pub(super) fn finished_call(&self) -> Option<(Pid, i64)> {
-        let finished = |desk: &Desk| desk.in_hand.as_ref().and_then(|_| desk.mailbox.result());
+        let finished = |desk: &Desk| {
+            desk.in_hand.as_ref().filter(|call| call.review != Review::Doubted).and_then(|_| desk.mailbox.result())
+        };
         self.threads.iter().find_map(|(tid, thread)| Some((*tid, finished(thread.desk.as_ref()?)?)))
     }
 
     pub(super) async fn on_result(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
+        if self.doubts_result(tid, result)? {
+            return Ok(());
+        }
         self.desk(tid)?.mailbox.clear();
         if Bug::RepeatedCall.is_planted()
             && self.job.totals.borrow().calls_forwarded.is_multiple_of(100)
@@ -145,7 +150,7 @@ impl Process {
     /// Answers the call in hand. Its signals arrive with the answer, as they do natively.
     pub(super) async fn finish(&mut self, tid: Pid, result: i64, signals: Vec<Signal>) -> anyhow::Result<()> {
         let (tracee, desk) = (self.thread(tid)?.tracee.clone(), self.desk(tid)?);
-        let InHand { sequence, packet, args } = desk.in_hand.take().context("no call in hand")?;
+        let InHand { sequence, packet, args, .. } = desk.in_hand.take().context("no call in hand")?;
         tracing::trace!(%tid, call = table::name(packet.nr()), result);
         let buffers = desk.buffers();
         let result = match self.amend_call(tid, packet.nr(), args, result).await {

@@ -21,6 +21,7 @@ mod resting;
 mod sharing;
 mod signals;
 mod stops;
+mod wakeups;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -43,6 +44,7 @@ use self::deputy::Deputy;
 use self::looking::Allowance;
 use self::moving::Recall;
 use self::resting::Rest;
+use self::wakeups::{IgnoredSignals, Shield};
 use crate::desk::Desk;
 use crate::family::Member;
 use crate::hosts::Tenancy;
@@ -82,6 +84,7 @@ struct Process {
     faulting: Option<Faulting>,
     allowance: Allowance,
     cpu_watch: CpuWatch,
+    ignored: IgnoredSignals,
 }
 
 struct Thread {
@@ -90,15 +93,16 @@ struct Thread {
     group: Pid,
     /// In a ptrace stop, with registers that are outside any call.
     parked: bool,
-    /// Forked at home, and yet to report its first stop, at which it is in no call.
+    /// Born at home, and yet to report its first stop, at which it is in no call.
     is_newborn: bool,
     owed: Option<Owed>,
     resumed: Option<Resumed>,
     entry: Entry,
     /// Its call asks for CPU time, so the answer needs correcting.
     asks_usage: bool,
-    /// Its call changes limits that a host may have to hear of.
-    sets_limit: bool,
+    /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or a wake-up may cut it short.
+    needs_exit_stop: bool,
+    shield: Shield,
     /// It is returning from a handler that began on another kind of CPU.
     foreign_frame: Option<ForeignFrame>,
     /// It came home to make its next call.
@@ -124,7 +128,8 @@ impl Thread {
             resumed: None,
             entry: Entry::default(),
             asks_usage: false,
-            sets_limit: false,
+            needs_exit_stop: false,
+            shield: Shield::default(),
             foreign_frame: None,
             has_errand: false,
             lent_to: None,
@@ -162,6 +167,7 @@ impl Process {
             faulting: None,
             allowance: Allowance::new(),
             cpu_watch: CpuWatch::default(),
+            ignored: IgnoredSignals::default(),
         }
     }
 

@@ -52,7 +52,9 @@ impl Process {
         let has_errand =
             any(|thread, _| thread.has_errand).then(|| "it is making a call that works only at home".to_owned());
         let lends = any(|thread, pid| thread.group != pid).then(|| "it is in the middle of a vfork".to_owned());
-        let is_lost = (self.deputy.is_some() && self.custody.live().is_none()).then(|| "it is ending".to_owned());
+        let is_ending = self.deputy.is_some() && self.custody.live().is_none();
+        let is_lost =
+            (is_ending || any(|thread, _| thread.tracee.is_dumping_core())).then(|| "it is ending".to_owned());
         let pinned = self.pinned().or(self.record.facts.borrow().summoned.clone());
         pinned.or(self.sharing.bond(Instant::now())).or(has_errand).or(lends).or(is_lost)
     }

@@ -4,6 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
+use roam_abi::cpu::Registers;
+use roam_abi::waits;
 use roam_image::interrupted::is_restart;
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
@@ -15,6 +17,7 @@ use tokio::time::Instant;
 
 use super::signals::MOST_AT_ONCE;
 use super::{Process, Thread};
+use crate::desk::Review;
 use crate::owed::Owed;
 
 /// A thread that does not stop within this is waiting for a disk or a network file system.
@@ -26,11 +29,10 @@ impl Process {
     /// Takes a thread that has trapped out of whatever call it was in, and notes what that call owes it.
     pub(super) fn park(&mut self, tid: Pid) -> io::Result<()> {
         let thread = self.thread(tid)?;
-        let registers = thread.tracee.registers()?;
+        let registers = waits::without_restart_call(thread.tracee.registers()?);
         if let Some(nr) = registers.call() {
-            let is_idling = thread.desk.is_some() && registers.rip != code::served();
             thread.entry.began_ns.get_or_insert_with(monotonic_ns);
-            let owed = Owed::of(&thread.tracee, &registers, thread.entry).filter(|_| !is_idling);
+            let owed = Owed::of(&thread.tracee, &registers, thread.entry).filter(|_| !thread.is_idling(&registers));
             if owed.is_some() {
                 thread.entry.unwrite_time_left(&thread.tracee, nr, &registers.args());
             }
@@ -133,6 +135,7 @@ impl Process {
             let Some(result) = owed.expired(registers.rax) else { return self.reenter(tid).await };
             thread.tracee.set_registers(registers.after_call(result))?;
             (thread.owed, thread.entry.began_ns, thread.has_errand) = (None, None, false);
+            thread.desk.iter_mut().for_each(|desk| desk.review(Review::Closed));
         }
         if is_held && thread.desk.is_none() {
             self.lay_to_rest(tid)?;
@@ -169,7 +172,7 @@ impl Process {
     /// Puts a thread back inside the call that it was taken out of. Signals wait until it is in: one whose handler ran
     /// just before would leave a `pause` asleep for ever.
     async fn reenter(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let thread = self.thread(tid)?;
+        let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
         let (tracee, mut signal) = (thread.tracee.clone(), 0);
         let mask = tracee.mask()?;
         tracee.set_mask(u64::MAX)?;
@@ -188,11 +191,31 @@ impl Process {
         }
         tracee.set_mask(mask)?;
         let owed = thread.owed.take().unwrap_or_default();
-        let registers = tracee.registers()?;
-        thread.entry.note(&tracee, registers.orig_rax, &registers.args());
-        thread.entry.deadline_ns = owed.deadline_ns.or(thread.entry.deadline_ns);
-        thread.resumed = Some(owed.enter(&tracee)?);
-        Ok(tracee.resume_to_call(0)?)
+        thread.enter_rest_of_call(owed, flood)?;
+        self.resume(tid, 0)
+    }
+}
+
+impl Thread {
+    /// For a thread that is entering again the call whose exit it was wound back from.
+    pub(super) fn resume_call(&mut self, owed: Owed, flood: u64) -> io::Result<()> {
+        let registers = self.tracee.registers()?;
+        self.entry.unwrite_time_left(&self.tracee, registers.orig_rax, &registers.args());
+        self.enter_rest_of_call(owed, flood)
+    }
+
+    /// Changes the call that the thread is entering into what is left of it.
+    fn enter_rest_of_call(&mut self, owed: Owed, flood: u64) -> io::Result<()> {
+        let registers = self.tracee.registers()?;
+        self.entry.note(&self.tracee, registers.orig_rax, &registers.args());
+        self.entry.deadline_ns = owed.deadline_ns.or(self.entry.deadline_ns);
+        self.resumed = Some(owed.enter(&self.tracee, flood)?);
+        Ok(())
+    }
+
+    /// Whether its call is the stub's own rather than the program's.
+    pub(super) fn is_idling(&self, registers: &Registers) -> bool {
+        self.desk.is_some() && registers.rip != code::served()
     }
 }
 

@@ -20,6 +20,7 @@ use super::deaths::Doom;
 use super::moving::Recall;
 use super::{Process, stops};
 use crate::desk::{Desk, Progress};
+use crate::disposition::{Action, Disposition};
 use crate::record::Mail;
 
 /// Handlers that are nested in one go. More simply come in the next.
@@ -36,9 +37,11 @@ impl Process {
             tracee.set_mask(u64::MAX)?;
             return Ok(tracee.resume_to_trap(0)?);
         }
-        if self.custody.live().is_some() && dumps_core(&tracee, signal)? {
+        let disposition = Disposition::of(&tracee, signal)?;
+        if self.custody.live().is_some() && disposition.action == Action::DumpCore && may_dump_core(tid)? {
             return self.take_signal_home(tid, signal).await;
         }
+        self.note_signal(tid, signal, disposition);
         let (registers, desk) = (tracee.registers()?, self.desk(tid)?);
         let progress = desk.progress(&registers);
         if (code::access()..code::access_end()).contains(&registers.rip) && tracee.signal_info()?.is_fault() {
@@ -110,7 +113,7 @@ impl Process {
             script.run(&tracee).await?;
             let signals = deliver_pending(&tracee, self.desk(tid)?, Vec::new()).await?;
             self.send_signals(tid, signals)?;
-        } else if procfs::limits(tid.0, [libc::RLIMIT_CORE])?[0].soft == 0 {
+        } else if !may_dump_core(tid)? {
             self.doom = Some(Doom(group, signal));
         } else {
             self.recall = Some(Recall { reason: CORE.to_owned(), errand: None });
@@ -129,14 +132,8 @@ impl Process {
     }
 }
 
-fn dumps_core(thread: &Tracee, signal: i32) -> io::Result<bool> {
-    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
-    if ![SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ].contains(&signal) {
-        return Ok(false);
-    }
-    let status = Fields::of(thread.live_tid()?, "status")?;
-    let is_default = (status.number("SigCgt", 16) | status.number("SigIgn", 16)) & signal_bit(signal) == 0;
-    Ok(is_default && procfs::limits(thread.tid(), [libc::RLIMIT_CORE])?[0].soft != 0)
+fn may_dump_core(tid: Pid) -> io::Result<bool> {
+    Ok(procfs::limits(tid.0, [libc::RLIMIT_CORE])?[0].soft != 0)
 }
 
 /// Takes a thread from a signal's stop to a trap. Returns the signal if a handler is to run.
@@ -167,7 +164,8 @@ async fn deliver(thread: &Tracee, desk: &Desk, signal: i32) -> io::Result<Option
 /// Natively, no instruction runs while an unblocked signal is pending, so all such signals must travel together.
 /// Leaves the thread parked, with an empty mailbox.
 async fn deliver_pending(thread: &Tracee, desk: &Desk, mut signals: Vec<Signal>) -> io::Result<Vec<Signal>> {
-    while signals.len() < MOST_AT_ONCE && !thread.is_job_stopped() {
+    // Ignored signals count too, since a flood of them never ends.
+    for _ in (signals.len()..MOST_AT_ONCE).take_while(|_| !thread.is_job_stopped()) {
         thread.set_registers(desk.idle(thread.registers()?).at(code::halt()))?;
         thread.resume(0)?;
         match thread.stop().await? {

@@ -1,24 +1,37 @@
 //! What the keeper does at each kind of ptrace stop. A deputy thread is treated like any other wherever that works.
 
 use roam_abi::table::{self, Route};
-use roam_abi::{cpu::SignalInfo, filter};
+use roam_abi::{cpu::SignalInfo, filter, waits};
+use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_stub::code;
 
 use super::{Process, accounting};
+use crate::desk::Review;
+use crate::disposition::{Action, Disposition};
 use crate::owed::{Entry, Owed};
 
 impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
         self.close_outlets();
-        let thread = self.thread(tid)?;
+        let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
         thread.parked = false;
         let is_newborn = std::mem::take(&mut thread.is_newborn);
+        if !status.is_final() {
+            thread.shield.unblock(&thread.tracee)?;
+            if let Some(owed) = thread.shield.take_rewound(&thread.tracee, status)? {
+                thread.resume_call(owed, flood)?;
+                return self.proceed(tid, 0);
+            }
+        }
         if let Some(rest) = thread.resting.take().filter(|_| !status.is_final()) {
             self.rise(tid, rest, if let Status::Signal(signal) = status { Some(signal) } else { None })?;
+        }
+        if matches!(status, Status::Trap | Status::GroupStop | Status::Signal(_)) {
+            self.reopen_call(tid)?;
         }
         let thread = &self.threads[&tid];
         let is_leaving = thread.desk.is_none() && self.halting;
@@ -35,7 +48,8 @@ impl Process {
             Status::Signal(signal) => self.on_signal(tid, signal),
             Status::Seccomp => self.on_watched_call(tid).await,
             Status::Syscall if thread.tracee.is_entering_call()? => {
-                self.allowance.spent_calls += 1;
+                self.allowance.spent_calls += u64::from(self.is_followed());
+                self.note_entry(tid)?;
                 self.proceed(tid, 0)
             }
             Status::Syscall => self.on_call_exit(tid).await,
@@ -50,18 +64,23 @@ impl Process {
         let Ok(status) = Fields::of(tid.0, "status") else { return false };
         // Another thread might take one of the process's first, and this one would then not stop again.
         let shared = if self.threads.len() == 1 { status.number("ShdPnd", 16) } else { 0 };
-        (status.number("SigPnd", 16) | shared) & !status.number("SigBlk", 16) != 0
+        (status.number("SigPnd", 16) | shared) & !status.number("SigBlk", 16) & !self.ignored.flood() != 0
     }
 
     fn on_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
         let (is_held, thread) = (self.is_held(), self.thread(tid)?);
         let tracee = thread.tracee.clone();
         disguise_cpu_timer(&tracee, signal)?;
+        let disposition = Disposition::of(&tracee, signal)?;
+        if disposition.action == Action::DumpCore {
+            return Ok(tracee.resume_to_dump_core(signal)?);
+        }
+        self.note_signal(tid, signal, disposition);
         // If no handler runs, the call has to go on as if it had never been woken. The trap will tell.
         if Owed::of(&tracee, &tracee.registers()?, Entry::default()).is_some() {
             tracee.interrupt()?;
         }
-        if is_held && Fields::of(tid.0, "status")?.number("SigCgt", 16) & roam_abi::cpu::signal_bit(signal) != 0 {
+        if is_held && disposition.action == Action::Handle {
             self.end_hold();
         }
         self.proceed(tid, signal)
@@ -69,9 +88,13 @@ impl Process {
 
     /// The thread is entering one of the few calls that the job's filter shows.
     async fn on_watched_call(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let thread = self.thread(tid)?;
+        let (has_rivals, thread) = (self.threads.len() > 1, self.thread(tid)?);
         let registers = thread.tracee.registers()?;
-        let (nr, args) = (registers.orig_rax, registers.args());
+        let (nr, args) = (registers.call().unwrap_or(registers.orig_rax), registers.args());
+        if waits::is_watched(nr, &args) && thread.resumed.is_none() {
+            thread.entry.note(&thread.tracee, nr, &args);
+            thread.needs_exit_stop = has_rivals;
+        }
         if !thread.tracee.is_in_native_call()? {
             self.pin("it makes 32-bit system calls".to_owned());
         } else if let Route::Pin(reason) = table::route(nr, &args) {
@@ -83,11 +106,9 @@ impl Process {
         } else if accounting::asks_usage(nr, &args) {
             thread.asks_usage = true;
         } else if nr == libc::SYS_prlimit64 as u64 {
-            thread.sets_limit = true;
+            thread.needs_exit_stop = true;
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
-        } else if thread.resumed.is_none() {
-            thread.entry.note(&thread.tracee, nr, &args);
         }
         self.note_for_baseline(tid, nr, &args);
         self.heed_exposure(nr, &args);
@@ -97,26 +118,39 @@ impl Process {
 
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.finish_foreign_return(tid)?;
+        self.note_exit(tid)?;
         let thread = self.thread(tid)?;
-        (thread.has_errand, thread.sets_limit) = (false, false);
+        (thread.has_errand, thread.needs_exit_stop) = (false, false);
         let resumed = thread.resumed.take();
         let was_native = resumed.is_none();
-        let is_expired = resumed.as_ref().is_some_and(|resumed| resumed.is_expired);
-        if resumed.map_or(Ok(false), |resumed| resumed.leave(&thread.tracee))? || is_expired {
-            thread.tracee.interrupt()?;
+        if let Some(resumed) = resumed {
+            if resumed.is_expired {
+                thread.tracee.interrupt()?;
+            }
+            if resumed.leave(&thread.tracee)? {
+                thread.desk.iter_mut().for_each(|desk| desk.review(Review::Closed));
+            }
         }
         let tracee = thread.tracee.clone();
         if std::mem::take(&mut thread.asks_usage) {
-            self.correct_usage(tid)?;
+            self.correct_usage(tid).await?;
         }
         if self.deputy.is_none() {
             self.amend_native_call(tid).await?;
         }
-        if Owed::of(&tracee, &tracee.registers()?, Entry::default()).is_none() {
-            self.thread(tid)?.entry.began_ns = None;
-        } else if !(self.halting || was_native && self.is_held()) {
-            // A trap would come before the signal that cut the call short, and the signal would never be taken.
-            return self.resume(tid, 0);
+        let must_park = self.halting || was_native && self.is_held();
+        let (thread, registers) = (self.thread(tid)?, tracee.registers()?);
+        thread.entry.began_ns.get_or_insert_with(monotonic_ns);
+        match Owed::of(&tracee, &registers, thread.entry).filter(|_| !thread.is_idling(&registers)) {
+            None if thread.desk.is_none() => thread.entry.began_ns = None,
+            Some(owed) if !must_park => {
+                if owed.explains(&registers) {
+                    thread.shield.rewind(&tracee, registers, owed)?;
+                }
+                // A trap would come before the signal that cut the call short, and the signal would never be taken.
+                return self.resume(tid, 0);
+            }
+            _ => {}
         }
         self.proceed(tid, 0)
     }
@@ -135,9 +169,10 @@ impl Process {
 
     /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
     pub(super) fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
-        let (is_followed, thread) = (self.is_followed(), self.thread(tid)?);
-        let needs_finishing = thread.asks_usage || thread.sets_limit || thread.foreign_frame.is_some();
-        if thread.resumed.is_some() || needs_finishing || is_followed {
+        let (signal, is_followed, thread) = (self.block_flood(tid, signal)?, self.is_followed(), self.thread(tid)?);
+        let needs_finishing = thread.asks_usage || thread.needs_exit_stop || thread.foreign_frame.is_some();
+        let is_shielded = thread.shield.traces_calls() && thread.resting.is_none();
+        if thread.resumed.is_some() || needs_finishing || is_followed || is_shielded {
             return Ok(thread.tracee.resume_to_call(signal)?);
         }
         Ok(thread.tracee.resume(signal)?)

@@ -1,0 +1,41 @@
+//! What the home kernel is going to do with a signal that a thread has stopped for.
+
+use std::io;
+
+use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGTRAP, SIGXCPU, SIGXFSZ};
+use roam_abi::cpu::signal_bit;
+use roam_os::procfs::Fields;
+use roam_os::tracee::Tracee;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Handle,
+    Ignore,
+    /// As far as `RLIMIT_CORE` allows.
+    DumpCore,
+    StopOrTerminate,
+}
+
+#[derive(Clone, Copy)]
+pub struct Disposition {
+    pub action: Action,
+    /// The same signal has come again already.
+    pub is_pending: bool,
+}
+
+impl Disposition {
+    pub fn of(thread: &Tracee, signal: i32) -> io::Result<Self> {
+        let status = Fields::of(thread.live_tid()?, "status")?;
+        let is_in = |set| status.number(set, 16) & signal_bit(signal) != 0;
+        let action = match signal {
+            _ if is_in("SigCgt") => Action::Handle,
+            _ if is_in("SigIgn") => Action::Ignore,
+            libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH => Action::Ignore,
+            SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGQUIT | SIGSEGV | SIGSYS | SIGTRAP | SIGXCPU | SIGXFSZ => {
+                Action::DumpCore
+            }
+            _ => Action::StopOrTerminate,
+        };
+        Ok(Self { action, is_pending: is_in("SigPnd") || is_in("ShdPnd") })
+    }
+}
