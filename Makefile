@@ -13,11 +13,11 @@ BENCH ?=
 # For `make check-promises`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
 SEEDS ?= 1 2 3 4
 JOBS ?= 1
-# For `make fuzz`: how long each target runs, JOBS at a time. ONLY names some of them.
+# For `make fuzz`: how long each target runs, JOBS at a time. ONLY names some of them. Also for `make check-random`.
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb check-package faulty test test-faults check-promises check-planted-bugs check-saturation check-stress fuzz bench plots demo lint packages tools
+.PHONY: build deb check-package faulty test test-faults check-promises check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -58,6 +58,11 @@ fuzz: packages
 check-stress: packages tools build
 	cargo nextest run --release --locked --package roam-tests --test-threads $(TEST_THREADS) \
 		--ignore-default-filter --success-output final stress_ng:: cpython::long_cases::
+
+# Compares random programs with their native runs for SECONDS, with new seeds. The seven comparisons run side by side.
+check-random: packages tools build
+	RANDOM_SECONDS=$(SECONDS) cargo nextest run --release --locked --package roam-tests --test-threads 7 \
+		--ignore-default-filter --success-output final random_calls::new_seeds::$(ONLY)
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
 bench: packages build faulty

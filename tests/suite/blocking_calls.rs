@@ -92,8 +92,9 @@ fn a_blocked_pipe_write_stays_whole_through_moves_and_ignored_signals() {
 
 #[test]
 fn tracing_alone_does_not_show_when_ignored_signals_arrive() {
-    let lab = Lab::with_nodes(1);
-    for name in ["ignored_signals", "internet_sockets"] {
+    // Threads race for a signal only on several cores.
+    let lab = Lab::builder(1).cpus(2).up();
+    for name in ["ignored_signals", "ignored_wakeups", "ignored_flood", "internet_sockets"] {
         lab.node(0).install(&program(name));
         assert_eq!(lab.node(0).run("", name).wait().ok(), "passed");
     }

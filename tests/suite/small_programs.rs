@@ -57,17 +57,17 @@ programs! {
         large_transfers ["pread64"], pipes, positions, readiness, steady_writes ["clone"], whole_transfers,
         terminal;
     signals: alternate_stack, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"], handler_flags,
-        handlers, ignored_signals, pending_signals, restarts, signal_stream, signals_from_writes, signals_to_self,
-        stop_and_continue,
-        waiting_for_signals;
-    time: causal_time, clocks, cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage, short_sleeps, sleeps,
-        time_stamp_counter, vsyscall, wall_timers;
-    processes: executing, forking, identity, orphans, other_processes ["process_vm_", "by another process"],
+        handlers, ignored_flood, ignored_signals, pending_signals, restarts, signal_stream,
+        signals_from_writes, signals_to_self, stop_and_continue, waiting_for_signals;
+    time: causal_time, children_ticks, clocks, cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage,
+        short_sleeps, sleeps, time_stamp_counter, vsyscall, wall_timers;
+    processes: executing, forking, identity, negative_calls, orphans,
+        other_processes ["process_vm_", "by another process"],
         proc_reading ["copying /proc"], proc_self,
         rare_calls ["unknown system call", "called mlock", "called munlock", "io_"], resource_limits, small_state ["prctl", "personality"],
         spawning, static_binary, vforking, waiting;
-    threads: blocked_threads, condition_variables, mutexes, robust_and_inheriting_locks, thread_churn,
-        thread_fates ["first thread"], thread_signals, thread_state;
+    threads: blocked_threads, condition_variables, ignored_wakeups, mutexes, robust_and_inheriting_locks,
+        thread_churn, thread_fates ["first thread"], thread_signals, thread_state;
     ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings, shared_futexes, shared_instructions,
         shared_memory ["shmat"], shared_oddities ["shared memory", "mremap", "madvise"], unix_sockets;
 }

@@ -9,11 +9,17 @@ static void check_core(int signal) {
         fill(map_anonymous(LENGTH), LENGTH, signal);
         move_point();
         if (signal == SIGABRT) abort();
+        if (signal == SIGQUIT) {
+            OK(kill(getppid(), SIGUSR1));
+            for (;;) pause();
+        }
         *(volatile char *)NULL = 0;
     });
     int status;
+    sigset_t ready = set_of(SIGUSR1);
+    if (signal == SIGQUIT) EQ(sigwaitinfo(&ready, NULL), SIGUSR1), OK(kill(child, signal));
     EQ(waitpid(child, &status, 0), child);
-    CHECK(WIFSIGNALED(status) && WTERMSIG(status) == signal);
+    CHECK(WIFSIGNALED(status) && WTERMSIG(status) == signal && WCOREDUMP(status));
     char name[32];
     sprintf(name, "core.%d", child);
     if (access(name, F_OK)) strcpy(name, "core");
@@ -35,6 +41,10 @@ int main(void) {
         OK(chdir("/tmp"));
         check_core(SIGABRT);
         check_core(SIGSEGV);
+        // Some of these are due to move while they dump.
+        signal(SIGQUIT, SIG_DFL);
+        change_mask(SIG_BLOCK, SIGUSR1);
+        for (int round = 0; round < 30; round++) check_core(SIGQUIT);
     }
     return passed();
 }
