@@ -3,6 +3,7 @@
 //! The daemon is on no job's data path. Keepers and runners are processes of their own, which outlive it and
 //! introduce themselves to the next one.
 
+mod cache;
 mod commands;
 pub mod doctor;
 mod draining;
@@ -110,6 +111,7 @@ async fn serve(settings: Settings) -> Result<()> {
         ensure!(*name == node.0, "this node is set to be called {name}, but its certificate is for {node}");
     }
     let state = state::State::open(&settings.state())?;
+    cache::prepare(&settings.cache())?;
     let listeners = server::Listeners::bind(&settings).await?;
     let generation = state.next_generation()?;
     let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));

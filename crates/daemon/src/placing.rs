@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use roam_protocol::local::{Advice, Grant, Guest, KeeperSpec};
 use roam_protocol::placement::{Ask, GuestSample, Need, Offer, Placer, Refusal, Report, Step};
 use roam_protocol::{JobKey, NodeId};
@@ -29,8 +29,6 @@ pub struct Placing {
 
 impl Placing {
     pub fn new(settings: &Settings, node: &NodeId, generation: u64, draining: bool) -> Result<Placing> {
-        let cache = settings.cache();
-        std::fs::create_dir_all(&cache).with_context(|| format!("making {}", cache.display()))?;
         let machine = Machine::new(settings)?;
         let seed = u64::from_le_bytes(roam_net::random_bytes());
         let mut placer = Placer::new(node.clone(), machine.limits, generation, seed);

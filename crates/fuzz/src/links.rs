@@ -13,7 +13,7 @@ use roam_net::{frame, pages};
 use roam_protocol::clock::{CLOCKS, HomeClock, Stamp};
 use roam_protocol::cpu::{Class, Cpu, xsave};
 use roam_protocol::handoff::Turnstile;
-use roam_protocol::image::{FileId, Image, ThreadImage};
+use roam_protocol::image::{Audience, FileId, Image, ThreadImage};
 use roam_protocol::link::{News, Order, Outcome, Preface, Purpose, Request, Step, ToHome, ToHost, Transfer};
 use roam_protocol::marshal::{self, Outputs, Packet};
 use roam_protocol::usage::Usage;
@@ -126,7 +126,7 @@ pub fn relay(mut input: &[u8]) -> Option<()> {
     let (ranges, offset) = (vec![1..3, 5..6, 9..13], take(&mut input)?);
     let file = File::from(memfd_create("template", MemfdFlags::CLOEXEC).expect("a file in memory"));
     let place = Place::pages(file.try_clone().expect("a duplicate"), &ranges);
-    let stock = Stock::empty(FileId { hash: [0; 32], len: 7 }, place).expect("a stock");
+    let stock = Stock::empty(FileId { hash: [0; 32], len: 7, audience: Audience::Everyone }, place).expect("a stock");
     let _ = block_on(roam_net::relay::draw(input, &stock));
     let _ = (stock.append(offset, input), stock.piece(offset));
     let mut bytes = [0; 16];

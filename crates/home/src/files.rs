@@ -17,6 +17,8 @@ use roam_protocol::image::FileId;
 use serde_bytes::ByteBuf;
 use tokio::sync::OnceCell;
 
+use crate::audience::Audiences;
+
 /// A host gets the whole of a mapped file, however little of it is used.
 pub const LARGEST_BYTES: u64 = 2 << 30;
 /// Smaller files are hashed sooner than a thread is woken.
@@ -34,6 +36,7 @@ pub struct Files {
     open: RefCell<HashMap<FileId, Arc<Stock>>>,
     /// The snapshots, which their families keep.
     shelf: Shelf,
+    pub audiences: Audiences,
 }
 
 impl Files {
@@ -60,7 +63,7 @@ impl Files {
 
     /// Serves bytes that are in no file.
     pub async fn invent(&self, bytes: &[u8]) -> io::Result<FileId> {
-        let id = FileId { hash: blake3::hash(bytes).into(), len: bytes.len() as u64 };
+        let id = FileId { hash: blake3::hash(bytes).into(), len: bytes.len() as u64, audience: self.audiences.job() };
         if self.open.borrow().contains_key(&id) {
             return Ok(id);
         }
@@ -82,7 +85,8 @@ impl Files {
 
     async fn add(&self, file: File) -> io::Result<FileId> {
         let len = file.metadata()?.len();
-        let hash = move || Stock::of(Place::file(file, len));
+        let audience = self.audiences.of(&file).await;
+        let hash = move || Stock::of(Place::file(file, len), audience);
         let stock = if len <= SMALL_BYTES { hash()? } else { tokio::task::spawn_blocking(hash).await?? };
         let id = stock.id;
         self.open.borrow_mut().insert(id, Arc::new(stock));

@@ -4,6 +4,7 @@
 //! Everything runs on one thread, since only the thread that seized a tracee may make requests of it. Each process of
 //! the job has a task (see `process`), and each link to a host has one.
 
+mod audience;
 mod balancing;
 mod chronicle;
 mod chute;

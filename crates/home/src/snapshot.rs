@@ -55,7 +55,8 @@ impl Snapshot {
         let ranges = family::same_pages(heir.leader, &process.0, &common)?;
         let place = Place::pages(memory_of(&process.0)?, &ranges);
         estrange(&process.0, heir.image, &ranges).await?;
-        let stock = spawn_blocking(|| Stock::of(place)).await??;
+        let audience = heir.job.files.audiences.job();
+        let stock = spawn_blocking(move || Stock::of(place, audience)).await??;
         let template = Template { pid: Pid(process.0.tid()), contents: stock.id, ranges };
         Ok(Self { template, holder: Holder::new(heir, process, stock).into() })
     }

@@ -1,19 +1,22 @@
-//! Copies of the files that bodies map, named by their contents and shared by all the runners of a node.
+//! Copies of the files that bodies map.
 //!
-//! Nothing on the disk is taken on trust: a file is used only after its hash has been checked.
+//! Those that every user at home may read are named by their contents, and shared by all the runners of a node. Nothing
+//! on the disk is taken on trust: such a file is used only after its hash has been checked. Any other copy never has a
+//! name, so the kernel frees it when the job's last use of it ends, however that happens.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use roam_net::stock::{Place, Stock};
-use roam_protocol::image::FileId;
+use roam_protocol::image::{Audience, FileId};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
@@ -25,82 +28,101 @@ const RESERVE_DIVISOR: u64 = 10;
 const RESERVE_BYTES: u64 = 1 << 30;
 /// Smaller files are checked sooner than a thread is woken.
 const SMALL_BYTES: u64 = 256 << 10;
-const MOST_OFFERED: usize = 256;
+const MOST_KEPT_OPEN: usize = 1024;
 
 pub struct Cache {
     folder: PathBuf,
-    /// The latest files, kept open for other hosts.
-    offered: RefCell<VecDeque<Arc<Stock>>>,
+    /// The latest files first, for the job's later processes and its other hosts.
+    kept: RefCell<VecDeque<Arc<Stock>>>,
 }
 
 impl Cache {
-    pub fn new(folder: PathBuf) -> Self {
-        Self { folder, offered: RefCell::default() }
+    /// The administrator's folder may be open to all, so the files go in one below it.
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.join("files"), kept: RefCell::default() }
     }
 
     /// Opens the file for reading, fetching it if need be. One caller at a time for each file.
     pub async fn open(&self, supply: &Supply, id: FileId) -> anyhow::Result<File> {
-        let path = self.folder.join(id.to_string());
-        let (file, stock) = match check(&path, id).await {
-            Ok(found) => found,
-            Err(_) => {
-                let draft = path.with_extension(std::process::id().to_string());
-                let fetched = self.fetch(supply, id, &draft, &path).await;
-                fetched.inspect_err(|_| drop(fs::remove_file(&draft))).context("fetching a file that it maps")?
-            }
+        let stock = match self.take_kept(id) {
+            Some(stock) => stock,
+            None => self.obtain(supply, id).await.context("fetching a file that it maps")?,
         };
-        if is_relayed(&stock) {
-            let mut offered = self.offered.borrow_mut();
+        // Only this very file has been checked, and its name may lead to another by now.
+        let read_only = File::open(format!("/proc/self/fd/{}", stock.file().as_raw_fd()))?;
+        if is_relayed(&stock) || id.audience != Audience::Everyone {
+            let mut kept = self.kept.borrow_mut();
             supply.offer(&stock);
-            offered.push_front(stock);
-            (offered.len() > MOST_OFFERED).then(|| offered.pop_back().inspect(|oldest| supply.withdraw(oldest)));
+            kept.push_front(stock);
+            (kept.len() > MOST_KEPT_OPEN).then(|| kept.pop_back().inspect(|oldest| supply.withdraw(oldest)));
         }
-        Ok(file)
+        Ok(read_only)
+    }
+
+    fn take_kept(&self, id: FileId) -> Option<Arc<Stock>> {
+        let mut kept = self.kept.borrow_mut();
+        kept.iter().position(|stock| stock.id == id).and_then(|at| kept.remove(at))
+    }
+
+    async fn obtain(&self, supply: &Supply, id: FileId) -> anyhow::Result<Arc<Stock>> {
+        self.make_folder()?;
+        if id.audience != Audience::Everyone {
+            return self.fetch(supply, id, || tempfile::tempfile_in(&self.folder)).await;
+        }
+        let path = self.folder.join(id.to_string());
+        if let Ok(stock) = check(&path, id).await {
+            return Ok(Arc::new(stock));
+        }
+        let draft = path.with_extension(std::process::id().to_string());
+        let create = || File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&draft);
+        let fetched =
+            self.fetch(supply, id, create).await.and_then(|stock| Ok(fs::rename(&draft, path).map(|()| stock)?));
+        fetched.inspect_err(|_| drop(fs::remove_file(&draft)))
     }
 
     async fn fetch(
         &self,
         supply: &Supply,
         id: FileId,
-        draft: &Path,
-        path: &Path,
-    ) -> anyhow::Result<(File, Arc<Stock>)> {
-        fs::create_dir_all(&self.folder)?;
+        create: impl FnOnce() -> io::Result<File>,
+    ) -> anyhow::Result<Arc<Stock>> {
         make_room(&self.folder, id.len)?;
-        let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(draft)?;
+        let file = create()?;
         // Taken at once, so that fetches which run side by side do not count on the same room.
         match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, id.len.max(1)) {
             Ok(()) | Err(Errno::OPNOTSUPP) => file.set_len(id.len)?,
             Err(error) => return Err(error.into()),
         }
-        let written = identity(&file)?;
         let stock = Arc::new(Stock::empty(id, Place::file(file, id.len))?);
         supply.fill(&stock).await?;
-        fs::rename(draft, path)?;
-        // Only the file that was written has been checked, and the name may lead to another by now.
-        let read_only = File::open(path)?;
-        if identity(&read_only)? == written { Ok((read_only, stock)) } else { Ok(check(path, id).await?) }
+        Ok(stock)
+    }
+
+    /// The names in it would tell the host's users what others run.
+    fn make_folder(&self) -> anyhow::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+        let status = fs::symlink_metadata(&self.folder)?;
+        let is_closed = status.uid() == rustix::process::geteuid().as_raw() && status.mode() & 0o077 == 0;
+        ensure!(is_closed, "{} is open to others than root; remove it", self.folder.display());
+        Ok(())
     }
 }
 
-fn identity(file: &File) -> io::Result<(u64, u64)> {
-    file.metadata().map(|status| (status.dev(), status.ino()))
-}
-
-async fn check(path: &Path, id: FileId) -> io::Result<(File, Arc<Stock>)> {
+async fn check(path: &Path, id: FileId) -> io::Result<Stock> {
     let path = path.to_owned();
     let open = move || open_if_intact(&path, id);
     if id.len <= SMALL_BYTES { open() } else { tokio::task::spawn_blocking(open).await? }
 }
 
-fn open_if_intact(path: &Path, id: FileId) -> io::Result<(File, Arc<Stock>)> {
+fn open_if_intact(path: &Path, id: FileId) -> io::Result<Stock> {
     let file = File::open(path)?;
-    let stock = Stock::of(Place::file(file.try_clone()?, file.metadata()?.len()))?;
+    let len = file.metadata()?.len();
+    let stock = Stock::of(Place::file(file, len), Audience::Everyone)?;
     if stock.id != id {
         return Err(io::ErrorKind::InvalidData.into());
     }
-    file.set_modified(SystemTime::now())?;
-    Ok((file, Arc::new(stock)))
+    stock.file().set_modified(SystemTime::now())?;
+    Ok(stock)
 }
 
 /// Removes the files that were used longest ago. A body that maps one keeps it, so only the disk can say what is free.

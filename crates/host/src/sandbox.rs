@@ -5,7 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -55,7 +55,7 @@ pub struct Sandbox {
     socket: OwnedFd,
     callers: RefCell<HashMap<i32, Weak<Caller>>>,
     open: RefCell<HashMap<FileId, Rc<OnceCell<i32>>>>,
-    /// Every file that a body may have mapped, by its name in the cache.
+    /// Every file that a body may have mapped, by the name that `/proc` shows for it.
     names: RefCell<HashMap<String, FileId>>,
     stand_in: OnceCell<StandIn>,
 }
@@ -166,8 +166,13 @@ impl Sandbox {
     /// `open` is awaited only if the file is not in the sandbox yet.
     pub async fn lend(&self, id: FileId, open: impl Future<Output = anyhow::Result<File>>) -> anyhow::Result<Lent> {
         let lent = Lent(self.open.borrow_mut().entry(id).or_default().clone());
-        lent.0.get_or_try_init(async || self.pass_in(open.await?).await).await?;
-        self.names.borrow_mut().insert(id.to_string(), id);
+        let pass_in = async || {
+            let file = open.await?;
+            let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+            self.names.borrow_mut().insert(last_name(&path.to_string_lossy()).to_owned(), id);
+            self.pass_in(file).await
+        };
+        lent.0.get_or_try_init(pass_in).await?;
         Ok(lent)
     }
 
@@ -195,8 +200,7 @@ impl Sandbox {
     }
 
     pub fn file_of(&self, region: &Region) -> Option<FileId> {
-        let name = region.name.trim_end_matches(" (deleted)").rsplit('/').next()?;
-        self.names.borrow().get(name).copied()
+        self.names.borrow().get(last_name(&region.name)).copied()
     }
 
     async fn pass_in(&self, file: File) -> anyhow::Result<i32> {
@@ -226,6 +230,11 @@ impl Drop for Sandbox {
     fn drop(&mut self) {
         self.destroy();
     }
+}
+
+/// For a file that was never linked, the kernel makes one up from its inode.
+fn last_name(path: &str) -> &str {
+    path.trim_end_matches(" (deleted)").rsplit('/').next().unwrap_or(path)
 }
 
 /// Takes the nursery from its exec to an address space with only the stub, and puts the filter on it.

@@ -94,7 +94,7 @@ impl Session {
         let outbox = Outbox::default();
         Ok(Rc::new(Self {
             supply: Supply::new(runner.clone(), outbox.clone()),
-            cache: Cache::new(runner.spec.cache.clone()),
+            cache: Cache::new(&runner.spec.cache),
             templates: Templates::default(),
             runner: runner.clone(),
             outbox,

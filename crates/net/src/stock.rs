@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
-use roam_protocol::image::FileId;
+use roam_protocol::image::{Audience, FileId};
 use roam_protocol::link::FILE_PIECE_BYTES;
 use roam_protocol::ranges::Ranges;
 use tokio::sync::watch;
@@ -81,12 +81,12 @@ impl Place {
 
 impl Stock {
     /// Reads all that is there, to name it.
-    pub fn of(place: Place) -> io::Result<Self> {
+    pub fn of(place: Place, audience: Audience) -> io::Result<Self> {
         let (mut hasher, len) = (place.hasher(), place.len());
         for offset in (0..len).step_by(FILE_PIECE_BYTES as usize) {
             hasher.update(&place.read(offset, len)?);
         }
-        let id = FileId { hash: hasher.finalize().into(), len };
+        let id = FileId { hash: hasher.finalize().into(), len, audience };
         Ok(Self { id, place, hasher: Mutex::new(hasher), filled: watch::Sender::new(Some(len)), lags: false.into() })
     }
 
@@ -106,6 +106,11 @@ impl Stock {
             filled: watch::Sender::new(Some(0)),
             lags: false.into(),
         })
+    }
+
+    /// The file in which the bytes lie.
+    pub fn file(&self) -> &File {
+        &self.place.file
     }
 
     pub fn filled(&self) -> u64 {
@@ -184,12 +189,23 @@ mod tests {
     }
 
     #[test]
+    fn a_hash_alone_finds_nothing_that_is_a_jobs_own() {
+        let (shelf, stock) = (Shelf::default(), Arc::new(Stock::of(place(&vec![]), Audience::Job([1; 16])).unwrap()));
+        shelf.put(&stock);
+        let finds = |audience| shelf.get(FileId { audience, ..stock.id }).is_some();
+        assert_eq!(
+            [Audience::Job([1; 16]), Audience::Job([2; 16]), Audience::Everyone].map(finds),
+            [true, false, false]
+        );
+    }
+
+    #[test]
     fn scattered_pages_are_copied_and_a_changed_byte_is_found_out() {
         let (ranges, bytes) =
             (vec![10..5000, 5000..5001, 9000..700_000], (0..700_000).map(|at| at as u8).collect::<Vec<_>>());
         let source = place(&ranges);
         source.file.write_all_at(&bytes, 0).unwrap();
-        let source = Stock::of(source).unwrap();
+        let source = Stock::of(source, Audience::Everyone).unwrap();
         for is_faithful in [true, false] {
             let copy = Stock::empty(source.id, place(&ranges)).unwrap();
             while copy.filled() < source.id.len {
@@ -198,7 +214,7 @@ mod tests {
                 copy.append(copy.filled(), &piece).unwrap();
             }
             assert_eq!(copy.is_true(), is_faithful);
-            assert_eq!(Stock::of(copy.place).unwrap().id == source.id, is_faithful);
+            assert_eq!(Stock::of(copy.place, Audience::Everyone).unwrap().id == source.id, is_faithful);
         }
     }
 }

@@ -62,3 +62,22 @@ impl FileCredentials {
 fn own_groups() -> io::Result<Vec<u32>> {
     Ok(getgroups()?.into_iter().map(Gid::as_raw).collect())
 }
+
+/// Does `work` on a thread of its own, as a user who owns nothing, is in no group and has no capability.
+pub async fn as_stranger<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
+    use rustix::process::Uid;
+    /// Just below the guests' IDs. Not that of `nobody`, whose processes could signal the thread.
+    const STRANGER: u32 = 1_999_999_999;
+    let become_stranger = || {
+        let (uid, gid, own) = (Uid::from_raw(STRANGER), Gid::from_raw(STRANGER), thread::capabilities(None)?);
+        thread::set_capabilities(None, thread::CapabilitySets { effective: own.permitted, ..own })?;
+        thread::set_thread_groups(&[])?;
+        thread::set_thread_res_gid(gid, gid, gid)?;
+        thread::set_thread_res_uid(uid, uid, uid)?;
+        let none = CapabilitySet::empty();
+        thread::set_capabilities(None, thread::CapabilitySets { effective: none, permitted: none, inheritable: none })
+    };
+    let (sender, outcome) = tokio::sync::oneshot::channel();
+    std::thread::Builder::new().spawn(move || drop(sender.send(become_stranger().map(|()| work()))))?;
+    Ok(outcome.await.map_err(io::Error::other)??)
+}

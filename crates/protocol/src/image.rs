@@ -60,6 +60,17 @@ pub struct Template {
 pub struct FileId {
     pub hash: [u8; 32],
     pub len: u64,
+    pub audience: Audience,
+}
+
+/// Who may have a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Audience {
+    /// Every user at home may read the file, so hosts keep it for any job.
+    Everyone,
+    /// The hosts of one job, while they have its processes. The bytes are a secret that home tells only them, so that
+    /// nobody else can form the ID, even from the hash.
+    Job([u8; 16]),
 }
 
 impl fmt::Display for FileId {

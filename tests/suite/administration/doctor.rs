@@ -44,6 +44,10 @@ fn each_fault_of_the_machine_is_named_with_its_remedy() {
     assert_finds(node, no_daemon, &["daemon", "systemctl start roam"]);
     assert_finds(node, no_daemon, &["ports", "UDP port 7626 is in use"]);
     assert_finds(node, full_disk, &["/var/lib/roam is full", "free some"]);
+    for (options, fault) in [("noexec", "noexec"), ("ro", "read-only"), ("size=4k", "full"), ("nr_inodes=1", "full")] {
+        let unfit_cache = format!("mount -t tmpfs -o {options} none /var/cache/roam");
+        assert_finds(node, &unfit_cache, &["/var/cache/roam is", fault, "set `cache`"]);
+    }
     assert_finds(node, no_namespaces, &["user namespaces", "user.max_user_namespaces"]);
     assert_finds(node, "umount -R /sys/fs/cgroup", &["cgroups", "mount"]);
 }

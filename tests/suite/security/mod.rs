@@ -1,5 +1,6 @@
 //! The lines of docs/security.md, each tried by the attacker that it is about. Strangers are also in `enrolment`.
 
+mod cache;
 mod guests;
 mod mailboxes;
 mod strangers;

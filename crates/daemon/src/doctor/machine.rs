@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use roam_os::cgroup::Cgroup;
+use rustix::fs::StatVfsMountFlags;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -14,6 +15,8 @@ use crate::{Settings, owner, systemd, trouble};
 
 /// With less, the cache takes nothing on a disk of the usual size.
 const CACHE_BYTES: u64 = 1 << 30;
+/// About what a small program and its libraries take.
+const PROGRAM_BYTES: u64 = 8 << 20;
 
 pub fn kernel(found: &mut Findings) {
     let features = kernel::features();
@@ -65,14 +68,26 @@ pub fn disks(found: &mut Findings, settings: &Settings) {
             found.fail(format!("the disk with {} is full, so {effect}; free some space", folder.display()));
         }
     }
-    if is_short(&settings.cache(), CACHE_BYTES) {
-        let cache = settings.cache();
-        found.warn(format!(
-            "under 1 GB is free for {}, so guests may be refused; free some, or set `cache`",
-            cache.display()
-        ));
-    }
+    cache(found, &settings.cache());
     found.or_ok("there is room for the identity, the state and the cache");
+}
+
+fn cache(found: &mut Findings, folder: &Path) {
+    let (existing, name) = (folder.ancestors().find(|path| path.exists()).unwrap_or(folder), folder.display());
+    let Ok(disk) = rustix::fs::statvfs(existing) else { return };
+    let free_bytes = disk.f_bavail * disk.f_frsize;
+    let faults = [
+        (!existing.is_dir(), "is not a folder", "remove it"),
+        (disk.f_flag.contains(StatVfsMountFlags::NOEXEC), "is mounted with noexec", "mount it without"),
+        (disk.f_flag.contains(StatVfsMountFlags::RDONLY), "is read-only", "make it writable"),
+        // Some file systems do not count their inodes.
+        (free_bytes < PROGRAM_BYTES || disk.f_files > 0 && disk.f_favail == 0, "is full", "free some space"),
+    ];
+    if let Some((_, fault, remedy)) = faults.iter().find(|(is_present, ..)| *is_present) {
+        found.fail(format!("{name} {fault}, so it cannot hold guests' programs; {remedy}, or set `cache`"));
+    } else if free_bytes < CACHE_BYTES {
+        found.warn(format!("under 1 GB is free for {name}, so guests may be refused; free some, or set `cache`"));
+    }
 }
 
 pub async fn owner(found: &mut Findings, settings: &Settings) {
