@@ -6,7 +6,7 @@ use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result};
 use roam_protocol::NodeId;
-use roam_protocol::local::{Reply, Request, RunOptions};
+use roam_protocol::local::{COMMAND_LIMIT_CHARS, Reply, Request, RunOptions};
 
 use crate::client::Client;
 
@@ -14,9 +14,6 @@ use crate::client::Client;
 pub const ROAM_FAILED: u8 = 125;
 const CANNOT_EXECUTE: u8 = 126;
 const NOT_FOUND: u8 = 127;
-
-/// Listings show this much of a job's command line.
-const COMMAND_LIMIT_CHARS: usize = 1024;
 
 #[derive(clap::Args)]
 pub struct Run {

@@ -1,11 +1,11 @@
 //! What the daemon does for `roam` commands, and who may ask for what.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, Stream, StreamExt};
 use roam_net::local::{Reader, Writer};
 use roam_protocol::listing::{Event, JobRow};
 use roam_protocol::local::{Answer, Destination, KeeperSpec, Question, Reply, Request, RunOptions};
@@ -13,6 +13,7 @@ use roam_protocol::{JobKey, Pid};
 use tokio::time::timeout;
 
 use crate::nodes::POLL_LIMIT;
+use crate::quotas::{Claim, Resource};
 use crate::{Daemon, explain, spawn};
 
 /// A listing leaves out a keeper that is silent for this long.
@@ -26,10 +27,31 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn user_name(self) -> String {
-        let user = uzers::get_user_by_uid(self.uid);
-        user.map_or_else(|| self.uid.to_string(), |user| user.name().to_string_lossy().into_owned())
+    /// One of `uid`'s events as the caller may see it. A reason may name a process's files.
+    pub fn view(self, (uid, event): (u32, &Event)) -> Event {
+        let mut event = event.clone();
+        if self.uid != 0 && self.uid != uid {
+            event.reason = "only its user or root may see why".to_owned();
+        }
+        event
     }
+
+    fn list<'a>(self, events: impl Iterator<Item = (u32, &'a Event)>) -> Reply {
+        Reply::Events(events.map(|event| self.view(event)).collect())
+    }
+}
+
+/// What a request takes of its user's share while it is served.
+pub fn resource_for(request: &Request) -> Resource {
+    match request {
+        Request::Run { .. } => Resource::Job,
+        Request::Events { follow: true } => Resource::Follower,
+        _ => Resource::Command,
+    }
+}
+
+pub async fn send_reply(writer: &mut Writer, reply: Result<Reply, String>) -> io::Result<()> {
+    timeout(ANSWER_TIMEOUT, writer.send(&reply, None)).await?
 }
 
 impl Daemon {
@@ -37,30 +59,31 @@ impl Daemon {
         self: Rc<Self>,
         caller: Caller,
         request: Request,
+        claim: Rc<Claim>,
         mut reader: Reader,
         mut writer: Writer,
     ) -> io::Result<()> {
         // A command says nothing more, so this ends when it has gone.
         let gone = reader.recv::<()>(0);
-        let reply = match request {
+        let _turn = match request {
+            Request::Run { .. } | Request::Move(..) | Request::Drain(_) | Request::Vacate => None,
             Request::Events { follow: true } => {
                 return tokio::select! {
-                    ended = self.follow_events(caller, &mut writer) => ended,
+                    ended = self.follow_events(caller, &claim, &mut writer) => ended,
                     _ = gone => Ok(()),
                 };
             }
-            Request::Events { follow: false } => {
-                Ok(Reply::Events(self.events_for(caller, self.history.borrow().events())))
-            }
-            Request::Losses => {
-                Ok(Reply::Events(self.events_for(caller, self.history.borrow().losses().cloned().collect())))
-            }
+            _ => Some(claim.listing_turn().await),
+        };
+        let reply = match request {
+            Request::Events { .. } => Ok(caller.list(self.history.borrow().events())),
+            Request::Losses => Ok(caller.list(self.history.borrow().losses())),
             Request::Overview { everyone, first } => Ok(Reply::Overview(self.overview(caller, everyone, first).await)),
             Request::Timeline(job) => self.timeline(caller, job).await.map(Reply::Timeline),
-            Request::Run { command, options } => self.run(caller, command, options).await,
+            Request::Run { command, options } => self.run(caller, &claim, command, options).await,
             Request::Processes => Ok(self.processes().await),
-            Request::Jobs => Ok(Reply::Jobs(self.jobs().await)),
-            Request::Move(pid, destination) => self.move_process(caller, pid, destination).await,
+            Request::Jobs => Ok(Reply::Jobs(self.jobs().await.into_iter().map(|(_, row)| row).collect())),
+            Request::Move(pid, destination) => self.move_process(caller, &claim, pid, destination).await,
             Request::Why(pid) => self.why(caller, pid).await.map(Reply::Why),
             Request::Nodes => Ok(Reply::Nodes(self.nodes(POLL_LIMIT).await)),
             Request::Drain(_) | Request::Vacate if caller.uid != 0 => {
@@ -69,10 +92,16 @@ impl Daemon {
             Request::Drain(draining) => self.drain(draining).map(|()| Reply::Done).map_err(|error| explain(&error)),
             Request::Vacate => self.vacate().await.map(|()| Reply::Done).map_err(|error| explain(&error)),
         };
-        timeout(ANSWER_TIMEOUT, writer.send(&reply, None)).await?
+        send_reply(&mut writer, reply).await
     }
 
-    async fn run(&self, caller: Caller, command: String, mut options: RunOptions) -> Result<Reply, String> {
+    async fn run(
+        &self,
+        caller: Caller,
+        claim: &Rc<Claim>,
+        command: String,
+        mut options: RunOptions,
+    ) -> Result<Reply, String> {
         if caller.pid == 0 {
             return Err("the daemon cannot see this process; run it in the daemon's PID namespace".into());
         }
@@ -84,13 +113,13 @@ impl Daemon {
             Some(node) => drop(self.find_member(node).await?),
             None => {}
         }
-        self.start_job(caller, command, options)
+        self.start_job(caller, claim, command, options)
             .await
             .map(|()| Reply::Seized { shows_baseline: self.spec.shown.faults })
     }
 
     async fn processes(&self) -> Reply {
-        let answers = self.ask_all(Question::Processes).await.into_iter();
+        let answers = self.ask_all(Question::Processes).collect::<Vec<_>>().await.into_iter().flatten();
         let lists =
             answers.filter_map(|(_, answer)| if let Answer::Processes(rows) = answer { Some(rows) } else { None });
         let mut rows: Vec<_> = lists.flatten().collect();
@@ -98,16 +127,26 @@ impl Daemon {
         Reply::Processes(rows)
     }
 
-    pub async fn jobs(&self) -> Vec<JobRow> {
+    /// Each with its user's ID.
+    pub async fn jobs(&self) -> Vec<(u32, JobRow)> {
         // Each keeper either answers, which renews its row, or ends, which leaves its last word in the history.
-        self.ask_all(Question::Job).await;
+        self.ask_all(Question::Job).count().await;
         let (keepers, history) = (self.keepers.borrow(), self.history.borrow());
-        let rows: BTreeMap<u64, &JobRow> = keepers.rows().chain(history.finished()).map(|row| (row.job, row)).collect();
-        rows.into_values().cloned().collect()
+        let rows: BTreeMap<_, _> =
+            keepers.rows().chain(history.finished()).map(|(uid, row)| (row.job, (uid, row.clone()))).collect();
+        rows.into_values().collect()
     }
 
-    async fn move_process(&self, caller: Caller, pid: Pid, destination: Destination) -> Result<Reply, String> {
+    async fn move_process(
+        &self,
+        caller: Caller,
+        claim: &Claim,
+        pid: Pid,
+        destination: Destination,
+    ) -> Result<Reply, String> {
+        let turn = claim.listing_turn().await;
         let (key, _) = self.locate(caller, pid).await?;
+        drop(turn);
         let destination = match destination {
             Destination::Node(node) if node != *self.node() => Destination::Node(self.find_member(&node).await?.node),
             _ => Destination::Home,
@@ -120,8 +159,9 @@ impl Daemon {
 
     /// The job of one of the caller's processes, and why the process is where it is.
     pub async fn locate(&self, caller: Caller, pid: Pid) -> Result<(JobKey, String), String> {
-        let mut answers = self.ask_all(Question::Why(pid)).await.into_iter();
-        match answers.find(|(_, answer)| matches!(answer, Answer::Why(_))) {
+        // The first that knows it settles the matter, so that no other job's keeper is waited for.
+        let knows = |answer: &Option<(_, Answer)>| std::future::ready(matches!(answer, Some((_, Answer::Why(_)))));
+        match self.ask_all(Question::Why(pid)).filter(knows).next().await.flatten() {
             Some((job, _)) if caller.uid != 0 && caller.uid != job.uid => {
                 Err(format!("process {pid} belongs to another user, {}; only that user or root may do this", job.user))
             }
@@ -130,37 +170,26 @@ impl Daemon {
         }
     }
 
-    async fn ask_all(&self, question: Question) -> Vec<(Rc<KeeperSpec>, Answer)> {
-        let jobs = self.keepers.borrow().specs();
-        let ask = async |job: Rc<KeeperSpec>| {
-            let answer = timeout(ANSWER_TIMEOUT, self.ask_keeper(job.key, question.clone())).await;
-            Some((job, answer.ok()??))
+    /// Each keeper's answer as it comes, or `None` for one that gives none.
+    fn ask_all(&self, question: Question) -> impl Stream<Item = Option<(Rc<KeeperSpec>, Answer)>> + Unpin {
+        let ask = |job: Rc<KeeperSpec>| {
+            let answer = timeout(ANSWER_TIMEOUT, self.ask_keeper(job.key, question.clone()));
+            async move { Some((job, answer.await.ok()??)) }
         };
-        join_all(jobs.into_iter().map(ask)).await.into_iter().flatten().collect()
+        self.keepers.borrow().specs().into_iter().map(ask).collect::<FuturesUnordered<_>>()
     }
 
-    /// A reason may name a process's files, which are only for its own user to see.
-    pub fn events_for(&self, caller: Caller, mut events: Vec<Event>) -> Vec<Event> {
-        if caller.uid != 0 {
-            let (name, keepers, history) = (caller.user_name(), self.keepers.borrow(), self.history.borrow());
-            let jobs = keepers.rows().chain(history.finished());
-            let own: HashSet<u64> = jobs.filter(|row| row.user == name).map(|row| row.job).collect();
-            let others = events.iter_mut().filter(|event| !own.contains(&event.job));
-            others.for_each(|event| event.reason = "only its user or root may see why".to_owned());
+    async fn follow_events(&self, caller: Caller, claim: &Claim, writer: &mut Writer) -> io::Result<()> {
+        let turn = claim.listing_turn().await;
+        let (past, mut coming) = {
+            let mut history = self.history.borrow_mut();
+            (caller.list(history.events()), history.follow())
+        };
+        send_reply(writer, Ok(past)).await?;
+        drop(turn);
+        while let Ok((uid, event)) = coming.recv().await {
+            writer.send::<Result<Reply, String>>(&Ok(Reply::Events(vec![caller.view((uid, &event))])), None).await?;
         }
-        events
-    }
-
-    async fn follow_events(&self, caller: Caller, writer: &mut Writer) -> io::Result<()> {
-        let mut reply = Ok(Reply::Events(self.events_for(caller, self.history.borrow().events())));
-        let mut coming = self.history.borrow_mut().follow();
-        loop {
-            writer.send::<Result<Reply, &str>>(&reply, None).await?;
-            if reply.is_err() {
-                return Ok(());
-            }
-            let event = coming.recv().await.map_err(|_| "events came faster than they were read, and some were missed");
-            reply = event.map(|event| Reply::Events(self.events_for(caller, vec![event])));
-        }
+        send_reply(writer, Err("events came faster than they were read, and some were missed".into())).await
     }
 }

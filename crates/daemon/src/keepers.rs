@@ -6,23 +6,30 @@ use std::rc::Rc;
 
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_protocol::listing::JobRow;
-use roam_protocol::local::{Advice, Answer, FromKeeper, KeeperSpec, Question, RunOptions, ToKeeper};
+use roam_protocol::local::{
+    Advice, Answer, COMMAND_LIMIT_CHARS, FromKeeper, KeeperSpec, Question, RunOptions, ToKeeper,
+};
 use roam_protocol::{JobKey, Pid};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
 use crate::commands::Caller;
+use crate::quotas::{Claim, Resource};
 use crate::{Daemon, explain, spawn};
 
-const JOB_LIMIT: usize = 4096;
 const OUTBOX_LIMIT: usize = 1024;
 
 #[derive(Default)]
 pub struct Keepers {
     connected: BTreeMap<JobKey, Keeper>,
-    /// The `roam run`s that wait to be seized.
-    starting: HashMap<JobKey, oneshot::Sender<Result<(), String>>>,
+    starting: HashMap<JobKey, Start>,
     next_question: u64,
+}
+
+/// A `roam run` that waits to be seized.
+struct Start {
+    seized: oneshot::Sender<Result<(), String>>,
+    claim: Rc<Claim>,
 }
 
 struct Keeper {
@@ -42,32 +49,38 @@ impl Keepers {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = &JobRow> {
-        self.connected.values().map(|keeper| &keeper.row)
+    /// Each with its user's ID.
+    pub fn rows(&self) -> impl Iterator<Item = (u32, &JobRow)> {
+        self.connected.values().map(|keeper| (keeper.spec.uid, &keeper.row))
     }
 }
 
 impl Daemon {
     /// Makes the caller the first process of a new job.
-    pub async fn start_job(&self, caller: Caller, command: String, options: RunOptions) -> Result<(), String> {
-        if self.keepers.borrow().connected.len() + self.keepers.borrow().starting.len() >= JOB_LIMIT {
-            return Err(format!("this node has {JOB_LIMIT} jobs already; start many processes from one job instead"));
-        }
+    pub async fn start_job(
+        &self,
+        caller: Caller,
+        claim: &Rc<Claim>,
+        command: String,
+        options: RunOptions,
+    ) -> Result<(), String> {
+        let job = self.state.next_job().await.map_err(|error| explain(&error))?;
+        let user = claim.user_name().await;
         let spec = KeeperSpec {
             node: self.spec.clone(),
-            key: JobKey(roam_net::random_bytes()),
-            job: self.state.next_job().map_err(|error| explain(&error))?,
+            key: JobKey::new(roam_net::random_bytes(), caller.uid),
+            job,
             root: Pid(caller.pid),
             uid: caller.uid,
-            user: caller.user_name(),
-            command,
+            user,
+            command: command.chars().take(COMMAND_LIMIT_CHARS).collect(),
             options,
             automatic: !self.settings.manual,
             room: self.placing.placer.borrow().first_room(),
         };
         let mut child = spawn::start("keeper", &spec).map_err(|error| format!("{error:#}"))?;
         let (seized, mut outcome) = oneshot::channel();
-        self.keepers.borrow_mut().starting.insert(spec.key, seized);
+        self.keepers.borrow_mut().starting.insert(spec.key, Start { seized, claim: claim.clone() });
         let ended = spawn_local(async move { child.wait().await });
         let outcome = tokio::select! {
             outcome = &mut outcome => outcome.ok(),
@@ -106,6 +119,8 @@ impl Daemon {
         mut writer: Writer,
     ) -> io::Result<()> {
         let spec = Rc::new(spec);
+        let inherited = self.keepers.borrow().starting.get(&spec.key).map(|start| start.claim.clone());
+        let _claim = inherited.unwrap_or_else(|| Rc::new(self.quotas.charge(spec.uid, Resource::Job)));
         let (outbox, mut unsent) = mpsc::channel(OUTBOX_LIMIT);
         let (user, command) = (spec.user.clone(), spec.command.clone());
         let row = JobRow { job: spec.job, user, command, processes: 1, running: true, ..JobRow::default() };
@@ -129,10 +144,10 @@ impl Daemon {
         self.placing.tell(|placer| placer.end_job(spec.key));
         let keeper = self.keepers.borrow_mut().connected.remove(&spec.key);
         match (ended, keeper) {
-            (Ok(row), _) => self.history.borrow_mut().finish(row),
+            (Ok(row), _) => self.history.borrow_mut().finish(spec.uid, row),
             (Err(error), Some(keeper)) => {
                 tracing::warn!(job = spec.job, %error, "a keeper ended before its job");
-                self.history.borrow_mut().finish(keeper.row);
+                self.history.borrow_mut().finish(spec.uid, keeper.row);
             }
             (Err(_), None) => {}
         }
@@ -144,7 +159,7 @@ impl Daemon {
         match message {
             FromKeeper::Seized(outcome) => {
                 if let Some(waiting) = self.keepers.borrow_mut().starting.remove(&key) {
-                    let _ = waiting.send(outcome);
+                    let _ = waiting.seized.send(outcome);
                 }
             }
             FromKeeper::Reserve { id, node, avoid, memory_bytes } => {
@@ -158,7 +173,7 @@ impl Daemon {
             FromKeeper::Lost(host) => self.placing.tell(|placer| placer.lost(self.now(), &host)),
             FromKeeper::Avoid(host) => self.placing.tell(|placer| placer.avoid(self.now(), &host)),
             FromKeeper::Release(grant) => self.release(key, grant),
-            FromKeeper::Event(event) => self.history.borrow_mut().record(event),
+            FromKeeper::Event(event) => self.history.borrow_mut().record(job.uid, event),
             FromKeeper::Answer { id, answer } => {
                 if let Some(keeper) = self.keepers.borrow_mut().connected.get_mut(&key) {
                     if let Answer::Job(row) = &answer {
@@ -170,7 +185,7 @@ impl Daemon {
                 }
             }
             FromKeeper::Timeline(timeline) => self.history.borrow_mut().keep_timeline(job.uid, timeline),
-            FromKeeper::Finished(row) => self.history.borrow_mut().finish(row),
+            FromKeeper::Finished(row) => self.history.borrow_mut().finish(job.uid, row),
         }
     }
 }

@@ -8,6 +8,7 @@ mod commands;
 pub mod doctor;
 mod draining;
 mod enrolment;
+mod fair_log;
 mod gossip;
 mod history;
 mod keepers;
@@ -19,6 +20,7 @@ mod nodes;
 mod owner;
 mod peers;
 mod placing;
+mod quotas;
 mod reservations;
 mod roster;
 mod runners;
@@ -70,6 +72,7 @@ struct Daemon {
     gossip: gossip::Gossip,
     peers: peers::Peers,
     placing: placing::Placing,
+    quotas: quotas::Quotas,
     keepers: RefCell<keepers::Keepers>,
     runners: RefCell<runners::Runners>,
     history: RefCell<history::History>,
@@ -98,7 +101,10 @@ pub fn run(flags: Settings) -> Result<()> {
     }
     raise_descriptor_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    LocalSet::new().block_on(&runtime, serve(settings))
+    let outcome = LocalSet::new().block_on(&runtime, serve(settings));
+    // A thread may be waiting for a name server or a disk.
+    runtime.shutdown_background();
+    outcome
 }
 
 async fn serve(settings: Settings) -> Result<()> {
@@ -132,6 +138,7 @@ async fn serve(settings: Settings) -> Result<()> {
         peers: peers::Peers::default(),
         placing: placing::Placing::new(&settings, &node, generation, state.is_draining() || cannot_host.is_some())?,
         cannot_host,
+        quotas: quotas::Quotas::default(),
         keepers: RefCell::default(),
         runners: RefCell::default(),
         history: RefCell::default(),

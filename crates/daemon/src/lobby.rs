@@ -2,20 +2,39 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 
 use tokio::sync::{Notify, oneshot};
 
+use crate::quotas;
+
 /// More wait in the kernel's queue.
-const LIMIT: usize = 512;
-/// In a full lobby, a source with more places than this loses its oldest.
-const FAIR_SHARE: usize = 64;
+fn limit() -> usize {
+    quotas::within_descriptors(512, 16)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Source {
     User(u32),
     Address(IpAddr),
+}
+
+impl Source {
+    /// Any user of this machine can choose among millions of loopback addresses, so they count as one.
+    pub fn address(address: IpAddr) -> Self {
+        Self::Address(if address.to_canonical().is_loopback() { Ipv4Addr::LOCALHOST.into() } else { address })
+    }
+
+    /// In a full lobby, a source with more places than this may lose its oldest. A command speaks as soon as it has
+    /// connected, whereas a node needs some round trips.
+    fn safe_places(self) -> usize {
+        match self {
+            Self::User(0) => limit() / 2,
+            Self::User(_) => 0,
+            Self::Address(_) => limit() / 8,
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -34,11 +53,11 @@ pub struct Place(Lobby, u64);
 
 impl Lobby {
     pub async fn make_room(&self) {
-        if self.0.places.borrow().len() >= LIMIT {
+        if self.0.places.borrow().len() >= limit() {
             // Those that were let in last may have spoken already.
             tokio::task::yield_now().await;
         }
-        while self.0.places.borrow().len() >= LIMIT && !self.turn_one_out() {
+        while self.0.places.borrow().len() >= limit() && !self.turn_one_out() {
             self.0.freed.notified().await;
         }
     }
@@ -53,7 +72,8 @@ impl Lobby {
     fn turn_one_out(&self) -> bool {
         let (mut places, mut counts) = (self.0.places.borrow_mut(), HashMap::<Source, usize>::new());
         places.values().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);
-        let greediest = counts.into_iter().filter(|(_, count)| *count > FAIR_SHARE).max_by_key(|(_, count)| *count);
+        let greediest =
+            counts.into_iter().filter(|(source, count)| *count > source.safe_places()).max_by_key(|(_, count)| *count);
         let oldest = greediest.and_then(|(greedy, _)| places.extract_if(.., |_, (source, _)| *source == greedy).next());
         oldest.map(|(_, (_, sender))| sender.send(())).is_some()
     }

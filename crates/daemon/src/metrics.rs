@@ -2,13 +2,17 @@
 
 use std::fmt::{Display, Write};
 use std::io;
+use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roam_net::version::Protocol;
 use roam_protocol::listing::{Event, EventKind, JobRow, NodeState};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::lobby::Source;
@@ -17,6 +21,7 @@ use crate::{Daemon, trouble};
 
 const REQUEST_LIMIT_BYTES: u64 = 16 << 10;
 const PATIENCE: Duration = Duration::from_secs(10);
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What has happened since the daemon started.
 #[derive(Default)]
@@ -59,20 +64,21 @@ impl Daemon {
                 );
             }
         };
-        let accept = async || listener.accept().await.map(|(socket, from)| (Source::Address(from.ip()), socket));
+        let accept = async || listener.accept().await.map(|(socket, from)| (Source::address(from.ip()), socket));
+        let disk = Arc::new(Mutex::new(self.settings.cache()));
         accept_all(accept, |socket, place| {
-            let daemon = self.clone();
-            async move { timeout(PATIENCE, daemon.answer_scraper(socket)).await.inspect(|_| drop(place))? }
+            let (daemon, disk) = (self.clone(), disk.clone());
+            async move { timeout(PATIENCE, daemon.answer_scraper(socket, disk)).await.inspect(|_| drop(place))? }
         })
         .await;
     }
 
-    async fn answer_scraper(&self, mut socket: TcpStream) -> io::Result<()> {
+    async fn answer_scraper(&self, mut socket: TcpStream, cache: Arc<Mutex<PathBuf>>) -> io::Result<()> {
         let mut lines = BufReader::new((&mut socket).take(REQUEST_LIMIT_BYTES)).lines();
         let request = lines.next_line().await?.unwrap_or_default();
         while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
         let (status, body) = match request.split([' ', '?']).collect::<Vec<_>>()[..] {
-            ["GET", "/metrics", ..] => ("200 OK", self.metrics()),
+            ["GET", "/metrics", ..] => ("200 OK", self.metrics(free_bytes(cache).await)),
             _ => ("404 Not Found", "Try GET /metrics\n".to_owned()),
         };
         let headers = "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\nConnection: close";
@@ -80,14 +86,14 @@ impl Daemon {
         socket.write_all(response.as_bytes()).await
     }
 
-    fn metrics(&self) -> String {
+    fn metrics(&self, cache_free_bytes: Option<u64>) -> String {
         let mut page = Page::default();
-        self.describe_node(&mut page);
+        self.describe_node(&mut page, cache_free_bytes);
         self.describe_jobs(&mut page);
         page.text
     }
 
-    fn describe_node(&self, page: &mut Page) {
+    fn describe_node(&self, page: &mut Page, cache_free_bytes: Option<u64>) {
         let (report, (version, protocol)) = (self.own_report(), (env!("CARGO_PKG_VERSION"), Protocol::own()));
         page.begin("info", "Always 1; the labels say what is running.");
         page.sample(&format!(r#"node="{}",version="{version}",protocol="{protocol}""#, self.node()), 1);
@@ -113,7 +119,7 @@ impl Daemon {
         page.begin("guest_cpu_seconds_total", "CPU time given to guests.").value(cpu_time.as_secs_f64());
         page.begin("guest_memory_bytes", "Memory that guests use.").value(memory_bytes);
         page.begin("free_memory_bytes", "Memory that would be granted now.").value(report.free_memory_bytes);
-        if let Ok(bytes) = trouble::free_bytes(&self.settings.cache()) {
+        if let Some(bytes) = cache_free_bytes {
             page.begin("cache_disk_free_bytes", "Free space on the disk with the cache.").value(bytes);
         }
 
@@ -142,6 +148,15 @@ impl Daemon {
         page.begin("ended_job_calls_total", "Their calls away, by where they were answered.");
         page.sample(r#"place="home""#, ended.calls_forwarded).sample(r#"place="away""#, ended.calls_local);
     }
+}
+
+/// The lock keeps a disk that does not answer from taking a thread for each scrape.
+async fn free_bytes(folder: Arc<Mutex<PathBuf>>) -> Option<u64> {
+    let ask = async {
+        let folder = folder.lock_owned().await;
+        spawn_blocking(move || trouble::free_bytes(&folder)).await.ok()?.ok()
+    };
+    timeout(DISK_PATIENCE, ask).await.ok()?
 }
 
 /// Prometheus's text format.

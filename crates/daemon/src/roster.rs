@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use roam_protocol::{NodeId, Peer};
+use tokio::task::spawn_blocking;
 
 use crate::Daemon;
 
@@ -23,21 +24,25 @@ impl Daemon {
         let (path, mut count) = (self.settings.state().join(FILE), 0);
         loop {
             tokio::time::sleep(self.now().clamp(PERIODS.0, PERIODS.1)).await;
-            let members = self.gossip.members.borrow();
-            if members.others().count() != count {
-                let mut roster = read(&path);
-                roster.extend(members.others().map(|known| (known.member.node.clone(), known.member.address)));
+            let met: Roster = {
+                let members = self.gossip.members.borrow();
+                members.others().map(|known| (known.member.node.clone(), known.member.address)).collect()
+            };
+            if met.len() != count {
+                let (path, new_count) = (path.clone(), met.len());
+                let add = move || write(&path, &read(&path).into_iter().chain(met).collect());
                 // On a full disk the old list stays, and this is tried again.
-                if write(&path, &roster).is_ok() {
-                    count = members.others().count();
+                if let Ok(Ok(())) = spawn_blocking(add).await {
+                    count = new_count;
                 }
             }
         }
     }
 
     /// Where an earlier daemon knew this node to be.
-    pub fn recall_member(&self, node: &NodeId) -> Option<Peer> {
-        let address = *read(&self.settings.state().join(FILE)).get(node)?;
+    pub async fn recall_member(&self, node: &NodeId) -> Option<Peer> {
+        let path = self.settings.state().join(FILE);
+        let address = *spawn_blocking(move || read(&path)).await.ok()?.get(node)?;
         Some(Peer { node: node.clone(), address })
     }
 }

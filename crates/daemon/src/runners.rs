@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
-use crate::{Daemon, spawn};
+use crate::{Daemon, quotas, spawn};
 
 const RUNNER_LIMIT: usize = 1024;
 const START_TIMEOUT: Duration = Duration::from_secs(6);
@@ -25,7 +25,13 @@ const DOOR_LIMIT: usize = 256;
 pub struct Runners {
     connected: HashMap<JobTag, Runner>,
     /// An entry goes when its runner connects or ends, which wakes those who wait for it.
-    starting: HashMap<JobTag, watch::Sender<()>>,
+    starting: HashMap<JobTag, Start>,
+}
+
+struct Start {
+    key: JobKey,
+    home: NodeId,
+    waiters: watch::Sender<()>,
 }
 
 pub struct Runner {
@@ -45,6 +51,18 @@ impl Runners {
 
     pub fn iter(&self) -> impl Iterator<Item = &Runner> {
         self.connected.values()
+    }
+
+    /// Whether the job's user may have another runner here, by the rule of `quotas`.
+    fn check_share(&self, key: JobKey, home: &NodeId) -> Result<(), String> {
+        let starting = self.starting.values().map(|start| (start.key.uid(), &start.home));
+        let users = self.iter().map(|runner| (runner.key.uid(), &runner.home)).chain(starting);
+        let (held, all) =
+            (users.filter(|user| *user == (key.uid(), home)).count(), self.connected.len() + self.starting.len());
+        match quotas::may_take(held, all, quotas::within_descriptors(RUNNER_LIMIT, 8)) {
+            true => Ok(()),
+            false => Err(format!("it hosts {all} jobs already, and this user's share of them is {held}")),
+        }
     }
 }
 
@@ -66,16 +84,14 @@ impl Daemon {
     fn start_runner(self: &Rc<Self>, key: JobKey, home: &NodeId) -> Result<watch::Receiver<()>, String> {
         let (tag, mut runners) = (JobTag::from(key), self.runners.borrow_mut());
         if let Some(start) = runners.starting.get(&tag) {
-            return Ok(start.subscribe());
+            return Ok(start.waiters.subscribe());
         }
-        if runners.connected.len() + runners.starting.len() >= RUNNER_LIMIT {
-            return Err(format!("it hosts {RUNNER_LIMIT} jobs already"));
-        }
+        runners.check_share(key, home)?;
         let (node, cache, cgroups) = (self.spec.clone(), self.settings.cache(), self.placing.guest_cgroup_files());
         let spec = RunnerSpec { node, key, home: home.clone(), cache, cgroups };
         let mut child = spawn::start("runner", &spec).map_err(|error| format!("{error:#}"))?;
-        let (start, started) = watch::channel(());
-        runners.starting.insert(tag, start);
+        let (waiters, started) = watch::channel(());
+        runners.starting.insert(tag, Start { key, home: home.clone(), waiters });
         let (daemon, own_start) = (self.clone(), started.clone());
         spawn_local(async move {
             let _ = child.wait().await;

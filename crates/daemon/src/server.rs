@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::commands::Caller;
+use crate::commands::{Caller, resource_for, send_reply};
 use crate::lobby::{Lobby, Place, Source};
 use crate::{Daemon, Settings, trouble};
 
@@ -43,6 +44,8 @@ impl Listeners {
         let bind = || {
             fs::DirBuilder::new().recursive(true).mode(0o755).create(path.parent().unwrap_or(&path))?;
             let listener = UnixListener::bind(&draft)?;
+            // Closing a descriptor can take as long as its sender likes: it may be a socket that lingers.
+            roam_os::sockets::refuse_descriptors(listener.as_fd())?;
             fs::set_permissions(&draft, Permissions::from_mode(0o666))?;
             fs::rename(&draft, &path)?;
             io::Result::Ok(listener)
@@ -57,7 +60,7 @@ impl Daemon {
         let Listeners { local, remote, open_from } = listeners;
         let user =
             async || local.accept().await.and_then(|(socket, _)| Ok((Source::User(socket.peer_cred()?.uid()), socket)));
-        let peer = async || remote.accept().await.map(|(socket, address)| (Source::Address(address.ip()), socket));
+        let peer = async || remote.accept().await.map(|(socket, address)| (Source::address(address.ip()), socket));
         let local = accept_all(user, |socket, place| self.clone().greet_local(socket, place, open_from));
         let remote = async {
             sleep_until(open_from).await;
@@ -69,7 +72,8 @@ impl Daemon {
     async fn greet_local(self: Rc<Self>, socket: UnixStream, place: Place, open: Instant) -> io::Result<()> {
         let credentials = socket.peer_cred()?;
         let caller = Caller { uid: credentials.uid(), pid: credentials.pid().unwrap_or(0) };
-        let (mut reader, writer) = local::split(socket);
+        let (mut reader, mut writer) = local::split(socket);
+        reader.discard_descriptors();
         let (greeting, _): (Greeting, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
         let share = if greeting.is_command { Some(self.versions.admit_command().await) } else { None };
         if greeting.protocol != Protocol::own() && (greeting.is_command || caller.uid == 0) {
@@ -82,10 +86,14 @@ impl Daemon {
         match hello {
             Hello::Command(request) => {
                 let _share = share.filter(|_| !matches!(request, Request::Events { follow: true }));
+                let claim = match self.quotas.claim(caller.uid, resource_for(&request)) {
+                    Ok(claim) => Rc::new(claim),
+                    Err(refusal) => return send_reply(&mut writer, Err(refusal)).await,
+                };
                 if Instant::now() < open {
                     sleep_until(open).await;
                 }
-                self.serve_command(caller, request, reader, writer).await
+                self.serve_command(caller, request, claim, reader, writer).await
             }
             _ if caller.uid != 0 => Err(io::ErrorKind::PermissionDenied.into()),
             Hello::Keeper(spec) => self.serve_keeper(spec, reader, writer).await,

@@ -3,15 +3,18 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 
 const DRAINING_FILE: &str = "draining";
 
 pub struct State {
     folder: PathBuf,
-    jobs: Counter,
+    jobs: Arc<Mutex<Counter>>,
 }
 
 impl State {
@@ -20,11 +23,14 @@ impl State {
         fs::create_dir_all(folder).with_context(|| format!("making {}", folder.display()))?;
         let jobs = Counter::open(&folder.join("last-job"))?;
         jobs.0.try_lock().map_err(|_| anyhow!("another daemon is using {}; stop it first", folder.display()))?;
-        Ok(State { folder: folder.to_owned(), jobs })
+        Ok(State { folder: folder.to_owned(), jobs: Arc::new(Mutex::new(jobs)) })
     }
 
-    pub fn next_job(&self) -> Result<u64> {
-        self.jobs.advance(1).with_context(|| format!("numbering the job in {}", self.folder.display()))
+    pub async fn next_job(&self) -> Result<u64> {
+        let jobs = self.jobs.clone().lock_owned().await;
+        spawn_blocking(move || jobs.advance(1))
+            .await?
+            .with_context(|| format!("numbering the job in {}", self.folder.display()))
     }
 
     /// A number above that of every earlier daemon of this node, if its clock or its state has held. If not, gossip tells it.

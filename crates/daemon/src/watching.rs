@@ -20,21 +20,19 @@ const ENDED_JOBS_PER_SCREEN: usize = 5;
 impl Daemon {
     pub async fn overview(&self, caller: Caller, everyone: bool, first: bool) -> Overview {
         let (nodes, jobs) = tokio::join!(self.nodes(if first { POLL_LIMIT } else { POLLS_PER_SCREEN }), self.jobs());
-        let name = caller.user_name();
-        let chosen = jobs.into_iter().rev().filter(|job| everyone || job.user == name);
+        let chosen = jobs.into_iter().rev().filter(|(uid, _)| everyone || *uid == caller.uid).map(|(_, job)| job);
         let (mut jobs, ended): (Vec<JobRow>, Vec<JobRow>) = chosen.partition(|job| job.running);
         jobs.extend(ended.into_iter().take(ENDED_JOBS_PER_SCREEN));
 
         let shown: HashSet<u64> = jobs.iter().map(|job| job.job).collect();
-        let is_shown = |event: &&Event| event.kind != EventKind::Held && shown.contains(&event.job);
+        let is_shown = |(_, event): &(u32, &Event)| event.kind != EventKind::Held && shown.contains(&event.job);
         let history = self.history.borrow();
-        let mut events: Vec<Event> = history.newest_first().filter(is_shown).take(EVENTS_PER_SCREEN).cloned().collect();
+        let mut events: Vec<_> = history.events().rev().filter(is_shown).take(EVENTS_PER_SCREEN).collect();
         // The latest loss stays in sight, however many moves have followed.
-        if events.iter().all(|event| event.kind != EventKind::Lost) {
-            events.extend(history.losses().rfind(is_shown).cloned());
+        if events.iter().all(|(_, event)| event.kind != EventKind::Lost) {
+            events.extend(history.losses().rfind(is_shown));
         }
-        events.reverse();
-        Overview { nodes, jobs, events: self.events_for(caller, events) }
+        Overview { nodes, jobs, events: events.into_iter().rev().map(|event| caller.view(event)).collect() }
     }
 
     pub async fn timeline(&self, caller: Caller, job: Option<u64>) -> Result<Timeline, String> {
@@ -71,8 +69,8 @@ impl Daemon {
     }
 
     fn obituary(&self, caller: Caller, pid: Pid) -> Option<String> {
-        let loss = self.history.borrow().losses().rfind(|loss| loss.pid == pid)?.clone();
-        let Event { job, from, reason, .. } = self.events_for(caller, vec![loss]).pop()?;
+        let Event { job, from, reason, .. } =
+            caller.view(self.history.borrow().losses().rfind(|(_, loss)| loss.pid == pid)?);
         let host = from.map(|host| format!(" on {host}")).unwrap_or_default();
         Some(format!("Process {pid} of job {job} was lost{host}, and ended by SIGPWR: {reason}."))
     }

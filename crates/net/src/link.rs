@@ -182,16 +182,16 @@ pub(crate) fn widen(stream: &mut Stream) -> io::Result<()> {
     }
     let socket = stream.get_mut().0;
     socket.read_ahead(BULK_BYTES);
-    roam_os::tcp::limit_unsent(socket.tcp.as_fd(), 2 * BULK_BYTES as u32)
+    roam_os::sockets::limit_unsent(socket.tcp.as_fd(), 2 * BULK_BYTES as u32)
 }
 
 fn tune(socket: &impl AsFd) -> io::Result<()> {
     rustix::net::sockopt::set_tcp_nodelay(socket, true)?;
-    roam_os::tcp::limit_unsent(socket.as_fd(), UNSENT_LIMIT_BYTES)?;
+    roam_os::sockets::limit_unsent(socket.as_fd(), UNSENT_LIMIT_BYTES)?;
     // With the cap, TCP would give up after 15 s of silence. That is for the lease to decide.
     let patience_ms = (roam_protocol::lease::ABANDON_AFTER_NS / 1_000_000) as u32;
     rustix::net::sockopt::set_tcp_user_timeout(socket, patience_ms)?;
-    roam_os::tcp::cap_retransmit_timeout(socket.as_fd(), RETRANSMIT_CAP)
+    roam_os::sockets::cap_retransmit_timeout(socket.as_fd(), RETRANSMIT_CAP)
 }
 
 pub(crate) fn hung_up(error: &io::Error) -> bool {

@@ -15,7 +15,7 @@ pub mod puppet;
 pub mod sandbox;
 pub mod seccomp;
 pub mod shared;
-pub mod tcp;
+pub mod sockets;
 pub mod tracee;
 pub mod tracer;
 pub mod tun;

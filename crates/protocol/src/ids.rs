@@ -13,7 +13,8 @@ pub struct Pid(pub i32);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u64);
 
-/// Names a job across the cluster. It is random, so nothing meant for a job from before a restart can reach a new one.
+/// Names a job across the cluster. It is random, so nothing meant for a job from before a restart can reach a new one,
+/// except that it ends in its user's ID at home, by which hosts count each user's jobs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobKey(pub [u8; 16]);
 
@@ -26,6 +27,20 @@ pub struct NodeId(pub String);
 pub struct Peer {
     pub node: NodeId,
     pub address: SocketAddr,
+}
+
+impl JobKey {
+    pub fn new(random: [u8; 12], uid: u32) -> Self {
+        let mut bytes = [0; 16];
+        bytes[..12].copy_from_slice(&random);
+        bytes[12..].copy_from_slice(&uid.to_le_bytes());
+        Self(bytes)
+    }
+
+    pub fn uid(self) -> u32 {
+        let [.., a, b, c, d] = self.0;
+        u32::from_le_bytes([a, b, c, d])
+    }
 }
 
 impl fmt::Display for Pid {

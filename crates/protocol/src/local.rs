@@ -10,6 +10,9 @@ use crate::placement::{Allowance, Need, Offer, Room};
 use crate::timeline::Timeline;
 use crate::{JobKey, NodeId, Peer, Pid};
 
+/// Listings show this much of a job's command line.
+pub const COMMAND_LIMIT_CHARS: usize = 1024;
+
 /// The options of `roam run`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RunOptions {

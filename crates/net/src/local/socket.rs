@@ -16,7 +16,10 @@ use crate::frame::{self, HEADER_BYTES};
 
 pub fn split(socket: UnixStream) -> (Reader, Writer) {
     let socket = Arc::new(socket);
-    (Reader { socket: socket.clone(), frame: Vec::new(), filled: 0, descriptor: None }, Writer { socket })
+    (
+        Reader { socket: socket.clone(), frame: Vec::new(), filled: 0, descriptor: None, takes_descriptors: true },
+        Writer { socket },
+    )
 }
 
 pub struct Reader {
@@ -24,9 +27,15 @@ pub struct Reader {
     frame: Vec<u8>,
     filled: usize,
     descriptor: Option<OwnedFd>,
+    takes_descriptors: bool,
 }
 
 impl Reader {
+    /// Has the kernel drop those that come. Unlike closing a file, that does not wait for its file server.
+    pub fn discard_descriptors(&mut self) {
+        self.takes_descriptors = false;
+    }
+
     /// The next message. Safe to cancel.
     pub async fn recv<T: DeserializeOwned>(&mut self, limit_bytes: usize) -> io::Result<(T, Option<OwnedFd>)> {
         // Never reading past the frame's end is what ties a descriptor to its message.
@@ -41,7 +50,11 @@ impl Reader {
     async fn fill_to(&mut self, length: usize) -> io::Result<()> {
         self.frame.resize(length.max(self.frame.len()), 0);
         while self.filled < length {
-            let receive = || receive(self.socket.as_fd(), &mut self.frame[self.filled..length], &mut self.descriptor);
+            let (socket, buffer) = (self.socket.as_fd(), &mut self.frame[self.filled..length]);
+            let receive = || match self.takes_descriptors {
+                true => receive(socket, buffer, &mut self.descriptor),
+                false => Ok(rustix::io::read(socket, &mut *buffer)?),
+            };
             match self.socket.async_io(Interest::READABLE, receive).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 bytes => self.filled += bytes,

@@ -1,0 +1,67 @@
+//! A log of limited size that all users share. When it is full, the user with the most in it loses their oldest entry.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+pub struct FairLog<T> {
+    limit: usize,
+    /// In order of arrival, each with its user's ID.
+    entries: BTreeMap<u64, (u32, T)>,
+    shares: HashMap<u32, Share>,
+    arrivals: u64,
+}
+
+#[derive(Default)]
+struct Share {
+    size: usize,
+    /// The number and size of each entry, the oldest first.
+    entries: VecDeque<(u64, usize)>,
+}
+
+impl<T> FairLog<T> {
+    /// `limit` is for the sum of the entries' sizes.
+    pub fn new(limit: usize) -> Self {
+        Self { limit, entries: BTreeMap::new(), shares: HashMap::new(), arrivals: 0 }
+    }
+
+    pub fn push(&mut self, uid: u32, entry: T, size: usize) {
+        self.arrivals += 1;
+        self.entries.insert(self.arrivals, (uid, entry));
+        let share = self.shares.entry(uid).or_default();
+        share.entries.push_back((self.arrivals, size));
+        share.size += size;
+        while self.shares.values().map(|share| share.size).sum::<usize>() > self.limit {
+            self.forget_one();
+        }
+    }
+
+    /// The oldest first, each with its user's ID.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (u32, &T)> {
+        self.entries.values().map(|(uid, entry)| (*uid, entry))
+    }
+
+    fn forget_one(&mut self) {
+        // Of equal shares, the one with the oldest entry.
+        let largest = self.shares.values_mut().max_by_key(|share| (share.size, !share.entries[0].0));
+        if let Some(share) = largest
+            && let Some((number, size)) = share.entries.pop_front()
+        {
+            share.size -= size;
+            self.entries.remove(&number);
+        }
+        self.shares.retain(|_, share| !share.entries.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_pushes_out_only_its_own_users_entries() {
+        let mut log = FairLog::new(4);
+        log.push(1, 0, 1);
+        (1..100).for_each(|entry| log.push(2, entry, 1));
+        log.push(3, 100, 5);
+        assert_eq!(log.iter().collect::<Vec<_>>(), [(1, &0), (2, &97), (2, &98), (2, &99)]);
+    }
+}
