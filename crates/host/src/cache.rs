@@ -48,7 +48,6 @@ impl Cache {
             Some(stock) => stock,
             None => self.obtain(supply, id).await.context("fetching a file that it maps")?,
         };
-        // Only this very file has been checked, and its name may lead to another by now.
         let read_only = File::open(format!("/proc/self/fd/{}", stock.file().as_raw_fd()))?;
         if is_relayed(&stock) || id.audience != Audience::Everyone {
             let mut kept = self.kept.borrow_mut();
@@ -75,9 +74,11 @@ impl Cache {
         }
         let draft = path.with_extension(std::process::id().to_string());
         let create = || File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&draft);
-        let fetched =
-            self.fetch(supply, id, create).await.and_then(|stock| Ok(fs::rename(&draft, path).map(|()| stock)?));
-        fetched.inspect_err(|_| drop(fs::remove_file(&draft)))
+        let stock = self.fetch(supply, id, create).await.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        fs::rename(&draft, &path)?;
+        // Only the file that was written has been checked, and the name may lead to another by now.
+        let is_same = identity(fs::metadata(&path)?) == identity(stock.file().metadata()?);
+        Ok(if is_same { stock } else { Arc::new(check(&path, id).await?) })
     }
 
     async fn fetch(
@@ -106,6 +107,10 @@ impl Cache {
         ensure!(is_closed, "{} is open to others than root; remove it", self.folder.display());
         Ok(())
     }
+}
+
+fn identity(status: fs::Metadata) -> (u64, u64) {
+    (status.dev(), status.ino())
 }
 
 async fn check(path: &Path, id: FileId) -> io::Result<Stock> {
