@@ -25,10 +25,10 @@ those tests were run on the binary from before the fixes: ten failed. Everything
 | 15 | 512 silent connections shut out everyone else | seen: a move failed, and `roam run` hung | the greediest source loses its oldest |
 | 16 | Gossip could be replayed; any stranger was shown a node's certificate; node names went in the clear | reasoning | see enrolment.md |
 
-## Why the keeper is still root
+## Why the keeper was still root
 Running it as the job's user would have the kernel close 1 to 6, and all like them, at a stroke. But it holds the node's key,
-and needs root for `map_files` and for frame numbers. Splitting it in two is the right next step; it was not tried.
-Until then, whatever the keeper opens or reads for a process needs the question "could its user?".
+and needs root for `map_files` and for frame numbers. So whatever it opened or read for a process needed the question "could its user?".
+That question was forgotten again, and [the kernel now asks it](privileges.md).
 
 The clerks fell into that trap. They copied a deputy's capabilities from `/proc`, where those of a user namespace look like real
 ones, and a user can have a deputy enter one by writing to its mailbox. With `CAP_FSETID` so gained, a write left a set-uid bit in place.

@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 use std::{env, fs};
 
+use roam_os::credentials::as_node;
 use roam_protocol::Pid;
 
 pub const LATENESS: Duration = Duration::from_secs(10);
@@ -23,8 +24,8 @@ static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| env::var_os("ROAM_FA
 pub async fn point(name: &str, pid: Pid) {
     if ARMED && let Some(folder) = &*FOLDER {
         let held = folder.join(format!("{name}.{pid}.held"));
-        if fs::rename(held.with_extension(""), &held).is_ok() {
-            while held.exists() {
+        if as_node(|| fs::rename(held.with_extension(""), &held)).is_ok() {
+            while as_node(|| held.exists()) {
                 tokio::time::sleep(POLL).await;
             }
         }
@@ -49,6 +50,8 @@ pub enum Bug {
     NoClockFloor,
     /// Home waits for a silent host for ever.
     NeverLost,
+    /// A deputy ends without its keeper taking note, so its body runs on and its PID is free for others.
+    UnseenDeath,
     /// No process moves unless its user says so.
     NeverSpread,
     /// No process is stopped or moved once it has begun its work. Benchmarks use it to show what preemption buys.

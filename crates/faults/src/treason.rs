@@ -17,7 +17,8 @@ const IMAGE_BYTES: Range<usize> = 1000..30_000;
 const TRIES: usize = 50;
 
 fn switch(name: &str) -> Option<u64> {
-    fs::read_to_string(FOLDER.as_ref()?.join(name)).ok()?.trim().parse().ok()
+    let path = FOLDER.as_ref()?.join(name);
+    roam_os::credentials::as_node(|| fs::read_to_string(path)).ok()?.trim().parse().ok()
 }
 
 /// Passes a message on. With a seed in the file `garbler`, some are repeated, and some changed into others that decode.

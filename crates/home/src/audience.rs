@@ -1,15 +1,17 @@
 //! Decides which of the files that a job maps may be shared with other jobs, and outlive it on its hosts.
 
-use std::fs::{self, File, Metadata};
+use std::fs;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use roam_os::credentials::as_stranger;
 use roam_protocol::image::Audience;
-use rustix::fs::{Access, access, getxattr};
+use rustix::fs::{Access, Stat, access, fstat, getxattr, stat};
 use rustix::io::Errno;
+
+use crate::mapped::Mapped;
 
 /// Owns the secret that is part of the name of everything that is private to the job.
 pub struct Audiences {
@@ -28,20 +30,18 @@ impl Audiences {
     }
 
     /// A file is private unless it is known not to be.
-    pub async fn of(&self, file: &File) -> Audience {
-        let is_public = async {
-            let (path, file) = (fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?, file.try_clone()?);
-            as_stranger(move || is_public(&path, &file)).await?
-        };
-        if is_public.await.unwrap_or(false) { Audience::Everyone } else { self.job() }
+    pub async fn of(&self, file: &Mapped) -> Audience {
+        let (path, place) = (file.name(), file.place.clone());
+        let is_public = as_stranger(move || is_public(&path, &place)).await.flatten();
+        if is_public.unwrap_or(false) { Audience::Everyone } else { self.job() }
     }
 }
 
 /// Whether every user may read the file, and every folder on the way to it. `path` has no symbolic links, but may be
 /// one of another mount namespace, or one that the file no longer has.
-fn is_public(path: &Path, file: &File) -> io::Result<bool> {
-    let identity = |status: Metadata| (status.dev(), status.ino());
-    let mut is_public = identity(fs::metadata(path)?) == identity(file.metadata()?);
+fn is_public(path: &Path, file: &OwnedFd) -> io::Result<bool> {
+    let identity = |status: Stat| (status.st_dev, status.st_ino);
+    let mut is_public = identity(stat(path)?) == identity(fstat(file)?);
     is_public &= is_open_to_all(path, Access::READ_OK)?;
     for folder in path.ancestors().skip(1) {
         is_public &= is_open_to_all(folder, Access::READ_OK | Access::EXEC_OK)?;

@@ -6,15 +6,14 @@
 use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::time::{Duration, Instant};
 
 use roam_os::procfs::Stat;
+use roam_os::task::{Task, cached_status, reopen};
 use roam_protocol::link::News;
 use roam_protocol::listing::printable;
 use roam_protocol::{NodeId, Pid};
-use rustix::fs::{Mode, OFlags, major, minor, open};
+use rustix::fs::{FileType, OFlags, major, makedev, minor};
 
 use crate::job::Job;
 use crate::record::{Mail, Record};
@@ -56,26 +55,26 @@ impl Condolences {
             story.command()
         );
         let line = format!("\r{}\r\n", printable(&line));
-        if let Err(error) = terminal(record.pid, job.spec.uid).and_then(|mut it| it.write(line.as_bytes())) {
+        if let Err(error) = terminal(record.pid).and_then(|mut it| it.write(line.as_bytes())) {
             tracing::debug!(%error, "no terminal was told of a loss");
         }
     }
 }
 
-/// The keeper is root, so it opens nothing until it has seen that this is the very device, and the user's own.
-fn terminal(pid: Pid, uid: u32) -> io::Result<File> {
-    let device = Stat::of_thread(pid.0)?.field(7);
+/// The process's root may have another terminal of that name, so this opens nothing until it has seen the very device.
+fn terminal(pid: Pid) -> io::Result<File> {
+    let (task, device) = (Task::of(pid.0)?, Stat::of_thread(pid.0)?.field(7));
     let path = match major(device) {
         PSEUDO_TERMINALS => format!("/dev/pts/{}", minor(device)),
         CONSOLES => format!("/dev/tty{}", minor(device)),
         _ => return Err(io::ErrorKind::NotFound.into()),
     };
-    let found = File::from(open(format!("/proc/{pid}/root{path}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
-    let facts = found.metadata()?;
-    if !facts.file_type().is_char_device() || facts.rdev() != device || (uid != 0 && facts.uid() != uid) {
-        return Err(io::ErrorKind::PermissionDenied.into());
+    let found = task.open(&format!("root{path}"), OFlags::PATH)?;
+    let status = cached_status(&found, "")?;
+    let is_device = FileType::from_raw_mode(status.stx_mode.into()) == FileType::CharacterDevice;
+    if !is_device || makedev(status.stx_rdev_major, status.stx_rdev_minor) != device {
+        return Err(io::ErrorKind::NotFound.into());
     }
     // A terminal that is stopped or full must not hold up the loss.
-    let flags = OFlags::WRONLY | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    Ok(open(format!("/proc/self/fd/{}", found.as_raw_fd()), flags, Mode::empty())?.into())
+    reopen(found, OFlags::WRONLY | OFlags::NONBLOCK)
 }

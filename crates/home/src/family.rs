@@ -1,7 +1,6 @@
 //! A process and its forks, and when to take a snapshot of the memory that they have in common: see `roam_image::family`.
 
 use std::cell::Cell;
-use std::fs::File;
 use std::io;
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
@@ -11,6 +10,7 @@ use roam_net::pages::Memory;
 use roam_os::huge::{self, Gatherer};
 use roam_os::maps;
 use roam_os::procfs::Stat;
+use roam_os::task::Task;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::image::{Image, Inheritance};
@@ -159,7 +159,7 @@ async fn retire(family: Weak<Family>, snapshot: Weak<Snapshot>) {
 }
 
 fn gather(pid: Pid, gatherer: &Gatherer) -> io::Result<()> {
-    let (pagemap, started) = (File::open(format!("/proc/{pid}/pagemap"))?, Instant::now());
+    let (pagemap, started) = (Task::of(pid.0)?.pagemap()?, Instant::now());
     for region in maps::list(pid.0)?.into_iter().filter(|region| region.inode == 0 && !region.shared) {
         let blocks = huge::blocks(&maps::own_pages(&pagemap, region.range, true)?);
         blocks

@@ -2,115 +2,140 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::fs::{self, File, Metadata};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use roam_net::stock::{Place, Shelf, Stock};
-use roam_os::maps::Region;
+use roam_os::task::reopen;
 use roam_protocol::image::FileId;
+use rustix::fs::OFlags;
 use serde_bytes::ByteBuf;
 use tokio::sync::OnceCell;
 
 use crate::audience::Audiences;
+use crate::file_server::Remote;
+use crate::job::Job;
+use crate::mapped::{Mapped, Version};
+use crate::watches::Watch;
 
 /// A host gets the whole of a mapped file, however little of it is used.
 pub const LARGEST_BYTES: u64 = 2 << 30;
-/// Smaller files are hashed sooner than a thread is woken.
-const SMALL_BYTES: u64 = 256 << 10;
 const MOST_KEPT_OPEN: usize = 4096;
-/// A file that changed more recently than this may change again without its times showing it.
-const SETTLED_S: i64 = 2;
-
-/// Device, inode, length and time of the last change.
-type Version = (u64, u64, u64, i64, i64);
 
 #[derive(Default)]
 pub struct Files {
-    known: RefCell<HashMap<Version, Rc<OnceCell<FileId>>>>,
-    open: RefCell<HashMap<FileId, Arc<Stock>>>,
-    /// The snapshots, which their families keep.
+    known: RefCell<HashMap<Version, Rc<Known>>>,
+    open: RefCell<HashMap<FileId, Arc<Remote<Stock>>>>,
+    invented: RefCell<HashMap<FileId, Arc<Stock>>>,
+    /// What is in memory: the invented files, and the snapshots, which their families keep.
     shelf: Shelf,
     pub audiences: Audiences,
 }
 
+/// A file that has been watched since before it was read.
+struct Known {
+    watch: Rc<Watch>,
+    id: OnceCell<FileId>,
+}
+
 impl Files {
-    /// Names the file behind a region of `tid`, or says why a copy of it would not do.
-    pub async fn identify(&self, tid: i32, region: &Region) -> anyhow::Result<FileId> {
-        let path = region.file_path(tid);
-        let status = fs::metadata(&path).context("looking at a file that it maps")?;
-        let name = || fs::read_link(&path).unwrap_or_default();
-        ensure!(status.is_file(), "it maps {}, which is not a plain file", name().display());
-        ensure!(status.len() <= LARGEST_BYTES, "it maps {}, which is too large to copy", name().display());
-        self.make_room();
-        let id = match is_settled(&status) {
-            true => self.known.borrow_mut().entry(version(&status)).or_default().clone(),
-            false => Rc::default(),
+    /// Names the file and watches it, or says why a copy of it would not do.
+    pub async fn identify(&self, job: &Rc<Job>, file: &Mapped) -> anyhow::Result<(FileId, Rc<Watch>)> {
+        let doing = |what: &str| format!("{what} {}", file.name().display());
+        let mut version = file.version().await.with_context(|| doing("looking at"))?;
+        ensure!(version.is_file(), "it maps {}, which is not a plain file", file.name().display());
+        job.watches.catch_up(job);
+        let known = match self.unchanged(&version) {
+            Some(known) => known,
+            None => {
+                let watch = job.watches.watch(job, file).await.with_context(|| doing("watching"))?;
+                version = file.version().await.with_context(|| doing("looking at"))?;
+                self.unchanged(&version).unwrap_or_else(|| self.remember(version, watch))
+            }
         };
-        let id = id.get_or_try_init(|| async { self.add(File::open(&path)?).await }).await;
-        id.copied().with_context(|| format!("reading {}", name().display()))
+        ensure!(version.len <= LARGEST_BYTES, "it maps {}, which is too large to copy", file.name().display());
+        if let Some(id) = known.id.get() {
+            return Ok((*id, known.watch.clone()));
+        }
+        // A task of its own goes on when this process gives up, so that a slow file is ready for the next try.
+        let (job, mapped, watch) = (job.clone(), file.clone(), known.watch.clone());
+        let reading = tokio::task::spawn_local(async move {
+            known.id.get_or_try_init(|| job.files.read(&mapped, version.len)).await.copied()
+        });
+        let id = file.server.unless_stalled(version.len, async { reading.await? }).await;
+        Ok((id.with_context(|| doing("reading"))?, watch))
     }
 
     /// Has the file read anew the next time.
-    pub fn forget(&self, status: &Metadata) {
-        self.known.borrow_mut().remove(&version(status));
+    pub fn forget(&self, version: &Version) {
+        self.known.borrow_mut().remove(version);
     }
 
     /// Serves bytes that are in no file.
-    pub async fn invent(&self, bytes: &[u8]) -> io::Result<FileId> {
+    pub fn invent(&self, bytes: &[u8]) -> io::Result<FileId> {
         let id = FileId { hash: blake3::hash(bytes).into(), len: bytes.len() as u64, audience: self.audiences.job() };
-        if self.open.borrow().contains_key(&id) {
-            return Ok(id);
+        if !self.invented.borrow().contains_key(&id) {
+            let mut file = File::from(rustix::fs::memfd_create("roam", rustix::fs::MemfdFlags::CLOEXEC)?);
+            file.write_all(bytes)?;
+            let stock = Arc::new(Stock::whole(id, Place::file(file, id.len)));
+            self.make_room();
+            self.serve(&stock);
+            self.invented.borrow_mut().insert(id, stock);
         }
-        let mut file = File::from(rustix::fs::memfd_create("roam", rustix::fs::MemfdFlags::CLOEXEC)?);
-        file.write_all(bytes)?;
-        self.add(file).await
+        Ok(id)
     }
 
     /// The host checks the hash, so a file that has changed since is found out there.
-    pub fn piece(&self, id: FileId, offset: u64) -> Result<ByteBuf, String> {
-        let stock =
-            self.open.borrow().get(&id).cloned().or_else(|| self.shelf.get(id)).ok_or("home no longer has it")?;
-        stock.piece(offset).map(ByteBuf::from).map_err(|error| format!("reading it at home: {error}"))
+    pub async fn piece(&self, id: FileId, offset: u64) -> Result<ByteBuf, String> {
+        let file = self.open.borrow().get(&id).cloned();
+        let piece = match file {
+            Some(file) => file.with(move |stock| stock.piece(offset)).await,
+            None => self.shelf.get(id).ok_or("home no longer has it")?.piece(offset),
+        };
+        piece.map(ByteBuf::from).map_err(|error| format!("reading it at home: {error}"))
     }
 
-    pub fn serve(&self, snapshot: &Arc<Stock>) {
-        self.shelf.put(snapshot);
+    pub fn serve(&self, in_memory: &Arc<Stock>) {
+        self.shelf.put(in_memory);
     }
 
-    async fn add(&self, file: File) -> io::Result<FileId> {
-        let len = file.metadata()?.len();
-        let audience = self.audiences.of(&file).await;
-        let hash = move || Stock::of(Place::file(file, len), audience);
-        let stock = if len <= SMALL_BYTES { hash()? } else { tokio::task::spawn_blocking(hash).await?? };
-        let id = stock.id;
-        self.open.borrow_mut().insert(id, Arc::new(stock));
+    fn unchanged(&self, version: &Version) -> Option<Rc<Known>> {
+        self.known.borrow().get(version).filter(|known| !known.watch.has_changed()).cloned()
+    }
+
+    fn remember(&self, version: Version, watch: Rc<Watch>) -> Rc<Known> {
+        let known = Rc::new(Known { watch, id: OnceCell::new() });
+        self.make_room();
+        if version.is_settled() {
+            self.known.borrow_mut().insert(version, known.clone());
+        }
+        known
+    }
+
+    async fn read(&self, file: &Mapped, len: u64) -> io::Result<FileId> {
+        let (place, audience) = (file.place.clone(), self.audiences.of(file).await);
+        let open = move || {
+            // Without `O_NONBLOCK`, a lease on the file would keep this waiting for its holder.
+            let stock = Stock::of(Place::file(reopen(place, OFlags::RDONLY | OFlags::NONBLOCK)?, len), audience)?;
+            Ok((stock.id, stock))
+        };
+        let (id, stock) = file.server.open(open).await?;
+        // Of two files with the same bytes, serve the one that cannot hang.
+        let mut open = self.open.borrow_mut();
+        if stock.is_local() || !open.get(&id).is_some_and(|other| other.is_local()) {
+            open.insert(id, stock);
+        }
         Ok(id)
     }
 
     /// Forgetting a file costs at worst a refused move, and a return home needs none.
     fn make_room(&self) {
-        if self.open.borrow().len().max(self.known.borrow().len()) >= MOST_KEPT_OPEN {
-            self.open.borrow_mut().clear();
-            self.known.borrow_mut().clear();
+        let counts = [self.open.borrow().len(), self.known.borrow().len(), self.invented.borrow().len()];
+        if counts.iter().any(|count| *count >= MOST_KEPT_OPEN) {
+            drop((self.open.take(), self.known.take(), self.invented.take()));
         }
     }
-}
-
-fn version(status: &Metadata) -> Version {
-    (status.dev(), status.ino(), status.len(), status.ctime(), status.ctime_nsec())
-}
-
-pub fn is_settled(status: &Metadata) -> bool {
-    SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() as i64 - status.ctime() > SETTLED_S)
-}
-
-/// Whether a shared mapping of the file can be a copy. Installed files are replaced by renaming, never rewritten.
-pub fn is_constant(path: &Path, status: &Metadata) -> bool {
-    path.starts_with("/usr") && status.uid() == 0 && status.mode() & 0o022 == 0 && is_settled(status)
 }

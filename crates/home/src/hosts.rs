@@ -1,11 +1,12 @@
 //! The job's links: one to each host on which it has, or is about to have, a body.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use roam_faults::Bug;
 use roam_net::channel::{self, Outbox, Recipient};
 use roam_net::frame;
@@ -37,6 +38,7 @@ const WELCOME_LIMIT_BYTES: usize = 4096;
 /// Longer than a lease: no body is at stake yet, and a busy kernel can take many seconds to make namespaces.
 const WELCOME_PATIENCE: Duration = Duration::from_secs(20);
 const MOST_RELAYS: usize = 4096;
+const MOST_FILES_AT_ONCE: usize = 32;
 
 #[derive(Default)]
 pub struct Hosts {
@@ -262,17 +264,25 @@ impl Link {
         }
     }
 
-    /// A piece is read only when the link has taken the last, since a few bytes from the host ask for a great many.
+    /// A piece is read only when the link has taken the last, since a few bytes from the host ask for a great many. Files
+    /// are read side by side, so that one whose server hangs holds up no other.
     async fn send_pieces(&self) -> std::io::Error {
-        loop {
-            let next = self.fetches.borrow_mut().pop_front();
-            let Some((file, offset)) = next else {
-                self.fetched.notified().await;
-                continue;
-            };
-            let bytes = self.job.files.piece(file, offset);
+        let send = async |file, offset| {
+            let bytes = self.job.files.piece(file, offset).await;
             self.host.outbox.send(ToHost::Delivery(file, Delivery::Piece { offset, bytes }));
             self.host.outbox.passed().await;
+            file
+        };
+        let (mut sending, mut files) = (FuturesUnordered::new(), HashSet::new());
+        loop {
+            self.fetches.borrow_mut().retain(|&(file, offset)| {
+                let is_next = files.len() < MOST_FILES_AT_ONCE && files.insert(file);
+                is_next.then(|| sending.push(send(file, offset))).is_none()
+            });
+            tokio::select! {
+                Some(file) = sending.next() => drop(files.take(&file)),
+                () = self.fetched.notified() => {}
+            }
         }
     }
 

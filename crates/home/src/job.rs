@@ -21,8 +21,10 @@ use crate::chronicle::{Chronicle, unix_seconds};
 use crate::clerks::Clerks;
 use crate::condolence::Condolences;
 use crate::evacuation::Evacuation;
+use crate::file_server::FileServers;
 use crate::files::Files;
 use crate::hosts::{Hosts, Seat};
+use crate::inotify::Inotify;
 use crate::lending::Lender;
 use crate::mailbox::PostOffice;
 use crate::outlet::Outlets;
@@ -42,6 +44,8 @@ pub struct Job {
     pub identity: Identity,
     pub carrier: Carrier,
     pub hosts: Hosts,
+    pub file_servers: FileServers,
+    pub inotify: Rc<Inotify>,
     pub files: Files,
     /// One of its processes adopts orphans, and so would adopt a snapshot.
     pub has_subreaper: Cell<bool>,
@@ -75,6 +79,8 @@ impl Job {
             tracer: Tracer::new().context("preparing to trace")?,
             carrier: Carrier::new(identity.clone(), spec.key),
             hosts: Hosts::default(),
+            file_servers: FileServers::default(),
+            inotify: Rc::default(),
             files: Files::default(),
             has_subreaper: Cell::new(false),
             shares_descriptors: Cell::new(false),

@@ -2,7 +2,8 @@
 //! each process lives.
 //!
 //! Everything runs on one thread, since only the thread that seized a tracee may make requests of it. Each process of
-//! the job has a task (see `process`), and each link to a host has one.
+//! the job has a task (see `process`), and each link to a host has one. What can wait for a file system runs elsewhere
+//! (see `file_server`). Once the command is seized, the keeper has only its user's rights (see `roam_os::credentials`).
 
 mod audience;
 mod balancing;
@@ -14,11 +15,14 @@ mod desk;
 mod disposition;
 mod evacuation;
 mod family;
+mod file_server;
 mod files;
 mod hosts;
+mod inotify;
 mod job;
 mod lending;
 mod mailbox;
+mod mapped;
 mod obstacles;
 mod outlet;
 mod owed;
@@ -67,7 +71,7 @@ pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
 
 /// For the threads that read a job's memory and files before they can leave. Every idle host is waiting for them.
 fn hurry() {
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -10);
+    roam_os::credentials::raise_priority(-10);
 }
 
 async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> {
@@ -75,6 +79,7 @@ async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> 
     tokio::task::spawn_local(balancing::balance(job.clone()));
     tokio::task::spawn_local(balancing::watch_effort(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
+    tokio::task::spawn_local(watches::listen(job.clone()));
     tokio::select! {
         outcome = job.tracer.run() => outcome.context("waiting for the job's processes")?,
         () = job.over() => {}

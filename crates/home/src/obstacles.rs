@@ -1,12 +1,12 @@
 //! What keeps a process at home: state that a body could not have exactly. Each error completes "it stays because".
 
 use std::fs;
-use std::path::Path;
 
 use anyhow::{bail, ensure};
 use roam_image::memory::overlaps;
 use roam_os::maps::{self, Region};
 use roam_os::procfs::{Fields, Stat};
+use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_stub::layout::ZONE;
 
@@ -24,29 +24,29 @@ const MAPPING_FLAGS: [(&str, &str); 7] = [
 
 /// What can be seen without stopping the process.
 pub fn at_a_glance(Pid(pid): Pid) -> anyhow::Result<()> {
-    let regions = maps::list(pid)?;
+    let (task, regions) = (Task::of(pid)?, maps::list(pid)?);
     ensure!(
         !regions.iter().any(|region| overlaps(&region.range, &ZONE) && region.range.start < ZONE.start),
         ZONE_TAKEN
     );
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
     for kind in ["pid", "pid_for_children", "ipc", "time", "user"] {
-        let namespace = |process: &str| fs::read_link(format!("/proc/{process}/ns/{kind}")).ok();
-        ensure!(namespace(&pid.to_string()) == namespace("self"), "it is in a namespace of its own");
+        let (its, own) = (task.read_link(&format!("ns/{kind}")), fs::read_link(format!("/proc/self/ns/{kind}")));
+        ensure!(its.ok() == own.ok(), "it is in a namespace of its own");
     }
     let timers = Fields::of(pid, "timers")?;
     ensure!(
         !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),
         "it has a timer on a CPU clock"
     );
-    fs::read_dir(format!("/proc/{pid}/fd"))?.flatten().try_for_each(|entry| descriptor(Pid(pid), &entry.path()))
+    task.descriptors()?.try_for_each(|number| descriptor(Pid(pid), &task, number))
 }
 
 pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
 
-/// `link` is an entry of the process's /proc/PID/fd.
-pub fn descriptor(pid: Pid, link: &Path) -> anyhow::Result<()> {
-    let target = fs::read_link(link).unwrap_or_default();
+/// `task` is one of the process's threads.
+pub fn descriptor(pid: Pid, task: &Task, number: i32) -> anyhow::Result<()> {
+    let target = task.read_link(&format!("fd/{number}")).unwrap_or_default();
     if ProcFile::at(target.clone()).is_some_and(|file| file.pid == pid && file.view.is_none()) {
         bail!("it is reading {}", target.display());
     }

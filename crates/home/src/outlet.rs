@@ -5,7 +5,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
-use std::fs;
 use std::io::IoSlice;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
@@ -15,10 +14,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs;
-use roam_os::sandbox::borrow_descriptor;
+use roam_os::task::{Task, borrow_descriptor, cached_status};
 use roam_protocol::Pid;
 use roam_protocol::marshal::Packet;
-use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, makedev, statx};
+use rustix::fs::{FileType, Statx, makedev};
 use rustix::io::{Errno, ReadWriteFlags};
 use rustix::process::{Resource, getrlimit};
 
@@ -62,8 +61,7 @@ impl Outlet {
         ensure!(getrlimit(Resource::Fsize).current.is_none() && is_unlimited(tid), "file sizes are limited");
 
         // By its path first, since even closing a duplicate could wait for a server.
-        let (wanted, quickly) = (StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID, AtFlags::STATX_DONT_SYNC);
-        let status = statx(CWD, format!("/proc/{tid}/fd/{descriptor}"), quickly, wanted)?;
+        let status = Task::of(tid.0)?.descriptor_status(descriptor)?;
         let device = makedev(status.stx_dev_major, status.stx_dev_minor);
         let lane = match FileType::from_raw_mode(status.stx_mode.into()) {
             FileType::Fifo => Lane::Pipe(device, status.stx_ino),
@@ -74,20 +72,18 @@ impl Outlet {
                 let kind = outlets.file_system(tid, status.stx_mnt_id)?;
                 ensure!(LOCAL_FILE_SYSTEMS.contains(&kind.as_str()), "it is on {kind}");
                 // Its pages stay charged to whoever wrote them.
-                let cgroup = |tid: i32| fs::read(format!("/proc/{tid}/cgroup")).ok();
+                let cgroup = |tid: i32| procfs::read(tid, "cgroup").ok();
                 ensure!(kind != "tmpfs" || cgroup(tid.0) == cgroup(own), "it is in memory");
                 let lanes = u64::from(rustix::thread::sched_getaffinity(None)?.count()).saturating_sub(SPARED_CORES);
                 Lane::Files(device, status.stx_ino % lanes.clamp(1, 4))
             }
             kind => bail!("it is a {kind:?}"),
         };
-        let credentials = FileCredentials::of(tid.0)?;
-        ensure!(credentials.are_within(job.spec.uid), "it has more rights than its user");
-        let clerk = job.clerks.hire(job, credentials, lane)?;
+        let clerk = job.clerks.hire(job, FileCredentials::of(tid.0)?, lane)?;
         let (file, is_pipe) = (borrow_descriptor(tid.0, descriptor)?, matches!(lane, Lane::Pipe(..)));
         // The job's user can make a deputy do anything, at any moment.
         let identity = |status: &Statx| (status.stx_mnt_id, status.stx_ino, status.stx_mode);
-        let borrowed = statx(&file, "", quickly | AtFlags::EMPTY_PATH, wanted)?;
+        let borrowed = cached_status(&file, "")?;
         ensure!(identity(&borrowed) == identity(&status), "it was replaced");
         Ok((Self { file, is_pipe, limit_read: Instant::now(), _counted: outlets.open.clone() }, clerk))
     }
@@ -127,11 +123,7 @@ impl Outlets {
             self.mounts_read.set(Some(Instant::now()));
         }
         if !mounts.contains_key(&mount) {
-            let listing = String::from_utf8_lossy(&fs::read(format!("/proc/{tid}/mountinfo"))?).into_owned();
-            mounts.extend(listing.lines().filter_map(|line| {
-                let kind = line.split_once(" - ")?.1.split(' ').next()?;
-                Some((line.split(' ').next()?.parse().ok()?, kind.to_owned()))
-            }));
+            mounts.extend(procfs::mounts(tid.0)?.map(|mount| (mount.id, mount.kind)));
         }
         mounts.get(&mount).cloned().context("it is on no mount")
     }

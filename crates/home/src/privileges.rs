@@ -1,4 +1,4 @@
-//! Keeps the keeper, which is root, from lending its rights to a job's user or to the job's hosts.
+//! Which processes may be traced for a user, and which may leave home. The kernel checks all else: see `roam_os::credentials`.
 //!
 //! Whoever is the job's user can write to the segment from which deputies take their code and calls, and a host can have
 //! a deputy do anything. So a process may leave only if that user could have traced it anyway.

@@ -116,7 +116,7 @@ impl Holder {
 }
 
 fn memory_of(thread: &Tracee) -> io::Result<File> {
-    File::options().read(true).write(true).open(format!("/proc/{}/mem", thread.live_tid()?))
+    thread.task()?.memory()
 }
 
 /// Forks through a go-between that dies at once. Neither sends the program a SIGCHLD, or is seen by its `wait`.

@@ -5,11 +5,9 @@
 // The calls keep the names that the C library gives them.
 #![allow(non_upper_case_globals)]
 
-use std::fs;
 use std::io;
 use std::mem::offset_of;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
 
 use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile};
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
@@ -18,6 +16,7 @@ use roam_abi::cpu::{PAGE, words_of};
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
 use rustix::event::{PollFd, PollFlags};
+use rustix::fs::{FileType, Statx};
 use rustix::net::SocketType;
 use rustix::net::sockopt::{self, Timeout};
 
@@ -200,7 +199,6 @@ impl<'a> Transfer<'a> {
     /// Whether this transfer, left alone, returns only when it is complete. The cheap tests come first.
     fn waits_for_all(self, done: u64) -> bool {
         let (tid, descriptor, flags) = (self.thread.tid(), self.args[0] as i32, self.flags());
-        let file = || fs::metadata(format!("/proc/{tid}/fd/{descriptor}"));
         let blocks = || {
             let info = || Fields::of(tid, &format!("fdinfo/{descriptor}"));
             flags & libc::MSG_DONTWAIT == 0
@@ -211,11 +209,9 @@ impl<'a> Transfer<'a> {
         match self.nr {
             SYS_getrandom | SYS_getdents64 | SYS_copy_file_range => true,
             SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => {
-                let is_memory = |file: fs::Metadata| {
-                    file.file_type().is_char_device() && libc::major(file.rdev()) == MEMORY_DEVICES
-                };
+                let is_memory = |file: Statx| kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES;
                 let is_one_buffer = matches!(self.nr, SYS_read | SYS_pread64);
-                (!is_one_buffer || done.is_multiple_of(PAGE)) && file().is_ok_and(is_memory)
+                (!is_one_buffer || done.is_multiple_of(PAGE)) && self.file().is_ok_and(is_memory)
             }
             SYS_recvfrom | SYS_recvmsg => {
                 flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL
@@ -225,7 +221,7 @@ impl<'a> Transfer<'a> {
             SYS_recvmmsg => flags & libc::MSG_WAITFORONE == 0 && blocks(),
             // On a stream, the last message may have gone only in part.
             SYS_sendmmsg => sound_socket().is_some_and(|socket| !is_stream(socket)),
-            _ => match file().map(|file| file.file_type()) {
+            _ => match self.file().map(kind_of) {
                 Ok(kind) if kind.is_socket() => sound_socket().is_some(),
                 Ok(kind) if self.nr == SYS_sendfile => kind.is_file(),
                 Ok(kind) => (kind.is_fifo() || kind.is_char_device()) && blocks(),
@@ -234,11 +230,15 @@ impl<'a> Transfer<'a> {
         }
     }
 
+    fn file(self) -> io::Result<Statx> {
+        self.thread.task()?.descriptor_status(self.args[0] as i32)
+    }
+
     /// A duplicate of the call's descriptor, if it is a socket.
     fn socket(self) -> Option<OwnedFd> {
         let (tid, descriptor) = (self.thread.tid(), self.args[0] as i32);
-        fs::metadata(format!("/proc/{tid}/fd/{descriptor}")).ok().filter(|file| file.file_type().is_socket())?;
-        roam_os::sandbox::borrow_descriptor(Fields::of(tid, "status").ok()?.number("Tgid", 10) as i32, descriptor).ok()
+        self.file().ok().filter(|file| kind_of(*file).is_socket())?;
+        roam_os::task::borrow_descriptor(Fields::of(tid, "status").ok()?.number("Tgid", 10) as i32, descriptor).ok()
     }
 }
 
@@ -246,6 +246,10 @@ impl Output {
     fn whole(start: u64, len: u64) -> Self {
         Self { buffers: Vec::from_iter((start != 0).then_some((start, len))), filled: len }
     }
+}
+
+fn kind_of(file: Statx) -> FileType {
+    FileType::from_raw_mode(file.stx_mode.into())
 }
 
 /// An error that has ended a transfer is for the program's next call to find.

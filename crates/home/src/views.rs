@@ -3,22 +3,32 @@
 //! The descriptor stays the real one and the read is really made, so the kernel has checked both. Only the bytes, the
 //! result and the position are then replaced.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use roam_abi::cpu::words_of;
-use roam_os::procfs::Fields;
-use roam_os::sandbox::borrow_descriptor;
+use roam_os::credentials::FileCredentials;
+use roam_os::procfs::{self, Fields};
+use roam_os::task::{Task, borrow_descriptor, cached_status};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::views::View;
+use roam_protocol::views::{LIMIT_BYTES, View};
+use rustix::fs::OFlags;
 
 /// Files about a process's memory or running that are right only while it is at home.
 const ONLY_AT_HOME: [&str; 6] = ["clear_refs", "map_files", "mem", "numa_maps", "pagemap", "sched"];
 const MOST_BOOKMARKS: usize = 16;
+/// Of all the texts that a job's processes have begun to read. Beyond that, they read at home.
+const MOST_TEXT_BYTES: u64 = 4 * LIMIT_BYTES;
+
+thread_local! {
+    static TEXT_BYTES: Cell<u64> = const { Cell::new(0) };
+}
 
 /// A file in /proc/ID or in /proc/ID/task/TID.
 pub struct ProcFile {
@@ -32,7 +42,25 @@ pub struct ProcFile {
 
 impl ProcFile {
     pub fn behind(reader: Pid, descriptor: i32) -> Option<Self> {
-        Self::at(fs::read_link(format!("/proc/{reader}/fd/{descriptor}")).ok()?)
+        let task = Task::of(reader.0).ok()?;
+        let file = Self::at(task.read_link(&format!("fd/{descriptor}")).ok()?)?;
+        // In another mount namespace, any file can have that name.
+        let mount = task.descriptor_status(descriptor).ok()?.stx_mnt_id;
+        let is_of_proc = cached_status(&task, "").is_ok_and(|own| own.stx_mnt_id == mount)
+            || procfs::mounts(reader.0).ok()?.any(|seen| seen.id == mount && seen.kind == "proc" && seen.is_whole);
+        is_of_proc.then_some(file)
+    }
+
+    /// The home kernel's text, as `reader` would get it.
+    pub fn read_for(&self, reader: Pid, view: View) -> io::Result<Vec<u8>> {
+        let task = Task::of(self.tid.0)?;
+        let name =
+            if self.is_of_thread { format!("task/{}/{}", self.tid, view.name()) } else { view.name().to_owned() };
+        if process_of(reader) == Some(self.pid) {
+            return task.read_as_itself(&name, LIMIT_BYTES);
+        }
+        FileCredentials::of(reader.0)?
+            .exercise(|| procfs::read_to_end(&task.open(&name, OFlags::RDONLY)?, LIMIT_BYTES))?
     }
 
     pub fn at(path: PathBuf) -> Option<Self> {
@@ -61,7 +89,53 @@ struct Bookmark {
     descriptor: i32,
     path: PathBuf,
     position: u64,
-    rest: VecDeque<u8>,
+    rest: Rest,
+}
+
+/// The end of a text, which forks share.
+#[derive(Clone)]
+pub struct Rest {
+    text: Rc<Text>,
+    start: usize,
+}
+
+/// Counted in `TEXT_BYTES`.
+struct Text(Box<[u8]>);
+
+impl Rest {
+    pub fn of(text: Vec<u8>, start: u64) -> io::Result<Self> {
+        TEXT_BYTES.set(TEXT_BYTES.get() + text.len() as u64);
+        let rest = Self { start: text.len().min(start as usize), text: Rc::new(Text(text.into())) };
+        if TEXT_BYTES.get() <= MOST_TEXT_BYTES { Ok(rest) } else { Err(too_long()) }
+    }
+
+    fn read(file: &File, position: u64) -> io::Result<Self> {
+        let (mut text, mut piece) = (Vec::new(), [0; 4096]);
+        while let Ok(len @ 1..) = file.read_at(&mut piece, position + text.len() as u64) {
+            text.extend(&piece[..len]);
+            if text.len() as u64 > LIMIT_BYTES {
+                return Err(too_long());
+            }
+        }
+        Self::of(text, 0)
+    }
+
+    fn take(&mut self, most: u64) -> &[u8] {
+        let bytes = &self.text.0[self.start..];
+        let len = most.min(bytes.len() as u64) as usize;
+        self.start += len;
+        &bytes[..len]
+    }
+}
+
+impl Drop for Text {
+    fn drop(&mut self) {
+        TEXT_BYTES.set(TEXT_BYTES.get() - self.0.len() as u64);
+    }
+}
+
+fn too_long() -> io::Error {
+    io::Error::other("it is in the middle of reading too much from /proc")
 }
 
 impl Views {
@@ -71,26 +145,25 @@ impl Views {
 
     /// For a parked process that is about to leave: takes over the reads that it has begun natively.
     pub fn take_over(&mut self, pid: Pid) -> io::Result<()> {
-        for entry in fs::read_dir(format!("/proc/{pid}/fd"))?.flatten() {
-            let descriptor = entry.file_name().to_string_lossy().parse().unwrap_or(-1);
-            let Some(ProcFile { path, view: Some(_), .. }) = ProcFile::behind(pid, descriptor) else { continue };
+        for descriptor in Task::of(pid.0)?.descriptors()? {
+            let Some(ProcFile { path, tid, view: Some(view), .. }) = ProcFile::behind(pid, descriptor) else {
+                continue;
+            };
             self.is_reader = true;
+            // The kernel keeps no text of an environment between reads, and the keeper amends none of a stranger's.
+            if view == View::Environ || Task::of(tid.0).is_err() {
+                continue;
+            }
             let mut file = File::from(borrow_descriptor(pid.0, descriptor)?);
             let position @ 1.. = file.stream_position().unwrap_or(0) else { continue };
-            let rest = self.resume(descriptor, &path, position).unwrap_or_else(|| {
-                let (mut rest, mut piece) = (VecDeque::new(), [0; 4096]);
-                while let Ok(len @ 1..) = file.read_at(&mut piece, position + rest.len() as u64) {
-                    rest.extend(&piece[..len]);
-                }
-                rest
-            });
+            let rest = self.resume(descriptor, &path, position).map_or_else(|| Rest::read(&file, position), Ok)?;
             self.mark(Bookmark { descriptor, path, position, rest });
         }
         Ok(())
     }
 
     /// What is left of the text, if this read goes on where the last one ended.
-    pub fn resume(&mut self, descriptor: i32, path: &Path, position: u64) -> Option<VecDeque<u8>> {
+    pub fn resume(&mut self, descriptor: i32, path: &Path, position: u64) -> Option<Rest> {
         let at = self.bookmarks.iter().position(|mark| mark.descriptor == descriptor)?;
         let mark = self.bookmarks.remove(at)?;
         (position > 0 && mark.position == position && mark.path == path).then_some(mark.rest)
@@ -136,10 +209,10 @@ impl Read {
     }
 
     /// Gives the reader the start of `rest` instead, and returns the call's new result.
-    pub fn redo(self, reader: &Tracee, path: PathBuf, mut rest: VecDeque<u8>, views: &mut Views) -> io::Result<i64> {
-        let (mut len, mut stale) = (0, self.native_len);
+    pub fn redo(self, reader: &Tracee, path: PathBuf, mut rest: Rest, views: &mut Views) -> io::Result<i64> {
+        let (mut len, mut stale) = (0, self.native_len.min(LIMIT_BYTES));
         for &(address, room) in &self.buffers {
-            let mut bytes: Vec<_> = rest.drain(..room.min(rest.len() as u64) as usize).collect();
+            let mut bytes = rest.take(room).to_vec();
             len += bytes.len() as u64;
             // Programs count on finding the zeros that they put after the text.
             bytes.resize(bytes.len().max(stale.min(room) as usize), 0);

@@ -262,7 +262,7 @@ async fn furnish(nursery: &Tracee, faults_cpuid: bool) -> anyhow::Result<Listene
     let flags = LISTEN_AND_WAIT_KILLABLE | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
     let args = [libc::SECCOMP_SET_MODE_FILTER.into(), flags, start, 0, 0, 0];
     let number = script::call_at(nursery, code::call(), libc::SYS_seccomp, args).await?;
-    let listener = roam_os::sandbox::borrow_descriptor(nursery.tid(), number as i32).context("taking the listener")?;
+    let listener = roam_os::task::borrow_descriptor(nursery.tid(), number as i32).context("taking the listener")?;
 
     let mut script = Script::default();
     script.call(libc::SYS_close, &[number]);

@@ -58,11 +58,11 @@ impl Draft {
         let mut script = Script::default();
         let asked = script.call(libc::SYS_userfaultfd, &[writes::FLAGS]);
         let number = script.run(thread).await?.result(asked);
-        let borrowed = thread.live_tid().and_then(|pid| roam_os::sandbox::borrow_descriptor(pid, number as i32));
+        let borrowed = thread.live_tid().and_then(|pid| roam_os::task::borrow_descriptor(pid, number as i32));
         Script::one(thread, libc::SYS_close, &[number as u64]).await?;
         Ok(Self {
             guards: Guards::new(borrowed?)?,
-            pagemap: File::open(format!("/proc/{}/pagemap", thread.live_tid()?))?,
+            pagemap: thread.task()?.pagemap()?,
             mappings: Vec::new(),
             touched: Ranges::new(),
             allowance_bytes: 0,

@@ -150,7 +150,7 @@ fn pages(ranges: &Ranges) -> impl Iterator<Item = u64> {
 }
 
 fn pagemap(thread: &Tracee) -> io::Result<File> {
-    File::open(format!("/proc/{}/pagemap", thread.live_tid()?))
+    thread.task()?.pagemap()
 }
 
 /// `test` gives a verdict for each page of a block.

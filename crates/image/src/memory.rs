@@ -1,6 +1,5 @@
 //! A process's mappings, and which of their pages have to travel.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 
@@ -46,8 +45,8 @@ pub fn describe(region: &Region, backing: Backing) -> Mapping {
 
 /// The pages that mapping the image afresh would not bring back.
 pub fn own_pages(thread: &Tracee, image: &Image, regions: &[Region]) -> io::Result<Memory> {
-    let tid = thread.live_tid()?;
-    let (pagemap, mut ranges) = (File::open(format!("/proc/{tid}/pagemap"))?, Vec::new());
+    let task = thread.task()?;
+    let (pagemap, mut ranges) = (task.pagemap()?, Vec::new());
     for region in regions.iter().filter(|region| region.has_own_pages && !region.shared) {
         ranges.extend(maps::own_pages(&pagemap, region.range.clone(), region.inode == 0)?);
     }
@@ -55,7 +54,7 @@ pub fn own_pages(thread: &Tracee, image: &Image, regions: &[Region]) -> io::Resu
     let is_blank =
         |mapping: &&Mapping| mapping.backing == Backing::Anonymous && !mapping.traits.contains(&Trait::GrowsDown);
     let blank = image.mappings.iter().filter(is_blank).map(|mapping| mapping.range.clone()).collect();
-    Ok(Memory { blank, ..Memory::new(File::open(format!("/proc/{tid}/mem"))?, ranges) })
+    Ok(Memory { blank, ..Memory::new(task.memory()?, ranges) })
 }
 
 /// The mappings that can have pages of their own.
@@ -69,7 +68,7 @@ pub fn private(image: &Image) -> Ranges {
 
 /// Where the image's pages may land.
 pub fn room_for_pages(thread: &Tracee, image: &Image) -> io::Result<Memory> {
-    let file = File::options().write(true).open(format!("/proc/{}/mem", thread.live_tid()?))?;
+    let file = thread.task()?.memory_to_fill()?;
     Ok(Memory { gatherer: Gatherer::of(thread.live_tid()?).ok(), ..Memory::new(file, private(image)) })
 }
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rcgen::{KeyPair, SigningKey};
+use roam_os::credentials::as_node;
 use roam_protocol::NodeId;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
@@ -101,7 +102,7 @@ pub struct SignedCharter {
 
 impl SignedCharter {
     pub(crate) fn load(path: &Path) -> Result<Self> {
-        let load = || anyhow::Ok(postcard::from_bytes(&fs::read(path)?)?);
+        let load = || anyhow::Ok(postcard::from_bytes(&as_node(|| fs::read(path))?)?);
         load().with_context(|| format!("reading {}", path.display()))
     }
 
@@ -191,5 +192,5 @@ impl Copy {
 }
 
 fn version_of(path: &Path) -> Option<(u64, u64)> {
-    fs::metadata(path).ok().map(|status| (status.ino(), status.len()))
+    as_node(|| fs::metadata(path)).ok().map(|status| (status.ino(), status.len()))
 }

@@ -132,7 +132,8 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
 }
 
 pub(crate) fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
-    T::from_pem_file(path).map_err(|error| anyhow!("reading {}: {error}", path.display()))
+    roam_os::credentials::as_node(|| T::from_pem_file(path))
+        .map_err(|error| anyhow!("reading {}: {error}", path.display()))
 }
 
 pub(crate) fn server_name(node: &NodeId) -> io::Result<ServerName<'static>> {

@@ -107,7 +107,9 @@ pub async fn dial(identity: &Identity, peer: &Peer, door: Door) -> io::Result<St
 
 async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<Stream> {
     let name = identity::server_name(&peer.node)?;
-    let socket = if peer.address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // A firewall may treat a socket by its owner.
+    let socket =
+        roam_os::credentials::as_node(if peer.address.is_ipv4() { TcpSocket::new_v4 } else { TcpSocket::new_v6 })?;
     tune(&socket)?;
     let mut tcp = socket.connect(peer.address).await?;
     let asked = match door {

@@ -1,13 +1,26 @@
-//! The part of a thread's credentials that files look at, and lending it to one thread of this process.
+//! Whose rights this process uses.
+//!
+//! A keeper starts as root and then *acts for* its job's user: all its threads have his file-system IDs and groups and no
+//! effective capabilities, so the kernel checks every open, look-up and read as if he had made it. The real, effective and
+//! saved IDs stay root's. That keeps him from signalling or reading the keeper, and keeps it off his quotas.
+//!
+//! Each exception lasts for one closure on one thread, and all of them are in this module.
 
 use std::io;
+use std::sync::OnceLock;
 
-use rustix::process::{Gid, getegid, geteuid, getgroups};
-use rustix::thread::{self, CapabilitySet};
+use rustix::process::{Gid, Uid, getgroups};
+use rustix::thread::{self, CapabilitySet, CapabilitySets};
 
 use crate::procfs::Fields;
 
-/// They decide whether a write meets a quota, may use reserved blocks, and clears a set-uid bit.
+const ROOT: u32 = 0;
+/// Far above the uids that people and containers are given, and above those of guests.
+const FIRST_KEEPER_UID: u32 = 2_100_000_000;
+
+static USER: OnceLock<FileCredentials> = OnceLock::new();
+
+/// The part of a thread's credentials that files look at.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FileCredentials {
     uid: u32,
@@ -25,47 +38,137 @@ impl FileCredentials {
         Ok(Self { uid: for_files("Uid")?, gid: for_files("Gid")?, groups: ids("Groups"), capabilities })
     }
 
-    /// Whether they give no more than this user has. Capabilities that are another user namespace's would be real here.
-    pub fn are_within(&self, uid: u32) -> bool {
-        uid == 0 || self.uid == uid && self.capabilities == 0
+    /// Makes them this process's for good, as those of this user. Threads inherit them, so it must have no other yet.
+    pub fn act_for(mut self, uid: u32) -> io::Result<()> {
+        let permitted = thread::capabilities(None)?.permitted;
+        self.uid = uid;
+        self.capabilities &= if self.uid == ROOT { permitted.bits() } else { 0 };
+        self.put_on()?;
+        USER.set(self).map_err(|_| io::ErrorKind::AlreadyExists.into())
     }
 
-    /// For the calling thread alone. Its other IDs stay, so the user can neither signal nor trace it.
+    /// For the calling thread alone. Only the threads of root's jobs can have other credentials than their user's.
     pub fn assume(&self) -> io::Result<()> {
-        self.assume_ids()?;
-        let effective = CapabilitySet::from_bits_retain(self.capabilities);
-        Ok(thread::set_capabilities(None, thread::CapabilitySets { effective, ..thread::capabilities(None)? })?)
-    }
-
-    /// Takes on only the IDs, and only while `work` lasts. Unless they are root's, the kernel suspends the capabilities
-    /// that override a file's permissions.
-    pub fn exercise<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
-        let own = Self { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups: own_groups()?, capabilities: 0 };
-        let outcome = self.assume_ids().map(|()| work());
-        own.assume_ids().and(outcome)
-    }
-
-    fn assume_ids(&self) -> io::Result<()> {
-        if own_groups()? != self.groups {
-            thread::set_thread_groups(&self.groups.iter().map(|gid| Gid::from_raw(*gid)).collect::<Vec<_>>())?;
+        match USER.get() {
+            Some(user) if user == self => Ok(()),
+            Some(user) if user.uid == ROOT => self.put_on(),
+            _ => Err(io::ErrorKind::PermissionDenied.into()),
         }
-        // SAFETY: both take a number. Neither reports failure, but each returns the ID that was in force.
-        let in_force = unsafe {
+    }
+
+    /// The same, but only while `work` lasts.
+    pub fn exercise<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
+        let outcome = self.assume().map(|()| work());
+        if let Some(user) = USER.get().filter(|user| user.uid == ROOT && *user != self) {
+            user.put_on().expect("a thread can return to the credentials that it had");
+        }
+        outcome
+    }
+
+    fn put_on(&self) -> io::Result<()> {
+        let sets = thread::capabilities(None)?;
+        thread::set_capabilities(None, CapabilitySets { effective: sets.permitted, ..sets })?;
+        let groups: Vec<_> = self.groups.iter().map(|gid| Gid::from_raw(*gid)).collect();
+        if getgroups()? != groups {
+            thread::set_thread_groups(&groups)?;
+        }
+        // SAFETY: it takes a number. It reports no failure, but returns the ID that was in force.
+        let gid = unsafe {
             libc::setfsgid(self.gid);
-            libc::setfsuid(self.uid);
-            (libc::setfsuid(u32::MAX) as u32, libc::setfsgid(u32::MAX) as u32)
+            libc::setfsgid(u32::MAX) as u32
         };
-        if in_force == (self.uid, self.gid) { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+        set_file_uid(self.uid)?;
+        let effective = CapabilitySet::from_bits_retain(self.capabilities);
+        thread::set_capabilities(None, CapabilitySets { effective, ..sets })?;
+        if gid == self.gid { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
     }
 }
 
-fn own_groups() -> io::Result<Vec<u32>> {
-    Ok(getgroups()?.into_iter().map(Gid::as_raw).collect())
+fn set_file_uid(uid: u32) -> io::Result<()> {
+    // SAFETY: it takes a number. It reports no failure, but returns the ID that was in force.
+    let in_force = unsafe {
+        libc::setfsuid(uid);
+        libc::setfsuid(u32::MAX) as u32
+    };
+    if in_force == uid { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+pub(crate) fn is_acting_for_user() -> bool {
+    USER.get().is_some()
+}
+
+/// What a keeper needs beyond its user's rights. It is private to this crate, and docs/security.md lists each use.
+#[derive(Clone, Copy)]
+pub(crate) enum Privilege {
+    /// For what Yama forbids, and for the calls that look at the real uid. Files' permissions still hold.
+    Trace,
+    /// For the files under /proc of a tracee that is not dumpable, which the kernel gives to root.
+    TraceUndumpable,
+    Signal,
+    /// Following a link in /proc/PID/map_files.
+    FindMappedFile,
+    /// Opening a `pagemap` that shows the numbers of frames.
+    SeeFrames,
+    /// Taking a lease on another user's file.
+    Lease,
+    /// Raising a thread's priority, and advising the kernel on another process's memory.
+    Schedule,
+}
+
+impl Privilege {
+    /// `work` must start no thread, which would inherit the privilege.
+    pub(crate) fn exercise<T>(self, work: impl FnOnce() -> T) -> T {
+        let needed = match self {
+            Self::Trace => CapabilitySet::SYS_PTRACE,
+            Self::TraceUndumpable => CapabilitySet::SYS_PTRACE | CapabilitySet::DAC_OVERRIDE,
+            Self::Signal => CapabilitySet::KILL,
+            Self::FindMappedFile => CapabilitySet::CHECKPOINT_RESTORE,
+            Self::SeeFrames => CapabilitySet::SYS_PTRACE | CapabilitySet::SYS_ADMIN,
+            Self::Lease => CapabilitySet::LEASE,
+            Self::Schedule => CapabilitySet::SYS_NICE,
+        };
+        let before = USER.get().and_then(|_| thread::capabilities(None).ok());
+        let Some(before) = before.filter(|before| !before.effective.contains(needed)) else { return work() };
+        // If it cannot be had, the kernel refuses the work.
+        let effective = before.effective | needed & before.permitted;
+        let _ = thread::set_capabilities(None, CapabilitySets { effective, ..before });
+        let outcome = work();
+        thread::set_capabilities(None, before).expect("a thread can always give a capability up");
+        outcome
+    }
+}
+
+/// Does the node's own business as root: reading its keys, or making a socket for a link. No path or number in `work` may
+/// come from a job.
+pub fn as_node<T>(work: impl FnOnce() -> T) -> T {
+    let Some(user) = USER.get().filter(|user| user.uid != ROOT) else { return work() };
+    let _ = set_file_uid(ROOT);
+    let outcome = work();
+    user.put_on().expect("a thread can return to the credentials that it had");
+    outcome
+}
+
+/// Makes something that the kernel counts against its maker's effective uid, under a uid that only this keeper has. So the
+/// job takes nothing from the allowance of root, of its user or of another job.
+pub fn on_own_account<T>(make: impl FnOnce() -> T) -> T {
+    let (Some(user), Ok(sets)) = (USER.get(), thread::capabilities(None)) else { return make() };
+    let become_uid = |uid| thread::set_thread_res_uid(None, Uid::from_raw(uid), None);
+    // In a user namespace there may be no such uid, and then it counts as root's.
+    let _ = thread::set_capabilities(None, CapabilitySets { effective: sets.permitted, ..sets })
+        .and_then(|()| become_uid(FIRST_KEEPER_UID + std::process::id()));
+    let made = make();
+    let returned = become_uid(ROOT).map_err(io::Error::from).and_then(|()| user.put_on());
+    returned.expect("a thread can return to the credentials that it had");
+    made
+}
+
+/// Puts the calling thread ahead of the job's own.
+pub fn raise_priority(niceness: i32) {
+    let _ = Privilege::Schedule.exercise(|| rustix::process::setpriority_process(Some(thread::gettid()), niceness));
 }
 
 /// Does `work` on a thread of its own, as a user who owns nothing, is in no group and has no capability.
 pub async fn as_stranger<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
-    use rustix::process::Uid;
     /// Just below the guests' IDs. Not that of `nobody`, whose processes could signal the thread.
     const STRANGER: u32 = 1_999_999_999;
     let become_stranger = || {

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use crate::credentials::Privilege;
 
 pub const HUGE_PAGE: u64 = 2 << 20;
 const MADV_COLLAPSE: i32 = 25;
@@ -14,14 +14,16 @@ pub struct Gatherer(OwnedFd);
 
 impl Gatherer {
     pub fn of(pid: i32) -> io::Result<Self> {
-        Ok(Self(pidfd_open(Pid::from_raw(pid).ok_or(io::ErrorKind::NotFound)?, PidfdFlags::empty())?))
+        crate::task::pidfd(pid).map(Self)
     }
 
     /// The kernel refuses before Linux 6.1, when it has no huge page to give, and where the program has said no.
     pub fn gather(&self, block: u64) -> bool {
         let span = libc::iovec { iov_base: block as *mut _, iov_len: HUGE_PAGE as usize };
         // SAFETY: the kernel only reads `span`, whose address is in another process.
-        unsafe { libc::syscall(libc::SYS_process_madvise, self.0.as_raw_fd(), &span, 1, MADV_COLLAPSE, 0) > 0 }
+        let advise =
+            || unsafe { libc::syscall(libc::SYS_process_madvise, self.0.as_raw_fd(), &span, 1, MADV_COLLAPSE, 0) };
+        Privilege::Schedule.exercise(advise) > 0
     }
 }
 

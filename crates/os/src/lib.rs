@@ -16,6 +16,7 @@ pub mod sandbox;
 pub mod seccomp;
 pub mod shared;
 pub mod sockets;
+pub mod task;
 pub mod tracee;
 pub mod tracer;
 pub mod tun;

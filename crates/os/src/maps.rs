@@ -8,6 +8,8 @@ use std::os::unix::fs::FileExt;
 
 use roam_abi::cpu::{PAGE, words_of};
 
+use crate::procfs;
+
 const PROCMAP_QUERY: u64 = 0xc068_6611;
 const PAGEMAP_SCAN: u64 = 0xc060_6610;
 
@@ -31,25 +33,20 @@ impl Region {
     pub fn has_flag(&self, flag: &str) -> bool {
         self.flags.split(' ').any(|own| own == flag)
     }
-
-    /// The very file that is mapped, even if it has since been renamed or deleted.
-    pub fn file_path(&self, tid: i32) -> String {
-        format!("/proc/{tid}/map_files/{:x}-{:x}", self.range.start, self.range.end)
-    }
 }
 
 pub fn list(tid: i32) -> io::Result<Vec<Region>> {
-    Ok(parse(&crate::procfs::bytes(format!("/proc/{tid}/maps"))?))
+    Ok(parse(&procfs::read(tid, "maps")?))
 }
 
 /// Slower than `list`: the kernel walks the page tables.
 pub fn detailed(tid: i32) -> io::Result<Vec<Region>> {
-    Ok(parse(&crate::procfs::bytes(format!("/proc/{tid}/smaps"))?))
+    Ok(parse(&procfs::read(tid, "smaps")?))
 }
 
-fn parse(text: &[u8]) -> Vec<Region> {
+fn parse(text: &str) -> Vec<Region> {
     let mut regions: Vec<Region> = Vec::new();
-    for line in String::from_utf8_lossy(text).lines() {
+    for line in text.lines() {
         if !line.starts_with(|first: char| first.is_ascii_uppercase()) {
             regions.extend(parse_heading(line));
         } else if let (Some(region), Some((key, value))) = (regions.last_mut(), line.split_once(':')) {
@@ -87,7 +84,7 @@ pub struct Index {
 
 impl Index {
     pub fn open(tid: i32) -> io::Result<Self> {
-        Ok(Self { tid, maps: File::open(format!("/proc/{tid}/maps"))? })
+        Ok(Self { tid, maps: procfs::open(tid, "maps")? })
     }
 
     /// The region that holds `address`, or else the next one above it.
@@ -195,10 +192,15 @@ pub struct Frame(u64);
 impl Frame {
     /// In RAM or in swap.
     const EXISTS: u64 = 3 << 62;
+    const PRESENT: u64 = 1 << 63;
     const FILE: u64 = 1 << 61;
     const EXCLUSIVE: u64 = 1 << 56;
     /// Zero for a reader without `CAP_SYS_ADMIN`.
     const NUMBER: u64 = (1 << 55) - 1;
+
+    pub fn is_present(self) -> bool {
+        self.0 & Self::PRESENT != 0
+    }
 
     pub fn is_shared(self) -> bool {
         self.0 & Self::EXISTS != 0 && self.0 & Self::EXCLUSIVE == 0

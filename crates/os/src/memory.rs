@@ -1,28 +1,75 @@
 //! A tracee's memory, under the same protections that its own calls would meet.
+//!
+//! `process_vm_readv` and `process_vm_writev` take a PID, and look at their caller's real uid. A runner may use them, since
+//! its guests cannot give their PIDs away. The kernel refuses them to a keeper, which goes through /proc/PID/mem instead:
+//! that is tied to the memory for which it was opened. It can read, but not write, past a protection.
 
+use std::cell::RefCell;
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use roam_abi::cpu::{bytes_of, words_of};
+use roam_abi::cpu::{PAGE, bytes_of, words_of};
+use roam_stub::layout::ZONE;
+use rustix::fs::OFlags;
+use rustix::process::{Resource, getrlimit};
 
+use crate::credentials::{Privilege, is_acting_for_user};
+use crate::maps::{self, Index};
 use crate::tracee::Tracee;
+
+/// Beyond this many, a tracee's memory is opened for each use.
+static MOST_KEPT_OPEN: LazyLock<u64> = LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8);
+static KEPT_OPEN: AtomicU64 = AtomicU64::new(0);
+
+/// A tracee's /proc/PID/mem, from its first use until the next exec.
+#[derive(Default)]
+pub(crate) struct OpenMemory(RefCell<Option<File>>);
+
+impl OpenMemory {
+    pub(crate) fn close(&self) {
+        if self.0.take().is_some() {
+            KEPT_OPEN.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl Drop for OpenMemory {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
 
 type Transfer = unsafe extern "C" fn(i32, *const libc::iovec, u64, *const libc::iovec, u64, u64) -> isize;
 
 impl Tracee {
     /// Returns how many bytes were read before the first fault.
     pub fn read_some(&self, address: u64, into: &mut [u8]) -> usize {
+        if is_acting_for_user() {
+            return self.through_file(|memory| memory.read_at(into, address));
+        }
         // SAFETY: the kernel writes within `into`.
         unsafe { self.transfer(libc::process_vm_readv, address, into.as_mut_ptr(), into.len()) }
     }
 
     /// Returns how many bytes were written before the first fault.
     pub fn write_some(&self, address: u64, bytes: &[u8]) -> usize {
+        if is_acting_for_user() {
+            let writable = &bytes[..self.unprotected_len(address, bytes.len())];
+            return self.through_file(|memory| memory.write_at(writable, address));
+        }
         // SAFETY: the kernel only reads `bytes`.
         unsafe { self.transfer(libc::process_vm_writev, address, bytes.as_ptr().cast_mut(), bytes.len()) }
     }
 
     /// Says whether all the pieces went in.
     pub fn write_many(&self, pieces: &[(u64, &[u8])]) -> bool {
+        if is_acting_for_user() {
+            return pieces.iter().all(|(address, bytes)| self.write_some(*address, bytes) == bytes.len());
+        }
         let span = |start: u64, len| libc::iovec { iov_base: start as *mut _, iov_len: len };
         pieces.chunks(libc::UIO_MAXIOV as usize).all(|pieces| {
             let here: Vec<_> = pieces.iter().map(|(_, bytes)| span(bytes.as_ptr() as u64, bytes.len())).collect();
@@ -58,16 +105,60 @@ impl Tracee {
     pub fn robust_list(&self) -> io::Result<u64> {
         let (mut head, mut len) = (0u64, 0u64);
         // SAFETY: the kernel writes one word to each.
-        crate::check(unsafe { libc::syscall(libc::SYS_get_robust_list, self.live_tid()?, &mut head, &mut len) })?;
-        Ok(head)
+        let ask =
+            |tid: i32| crate::check(unsafe { libc::syscall(libc::SYS_get_robust_list, tid, &mut head, &mut len) });
+        self.live_tid().and_then(|tid| Privilege::Trace.exercise(|| { ask }(tid)))?;
+        // The answer may be about whoever has the number now.
+        self.live_tid().map(|_| head)
     }
 
     /// Grows the stack down to `address` as the thread's own access would, and says whether that is now mapped.
     pub fn grow_stack_to(&self, address: u64) -> bool {
-        let Ok(tid) = self.live_tid() else { return false };
         // Of the ways into another process's memory, only ptrace and /proc/PID/mem grow stacks.
-        std::fs::File::open(format!("/proc/{tid}/mem"))
-            .is_ok_and(|memory| rustix::io::pread(memory, &mut [0u8; 1], address) == Ok(1))
+        self.memory().and_then(|memory| memory.read_at(&mut [0], address)).is_ok_and(|len| len == 1)
+    }
+
+    /// Makes sure that reading these few bytes will not wait for a file server. If it has to, only the caller waits.
+    pub async fn fault_in(&self, address: u64, len: u64) {
+        let (tid, range) = (self.tid(), address / PAGE * PAGE..address.saturating_add(len + PAGE - 1) / PAGE * PAGE);
+        let is_of_file = |index: Index| index.overlapping(range.clone()).any(|region| region.inode != 0);
+        let is_present = |pagemap: File| Ok(maps::frames(&pagemap, &range)?.iter().all(|frame| frame.is_present()));
+        if !ZONE.contains(&address)
+            && !crate::procfs::open(tid, "pagemap").and_then(is_present).unwrap_or(true)
+            && Index::open(tid).is_ok_and(is_of_file)
+            && let Ok(task) = self.task()
+        {
+            let _ = tokio::task::spawn_blocking(move || task.fault_in(range)).await;
+        }
+    }
+
+    /// How many of these bytes come before the first mapping that may not be written. All of roam's own may.
+    fn unprotected_len(&self, address: u64, len: usize) -> usize {
+        let range = address..address.saturating_add(len as u64);
+        if ZONE.start <= range.start && range.end <= ZONE.end {
+            return len;
+        }
+        let Ok(index) = Index::open(self.tid()) else { return 0 };
+        let protected = index.overlapping(range).find(|region| region.protection & libc::PROT_WRITE == 0);
+        protected.map_or(len, |region| region.range.start.saturating_sub(address) as usize)
+    }
+
+    fn memory(&self) -> io::Result<File> {
+        self.task().and_then(|task| task.even_if_undumpable(|| task.open("mem", OFlags::RDWR)))
+    }
+
+    fn through_file(&self, transfer: impl FnOnce(&File) -> io::Result<usize>) -> usize {
+        let mut kept = self.open_memory().0.borrow_mut();
+        if let Some(memory) = &*kept {
+            return transfer(memory).unwrap_or(0);
+        }
+        let Ok(memory) = self.memory() else { return 0 };
+        let done = transfer(&memory).unwrap_or(0);
+        if KEPT_OPEN.load(Relaxed) < *MOST_KEPT_OPEN {
+            KEPT_OPEN.fetch_add(1, Relaxed);
+            *kept = Some(memory);
+        }
+        done
     }
 
     fn whole(&self, done: usize, len: usize) -> io::Result<()> {

@@ -1,11 +1,18 @@
-//! What /proc says about a thread.
+//! What /proc says about a thread. A keeper is told what its user would be, and more only of its tracees.
 
 use std::collections::HashMap;
-use std::fs;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read};
+
+use rustix::fs::OFlags;
+
+use crate::task::Task;
 
 /// Clock ticks in /proc and in `times` are a hundredth of a second on every x86-64 kernel.
 pub const TICK_NS: u64 = 10_000_000;
+
+/// A process decides how long some of its files are. This is enough for the `smaps` of as many mappings as Linux allows.
+const LONGEST_BYTES: u64 = 80 << 20;
 
 /// `/proc/TID/stat`.
 pub struct Stat {
@@ -16,15 +23,14 @@ pub struct Stat {
 impl Stat {
     /// With the counters of the whole process.
     pub fn of_process(tid: i32) -> io::Result<Self> {
-        Self::read(format!("/proc/{tid}/stat"))
+        Self::parse(&read(tid, "stat")?)
     }
 
     pub fn of_thread(tid: i32) -> io::Result<Self> {
-        Self::read(format!("/proc/{tid}/task/{tid}/stat"))
+        Self::parse(&read(tid, &format!("task/{tid}/stat"))?)
     }
 
-    fn read(path: String) -> io::Result<Self> {
-        let text = read(path)?;
+    fn parse(text: &str) -> io::Result<Self> {
         let mut fields = text.rsplit_once(") ").ok_or(io::ErrorKind::InvalidData)?.1.split_ascii_whitespace();
         let state = fields.next().and_then(|state| state.chars().next()).unwrap_or('?');
         Ok(Self { state, fields: fields.map(|field| field.parse().unwrap_or(0)).collect() })
@@ -69,7 +75,7 @@ pub struct Fields(String);
 
 impl Fields {
     pub fn of(tid: i32, file: &str) -> io::Result<Self> {
-        read(format!("/proc/{tid}/{file}")).map(Self)
+        read(tid, file).map(Self)
     }
 
     /// The first word of each line with this key.
@@ -93,13 +99,14 @@ pub fn threads_in(states: &[char], pid: i32, stat: &Stat) -> u32 {
         return states.contains(&stat.state).into();
     }
     let tids = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let stats = tids.filter_map(|tid| Stat::read(format!("/proc/{pid}/task/{}/stat", tid.file_name().display())).ok());
+    let stats =
+        tids.filter_map(|tid| Stat::parse(&read(pid, &format!("task/{}/stat", tid.file_name().display())).ok()?).ok());
     stats.filter(|stat| states.contains(&stat.state)).count() as u32
 }
 
 /// The exact CPU time of one thread, as of the last time that it left its core.
 pub fn thread_cpu_ns(tid: i32) -> io::Result<u64> {
-    let text = read(format!("/proc/{tid}/schedstat"))?;
+    let text = read(tid, "schedstat")?;
     text.split(' ').next().and_then(|ns| ns.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
@@ -107,7 +114,7 @@ pub fn thread_cpu_ns(tid: i32) -> io::Result<u64> {
 pub fn own_threads_runnable_ns() -> HashMap<i32, u64> {
     let of_thread = |entry: fs::DirEntry| {
         let tid = entry.file_name().to_str()?.parse().ok()?;
-        let text = read(format!("/proc/{tid}/schedstat")).ok()?;
+        let text = read(tid, "schedstat").ok()?;
         Some((tid, text.split(' ').take(2).filter_map(|ns| ns.parse::<u64>().ok()).sum()))
     };
     fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(of_thread).collect()
@@ -122,7 +129,7 @@ pub struct Limit {
 /// Asking by `prlimit` would take a capability that root may lack.
 pub fn limits<const N: usize>(tid: i32, resources: [u32; N]) -> io::Result<[Limit; N]> {
     const NAME_WIDTH: usize = 26;
-    let text = read(format!("/proc/{tid}/limits"))?;
+    let text = read(tid, "limits")?;
     Ok(resources.map(|resource| {
         let line = text.lines().nth(1 + resource as usize).and_then(|line| line.get(NAME_WIDTH..));
         let mut words = line.unwrap_or_default().split_whitespace();
@@ -131,28 +138,62 @@ pub fn limits<const N: usize>(tid: i32, resources: [u32; N]) -> io::Result<[Limi
     }))
 }
 
+/// A line of `mountinfo`.
+pub struct Mount {
+    pub id: u64,
+    /// It shows the root of its file system, and not only a part.
+    pub is_whole: bool,
+    /// Those of the mount itself, between commas.
+    pub options: String,
+    /// The type of its file system.
+    pub kind: String,
+}
+
+impl Mount {
+    pub fn parse(line: &str) -> Option<Self> {
+        let (mount, system) = line.split_once(" - ")?;
+        let (mut fields, kind) = (mount.split(' '), system.split(' ').next()?.to_owned());
+        let (id, is_whole) = (fields.next()?.parse().ok()?, fields.nth(2)? == "/");
+        Some(Self { id, is_whole, options: fields.nth(1)?.to_owned(), kind })
+    }
+}
+
+pub fn mounts(tid: i32) -> io::Result<impl Iterator<Item = Mount>> {
+    Ok(read(tid, "mountinfo")?.lines().filter_map(Mount::parse).collect::<Vec<_>>().into_iter())
+}
+
 /// Cut short where it is too long to list.
 pub fn command_line(tid: i32) -> String {
-    const LONGEST: usize = 4096;
-    let text = read(format!("/proc/{tid}/cmdline")).unwrap_or_default();
-    text[..text.floor_char_boundary(LONGEST)].trim_end_matches('\0').replace('\0', " ")
+    const LONGEST: u64 = 4096;
+    let mut bytes = Vec::with_capacity(LONGEST as usize);
+    let _ = open(tid, "cmdline").and_then(|file| file.take(LONGEST).read_to_end(&mut bytes));
+    String::from_utf8_lossy(&bytes).trim_end_matches('\0').replace('\0', " ")
 }
 
 /// Names and arguments need not be UTF-8.
-fn read(path: String) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&bytes(path)?).into_owned())
+pub fn read(tid: i32, name: &str) -> io::Result<String> {
+    Ok(String::from_utf8_lossy(&read_to_end(&open(tid, name)?, LONGEST_BYTES)?).into_owned())
 }
 
-/// These files claim to be empty, so `fs::read` would ask for their size and then read 32 bytes at first, and 32 more.
-pub(crate) fn bytes(path: String) -> io::Result<Vec<u8>> {
+pub(crate) fn open(tid: i32, name: &str) -> io::Result<File> {
+    File::open(format!("/proc/{tid}/{name}")).or_else(|refusal| {
+        let task = Task::of(tid).map_err(|_| refusal)?;
+        task.even_if_undumpable(|| task.open(name, OFlags::RDONLY))
+    })
+}
+
+/// Fails if the file is longer than `limit_bytes`.
+pub fn read_to_end(file: &File, limit_bytes: u64) -> io::Result<Vec<u8>> {
+    // These files claim to be empty, so `fs::read` would ask for their size and then read 32 bytes at first, and 32 more.
     const LEAST_ROOM: usize = 4096;
-    let (file, mut bytes) = (fs::File::open(path)?, Vec::new());
-    loop {
+    let mut bytes = Vec::new();
+    while bytes.len() as u64 <= limit_bytes {
         bytes.reserve(LEAST_ROOM);
-        if rustix::io::read(&file, rustix::buffer::spare_capacity(&mut bytes))? == 0 {
+        if rustix::io::read(file, rustix::buffer::spare_capacity(&mut bytes))? == 0 {
             return Ok(bytes);
         }
     }
+    Err(io::ErrorKind::FileTooLarge.into())
 }
 
 /// A line of `/proc/meminfo`, in bytes.

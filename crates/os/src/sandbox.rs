@@ -118,12 +118,3 @@ pub fn set_soft_limit(guest: &Tracee, resource: Resource, soft: u64) -> io::Resu
     rustix::process::prlimit(Pid::from_raw(guest.live_tid()?), resource, Rlimit { current, maximum })?;
     Ok(())
 }
-
-/// A duplicate of one of a thread's descriptors. Before Linux 6.9, it has to be the first thread of its process.
-pub fn borrow_descriptor(tid: i32, number: i32) -> io::Result<OwnedFd> {
-    use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
-    let tid = Pid::from_raw(tid).ok_or(io::ErrorKind::InvalidInput)?;
-    let any_thread = PidfdFlags::from_bits_retain(libc::PIDFD_THREAD);
-    let thread = pidfd_open(tid, PidfdFlags::empty()).or_else(|_| pidfd_open(tid, any_thread))?;
-    Ok(pidfd_getfd(thread, number, PidfdGetfdFlags::empty())?)
-}

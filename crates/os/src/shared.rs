@@ -3,17 +3,17 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, OFlags, Statx, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
 
+use crate::task::{cached_status, path_of, reopen};
 use crate::tracee::Tracee;
 
 pub struct SharedWords {
@@ -24,25 +24,24 @@ pub struct SharedWords {
 impl SharedWords {
     /// The shared anonymous memory that a tracee has mapped at exactly these addresses.
     pub fn of_tracee(tracee: &Tracee, range: Range<u64>) -> io::Result<Self> {
-        let link = format!("/proc/{}/map_files/{:x}-{:x}", tracee.live_tid()?, range.start, range.end);
-        // Whoever can trace it can have put a file there that it may only read, so nothing is opened before it is known.
-        let handle = File::options().read(true).custom_flags(libc::O_PATH).open(link)?;
-        let (path, len) = (own_link(&handle), range.end - range.start);
-        let is_anonymous = fs::read_link(&path)? == Path::new("/dev/zero (deleted)") && {
-            let (status, internal) = (handle.metadata()?, File::from(memfd_create("roam", MemfdFlags::CLOEXEC)?));
-            status.dev() == internal.metadata()?.dev() && status.len() == len
+        // Whoever can trace it can have put another file there, so nothing is opened before it is known.
+        let (handle, len) = (tracee.task()?.mapped_file(&range)?, range.end - range.start);
+        let device = |status: Statx| (status.stx_dev_major, status.stx_dev_minor);
+        let is_anonymous = fs::read_link(path_of(&handle))? == Path::new("/dev/zero (deleted)") && {
+            let (status, internal) = (cached_status(&handle, "")?, memfd_create("roam", MemfdFlags::CLOEXEC)?);
+            device(status) == device(cached_status(internal, "")?) && status.stx_size == len
         };
         if !is_anonymous {
             return Err(io::Error::other("its shared memory has been replaced"));
         }
-        Self::map(&File::options().read(true).write(true).open(path)?, len as usize)
+        Self::map(&reopen(handle, OFlags::RDWR)?, len as usize)
     }
 
     /// Memory that others can map, but only to read, through the descriptor.
     pub fn published(len: usize) -> io::Result<(Self, OwnedFd)> {
         let file = File::from(memfd_create("roam", MemfdFlags::CLOEXEC)?);
         file.set_len(len as u64)?;
-        Ok((Self::map(&file, len)?, File::open(own_link(&file))?.into()))
+        Ok((Self::map(&file, len)?, reopen(&file, OFlags::RDONLY)?.into()))
     }
 
     fn map(file: &File, len: usize) -> io::Result<Self> {
@@ -78,10 +77,6 @@ impl Drop for SharedWords {
         // SAFETY: no reference into the mapping outlives `self`.
         let _ = unsafe { rustix::mm::munmap(self.start as *mut _, self.len) };
     }
-}
-
-fn own_link(file: &File) -> String {
-    format!("/proc/thread-self/fd/{}", file.as_raw_fd())
 }
 
 /// The futexes at one offset in up to 127 pieces of shared memory, for one thread to wait for.

@@ -5,11 +5,16 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
 use std::time::Duration;
 
 use roam_abi::cpu::{Registers, SignalInfo};
 use tokio::sync::Notify;
+
+use crate::credentials::Privilege;
+use crate::memory::OpenMemory;
+use crate::task::{self, Task};
 
 const NT_X86_XSTATE: usize = 0x202;
 const GET_RSEQ_CONFIGURATION: u32 = 0x420f;
@@ -62,6 +67,7 @@ struct Shared {
     reaped: Cell<bool>,
     job_stopped: Cell<bool>,
     dumping_core: Cell<bool>,
+    memory: OpenMemory,
 }
 
 /// A tracee that never runs by itself, and dies with this.
@@ -79,8 +85,8 @@ pub fn gone() -> io::Error {
 
 impl Tracee {
     pub(crate) fn new(tid: i32) -> Self {
-        let (statuses, bell, reaped, job_stopped, dumping_core) = Default::default();
-        Self(Rc::new(Shared { tid, statuses, bell, reaped, job_stopped, dumping_core }))
+        let (statuses, bell, reaped, job_stopped, dumping_core, memory) = Default::default();
+        Self(Rc::new(Shared { tid, statuses, bell, reaped, job_stopped, dumping_core, memory }))
     }
 
     pub(crate) fn push(&self, status: Status) {
@@ -89,6 +95,7 @@ impl Tracee {
             Status::Trap => self.0.job_stopped.set(false),
             Status::GroupStop => self.0.job_stopped.set(true),
             Status::Ended { .. } => self.0.reaped.set(true),
+            Status::Exec => self.0.memory.close(),
             _ => {}
         }
         self.0.statuses.borrow_mut().push_back(status);
@@ -118,10 +125,16 @@ impl Tracee {
     /// The thread's ID, for as long as it cannot have passed to another.
     pub fn live_tid(&self) -> io::Result<i32> {
         // A leader vanishes without a status when an untraced thread execs, so only the kernel can say.
-        let (tid, flags) = (self.unreaped_tid()?, libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL);
-        // SAFETY: the kernel writes nothing through null pointers, and WNOWAIT leaves any status where it is.
-        let asked = unsafe { libc::syscall(libc::SYS_waitid, libc::P_PID, tid, 0usize, flags, 0usize) };
-        if asked == 0 { Ok(tid) } else { Err(gone()) }
+        let tid = self.unreaped_tid()?;
+        task::check_traced(tid).map(|()| tid)
+    }
+
+    pub fn task(&self) -> io::Result<Task> {
+        Task::of(self.unreaped_tid()?)
+    }
+
+    pub(crate) fn open_memory(&self) -> &OpenMemory {
+        &self.0.memory
     }
 
     /// Enough for ptrace, which refuses a thread that is not this tracer's.
@@ -234,14 +247,31 @@ impl Tracee {
 
     /// Sends a signal to this thread alone.
     pub fn signal(&self, signal: i32) -> io::Result<()> {
-        // SAFETY: tkill takes no pointers, and an unreaped tracee's ID is still its own.
-        crate::check(unsafe { libc::syscall(libc::SYS_tkill, self.live_tid()?, signal) }).map(drop)
+        self.send(signal, libc::PIDFD_SIGNAL_THREAD, libc::SYS_tkill)
     }
 
     /// Sends a signal to the thread's whole process.
     pub fn signal_process(&self, signal: i32) -> io::Result<()> {
-        // SAFETY: as for `signal`.
-        crate::check(unsafe { libc::kill(self.live_tid()?, signal) }.into()).map(drop)
+        self.send(signal, libc::PIDFD_SIGNAL_THREAD_GROUP, libc::SYS_kill)
+    }
+
+    /// `older_call` does the same by number. Before Linux 6.9 a pidfd can name only a whole process.
+    fn send(&self, signal: i32, scope: u32, older_call: i64) -> io::Result<()> {
+        let by_pidfd = |pidfd: OwnedFd| {
+            // SAFETY: with no `siginfo_t`, the call takes no pointers.
+            let send = |flags: u32| unsafe {
+                libc::syscall(libc::SYS_pidfd_send_signal, pidfd.as_raw_fd(), signal, 0usize, flags)
+            };
+            crate::check(send(scope))
+                .or_else(|error| if older_call == libc::SYS_kill { crate::check(send(0)) } else { Err(error) })
+        };
+        Privilege::Signal.exercise(|| match task::pidfd(self.unreaped_tid()?).and_then(by_pidfd) {
+            Err(error) if error.raw_os_error() != Some(libc::ESRCH) => {
+                // SAFETY: both calls take two numbers.
+                crate::check(unsafe { libc::syscall(older_call, self.live_tid()?, signal) }).map(drop)
+            }
+            sent => sent.map(drop),
+        })
     }
 
     pub fn registers(&self) -> io::Result<Registers> {

@@ -78,6 +78,15 @@ impl Tracer {
         self.tracees.borrow_mut().remove(&tid);
     }
 
+    /// A leader leaves no status when an untraced thread execs. This gives it one, if that has happened.
+    pub fn check_leader(&self, pid: i32) {
+        let vanished = self.tracees.borrow().get(&pid).filter(|tracee| tracee.live_tid().is_err()).cloned();
+        if let Some(tracee) = vanished {
+            self.forget(pid);
+            tracee.push(Status::Ended { cpu_ns: 0 });
+        }
+    }
+
     /// Newborns that nobody has claimed. They stay so when their parent is killed before it can report them.
     pub fn strays(&self) -> Vec<i32> {
         self.tracees.borrow().values().filter(|tracee| !tracee.is_claimed()).map(Tracee::tid).collect()

@@ -1,8 +1,10 @@
 //! Whether anybody could write to a file without opening it first.
 
 use std::fs::File;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
+
+use crate::credentials::Privilege;
 
 const F_SETSIG: i32 = 10;
 const ZFS: i64 = 0x2fc1_2fc1;
@@ -16,6 +18,14 @@ const COUNTING: [i64; 6] = [
     ZFS,
 ];
 
+/// Whether no server can change the file unseen by this kernel. To find that out, the file's server may be asked.
+pub fn is_changed_only_here(file: impl AsFd) -> bool {
+    const SQUASHFS: i64 = 0x7371_7368;
+    const EROFS: i64 = 0xe0f5_e1e2;
+    let is_local = |kind| COUNTING.contains(&kind) || [libc::OVERLAYFS_SUPER_MAGIC, SQUASHFS, EROFS].contains(&kind);
+    rustix::fs::fstatfs(file).is_ok_and(|system| is_local(system.f_type))
+}
+
 /// False only if it is certain that no process has the file open or mapped for writing.
 ///
 /// The kernel grants a read lease just then. It is given back at once, since it would hold up the next writer.
@@ -28,6 +38,6 @@ pub fn may_have_writers(file: &File) -> bool {
     // A writer who meets the lease raises a signal here, which must be one that does no harm.
     !(is_counted
         && request(F_SETSIG, libc::SIGURG)
-        && request(libc::F_SETLEASE, libc::F_RDLCK)
-        && request(libc::F_SETLEASE, libc::F_UNLCK))
+        && Privilege::Lease
+            .exercise(|| request(libc::F_SETLEASE, libc::F_RDLCK) && request(libc::F_SETLEASE, libc::F_UNLCK)))
 }

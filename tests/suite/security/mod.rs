@@ -3,6 +3,7 @@
 mod cache;
 mod daemon;
 mod guests;
+mod keepers;
 mod mailboxes;
 mod strangers;
 mod users;

@@ -10,10 +10,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{bail, ensure};
-use roam_os::sandbox::borrow_descriptor;
-use roam_protocol::Pid;
+use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::lending::{BLOCK_BYTES, Grant, LentFile, MOST_BLOCKS};
-use rustix::fs::{CWD, OFlags, fcntl_getfl, fstat, tell};
+use rustix::fs::{OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::mounts::{Atime, Inode};
@@ -48,11 +47,11 @@ pub fn status_of(file: impl AsFd) -> io::Result<Status> {
     Ok(words)
 }
 
-pub fn lend(watcher: &mut Watcher, host: &Rc<Host>, pid: Pid, descriptor: i32) -> anyhow::Result<Grant> {
+pub fn lend(watcher: &mut Watcher, host: &Rc<Host>, process: &Task, descriptor: i32) -> anyhow::Result<Grant> {
     // Looked at before it is duplicated, since closing even a duplicate waits for a FUSE daemon.
-    let inode = Inode::at(CWD, format!("/proc/{pid}/fd/{descriptor}"))?;
+    let inode = Inode::from(process.descriptor_status(descriptor)?);
     ensure!(inode.is_file());
-    let (atime, file) = (watcher.atime(&inode)?, borrow_descriptor(pid.0, descriptor)?);
+    let (atime, file) = (watcher.atime(&inode)?, borrow_descriptor(process.tid(), descriptor)?);
     let is_plain = !fcntl_getfl(&file)?.intersects(OFlags::ACCMODE | OFlags::PATH | OFlags::DIRECT);
     ensure!(is_plain && Inode::of(&file)? == inode);
     // The first look spares a file the watch, and the second is the one that the pledge covers.

@@ -14,12 +14,14 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
-use roam_os::sandbox::borrow_descriptor;
+use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::lending::{BLOCK_BYTES, Borrowing, Grant, Lending, MOST_BLOCKS, MOST_DESCRIPTORS, Pledge, Wish};
 use roam_protocol::{Epoch, Pid};
+use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -29,11 +31,10 @@ pub use self::provenance::Provenance;
 pub use self::reading::Reading;
 use self::watcher::Watcher;
 use crate::hosts::Host;
+use crate::inotify::{Client, REST};
 use crate::job::Job;
 use crate::record::Record;
 
-/// A program at home may read a lent file a million times a second, and each time is an event.
-const REST: Duration = Duration::from_millis(1);
 /// For what raises no event.
 const ROUND: Duration = Duration::from_millis(250);
 
@@ -127,21 +128,21 @@ impl Lender {
 
     fn grant(&self, job: &Rc<Job>, host: &Rc<Host>, pid: Pid, tid: Pid, wish: Wish) -> anyhow::Result<Grant> {
         anyhow::ensure!(!self.is_stopped.get());
-        let watcher = &mut *self.watcher.borrow_mut();
+        let (process, watcher) = (Task::of(pid.0)?, &mut *self.watcher.borrow_mut());
         let watcher = match watcher {
             Some(watcher) => watcher,
             None => {
-                let (new, events) = Watcher::new()?;
-                tokio::task::spawn_local(listen(job.clone(), events));
+                let (new, deaths) = Watcher::new(job.inotify.clone())?;
+                tokio::task::spawn_local(listen(job.clone(), deaths));
                 watcher.insert(new)
             }
         };
-        watcher.prepare(pid)?;
+        watcher.prepare(&process)?;
         let grant = match wish {
-            Wish::File(descriptor) => files::lend(watcher, host, pid, descriptor)?,
+            Wish::File(descriptor) => files::lend(watcher, host, &process, descriptor)?,
             Wish::Path { path, follows_link, rights } => {
                 let mut known = self.rights.borrow_mut();
-                paths::Asker::new(pid, tid, job.spec.uid, rights, &mut known)?.cover(watcher, &path, follows_link)
+                paths::Asker::new(&process, tid, rights, &mut known)?.cover(watcher, &path, follows_link)
             }
             Wish::Parent => Grant { pledges: vec![watcher.pledge_parent(pid)?], ..Grant::default() },
         };
@@ -158,14 +159,15 @@ fn seek(pid: Pid, descriptor: i32, position: u64) -> io::Result<()> {
     Ok(())
 }
 
-async fn listen(job: Rc<Job>, events: watcher::Events) {
+async fn listen(job: Rc<Job>, deaths: AsyncFd<OwnedFd>) {
     let mut rounds = tokio::time::interval(ROUND);
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let has_suspects = job.lender.watcher.borrow().as_ref().is_some_and(Watcher::has_suspects);
         tokio::select! {
             _ = rounds.tick() => job.lender.watcher.borrow_mut().iter_mut().for_each(Watcher::expire),
-            Ok(mut ready) = events.readable() => ready.clear_ready(),
+            () = job.inotify.filled(Client::Lending) => {}
+            Ok(mut ready) = deaths.readable() => ready.clear_ready(),
             () = async {}, if has_suspects => {}
         }
         job.lender.catch_up();

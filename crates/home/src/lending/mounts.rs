@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::fd::AsFd;
 
-use roam_protocol::Pid;
-use rustix::fs::{AtFlags, FileType, StatxFlags, makedev, statx};
+use roam_os::procfs::{self, Mount};
+use roam_os::task::{Task, cached_status};
+use rustix::fs::{FileType, OFlags, Statx, makedev};
 
 /// Those that nothing but this kernel changes, and only through calls that inotify reports.
 const LOCAL: [&str; 8] = ["ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "tmpfs", "zfs"];
@@ -20,20 +21,20 @@ pub struct Inode {
     pub number: u64,
 }
 
-impl Inode {
-    pub fn of(file: impl AsFd) -> io::Result<Self> {
-        Self::at(file, c"")
-    }
-
-    pub fn at(folder: impl AsFd, name: impl rustix::path::Arg) -> io::Result<Self> {
-        let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
-        let status = statx(folder, name, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted)?;
-        Ok(Self {
+impl From<Statx> for Inode {
+    fn from(status: Statx) -> Self {
+        Self {
             kind: FileType::from_raw_mode(status.stx_mode.into()),
             mount: status.stx_mnt_id,
             device: makedev(status.stx_dev_major, status.stx_dev_minor),
             number: status.stx_ino,
-        })
+        }
+    }
+}
+
+impl Inode {
+    pub fn of(file: impl AsFd) -> io::Result<Self> {
+        cached_status(file, "").map(Self::from)
     }
 
     pub fn is_file(&self) -> bool {
@@ -57,10 +58,10 @@ pub struct Mounts {
 }
 
 impl Mounts {
-    pub fn seen_by(pid: Pid) -> io::Result<Self> {
-        let (mut table, mut text) = (File::open(format!("/proc/{pid}/mountinfo"))?, Vec::new());
-        table.read_to_end(&mut text)?;
-        Ok(Self { table, local: String::from_utf8_lossy(&text).lines().filter_map(local_mount).collect() })
+    pub fn seen_by(process: &Task) -> io::Result<Self> {
+        // Opened first, so that it tells of any change that the listing may have missed.
+        let table = process.open("mountinfo", OFlags::RDONLY)?;
+        Ok(Self { table, local: procfs::mounts(process.tid())?.filter_map(local_mount).collect() })
     }
 
     /// `None` if the file cannot be watched.
@@ -69,17 +70,15 @@ impl Mounts {
     }
 }
 
-fn local_mount(line: &str) -> Option<(u64, Atime)> {
-    let (mount, system) = line.split_once(" - ")?;
-    LOCAL.contains(&system.split(' ').next()?).then_some(())?;
-    let fields: Vec<_> = mount.split(' ').collect();
-    let has = |option| fields.get(5).is_some_and(|options| options.split(',').any(|given| given == option));
+fn local_mount(mount: Mount) -> Option<(u64, Atime)> {
+    LOCAL.contains(&mount.kind.as_str()).then_some(())?;
+    let has = |option| mount.options.split(',').any(|given| given == option);
     let atime = match () {
         () if has("ro") || has("noatime") => Atime::Never,
         () if has("relatime") => Atime::Relative,
         () => Atime::Always,
     };
-    Some((fields[0].parse().ok()?, atime))
+    Some((mount.id, atime))
 }
 
 #[cfg(test)]
@@ -88,8 +87,9 @@ mod tests {
 
     #[test]
     fn only_file_systems_of_this_kernels_own_are_watched() {
-        let mount =
-            |options, kind| local_mount(&format!("36 25 8:1 / /a\\040-\\040b {options} shared:1 - {kind} x rw"));
+        let mount = |options, kind| {
+            local_mount(Mount::parse(&format!("36 25 8:1 / /a\\040-\\040b {options} shared:1 - {kind} x rw"))?)
+        };
         assert!(mount("rw,relatime", "ext4") == Some((36, Atime::Relative)));
         assert!(mount("ro,relatime", "xfs") == Some((36, Atime::Never)));
         assert!(mount("rw", "tmpfs") == Some((36, Atime::Always)));

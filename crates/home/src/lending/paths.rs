@@ -3,12 +3,12 @@
 //! The answer that a host remembers is the deputy's own, from a call made afterwards. This only has to find all that the
 //! answer depends on. It does so with the user's rights, so that a host learns nothing that the user could not.
 
-use std::fs;
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context, bail, ensure};
 use roam_os::credentials::FileCredentials;
-use roam_os::procfs::Fields;
+use roam_os::procfs::{self, Fields};
+use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::lending::{Grant, LONGEST_PATH, Outlook, Pledge};
 use rustix::fs::{FileType, Mode, OFlags, fstat, openat, readlinkat};
@@ -16,7 +16,6 @@ use rustix::io::Errno;
 
 use super::mounts::Inode;
 use super::watcher::{Aspect, Watcher};
-use crate::privileges;
 
 const MOST_STEPS: usize = 64;
 const MOST_KINDS_OF_RIGHTS: usize = 256;
@@ -47,10 +46,6 @@ impl Place {
         Ok(Self { inode: Inode::of(&file)?, file })
     }
 
-    fn open(path: String) -> anyhow::Result<Self> {
-        Self::of(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
-    }
-
     fn look_up(&self, name: &[u8]) -> Result<OwnedFd, Errno> {
         openat(&self.file, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
     }
@@ -65,14 +60,13 @@ impl Place {
 }
 
 impl Asker {
-    /// `number` is an index into `known`, all of which are rights that the job's user has had.
-    pub fn new(pid: Pid, tid: Pid, uid: u32, number: Option<u32>, known: &mut Vec<Rights>) -> anyhow::Result<Self> {
-        let task = format!("/proc/{pid}/task/{tid}");
-        let (root, folder) = (Place::open(format!("{task}/root"))?, Place::open(format!("{task}/cwd"))?);
+    /// `number` is an index into `known`.
+    pub fn new(process: &Task, tid: Pid, number: Option<u32>, known: &mut Vec<Rights>) -> anyhow::Result<Self> {
+        let place = |name: &str| Place::of(process.open(&format!("task/{tid}/{name}"), OFlags::PATH)?.into());
+        let (root, folder) = (place("root")?, place("cwd")?);
         let number = match number {
             Some(number) => number,
             None => {
-                privileges::check(tid, uid)?;
                 let rights = rights_of(tid, root.inode)?;
                 if !known.contains(&rights) && known.len() < MOST_KINDS_OF_RIGHTS {
                     known.push(rights.clone());
@@ -142,7 +136,7 @@ fn steps(path: &[u8]) -> Vec<Vec<u8>> {
 fn rights_of(tid: Pid, root: Inode) -> anyhow::Result<Rights> {
     let status = Fields::of(tid.0, "status")?;
     let mut rest: Vec<_> = ["Gid", "CapPrm"].iter().flat_map(|key| status.words(key)).collect();
-    let label = fs::read_to_string(format!("/proc/{tid}/attr/current")).unwrap_or_default();
+    let label = procfs::read(tid.0, "attr/current").unwrap_or_default();
     rest.push(&label);
     Ok(Rights { files: FileCredentials::of(tid.0)?, rest: rest.join(" "), root })
 }

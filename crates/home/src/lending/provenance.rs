@@ -4,15 +4,13 @@
 //! and the keeper sees each of these. So it notes which files were open at the last fork: any other is the process's own.
 
 use std::collections::HashSet;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::rc::Rc;
 use std::time::Duration;
 
-use roam_os::sandbox::borrow_descriptor;
+use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::Pid;
 use roam_protocol::lending::MOST_DESCRIPTORS;
-use rustix::fs::{Dir, FileType, Mode, OFlags};
+use rustix::fs::{AtFlags, FileType, statat};
 use rustix::net::{AddressFamily, sockopt};
 use tokio::time::Instant;
 
@@ -62,17 +60,19 @@ impl Lender {
 
 /// Whether it has a plain file open only for reading.
 pub fn has_input_file(Pid(pid): Pid) -> bool {
+    let Ok(process) = Task::of(pid) else { return false };
     // A descriptor's link has the mode in which it was opened.
     let is_input = |number: i32| {
-        fs::symlink_metadata(format!("/proc/{pid}/fd/{number}")).is_ok_and(|link| link.mode() & 0o600 == 0o400)
+        statat(&process, format!("fd/{number}"), AtFlags::SYMLINK_NOFOLLOW)
+            .is_ok_and(|link| link.st_mode & 0o600 == 0o400)
     };
-    open_descriptors(pid).iter().flatten().any(|(number, inode)| inode.is_file() && is_input(*number))
+    open_descriptors(&process).iter().flatten().any(|(number, inode)| inode.is_file() && is_input(*number))
 }
 
 /// Its plain files. `None` if it has too many descriptors, or could send and receive them.
 fn open_files(Pid(pid): Pid) -> Option<Vec<(i32, Key)>> {
     let mut files = Vec::new();
-    for (descriptor, inode) in open_descriptors(pid)? {
+    for (descriptor, inode) in open_descriptors(&Task::of(pid).ok()?)? {
         let family = || sockopt::socket_domain(borrow_descriptor(pid, descriptor).ok()?).ok();
         if inode.kind == FileType::Socket && family()? == AddressFamily::UNIX {
             return None;
@@ -83,15 +83,8 @@ fn open_files(Pid(pid): Pid) -> Option<Vec<(i32, Key)>> {
     Some(files)
 }
 
-fn open_descriptors(pid: i32) -> Option<Vec<(i32, Inode)>> {
-    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let mut folder = Dir::new(rustix::fs::open(format!("/proc/{pid}/fd"), flags, Mode::empty()).ok()?).ok()?;
-    let mut descriptors = Vec::new();
-    while let Some(entry) = folder.read() {
-        let entry = entry.ok()?;
-        let Ok(descriptor) = entry.file_name().to_str().ok()?.parse() else { continue };
-        (descriptors.len() < MOST_DESCRIPTORS).then_some(())?;
-        descriptors.push((descriptor, Inode::at(folder.fd().ok()?, entry.file_name()).ok()?));
-    }
-    Some(descriptors)
+fn open_descriptors(process: &Task) -> Option<Vec<(i32, Inode)>> {
+    let numbers: Vec<_> = process.descriptors().ok()?.take(MOST_DESCRIPTORS + 1).collect();
+    (numbers.len() <= MOST_DESCRIPTORS).then_some(())?;
+    numbers.into_iter().map(|number| Some((number, process.descriptor_status(number).ok()?.into()))).collect()
 }

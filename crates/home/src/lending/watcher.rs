@@ -6,20 +6,20 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
-use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use roam_os::procfs::Stat;
+use roam_os::task::{Task, reopen};
 use roam_os::writers::may_have_writers;
 use roam_protocol::Pid;
 use roam_protocol::lending::Pledge;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
-use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::OFlags;
+use rustix::fs::inotify::{ReadFlags, WatchFlags};
 use rustix::process::{PidfdFlags, Resource, getrlimit, pidfd_open};
 use tokio::io::unix::AsyncFd;
 
@@ -28,21 +28,17 @@ use super::mounts::{Atime, Inode, Mounts};
 use super::pledges::Pledges;
 use super::written::Written;
 use crate::hosts::Host;
+use crate::inotify::{Client, Event, Inotify};
 
 /// At either limit everything is revoked, and hosts wish again for what they still need.
 const MOST_WATCHES: u64 = 4096;
 const MOST_PLEDGES: usize = 1 << 16;
-/// An inotify event without its name.
-const EVENT_BYTES: u64 = 16;
 
 const ITSELF: WatchFlags = WatchFlags::ATTRIB.union(WatchFlags::MOVE_SELF).union(WatchFlags::DELETE_SELF);
 const NAMES: WatchFlags = WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE);
 /// Setting only one of a file's times is reported as one of these.
 const TIMES: WatchFlags = WatchFlags::ACCESS.union(WatchFlags::MODIFY);
 const WRITERS: WatchFlags = WatchFlags::OPEN.union(WatchFlags::CLOSE_WRITE);
-
-/// Readable when `catch_up` has work.
-pub type Events = AsyncFd<OwnedFd>;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Aspect {
@@ -63,8 +59,8 @@ impl Aspect {
 
 pub struct Watcher {
     pub pledges: Pledges,
-    inotify: OwnedFd,
-    /// Over `inotify` and the parents.
+    inotify: Rc<Inotify>,
+    /// Over the parents.
     epoll: OwnedFd,
     mounts: Option<Mounts>,
     watched: HashMap<i32, Watched>,
@@ -84,23 +80,22 @@ struct Watched {
 }
 
 impl Watcher {
-    pub fn new() -> io::Result<(Self, Events)> {
-        let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+    /// The descriptor is readable when a parent has died.
+    pub fn new(inotify: Rc<Inotify>) -> io::Result<(Self, AsyncFd<OwnedFd>)> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        epoll::add(&epoll, &inotify, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
-        let (events, (pledges, watched, suspects, lent, parents, written)) = (epoll.try_clone()?, Default::default());
+        let (deaths, (pledges, watched, suspects, lent, parents, written)) = (epoll.try_clone()?, Default::default());
         let watcher = Self { pledges, inotify, epoll, mounts: None, watched, suspects, lent, parents, written };
-        Ok((watcher, roam_os::watch(events)?))
+        Ok((watcher, roam_os::watch(deaths)?))
     }
 
-    /// To be called before the pledges for one wish of `pid` are made.
-    pub fn prepare(&mut self, pid: Pid) -> io::Result<()> {
+    /// To be called before the pledges for one wish of the process are made.
+    pub fn prepare(&mut self, process: &Task) -> io::Result<()> {
         let most = getrlimit(Resource::Nofile).current.map_or(MOST_WATCHES, |files| MOST_WATCHES.min(files / 4));
         if (self.watched.len() + self.parents.len()) as u64 >= most || self.pledges.count() >= MOST_PLEDGES {
             self.forget_all();
         }
         if self.mounts.is_none() {
-            self.mounts = Some(Mounts::seen_by(pid)?);
+            self.mounts = Some(Mounts::seen_by(process)?);
         }
         Ok(())
     }
@@ -151,13 +146,16 @@ impl Watcher {
         let Some(mounts) = &self.mounts else { return };
         let mut polled = [PollFd::new(&self.epoll, PollFlags::IN), PollFd::new(&mounts.table, PollFlags::PRI)];
         let is_sure = poll(&mut polled, Some(&Timespec::default())).is_ok();
-        let [has_events, has_remounted] = polled.map(|polled| !polled.revents().is_empty());
+        let [has_deaths, has_remounted] = polled.map(|polled| !polled.revents().is_empty());
         if has_remounted || !is_sure {
             return self.forget_all();
-        } else if !has_events && self.suspects.is_empty() {
-            return;
+        } else if has_deaths {
+            self.bury_parents();
         }
         self.read_events();
+        if self.suspects.is_empty() {
+            return;
+        }
         for (id, was_opened) in std::mem::take(&mut self.suspects) {
             let Some((file, status)) = self.watched.get(&id).and_then(|watched| watched.held.as_ref()) else {
                 continue;
@@ -170,7 +168,6 @@ impl Watcher {
         }
         // A writer that had gone again by the time of that look has left an event.
         self.read_events();
-        self.bury_parents();
     }
 
     /// Revokes the files whose next read has to be made at home, and lets go of all when the last host has gone.
@@ -196,17 +193,16 @@ impl Watcher {
     fn watch(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<(i32, Pledge)> {
         self.atime(inode)?;
         ensure!(!inode.is_file() || !self.written.is_left_alone(&status_of(file)?, Instant::now()));
-        let (path, has_status) =
-            (format!("/proc/self/fd/{}", file.as_raw_fd()), matches!(aspect, Aspect::Status | Aspect::Contents));
+        let has_status = matches!(aspect, Aspect::Status | Aspect::Contents);
         let events = match () {
             () if inode.is_file() => TIMES | WRITERS,
             () if has_status => TIMES | NAMES,
             () => NAMES,
         };
-        let id = inotify::add_watch(&self.inotify, &path, ITSELF | events | WatchFlags::MASK_ADD)?;
+        let id = self.inotify.add_local(Client::Lending, file, ITSELF | events)?;
         let watched = self.watched.entry(id).or_default();
         if has_status && watched.held.is_none() {
-            match hold(&path, inode, &mut self.written) {
+            match hold(file, inode, &mut self.written) {
                 Ok(held) => watched.held = Some(held),
                 Err(error) => {
                     self.forget(id);
@@ -217,19 +213,9 @@ impl Watcher {
         Ok((id, *watched.pledges.entry(aspect).or_insert_with(|| self.pledges.make())))
     }
 
-    /// Only those that are there now, however fast more come.
     fn read_events(&mut self) {
-        let mut left = rustix::io::ioctl_fionread(&self.inotify).unwrap_or(u64::MAX) / EVENT_BYTES;
-        let (mut buffer, mut events) = ([MaybeUninit::uninit(); 4096], Vec::new());
-        let mut reader = inotify::Reader::new(&self.inotify, &mut buffer);
-        while (left > 0 || !reader.is_buffer_empty())
-            && let Ok(event) = reader.next()
-        {
-            events.push((event.wd(), event.events(), event.file_name().map(|name| Aspect::name(name.to_bytes()))));
-            left = left.saturating_sub(1);
-        }
-        for (id, event, name) in events {
-            self.on_event(id, event.difference(ReadFlags::ISDIR), name);
+        for Event { watch, kind, name } in self.inotify.take(Client::Lending) {
+            self.on_event(watch, kind, name.as_deref().map(Aspect::name));
         }
     }
 
@@ -276,16 +262,16 @@ impl Watcher {
 
     fn forget(&mut self, id: i32) {
         let Some(watched) = self.watched.remove(&id) else { return };
-        let _ = inotify::remove_watch(&self.inotify, id);
+        self.inotify.remove(Client::Lending, id);
         watched.pledges.get(&Aspect::Contents).map(|pledge| self.lent.remove(pledge));
         self.pledges.revoke(watched.pledges.into_values());
     }
 }
 
 /// The keeper's own descriptor: a duplicate of the program's would keep its locks alive.
-fn hold(path: &str, inode: &Inode, written: &mut Written) -> anyhow::Result<(Arc<File>, Status)> {
+fn hold(file: &OwnedFd, inode: &Inode, written: &mut Written) -> anyhow::Result<(Arc<File>, Status)> {
     let how = if inode.is_file() { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
-    let file = File::from(rustix::fs::open(path, how | OFlags::CLOEXEC, Mode::empty())?);
+    let file = reopen(file, how)?;
     if inode.is_file() && may_have_writers(&file) {
         written.note(&status_of(&file)?, Instant::now());
         bail!("it may have a writer");

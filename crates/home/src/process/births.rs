@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
+use roam_os::credentials::FileCredentials;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::Tracee;
 use roam_os::tracer;
@@ -41,7 +42,9 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     let tracee =
         job.tracer.seize(pid.0, &process.record.bell).context("tracing the command; is a debugger attached?")?;
     // It may have changed between the look and the seizing.
+    let user = FileCredentials::of(pid.0)?;
     privileges::check_first(pid, job.spec.uid)?;
+    user.act_for(job.spec.uid).context("taking on the user's credentials")?;
     process.threads.insert(pid, Thread::new(tracee, pid));
     process.record.story.borrow_mut().begin_program("roam run");
     job.totals.borrow_mut().processes += 1;
@@ -54,6 +57,7 @@ pub async fn adopt_strays(job: Rc<Job>) {
     loop {
         let earlier = job.tracer.strays();
         tokio::time::sleep(STRAY_PATIENCE).await;
+        job.processes.borrow().keys().for_each(|pid| job.tracer.check_leader(pid.0));
         for tid in job.tracer.strays().into_iter().filter(|tid| earlier.contains(tid)) {
             let status = Fields::of(tid, "status").ok();
             let number = |key| status.as_ref().map(|status| Pid(status.number(key, 10) as i32));

@@ -1,7 +1,5 @@
 //! Calls that come from the body: each is let in once, made by the deputy thread, and answered only when it is done.
 
-use std::path::Path;
-
 use anyhow::Context;
 use roam_abi::cpu::Registers;
 use roam_abi::table;
@@ -174,7 +172,7 @@ impl Process {
                 }
             }
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
-                self.recall_for(obstacles::descriptor(self.pid, Path::new(&format!("/proc/{tid}/fd/{result}"))));
+                self.recall_for(obstacles::descriptor(self.pid, &tracee.task()?, result as i32));
                 self.offer_file(tid, &packet, result as i32);
             }
             nr if privileges::may_change(nr as u64, &args) => {

@@ -4,23 +4,18 @@ use std::rc::Rc;
 
 use anyhow::Context;
 use roam_os::maps::{self, Region};
-use roam_protocol::Pid;
 use roam_protocol::image::FileId;
 use roam_protocol::link::Order;
 
 use super::Process;
 use super::deputy::Deputy;
 use super::moving::Recall;
+use crate::mapped::Mapped;
 
 impl Process {
     /// Names the file behind a region, and watches it from before it is read.
-    pub(super) async fn copy_of(&mut self, tid: Pid, region: &Region) -> anyhow::Result<FileId> {
-        let watch =
-            self.job.watches.watch(&self.job, &region.file_path(tid.0)).context("watching a file that it maps")?;
-        let file = self.job.files.identify(tid.0, region).await?;
-        // Another thread may have run a program meanwhile that its user cannot read. Without the ID, no host gets it.
-        crate::privileges::check(tid, self.job.spec.uid)?;
-        self.thread(tid)?.tracee.live_tid()?;
+    pub(super) async fn copy_of(&mut self, file: &Mapped, region: &Region) -> anyhow::Result<FileId> {
+        let (file, watch) = self.job.files.identify(&self.job, file).await?;
         let watches = &mut self.deputy.as_mut().context("no deputy")?.watches;
         if !watches.iter().any(|(_, known)| Rc::ptr_eq(known, &watch)) {
             watches.push((region.inode, watch));

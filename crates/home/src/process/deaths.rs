@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use roam_abi::cpu::signal_bit;
-use roam_faults::point;
+use roam_faults::{Bug, point};
 use roam_image::script::{self, Script};
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
@@ -109,6 +109,10 @@ impl Process {
     pub(super) async fn on_exiting(&mut self, tid: Pid) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         let (tracee, group) = (thread.tracee.clone(), thread.group);
+        if Bug::UnseenDeath.is_planted() {
+            tracee.resume(0)?;
+            std::future::pending::<()>().await;
+        }
         if group == self.pid && self.own_exit(tid).is_none() {
             self.end_body().await;
         }

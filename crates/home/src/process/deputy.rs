@@ -188,7 +188,12 @@ impl Process {
         draft::extend(&mut script, &drafted, fresh).iter().for_each(|mapping| memory::map(&mut script, mapping, -1));
         image.revision.iter().for_each(|revision| draft::drop_pages(&mut script, revision));
         script.run(&leader).await?;
-        Ok(memory::room_for_pages(&leader, image)?)
+        let mut room = memory::room_for_pages(&leader, image)?;
+        if deputy.watches.iter().any(|(_, watch)| !watch.is_local()) {
+            let of_files = kept.iter().filter(|mapping| mapping.backing != Backing::Anonymous);
+            room.served = Some((leader.task()?.into(), of_files.map(|mapping| mapping.range.clone()).collect()));
+        }
+        Ok(room)
     }
 
     /// The return is committed: the deputy becomes the process again.
@@ -277,7 +282,7 @@ impl Process {
         ensure!(regions.is_sorted_by(|one, next| one.range.end == next.range.start), "it has rearranged its vDSO");
         let site = code + vdso::call_site(&bytes).context(NO_VDSO)?;
         let entries = vdso::redirect(&mut bytes).context(NO_VDSO)?;
-        let file = self.job.files.invent(&bytes).await?;
+        let file = self.job.files.invent(&bytes)?;
         let stand_in = |region: &Region| Mapping {
             range: region.range.clone(),
             protection: if region.range.start == code { region.protection } else { libc::PROT_NONE },

@@ -3,7 +3,6 @@
 //! The keeper sees every call of a deputy. At home it sees opens and reads only while it *follows* a process, stopping
 //! it at each call. That is dear, so it follows only those that have computed away, and only within an allowance.
 
-use std::fs;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -18,7 +17,7 @@ use tokio::sync::oneshot;
 
 use super::Process;
 use crate::record::{Mail, MoveOrder, Record};
-use crate::views::{self, ProcFile, Read};
+use crate::views::{self, ProcFile, Read, Rest};
 
 /// A followed call costs about 70 µs, so this keeps following below 2% of the process's life.
 const LIFE_FOR_EACH_CALL: Duration = Duration::from_millis(5);
@@ -142,10 +141,6 @@ impl Process {
         let is_own = self.threads.contains_key(&file.tid);
         let subject = if is_own { Some(self.record.clone()) } else { self.job.record(file.pid) };
         let (Some(view), Some(subject)) = (file.view, subject) else { return Ok(None) };
-        // The keeper would read the text as root, to whom the kernel shows addresses that it hides from the reader.
-        if !is_own && [tid, file.tid].iter().any(|tid| crate::privileges::check(*tid, self.job.spec.uid).is_err()) {
-            return Ok(None);
-        }
         let thread = self.thread(tid)?;
         let (reader, group) = (thread.tracee.clone(), thread.group);
         let Ok(read) = Read::of(&reader, group, nr, args, len) else { return Ok(None) };
@@ -153,14 +148,17 @@ impl Process {
             Some(rest) => rest,
             // The kernel has the right text, or the rest of one that it began.
             None if subject.host().is_none() && (!view.has_counters() || read.position > 0) => return Ok(None),
-            None => match self.compose(tid, &subject, &file, view).await {
-                Ok(text) => text.into_iter().skip(read.position as usize).collect(),
-                Err(error) if is_own && self.deputy.is_some() => {
-                    read.seek(0)?;
-                    return Err(error.context(format!("it is reading {}", file.path.display())));
+            None => {
+                match self.compose(tid, &subject, &file, view).await.and_then(|text| Ok(Rest::of(text, read.position)?))
+                {
+                    Ok(rest) => rest,
+                    Err(error) if is_own && self.deputy.is_some() => {
+                        read.seek(0)?;
+                        return Err(error.context(format!("it is reading {}", file.path.display())));
+                    }
+                    Err(_) => return Ok(None),
                 }
-                Err(_) => return Ok(None),
-            },
+            }
         };
         Ok(Some(read.redo(&reader, file.path, rest, &mut self.views)?))
     }
@@ -186,7 +184,7 @@ impl Process {
             is_reading: file.tid == reader,
             is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
         };
-        Ok(view.compose(fs::read(&file.path)?, sight.as_ref(), &amendment, &ZONE))
+        Ok(view.compose(file.read_for(reader, view)?, sight.as_ref(), &amendment, &ZONE))
     }
 
     /// `None` if the process is at home.

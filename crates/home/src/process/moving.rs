@@ -90,6 +90,9 @@ impl Process {
         self.record.facts.borrow_mut().held = false;
         match self.relocate(None, reason.clone(), Manner::Recalled).await {
             Ok(_) => {
+                if let Some(tracee) = errand.and_then(|tid| self.threads.get(&tid)).map(|thread| &thread.tracee) {
+                    tracee.fault_in(tracee.registers().map_or(0, |registers| registers.rip), 2).await;
+                }
                 // If a signal came first, its handler runs next, and the call will bring the process home again.
                 let is_next = |thread: &&mut super::Thread| {
                     thread

@@ -1,7 +1,5 @@
 //! Which memory stays with the deputy because others can see or change it, and a body's use of that memory.
 
-use std::fs;
-
 use anyhow::{Context, bail, ensure};
 use roam_os::maps::{self, Region};
 use roam_protocol::Pid;
@@ -12,6 +10,7 @@ use tokio::time::Instant;
 
 use super::Process;
 use super::moving::Recall;
+use crate::mapped::Mapped;
 use crate::{files, obstacles, sharing};
 
 /// About what a move adds to the CPU time of a body, which is no computing of its own.
@@ -56,22 +55,23 @@ impl Process {
 
     /// What a body gets for a region that has an inode or is shared. It must be one of `maps::detailed`.
     pub(super) async fn backing_of(&mut self, tid: Pid, region: &Region) -> anyhow::Result<Backing> {
-        let (path, may_write) = (region.file_path(tid.0), region.has_flag("mw"));
+        let (tracee, may_write) = (self.thread(tid)?.tracee.clone(), region.has_flag("mw"));
+        let file = Mapped::behind(&self.job, &tracee, region).context("looking at a file that it maps")?;
         let mut guard = None;
         if region.shared {
-            let (name, status) = (fs::read_link(&path)?, fs::metadata(&path)?);
-            ensure!(status.is_file(), "it maps {}, which is not a plain file", name.display());
-            let is_constant = !may_write && files::is_constant(&name, &status);
+            let version = file.version().await.with_context(|| format!("looking at {}", file.name().display()))?;
+            ensure!(version.is_file(), "it maps {}, which is not a plain file", file.name().display());
+            let is_constant = !may_write && file.is_constant(&version);
             // A file that has just changed may well do so again, and then a copy would only bring the process home.
-            let is_worth_copying = files::is_settled(&status) || self.sharing.has_stayed();
-            if !may_write && !is_constant && is_worth_copying && status.len() <= files::LARGEST_BYTES {
-                guard = self.job.watches.guard(&self.job, &path).context("watching a file that it maps")?;
+            let is_worth_copying = version.is_settled() || self.sharing.has_stayed();
+            if !may_write && !is_constant && is_worth_copying && version.len <= files::LARGEST_BYTES {
+                guard = self.job.watches.guard(&self.job, &file).await;
             }
             if !is_constant && guard.is_none() {
                 return Ok(Backing::Shared(Rights { protection: region.protection, may_write }));
             }
         }
-        let file = self.copy_of(tid, region).await?;
+        let file = self.copy_of(&file, region).await?;
         // If a writer has come meanwhile, the copy has another watch, which is no guard.
         ensure!(!guard.is_some_and(|guard| guard.has_changed()), "it maps a file that has changed");
         Ok(Backing::File { file, offset: region.offset, shared: region.shared })

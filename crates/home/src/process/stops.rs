@@ -13,6 +13,9 @@ use crate::desk::Review;
 use crate::disposition::{Action, Disposition};
 use crate::owed::{Entry, Owed};
 
+/// What lies this close above the stack pointer is taken to be on the stack.
+const NEAR_STACK_BYTES: u64 = 16 << 10;
+
 impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
@@ -92,6 +95,12 @@ impl Process {
         let registers = thread.tracee.registers()?;
         let (nr, args) = (registers.call().unwrap_or(registers.orig_rax), registers.args());
         if waits::is_watched(nr, &args) && thread.resumed.is_none() {
+            if let Some(timeout) = waits::timeout(nr, &args).filter(|timeout| timeout.form != waits::Form::Millis)
+                && args[timeout.arg].wrapping_sub(registers.rsp) > NEAR_STACK_BYTES
+            {
+                // A constant lies in the program's file.
+                thread.tracee.fault_in(args[timeout.arg], 16).await;
+            }
             thread.entry.note(&thread.tracee, nr, &args);
             thread.needs_exit_stop = has_rivals;
         }

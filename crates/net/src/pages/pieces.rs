@@ -4,10 +4,12 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use roam_os::huge::{self, Gatherer, HUGE_PAGE};
+use roam_os::task::Task;
 use roam_os::writes;
 use roam_protocol::ranges::{self, Ranges};
 use serde::{Deserialize, Serialize};
@@ -39,6 +41,8 @@ pub struct Memory {
     pub guards: Option<File>,
     /// For the receiver, which fills a huge page in a third of the time that small ones take.
     pub gatherer: Option<Gatherer>,
+    /// For a receiver, where a write first reads the page from a file whose server may hang.
+    pub served: Option<(Arc<Task>, Ranges)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +61,7 @@ enum Piece {
 
 impl Memory {
     pub fn new(file: File, ranges: Ranges) -> Self {
-        Self { file, ranges, blank: Ranges::new(), guards: None, gatherer: None }
+        Self { file, ranges, blank: Ranges::new(), guards: None, gatherer: None, served: None }
     }
 
     /// All that a connection would carry.
@@ -69,6 +73,16 @@ impl Memory {
     fn holds(&self, address: u64, len: u64) -> bool {
         let range = self.ranges.get(self.ranges.partition_point(|range| range.end <= address));
         range.is_some_and(|range| range.start <= address && len <= range.end - address)
+    }
+
+    /// This thread carries the pages of other processes too, so another one does the waiting.
+    async fn fault_in(&self, piece: Range<u64>) -> io::Result<()> {
+        let Some((task, served)) = &self.served else { return Ok(()) };
+        for range in ranges::intersect(&[piece], served) {
+            let task = task.clone();
+            tokio::task::spawn_blocking(move || task.fault_in(range)).await?;
+        }
+        Ok(())
     }
 
     /// Reads what is worth sending of `piece` into its place in `bytes`, and says which parts those are.
@@ -204,6 +218,7 @@ pub async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) ->
             }
             bytes = &mut unpacked;
         }
+        in_time(memory.fault_in(address..address + len)).await?;
         memory.file.write_all_at(bytes, address)?;
         received += wire_len;
     }

@@ -1,0 +1,153 @@
+//! A handle on one of this process's tracees, through which alone privilege is used on another process.
+//!
+//! A number does not name a process for long: a traced leader vanishes without a status when an untraced thread execs, and
+//! anybody may get its PID next. So a handle is first opened, which ties it to one thread for good, and then the kernel is
+//! asked whether that number is a tracee's. If the handle is of an earlier owner of the number, that one is dead.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+
+use roam_abi::cpu::PAGE;
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, Statx, StatxFlags};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
+
+use crate::credentials::Privilege;
+use crate::procfs::read_to_end;
+use crate::tracee::gone;
+
+/// Holds the thread's folder under /proc. As a descriptor, it gives only what the job's user could have by its path.
+pub struct Task {
+    tid: i32,
+    folder: OwnedFd,
+}
+
+/// Fails unless the thread is a tracee now. Any thread of the tracer may ask.
+pub(crate) fn check_traced(tid: i32) -> io::Result<()> {
+    let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
+    // SAFETY: the kernel writes nothing through null pointers, and WNOWAIT leaves any status where it is.
+    let asked = unsafe { libc::syscall(libc::SYS_waitid, libc::P_PID, tid, 0usize, flags, 0usize) };
+    if asked == 0 { Ok(()) } else { Err(gone()) }
+}
+
+/// A pidfd of a tracee. Before Linux 6.9, it has to be the first thread of its process.
+pub(crate) fn pidfd(tid: i32) -> io::Result<OwnedFd> {
+    let open = |flags| rustix::process::pidfd_open(Pid::from_raw(tid.max(0)).ok_or(Errno::SRCH)?, flags);
+    let pidfd = open(PidfdFlags::empty()).or_else(|_| open(PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)))?;
+    check_traced(tid).map(|()| pidfd)
+}
+
+/// A duplicate of one of a tracee's descriptors. Closing it can wait for a file server.
+pub fn borrow_descriptor(tid: i32, number: i32) -> io::Result<OwnedFd> {
+    let thread = pidfd(tid)?;
+    Ok(Privilege::Trace.exercise(|| rustix::process::pidfd_getfd(&thread, number, PidfdGetfdFlags::empty()))?)
+}
+
+/// What this kernel knows of a file without asking its server. An empty name means `folder` itself.
+pub fn cached_status(folder: impl AsFd, name: impl rustix::path::Arg) -> io::Result<Statx> {
+    let wanted = StatxFlags::BASIC_STATS | StatxFlags::MNT_ID;
+    Ok(rustix::fs::statx(folder, name, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted)?)
+}
+
+/// Opens anew the very file that `file` is of, if this thread's credentials allow it. That can wait for a file server.
+pub fn reopen(file: impl AsFd, flags: OFlags) -> io::Result<File> {
+    Ok(rustix::fs::open(path_of(&file), flags | OFlags::CLOEXEC | OFlags::NOCTTY, Mode::empty())?.into())
+}
+
+/// A path that leads to the file, for as long as it is open.
+pub fn path_of(file: &impl AsFd) -> String {
+    format!("/proc/self/fd/{}", file.as_fd().as_raw_fd())
+}
+
+impl Task {
+    pub fn of(tid: i32) -> io::Result<Self> {
+        let open = || rustix::fs::open(format!("/proc/{tid}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+        // With `hidepid`, a tracee that is not dumpable is hidden from its user.
+        let folder = open().or_else(|_| Privilege::Trace.exercise(open));
+        check_traced(tid)?;
+        Ok(Self { tid, folder: folder? })
+    }
+
+    pub fn tid(&self) -> i32 {
+        self.tid
+    }
+
+    /// With the user's rights.
+    pub fn open(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        Ok(rustix::fs::openat(&self.folder, name, flags | OFlags::CLOEXEC, Mode::empty())?.into())
+    }
+
+    pub fn read_link(&self, name: &str) -> io::Result<PathBuf> {
+        let target = self.even_if_undumpable(|| Ok(rustix::fs::readlinkat(&self.folder, name, Vec::new())?))?;
+        Ok(OsString::from_vec(target.into_bytes()).into())
+    }
+
+    /// The text that the thread itself would read, which is for nobody else.
+    pub fn read_as_itself(&self, name: &str, limit_bytes: u64) -> io::Result<Vec<u8>> {
+        Privilege::TraceUndumpable.exercise(|| read_to_end(&self.open(name, OFlags::RDONLY)?, limit_bytes))
+    }
+
+    /// The numbers of its descriptors.
+    pub fn descriptors(&self) -> io::Result<impl Iterator<Item = i32> + use<>> {
+        let folder = self.even_if_undumpable(|| self.open("fd", OFlags::RDONLY | OFlags::DIRECTORY))?;
+        let entries = Dir::new(folder)?.map_while(Result::ok);
+        Ok(entries.filter_map(|entry| entry.file_name().to_str().ok()?.parse().ok()))
+    }
+
+    /// See `cached_status`. Tracing has to know what kind of file even an undumpable process is waiting for.
+    pub fn descriptor_status(&self, number: i32) -> io::Result<Statx> {
+        self.even_if_undumpable(|| cached_status(&self.folder, format!("fd/{number}")))
+    }
+
+    /// The very file that is mapped there, even if it has since been renamed or deleted. It is open with `O_PATH`, so
+    /// reading it takes a `reopen`.
+    pub fn mapped_file(&self, range: &Range<u64>) -> io::Result<OwnedFd> {
+        let name = format!("map_files/{:x}-{:x}", range.start, range.end);
+        Privilege::FindMappedFile.exercise(|| self.open(&name, OFlags::PATH)).map(OwnedFd::from)
+    }
+
+    /// The kernel refuses this if the process hides its memory from its user.
+    pub fn memory(&self) -> io::Result<File> {
+        Privilege::Trace.exercise(|| self.open("mem", OFlags::RDWR))
+    }
+
+    /// A process that has made itself undumpable still has to be put together again at home.
+    pub fn memory_to_fill(&self) -> io::Result<File> {
+        self.even_if_undumpable(|| self.open("mem", OFlags::WRONLY))
+    }
+
+    /// With the numbers of frames, which must not leave this process.
+    pub fn pagemap(&self) -> io::Result<File> {
+        Privilege::SeeFrames.exercise(|| self.open("pagemap", OFlags::RDONLY))
+    }
+
+    /// Returns when the pages of `range` have been read in, however long their file's server takes. Unlike a read of
+    /// /proc/PID/mem, this waits without the lock on the process's mappings, and so holds nobody else up.
+    pub fn fault_in(&self, range: Range<u64>) {
+        let mut discarded = [0u8; 1];
+        for page in (range.start / PAGE * PAGE..range.end).step_by(PAGE as usize) {
+            let here = libc::iovec { iov_base: discarded.as_mut_ptr().cast(), iov_len: 1 };
+            let there = libc::iovec { iov_base: page as *mut _, iov_len: 1 };
+            // SAFETY: the kernel writes one byte, to `discarded`.
+            let read = || unsafe { libc::process_vm_readv(self.tid, &here, 1, &there, 1, 0) };
+            if check_traced(self.tid).is_err() || Privilege::Trace.exercise(read) < 0 {
+                return;
+            }
+        }
+    }
+
+    pub(crate) fn even_if_undumpable<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        work().or_else(|_| Privilege::TraceUndumpable.exercise(&work))
+    }
+}
+
+impl AsFd for Task {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.folder.as_fd()
+    }
+}

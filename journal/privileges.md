@@ -1,0 +1,58 @@
+# The split of privileges
+
+## The problem
+The keeper was root, and checked by hand that it did nothing for a process that the user could not. [The first review](security.md) found six
+holes of that kind and mended each where it was. An attack from outside then found three more:
+
+| | what happened | the missing check |
+|---|---|---|
+| a stale PID | a user ended a deputy unseen, root's next process got its PID, and the guest was lent that process's open files | four uses of `/proc/PID` and `pidfd_open` did not ask whether the PID was still a tracee's |
+| `/proc` read as root | a file mounted under the name `/proc/self/stat` showed root's addresses after a move, and a 600 MB `environ` was read whole | whose file it was, and how long |
+| a squashed root | on NFS a program of mode 0700 never left home | none: root has too *few* rights there |
+
+The same hole twice means that checks by hand do not work. Two more faults had the same root, that the keeper did its own file work
+carelessly: a hung server stopped the whole job, and each job took two of root's 128 inotify instances.
+
+## Whose credentials
+| way | verdict |
+|---|---|
+| Become the user | He could stop or read his keeper, which has the node's key. Non-dumpable tracees would be closed to it. |
+| A second process as the user, which passes descriptors back | He could stop that one too, and whatever he sent back would have to be checked by hand again. |
+| Stay root, and send file work to threads with the user's IDs | The first plan. But the unsafe way stays the default: the next `fs::read` on the main thread is root's again. |
+| Every thread has the user's file-system IDs, and keeps `CAP_SYS_PTRACE` | That capability is just what shows root's addresses in `stat`, and opens `/proc/PID/root` and `maps` of any process. |
+| Every thread has the user's file-system IDs and no effective capability | Chosen. Code that forgets to think is refused by the kernel. |
+
+The real, effective and saved uids stay root's, since those decide who may signal or trace the keeper and whose quota it uses. The exceptions
+are an enum that is private to `os`, so the keeper's own crate cannot raise a capability at all.
+
+**What made this affordable.** `process_vm_readv` checks the caller's *real* uid, so it would need the capability around every forwarded
+call. `/proc/PID/mem` checks the file-system uid, once, at the open. It also closes a race that no check could: `process_vm_writev` takes a PID,
+which can change hands between the check and the call, while the open file is tied to one address space. Its price is that it writes through
+protections, so outside roam's own pages the keeper looks the mapping up first.
+
+## Handles
+A pidfd for each tracee, held for its life, would cost a descriptor a thread, and threads have none before Linux 6.9. Instead a handle is opened
+first, and `waitid` is asked afterwards whether that number is a tracee's. If the handle was of an earlier owner of the number, that one is dead.
+The check costs 0.46 µs. The keeper also asks it of each process once a second, so a body no longer outlives a deputy that has vanished.
+
+## A server that hangs
+The open, `stat`, `inotify_add_watch`, read and close of a mapped file were the plain cases. They run on at most 16 threads for each file system, and the type
+of an open file lets it be used and dropped only there. A file of a local system that is known and unchanged needs no other thread. These were less plain:
+
+- **Reading a tracee's memory is reading a file.** A constant timeout lies in the program's file, and so does the instruction at which it returns home.
+- **So is writing it.** A private page of a file is read in before it is overwritten, on the thread that carries the pages of all the job's moves.
+  `/proc/PID/mem` would wait with the lock on the process's mappings held, and a listing would queue behind it, so another thread
+  has the page read in with `process_vm_readv`, which drops the lock.
+- **`stat` of `/proc/PID/fd/N`** asks the server, unless it has `AT_STATX_DONT_SYNC`.
+- **Pieces of files went to a host in one queue**, so one hung file held up every other.
+
+## inotify
+One instance a job instead of two would still stop at 128 jobs. One for the node, in the daemon, could not be read before each reply, and
+that is what makes lending exact. The user's own allowance is not the keeper's to take. Linux counts an instance, and all its watches,
+against the effective uid that made it, so the keeper makes it under a uid of its own, as a sandbox has one. If even that fails, nothing is lent,
+and the status of each mapped file is compared before each reply. The same comparison saves the processes from all coming home when the queue overflows,
+which is likelier now that one queue also has lending's events.
+
+## What went wrong
+- **A process that makes itself non-dumpable while it is away has to come home**, and the kernel then refused the keeper its memory. It
+  stayed away for ever. Filling a process may now use the privilege that emptying one may not.

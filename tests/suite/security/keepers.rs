@@ -1,0 +1,80 @@
+//! A keeper has its user's rights to files and no more, and its user has no hold on it.
+
+use std::fs;
+
+use roam_tests::{Job, Lab, Node, Process, program};
+
+use super::status;
+
+const USER: u32 = 1001;
+
+fn start(home: Node, words: &[&str]) -> (Job, i32) {
+    home.install(&program(words[0]));
+    let job = home.command_as(USER, &[&["roam", "run"], words].concat()).spawn();
+    let pid = job.ready();
+    (job, pid)
+}
+
+fn keeper(home: Node) -> Process {
+    home.processes().into_iter().find(|process| process.command_line == "roam keeper").expect("a keeper")
+}
+
+#[test]
+fn every_thread_of_a_keeper_has_its_users_file_ids_and_no_capabilities() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let (job, pid) = start(home, &["hold_memory", "20"]);
+    home.move_to(pid, "n1");
+    job.assert_intact();
+
+    let keeper = keeper(home);
+    let threads = fs::read_dir(format!("/proc/{}/task", keeper.machine_pid)).expect("its threads").flatten();
+    let statuses: Vec<_> = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok()).collect();
+    assert!(statuses.len() > 2);
+    for status in statuses {
+        assert!(status.contains(&format!("Uid:\t0\t0\t0\t{USER}\nGid:\t0\t0\t0\t{USER}\n")), "{status}");
+        // A privilege is held for microseconds, so a look can catch one.
+        let again = || fs::read_to_string(format!("/proc/{}/status", keeper.machine_pid)).expect("its status");
+        assert!([status, again()].iter().any(|status| status.contains("CapEff:\t0000000000000000")));
+    }
+    for attempt in ["kill -STOP $0", ": </proc/$0/mem", "ls /proc/$0/fd", "prlimit --pid $0 --nofile=0"] {
+        home.command_as(USER, &["bash", "-c", attempt, &keeper.pid.to_string()]).finish().failure();
+    }
+}
+
+#[test]
+fn a_mapped_file_that_its_user_may_no_longer_read_is_not_sent_to_a_host() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    home.shell("head -c 8192 /dev/zero >data; chmod 644 data").ok();
+    let (_job, pid) = start(home, &["needs_server", "data"]);
+    home.shell("chmod 600 data").ok();
+    let refusal = home.mover(pid, "n1").finish().failure();
+    assert!(refusal.contains("Permission denied"), "{refusal}");
+}
+
+#[test]
+fn a_move_shows_a_process_no_more_of_roots_processes_than_it_saw_before() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let victim = home.spawn("echo ready $$; read");
+    let victim_pid = victim.ready().to_string();
+    let stack_address = home.shell(&format!("cut -d' ' -f28 /proc/{victim_pid}/stat")).ok();
+    let (job, pid) = start(home, &["misleading_proc", "other", &victim_pid]);
+    home.move_to(pid, "n1");
+    job.send("\n");
+    let text = job.line_starting("read");
+    assert!(text.contains("(bash)") && !text.contains(&stack_address), "{text}");
+}
+
+#[test]
+fn a_long_file_under_proc_does_not_fill_the_keepers_memory() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let (job, pid) = start(home, &["misleading_proc", "long"]);
+    home.mover(pid, "n1").finish();
+    let peak_kb = status(&keeper(home), "VmHWM:");
+    assert!(peak_kb < 100 << 10, "{peak_kb} kB");
+    job.send("\n");
+    job.wait().ok();
+}
