@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::{Instant, SystemTime};
 
-use roam_tests::{Lab, PATIENCE, SIGPWR, program, seconds, wait_until};
+use roam_tests::{Lab, PATIENCE, SIGPWR, millis, program, seconds, wait_until};
 
 use crate::Hold;
 use crate::evidence::{Evidence, read_log};
@@ -171,4 +171,45 @@ fn a_long_move_does_not_keep_a_parent_from_seeing_a_loss() {
     lab.node(1).crash();
     let limit = seconds(10).saturating_sub(start.elapsed());
     wait_until("the parent to see the loss", limit, || parent.stdout().contains("status 158"));
+}
+
+/// As in storm 12: home is paused after it has asked the deputy to stop, and wakes before it has seen that stop.
+#[test]
+fn a_pause_of_home_as_it_declares_a_loss_does_not_turn_sigpwr_into_sigkill() {
+    let lab = Lab::builder(2).faulty().up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    let (job, pid) = home.start_program("--on n1", "spin");
+    let doomed = Hold::arm(home, "doomed", pid);
+    host.shell(&format!("kill -KILL {}", host.body(pid).expect("a body on n1").pid)).ok();
+    doomed.wait();
+    let collecting = Hold::arm(home, "collecting", 0);
+    doomed.release();
+    collecting.wait();
+
+    home.pause();
+    sleep(seconds(3));
+    home.resume();
+    // The keeper's timers go first.
+    sleep(millis(200));
+    collecting.release();
+    assert_eq!(job.wait().signal(), Some(SIGPWR));
+}
+
+/// As in storm 18: with its lease lapsed the body cannot run, so nothing in the loop that slows it had to wait.
+#[test]
+fn a_runner_whose_lease_lapses_while_it_slows_a_body_still_hears_home() {
+    let lab = Lab::builder(3).link("100mbit").faulty().up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    let (job, pid) = home.start_program("--on n1", "rewrite 64 100000");
+    let slowed = Hold::arm(host, "slowed", pid);
+    let _mover = home.mover(pid, "n2").spawn();
+    slowed.wait();
+    lab.partition(&[0], &[1]);
+    assert_eq!(job.wait_at_most(seconds(10)).signal(), Some(SIGPWR));
+
+    slowed.release();
+    // The link must not end before the runner is back in that loop.
+    sleep(seconds(1));
+    lab.heal();
+    wait_until("the lost body to go", PATIENCE, || host.body(pid).is_none());
 }

@@ -231,6 +231,35 @@ fn a_body_killed_on_its_host_is_a_loss_and_not_a_hang() {
     assert_eq!(job.wait_at_most(PROMISED).signal(), Some(SIGPWR));
 }
 
+/// A file system at `disk` that takes no writes. Nothing that waits for it can be killed, so it has to thaw in any case.
+struct StalledDisk<'lab>(Node<'lab>);
+
+impl Drop for StalledDisk<'_> {
+    fn drop(&mut self) {
+        self.0.shell("fsfreeze --unfreeze disk");
+    }
+}
+
+#[test]
+fn a_loss_is_sigpwr_however_long_a_disk_at_home_stalls() {
+    let lab = Lab::with_nodes(2);
+    let (home, host) = (lab.node(0), lab.node(1));
+    home.shell("truncate --size 20M image && mkfs.ext4 -q image && mkdir disk && mount -o loop image disk").ok();
+    let job = home.run_on(1, "bash -c 'echo ready $$; read; : >disk/file; read'");
+    let pid = job.ready();
+    let disk = StalledDisk(home);
+    home.shell("fsfreeze --freeze disk").ok();
+    job.send("\n");
+    wait_until("the deputy to stall", PATIENCE, || home.shell(&format!("ps -o state= {pid}")).ok() == "D");
+    host.shell(&format!("kill -KILL {}", host.body(pid).expect("a body on n1").pid)).ok();
+    wait_until("a record of the loss", PATIENCE, || home.events().iter().any(|event| event["kind"] == "lost"));
+
+    // Twice as long as a move would wait for the deputy to stop.
+    sleep(seconds(4));
+    drop(disk);
+    assert_eq!(job.wait().signal(), Some(SIGPWR));
+}
+
 #[test]
 fn a_body_does_not_outlive_its_home() {
     let lab = Lab::with_nodes(2);

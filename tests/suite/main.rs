@@ -28,5 +28,6 @@ mod small_programs;
 mod split;
 mod stress_ng;
 mod terminal;
+mod urgency;
 mod watches;
 mod watching;

@@ -32,6 +32,11 @@ pub async fn point(name: &str, pid: Pid) {
     }
 }
 
+/// A point that belongs to no one process, for which 0 stands for the PID.
+pub async fn job_point(name: &str) {
+    point(name, Pid(0)).await;
+}
+
 /// A point in the passing on of a file or a template, whose size to the nearest megabyte stands for the PID.
 pub async fn stock_point(name: &str, len: u64) {
     point(name, Pid((len >> 19).div_ceil(2) as i32)).await;

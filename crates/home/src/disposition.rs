@@ -13,7 +13,25 @@ pub enum Action {
     Ignore,
     /// As far as `RLIMIT_CORE` allows.
     DumpCore,
-    StopOrTerminate,
+    Stop,
+    Terminate,
+}
+
+impl Action {
+    /// `status` is a thread's file of that name.
+    pub fn of(status: &Fields, signal: i32) -> Self {
+        let is_in = |set| status.number(set, 16) & signal_bit(signal) != 0;
+        match signal {
+            _ if is_in("SigCgt") => Self::Handle,
+            _ if is_in("SigIgn") => Self::Ignore,
+            libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH => Self::Ignore,
+            libc::SIGSTOP | libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU => Self::Stop,
+            SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGQUIT | SIGSEGV | SIGSYS | SIGTRAP | SIGXCPU | SIGXFSZ => {
+                Self::DumpCore
+            }
+            _ => Self::Terminate,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -27,15 +45,6 @@ impl Disposition {
     pub fn of(thread: &Tracee, signal: i32) -> io::Result<Self> {
         let status = Fields::of(thread.live_tid()?, "status")?;
         let is_in = |set| status.number(set, 16) & signal_bit(signal) != 0;
-        let action = match signal {
-            _ if is_in("SigCgt") => Action::Handle,
-            _ if is_in("SigIgn") => Action::Ignore,
-            libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH => Action::Ignore,
-            SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGQUIT | SIGSEGV | SIGSYS | SIGTRAP | SIGXCPU | SIGXFSZ => {
-                Action::DumpCore
-            }
-            _ => Action::StopOrTerminate,
-        };
-        Ok(Self { action, is_pending: is_in("SigPnd") || is_in("ShdPnd") })
+        Ok(Self { action: Action::of(&status, signal), is_pending: is_in("SigPnd") || is_in("ShdPnd") })
     }
 }

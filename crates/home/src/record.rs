@@ -14,7 +14,6 @@ use roam_protocol::timeline::Doing;
 use roam_protocol::usage::{Rusage, Usage};
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use crate::chronicle::Story;
 use crate::chute::Chute;
@@ -67,8 +66,8 @@ pub struct Facts {
     /// The same for a body, which its runner keeps parked.
     pub held_away: bool,
     pub moves: u64,
-    /// When it last lost a child with its host.
-    pub bereaved: Option<Instant>,
+    /// A child was lost with its host, and this process's task has yet to hear of that.
+    pub has_lost_child: bool,
     /// Why it is where it is, as a clause.
     pub why: Option<String>,
     /// Why it must stay at home until its next exec.

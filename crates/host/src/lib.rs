@@ -120,7 +120,7 @@ impl Runner {
                 }
                 Purpose::Link { number, cpu } => {
                     ensure!(peer == self.spec.home, "{peer} is not the job's home");
-                    roam_faults::point("greeted", roam_protocol::Pid(0)).await;
+                    roam_faults::job_point("greeted").await;
                     Session::serve(&self, stream, number, cpu).await?;
                 }
             }

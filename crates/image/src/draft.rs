@@ -25,7 +25,9 @@ use crate::script::Script;
 
 /// A process that outruns its link runs for this long at a time, and rests in between. It may get ten times as much if it
 /// shares a core with its keeper, since only guests are preempted at once.
-pub const SLICE: Duration = Duration::from_micros(150);
+const SLICE: Duration = Duration::from_micros(150);
+/// A process that has a signal to handle, or has lost a child, is not slowed for this long.
+pub const FULL_SPEED: Duration = Duration::from_secs(3);
 /// A rest lets the link carry this many times what the process can write in its usual slice.
 const REST_FACTOR: f64 = 2.5;
 const RESTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(1);
@@ -151,6 +153,14 @@ impl Draft {
             tokio::time::sleep(rest.clamp(*RESTS.start(), *RESTS.end())).await;
         }
     }
+}
+
+/// Returns when a process that has just been released from its rest has had its slice.
+pub async fn wait_for_slice() {
+    // No timer of the runtime's is this fine.
+    std::thread::sleep(SLICE);
+    // If no thread could run, nothing else in the caller's loop waits, and the link would never be read again.
+    tokio::task::yield_now().await;
 }
 
 fn anonymous(mappings: &[Mapping]) -> Ranges {

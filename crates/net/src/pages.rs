@@ -50,7 +50,7 @@ impl Carrier {
         Self(Arc::new(Shared { identity, key, thread: OnceLock::new(), gentle: false.into(), kept: Mutex::default() }))
     }
 
-    /// While this is set, sending takes under 2% of a core, since the node's owner needs all of them.
+    /// While this is set, sending takes under 2% of the cores, since the node's owner needs all of them.
     pub fn set_gentle(&self, gentle: bool) {
         self.0.gentle.store(gentle, Ordering::Relaxed);
     }

@@ -147,6 +147,11 @@ impl Tracee {
         self.0.job_stopped.get()
     }
 
+    /// Whether it has stopped or died, and that is yet to be dealt with.
+    pub fn has_status(&self) -> bool {
+        !self.0.statuses.borrow().is_empty()
+    }
+
     pub fn has_final_status(&self) -> bool {
         self.0.reaped.get() || self.0.statuses.borrow().iter().any(|status| status.is_final())
     }

@@ -104,6 +104,7 @@ impl Tracer {
                 sender = self.next_sigchld() => Some(sender?),
                 () = async { sleep_until(next_sweep).await }, if is_sweep_owed => None,
             };
+            roam_faults::job_point("collecting").await;
             let count = self.tracees.borrow().len();
             is_sweep_owed = count > FEW_TRACEES && sender.is_some() && Instant::now() < next_sweep;
             if is_sweep_owed {

@@ -137,6 +137,8 @@ pub enum Order {
     Offer(Pid, Box<Grant>),
     /// Answered by `Ready` again, which shows that the host still hears home.
     Confirm,
+    /// The process has something urgent to do, so a draft must not slow it down for a while.
+    FullSpeed,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

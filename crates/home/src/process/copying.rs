@@ -19,8 +19,6 @@ use crate::record::Mail;
 
 /// A host's readings pass home's only if its clock is broken, or home was suspended.
 const CLOCK_PATIENCE: Duration = Duration::from_secs(10);
-/// How long a move may keep a parent from seeing that a child is lost. The rest of the promised 10 s is the lease's.
-const MOURNING_PATIENCE: Duration = Duration::from_secs(1);
 /// So many pages go with the image, which saves a round trip and perhaps a connection. They hold up the calls on that
 /// link for 4 ms at 1 Gbit/s.
 const FEW_BYTES: u64 = 512 << 10;
@@ -49,7 +47,7 @@ pub(super) enum Manner {
     /// For most of the copy, if that is long.
     Running,
     Frozen,
-    /// It cannot go on where it is.
+    /// Frozen, and it cannot go on where it is.
     Recalled,
 }
 
@@ -248,14 +246,8 @@ impl Process {
     async fn bide(&mut self, trip: &Trip) -> anyhow::Result<()> {
         let Some(frozen) = trip.frozen_since else { return self.attend().await };
         ensure!(!self.threads.values().any(|thread| thread.tracee.has_final_status()), "it has ended");
-        let bereaved = self
-            .record
-            .facts
-            .borrow()
-            .bereaved
-            .filter(|at| trip.manner != Manner::Recalled && frozen < *at + MOURNING_PATIENCE);
-        let deadline = bereaved.map(|at| at.max(frozen) + MOURNING_PATIENCE);
-        ensure!(self.wait_for_bell(deadline).await, "it has lost a child, and must not be kept from seeing that");
+        let next_look = self.check_freeze(frozen, trip.manner)?;
+        self.wait_for_bell(Some(next_look)).await;
         Ok(())
     }
 }

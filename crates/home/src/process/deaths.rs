@@ -6,7 +6,7 @@ use std::time::Duration;
 use roam_abi::cpu::signal_bit;
 use roam_faults::{Bug, point};
 use roam_image::script::{self, Script};
-use roam_os::tracee::Status;
+use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
 use roam_protocol::listing::EventKind;
@@ -31,6 +31,11 @@ impl Process {
         tracing::error!(pid = %self.pid, "{error:#}");
         if self.custody.live().is_some() {
             self.lose(format!("{error:#}"));
+        } else if self.record.story.borrow().is_lost() {
+            // It is about to end by SIGPWR, which needs a parked thread. The error may have left one in another stop.
+            for thread in self.threads.values().filter(|thread| !thread.parked && !thread.tracee.has_status()) {
+                let _ = thread.tracee.resume_to_trap(0);
+            }
         } else {
             self.kill();
         }
@@ -49,34 +54,44 @@ impl Process {
         self.doom = Some(Doom(self.pid, libc::SIGPWR));
         if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)) {
             self.job.balancer.tell(|policy, now| policy.bereaved(now, parent.pid));
-            parent.facts.borrow_mut().bereaved = Some(Instant::now());
+            parent.facts.borrow_mut().has_lost_child = true;
             parent.post(Mail::Holding);
         }
     }
 
+    /// Returns when the victim has ended. A thread that waits for a disk cannot be stopped, so that may take any time.
     pub(super) async fn end_by_signal(&mut self, Doom(victim, signal): Doom) -> anyhow::Result<()> {
         point("doomed", self.pid).await;
-        // One stopped thread is enough, so one that is stuck in the kernel only delays this.
-        let _ = self.halt().await;
-        let mut groups: Vec<_> = self.threads.values().map(|thread| thread.group).collect();
-        groups.retain(|group| victim == self.pid || victim == *group);
-        groups.sort();
-        groups.dedup();
-        for group in groups {
-            if self.strike(group, signal).await.is_err() {
-                self.threads.values().filter(|thread| thread.group == group).for_each(kill);
+        // An exec may kill the thread that is dealt the signal. The new program is then dealt it in the next round.
+        loop {
+            let _ = self.halt().await;
+            let mut groups: Vec<_> = self.threads.values().map(|thread| thread.group).collect();
+            groups.retain(|group| victim == self.pid || victim == *group);
+            groups.sort();
+            groups.dedup();
+            if groups.is_empty() {
+                return self.release_all().await;
+            }
+            for group in groups {
+                // One stopped thread is enough.
+                let Some(thread) = self.threads.values().find(|thread| thread.group == group && thread.parked) else {
+                    continue;
+                };
+                if let Err(error) = self.strike(&thread.tracee, signal).await
+                    && !thread.tracee.is_dying()
+                {
+                    tracing::error!(pid = %group, "signal {signal} could not be dealt: {error}");
+                    kill(thread);
+                }
+                // These threads will stop only to die.
+                self.threads.values_mut().filter(|thread| thread.group == group).for_each(|thread| {
+                    thread.parked = false;
+                });
             }
         }
-        // The signal is dealt, so these threads will stop only to die.
-        self.threads.values_mut().filter(|thread| victim == self.pid || victim == thread.group).for_each(|thread| {
-            thread.parked = false;
-        });
-        self.release_all().await
     }
 
-    async fn strike(&self, group: Pid, signal: i32) -> io::Result<()> {
-        let thread = self.threads.values().find(|thread| thread.group == group && thread.parked);
-        let tracee = &thread.ok_or(io::ErrorKind::TimedOut)?.tracee;
+    async fn strike(&self, tracee: &Tracee, signal: i32) -> io::Result<()> {
         if self.deputy.is_some() {
             let mut script = Script::default();
             let default_action = script.room(4);

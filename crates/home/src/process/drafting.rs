@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use roam_faults::point;
-use roam_image::draft::{Draft, SLICE};
+use roam_image::draft::{self, Draft};
 use roam_net::pages::Memory;
 use roam_protocol::image::Image;
 use roam_protocol::link::{Call, News, Order, Request, Step};
@@ -54,7 +54,7 @@ impl Process {
         }
         self.custody.thawed();
         // One that has to rest would first keep the keeper from its core, and write as much as the pass carries.
-        if !self.draft.as_mut().is_some_and(|draft| draft.must_rest()) {
+        if !self.must_rest() {
             self.release_all().await.inspect_err(|error| self.stumble(error))?;
         }
         trip.note_thaw();
@@ -114,6 +114,15 @@ impl Process {
         Ok(())
     }
 
+    pub(super) fn must_rest(&mut self) -> bool {
+        self.draft.as_mut().is_some_and(|draft| self.urgency.until().is_none() && draft.must_rest())
+    }
+
+    /// When `must_rest` should be asked next.
+    pub(super) fn next_rest(&self) -> Option<Instant> {
+        self.draft.as_ref().map(|draft| self.urgency.until().unwrap_or(draft.due().into()))
+    }
+
     /// Keeps a process at home from outrunning its draft.
     pub(super) async fn rest(&mut self) -> anyhow::Result<()> {
         // A thread that cannot be stopped is not writing either.
@@ -121,8 +130,7 @@ impl Process {
             draft.rest(&leader).await;
         }
         self.release_all().await?;
-        // No timer of the runtime's is this fine.
-        std::thread::sleep(SLICE);
+        draft::wait_for_slice().await;
         Ok(())
     }
 

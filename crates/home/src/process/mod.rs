@@ -21,6 +21,7 @@ mod resting;
 mod sharing;
 mod signals;
 mod stops;
+mod urgency;
 mod wakeups;
 mod writes;
 
@@ -44,6 +45,7 @@ use self::deputy::Deputy;
 use self::looking::Allowance;
 use self::moving::Recall;
 use self::resting::Rest;
+use self::urgency::Urgency;
 use self::wakeups::{IgnoredSignals, Shield};
 use crate::desk::Desk;
 use crate::family::Member;
@@ -78,6 +80,7 @@ struct Process {
     travels_whole: bool,
     /// Set while it is being copied from home as it runs.
     draft: Option<Box<Draft>>,
+    urgency: Urgency,
     sharing: Sharing,
     views: Views,
     provenance: Provenance,
@@ -139,6 +142,11 @@ impl Thread {
             used_away: Usage::default(),
         }
     }
+
+    /// Whether it is to go back into a call that it was taken out of.
+    fn is_in_call(&self) -> bool {
+        self.owed.is_some() || self.desk.as_ref().is_some_and(|desk| desk.remainder.is_some())
+    }
 }
 
 impl Process {
@@ -161,6 +169,7 @@ impl Process {
             travels_whole: false,
             snapshot: None,
             draft: None,
+            urgency: Urgency::default(),
             sharing: Sharing::default(),
             views: Views::default(),
             provenance: Provenance::default(),
@@ -187,6 +196,7 @@ impl Process {
     /// Moves are boxed, since a task is as large as the largest thing that it may do.
     async fn turn(&mut self) -> anyhow::Result<()> {
         self.recall_if_copies_are_stale();
+        self.heed_lost_child();
         if let Some((tid, status)) = self.next_status() {
             self.on_status(tid, status).await
         } else if let Some(doom) = self.doom.take() {
@@ -205,7 +215,7 @@ impl Process {
             }
         } else if self.next_move().is_some_and(|due| due <= Instant::now()) {
             self.consider_moving().await
-        } else if self.draft.as_mut().is_some_and(|draft| draft.must_rest()) {
+        } else if self.must_rest() {
             self.rest().await
         } else {
             self.open_chute();
@@ -241,10 +251,7 @@ impl Process {
     }
 
     fn next_wake(&self) -> Option<Instant> {
-        [self.next_alarm(), self.next_move(), self.draft.as_ref().map(|draft| draft.due().into())]
-            .into_iter()
-            .flatten()
-            .min()
+        [self.next_alarm(), self.next_move(), self.next_rest()].into_iter().flatten().min()
     }
 
     /// Returns false if the deadline came first.

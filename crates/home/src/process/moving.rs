@@ -24,6 +24,8 @@ use crate::record::{Mail, MoveOrder, Stay};
 
 /// How long a body waits before it asks again for a return that failed.
 const RECALL_RETRY: Duration = Duration::from_millis(100);
+/// A process that has to come home with no more memory than this is simply frozen: for a quarter of a second at 1 Gbit/s.
+const SHORT_RETURN_BYTES: u64 = 32 << 20;
 
 /// The process has to come home.
 pub(super) struct Recall {
@@ -65,7 +67,7 @@ impl Process {
         self.placing.answered(&order);
         let MoveOrder { seat, reason, asker } = order;
         let to = seat.as_ref().ok().map(|seat| self.node_of(seat.as_ref()));
-        let outcome = match seat {
+        let outcome = match self.urgency.check_new_move().and(seat) {
             Ok(seat) => self.relocate(seat, reason, if waits { Manner::Frozen } else { Manner::Running }).await,
             Err(refusal) => Err(refusal),
         };
@@ -88,7 +90,9 @@ impl Process {
             return Ok(());
         }
         self.record.facts.borrow_mut().held = false;
-        match self.relocate(None, reason.clone(), Manner::Recalled).await {
+        // A thread that needs home for a call waits at that call, and meanwhile the process can take its signals.
+        let is_long = errand.is_some() && self.record.resident_bytes() > SHORT_RETURN_BYTES;
+        match self.relocate(None, reason.clone(), if is_long { Manner::Running } else { Manner::Recalled }).await {
             Ok(_) => {
                 if let Some(tracee) = errand.and_then(|tid| self.threads.get(&tid)).map(|thread| &thread.tracee) {
                     tracee.fault_in(tracee.registers().map_or(0, |registers| registers.rip), 2).await;
@@ -150,6 +154,7 @@ impl Process {
         let mut facts = self.record.facts.borrow_mut();
         facts.moving = false;
         outcome?;
+        self.urgency.moved();
         let to = facts.stay.as_ref().map_or(self.job.home(), |stay| &stay.node).clone();
         (facts.moves, facts.why) = (facts.moves + 1, Some(reason.clone()));
         self.job.totals.borrow_mut().moves += 1;

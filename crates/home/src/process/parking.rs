@@ -221,10 +221,9 @@ impl Thread {
 
 /// A thread that is to go back into a call takes its signals there.
 fn is_due_a_signal(thread: &Thread) -> bool {
-    let is_in_call = thread.owed.is_some() || thread.desk.as_ref().is_some_and(|desk| desk.remainder.is_some());
     let has_one = |status: Fields| {
         (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !status.number("SigBlk", 16) != 0
     };
-    let can_run = !is_in_call && thread.lent_to.is_none() && !thread.tracee.is_job_stopped();
+    let can_run = !thread.is_in_call() && thread.lent_to.is_none() && !thread.tracee.is_job_stopped();
     can_run && Fields::of(thread.tracee.tid(), "status").is_ok_and(has_one)
 }

@@ -132,7 +132,7 @@ impl Process {
     }
 }
 
-fn may_dump_core(tid: Pid) -> io::Result<bool> {
+pub(super) fn may_dump_core(tid: Pid) -> io::Result<bool> {
     Ok(procfs::limits(tid.0, [libc::RLIMIT_CORE])?[0].soft != 0)
 }
 

@@ -91,6 +91,9 @@ impl IgnoredSignals {
 impl Process {
     /// A thread has stopped for this signal.
     pub(super) fn note_signal(&mut self, tid: Pid, signal: i32, disposition: Disposition) {
+        if disposition.action == Action::Handle {
+            self.heed_handler(signal);
+        }
         if disposition.action != Action::Ignore {
             self.ignored.flood &= !signal_bit(signal);
             return;

@@ -1,10 +1,11 @@
 //! Freezing a body and handing it on. It stays whole until home says that another copy lives.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use roam_faults::point;
-use roam_image::draft::{Draft, SLICE};
+use roam_image::draft::{self, Draft};
 use roam_image::script::Script;
 use roam_image::{family, memory, process, thread};
 use roam_net::pages::Memory;
@@ -16,6 +17,9 @@ use tokio::task::JoinSet;
 
 use super::{Body, Phase};
 use crate::meter::Meter;
+
+/// Looking for written pages takes time from a busy owner, whose guests can write little anyway.
+const GENTLE_LOOK_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) struct Departure {
     /// That of the move.
@@ -88,8 +92,7 @@ impl Body {
         let is_frozen = matches!(self.phase, Phase::Frozen);
         let mut departure = self.departure.take().filter(|_| is_frozen).context("home thawed a running body")?;
         let (leader, runner) = (self.tracee(self.pid)?, self.session.runner.clone());
-        // An owner who needs every core leaves the body no time to run in.
-        if departure.draft.is_none() && !runner.carrier.is_gentle() {
+        if departure.draft.is_none() {
             departure.draft = runner.watchdog.hurry(Draft::begin(&leader)).await.ok();
         }
         let Departure { image, pages, draft, .. } = &mut *departure;
@@ -113,20 +116,20 @@ impl Body {
             self.berth.bell.notified().await;
             return Ok(());
         };
-        if !draft.must_rest() {
-            let _ = tokio::time::timeout_at(draft.due().into(), self.berth.bell.notified()).await;
+        if Instant::now() < self.full_speed_until || !draft.must_rest() {
+            let pause = if self.session.runner.carrier.is_gentle() { GENTLE_LOOK_PAUSE } else { Duration::ZERO };
+            let due = draft.due().max(self.full_speed_until).max(Instant::now() + pause);
+            let _ = tokio::time::timeout_at(due.into(), self.berth.bell.notified()).await;
             return Ok(());
         }
         self.park_all().await?;
+        point("slowed", self.pid).await;
         if let Some(draft) = self.departure.as_mut().and_then(|departure| departure.draft.as_mut()) {
             draft.rest(self.threads[&self.pid].tracee()).await;
         }
         self.lapsed = self.session.is_lapsed();
         self.release_all().await?;
-        // No timer of the runtime's is this fine.
-        std::thread::sleep(SLICE);
-        // Nothing above need have waited, and the link and the other bodies must have their turn.
-        tokio::task::yield_now().await;
+        draft::wait_for_slice().await;
         Ok(())
     }
 

@@ -24,6 +24,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::rc::{Rc, Weak};
+use std::time::Instant;
 
 use anyhow::Context;
 use roam_faults::{Bug, point};
@@ -65,6 +66,8 @@ struct Body {
     descriptors: Descriptors,
     phase: Phase,
     departure: Option<Box<Departure>>,
+    /// Until then a draft does not slow it down.
+    full_speed_until: Instant,
     /// Its threads are parked because the lease has lapsed.
     lapsed: bool,
     /// They are parked because this one has asked for an exec, which none of them may outlive.
@@ -162,6 +165,7 @@ impl Body {
             descriptors: Descriptors::default(),
             phase: Phase::Arriving,
             departure: None,
+            full_speed_until: Instant::now(),
             lapsed: false,
             execing: None,
         })
@@ -221,6 +225,10 @@ impl Body {
             }
             Order::Confirm => {
                 self.berth.tell(News::Step(self.berth.epoch, Step::Ready { bytes: 0 }));
+                Ok(())
+            }
+            Order::FullSpeed => {
+                self.full_speed_until = Instant::now() + roam_image::draft::FULL_SPEED;
                 Ok(())
             }
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use roam_os::huge::{self, Gatherer, HUGE_PAGE};
@@ -24,9 +24,13 @@ const PAGE: usize = 4096;
 const PIECE_BYTES: u64 = 256 << 10;
 /// A transfer that moves no piece for this long has failed.
 const STALL: Duration = Duration::from_secs(8);
-/// Sending at 1 Gbit/s takes a tenth of a core. A gentle sender rests this many times as long as it works, which
-/// still gets 800 MB away within a minute.
-const REST_PER_WORK: u32 = 55;
+/// Sending at 1 Gbit/s takes a tenth of a core. A gentle sender takes one part in this many of the whole machine. That
+/// gets 800 MB away within a minute on one core, and at nearly the link's speed on eight.
+const GENTLE_SHARE: u32 = 56;
+static REST_PER_WORK: LazyLock<u32> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    GENTLE_SHARE.div_ceil(cores) - 1
+});
 const LONGEST_REST: Duration = Duration::from_millis(200);
 /// A guest yields to its sender, which on a fast link and one core would keep it from running at all.
 const LONGEST_WORK: Duration = Duration::from_millis(30);
@@ -161,7 +165,7 @@ pub async fn send(to: &mut (impl AsyncWriteExt + Unpin), memory: &Memory, gentle
             tokio::task::yield_now().await;
             if gentle.load(Ordering::Relaxed) {
                 let before = std::mem::replace(&mut worked, thread_time());
-                tokio::time::sleep(((worked - before) * REST_PER_WORK).min(LONGEST_REST)).await;
+                tokio::time::sleep(((worked - before) * *REST_PER_WORK).min(LONGEST_REST)).await;
                 packer = Packer::default();
             } else {
                 packer.sent(total_bytes - sent_bytes);
