@@ -11,6 +11,7 @@ mod drafts;
 mod enrolment;
 mod families;
 mod file_servers;
+mod host_limits;
 mod host_loss;
 mod lab;
 mod lending;

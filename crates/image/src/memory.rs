@@ -27,6 +27,10 @@ const TRAITS: [(Trait, &str, i32, i32); 9] = [
     (Trait::Locked, "lo", 0, 0),
 ];
 
+/// The kernel refuses one allocation that is larger than the machine, but merges smaller ones into a mapping that is.
+/// So such a mapping is rebuilt in pieces.
+const CHARGED_PIECE_BYTES: u64 = 1 << 30;
+
 pub fn overlaps(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start < other.end && other.start < one.end
 }
@@ -108,8 +112,14 @@ pub fn map(script: &mut Script, mapping: &Mapping, descriptor: i32) {
         Backing::Shared(rights) => (libc::MAP_SHARED, rights.offset(mapping.range.start)),
     };
     let flags = traits_of(mapping).fold(kind | libc::MAP_FIXED, |flags, (flag, _)| flags | flag);
-    let [start, len] = span(&mapping.range);
-    script.call(libc::SYS_mmap, &[start, len, mapping.protection as u64, flags as u64, descriptor as u64, offset]);
+    let is_charged = mapping.backing == Backing::Anonymous
+        && mapping.protection & libc::PROT_WRITE != 0
+        && flags & libc::MAP_NORESERVE == 0;
+    let step = if is_charged { CHARGED_PIECE_BYTES } else { USER_END };
+    for start in mapping.range.clone().step_by(step as usize) {
+        let len = step.min(mapping.range.end - start);
+        script.call(libc::SYS_mmap, &[start, len, mapping.protection as u64, flags as u64, descriptor as u64, offset]);
+    }
     advise(script, mapping);
 }
 

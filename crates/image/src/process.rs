@@ -15,6 +15,7 @@ const US_PER_S: u64 = 1_000_000;
 const MEMBARRIER_GET_REGISTRATIONS: u64 = 1 << 9;
 /// The fields of /proc/PID/stat that make up the bounds. It has none for the end of the heap.
 const BOUNDS: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
+const HEAP_START: usize = 4;
 const HEAP_END: usize = 5;
 const ARGUMENTS: usize = 7;
 const ENVIRONMENT_END: usize = 10;
@@ -64,6 +65,10 @@ pub fn set_cpu_timers(script: &mut Script, values: &[[u64; 4]; 2]) {
         let value = script.data(&[interval_s, interval_us, left_us / US_PER_S, left_us % US_PER_S]);
         script.call(libc::SYS_setitimer, &[timer, value]);
     }
+}
+
+pub fn heap_start(state: &ProcessState) -> u64 {
+    state.bounds[HEAP_START]
 }
 
 /// The pages that `ps` reads a process's arguments and environment from.

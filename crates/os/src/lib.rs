@@ -9,6 +9,7 @@ pub mod inherit;
 pub mod maps;
 pub mod memory;
 pub mod namespaces;
+pub mod overcommit;
 pub mod procfs;
 #[cfg(feature = "puppet")]
 pub mod puppet;

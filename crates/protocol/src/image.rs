@@ -152,12 +152,15 @@ pub struct ProcessState {
     pub membarriers: u64,
 }
 
-/// The soft limits that the host's kernel has to enforce.
+/// The soft limits that the host's kernel has to enforce, and the limits of home's kernel.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {
     pub stack: u64,
     pub data: u64,
     pub address_space: u64,
+    /// Of one allocation.
+    pub largest_bytes: u64,
+    pub map_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -169,6 +169,11 @@ pub enum News {
     Ended(Usage),
     /// The body is gone, and home did not ask for that.
     Died(String),
+    /// Answers `Outcome::Born`. If the host's kernel has refused the child, the parent's call has not been made.
+    Forked {
+        child: Pid,
+        is_refused: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -45,12 +45,18 @@ pub(super) enum Decision {
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Question {
     Argument(Test),
+    /// The argument with this index is at least so large.
+    AtLeast(u32, u64),
     CalledFrom(Range<u64>),
 }
 
 impl Decision {
     pub fn when(test: Test, yes: Decision, no: Decision) -> Decision {
         Decision::branch(Question::Argument(test), yes, no)
+    }
+
+    pub fn at_least(arg: u32, bound: u64, yes: Decision, no: Decision) -> Decision {
+        Decision::branch(Question::AtLeast(arg, bound), yes, no)
     }
 
     pub fn called_from(sites: Range<u64>, yes: Decision, no: Decision) -> Decision {
@@ -118,6 +124,7 @@ impl Program {
         let (no, yes) = (self.decision(&branches[1]), self.decision(&branches[0]));
         match question {
             Question::Argument(test) => self.test(test, yes, no),
+            Question::AtLeast(arg, bound) => self.at_least(ARGS + 8 * arg, *bound, yes, no),
             Question::CalledFrom(sites) => {
                 let not_before = self.at_least(IP, sites.end, no, yes);
                 self.at_least(IP, sites.start, not_before, no)

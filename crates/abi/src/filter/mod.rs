@@ -127,6 +127,22 @@ pub fn baseline() -> Vec<Instruction> {
     })
 }
 
+/// Worn as well by a body whose host has other limits than its home. It stops the calls that may allocate `least_bytes`
+/// or more, unless they come from the `stub`. With 0 it stops them whatever they ask for.
+pub fn allocations(least_bytes: u64, heap_start: u64, stub: Range<u64>) -> Vec<Instruction> {
+    let if_large = Decision::when(has!(2: PROT_WRITE), Decision::at_least(1, least_bytes, TRACE, ALLOW), ALLOW);
+    compile(ALLOW, |nr| {
+        let decision = match nr {
+            _ if nr == __NR_brk => Decision::at_least(0, heap_start.saturating_add(least_bytes), TRACE, ALLOW),
+            _ if nr != __NR_mmap && nr != __NR_mprotect => ALLOW,
+            _ if least_bytes == 0 => TRACE,
+            _ if nr == __NR_mmap => Decision::when(has!(3: MAP_NORESERVE), ALLOW, if_large.clone()),
+            _ => if_large.clone(),
+        };
+        Decision::called_from(stub.clone(), ALLOW, decision)
+    })
+}
+
 fn halting(nr: u32, halt: u64, otherwise: Decision) -> Decision {
     if u64::from(nr) == HALT_CALL { Decision::called_from(halt..halt + 1, TRACE, otherwise) } else { otherwise }
 }

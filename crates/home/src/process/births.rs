@@ -140,6 +140,11 @@ impl Process {
         let child = Pid(result as i32);
         let Some(mut process) = self.adopt(tid, child, flags)? else {
             self.reply(tid, sequence, Outcome::Born { tid: child, epoch: None }, Vec::new());
+            if self.has_host_refused(&tracee, child).await
+                && let Some(unborn) = self.threads.remove(&child)
+            {
+                return Ok(self.undo_birth(&tracee, &unborn.tracee, flags).await?);
+            }
             // The keeper does the waiting of a vfork, since a thread inside a real one could not be brought home.
             self.thread(tid)?.lent_to = (flags & THREAD == 0).then_some(child);
             return self.enlist_newborn(child, mask).await;
@@ -149,8 +154,13 @@ impl Process {
         let body = host.admit(&process.record, self.job.next_epoch());
         let report = Report { resident_bytes: self.record.resident_bytes(), runnable: 1, ..Report::default() };
         let stay = Stay { node: body.node().clone(), epoch: body.epoch, usage_on_arrival: report.usage, report };
-        self.reply(tid, sequence, Outcome::Born { tid: child, epoch: Some(body.epoch) }, Vec::new());
         process.record.facts.borrow_mut().stay = Some(stay);
+        self.reply(tid, sequence, Outcome::Born { tid: child, epoch: Some(body.epoch) }, Vec::new());
+        if self.has_host_refused(&tracee, child).await {
+            let undone = self.undo_birth(&tracee, &process.any_thread()?, flags).await;
+            self.job.remove(&process.record);
+            return Ok(undone?);
+        }
         (process.custody, process.deputy) = (Custody::new(Some(body)), self.deputy.clone());
         process.placing.born();
         process.cpu_watch.look_again();

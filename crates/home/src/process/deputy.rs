@@ -12,6 +12,7 @@ use roam_image::script::{self, Script};
 use roam_image::{draft, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::{self, Region};
+use roam_os::overcommit::Policy;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_os::tracer;
@@ -310,7 +311,8 @@ fn read_vdso(thread: &Tracee, regions: &[Region]) -> anyhow::Result<(u64, Vec<u8
 pub(super) fn limits(thread: &Tracee) -> io::Result<Limits> {
     let resources = [libc::RLIMIT_STACK, libc::RLIMIT_DATA, libc::RLIMIT_AS];
     let [stack, data, address_space] = procfs::limits(thread.live_tid()?, resources)?.map(|limit| limit.soft);
-    Ok(Limits { stack, data, address_space })
+    let Policy { largest_bytes, map_count, .. } = Policy::read();
+    Ok(Limits { stack, data, address_space, largest_bytes, map_count })
 }
 
 async fn start_serving(thread: &Tracee, desk: &Desk, mut script: Script) -> io::Result<()> {

@@ -13,6 +13,7 @@ mod copying;
 mod deaths;
 mod deputy;
 mod drafting;
+mod failed_births;
 mod looking;
 mod moving;
 mod parking;

@@ -17,6 +17,7 @@ use roam_protocol::link::{News, Plan, Step};
 use rustix::process::Resource;
 use tokio::task::JoinSet;
 
+use super::allocations::Allocations;
 use super::{Body, Phase, Thread};
 use crate::berth::Berth;
 use crate::meter::{Meter, Tally};
@@ -168,6 +169,7 @@ impl Body {
         self.vdso = image.vdso.clone();
         self.map_stand_ins(&mut script, &image.mappings).await?;
         process::restore(&mut script, &image.state);
+        self.allocations = Allocations::watch(&mut script, &limits, &image.state);
         for captured in &image.threads {
             if captured.tid != self.pid {
                 let caller = self

@@ -82,18 +82,22 @@ impl Body {
             {
                 self.refuse(tid, nr, super::sharing::AWKWARD)
             }
+            Some(birth) if birth.flags & VM == 0 && self.is_too_large_to_fork_at_home(tid) => {
+                self.refuse(tid, nr, super::allocations::TOO_LARGE)
+            }
             Some(birth) if !is_borrower => self.ask(tid, Request::Clone { flags: birth.flags }, Then::Bear(birth)),
             _ => self.refuse(tid, nr, "makes an unusual kind of child"),
         }
     }
 
+    /// Returns `None` if the call is to be made again at home.
     pub(super) async fn finish_clone(
         &mut self,
         tid: Pid,
         birth: Birth,
         born: Pid,
         berth: Option<Berth>,
-    ) -> anyhow::Result<i64> {
+    ) -> anyhow::Result<Option<i64>> {
         point("forking", self.pid).await;
         self.park(tid).await?;
         let (parent, session, pid) = (self.tracee(tid)?, self.session.clone(), self.pid);
@@ -102,16 +106,16 @@ impl Body {
         let kinship = if birth.flags & THREAD != 0 { VM | THREAD | SIGHAND } else { birth.flags & VM | PARENT };
         let args = [kinship | FILES | birth.flags & TID_WORDS, 0, birth.child_tid, birth.parent_tid, 0];
         let bell = berth.as_ref().map_or(&self.berth.bell, |berth| &berth.bell);
-        let (caller, berth) = match (session.sandbox.bear(&parent, args, born, bell).await, berth) {
-            (Ok(caller), berth) => (caller, berth),
-            // The parent has a child all the same, which home will report as lost.
-            (Err(error), Some(mut berth)) if !parent.is_dying() => {
-                berth.last_word =
-                    Some(News::Died(format!("{} could not fork it: {error:#}", session.runner.spec.node.node)));
-                return Ok(born.0.into());
+        let caller = match session.sandbox.bear(&parent, args, born, bell).await {
+            Ok(caller) => caller,
+            Err(error) if parent.is_dying() => return Err(error),
+            Err(error) => {
+                self.berth.tell(News::Forked { child: born, is_refused: true });
+                self.refuse(tid, parent.registers()?.rax, &format!("its host refused ({error:#})"))?;
+                return Ok(None);
             }
-            (Err(error), _) => return Err(error),
         };
+        self.berth.tell(News::Forked { child: born, is_refused: false });
         let mut child = Thread::new(caller, if birth.flags & THREAD != 0 { pid } else { born }, Usage::default());
         let mut registers = parent.registers()?.after_call(0);
         registers.rsp = if birth.stack_top != 0 { birth.stack_top } else { registers.rsp };
@@ -124,7 +128,7 @@ impl Body {
             let mut body = Body::new(berth, born, child, self.vdso.clone(), Usage::default())?;
             body.phase = Phase::Running;
             (body.lapsed, body.template) = (self.lapsed, self.template.clone());
-            body.watched = self.watched.clone();
+            (body.watched, body.allocations) = (self.watched.clone(), self.allocations);
             body.release(born).await?;
             tokio::task::spawn_local(body.live());
         } else {
@@ -132,7 +136,7 @@ impl Body {
             self.threads.insert(born, child);
             self.release(born).await?;
         }
-        Ok(born.0.into())
+        Ok(Some(born.0.into()))
     }
 
     /// A vfork child has exec'd or died at home.

@@ -81,8 +81,8 @@ impl Body {
             Duty::Times if self.is_shared(args[0]) => self.refuse(tid, nr, AWKWARD),
             Duty::Times => self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0])),
             Duty::MapFile => self.on_map(tid, args).await,
-            Duty::Unmap => self.on_unmap(tid, args),
-            Duty::Remap => self.on_remap(tid, args),
+            Duty::Unmap => self.on_unmap(tid, args).await,
+            Duty::Remap => self.on_remap(tid, args).await,
             Duty::Sync => self.on_sync(tid, args),
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
@@ -220,9 +220,7 @@ impl Body {
             (Then::Access(pending), Outcome::Done { result, outputs }) => {
                 self.finish_access(tid, &pending, (result, outputs.bytes()), signals.is_empty()).await.map(|()| None)?
             }
-            (Then::Bear(birth), Outcome::Born { tid: born, .. }) => {
-                Some(self.finish_clone(tid, birth, born, child).await?)
-            }
+            (Then::Bear(birth), Outcome::Born { tid: born, .. }) => self.finish_clone(tid, birth, born, child).await?,
             (Then::AnsweredEarly, _) => None,
             (Then::Exit, _) => return self.finish_exit(tid).await,
             (Then::ReturnFromSignal, _) => self.finish_signal_return(tid).await.map(|()| None)?,

@@ -94,12 +94,14 @@ impl Body {
         Ok(())
     }
 
-    pub(super) fn on_unmap(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+    pub(super) async fn on_unmap(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
         let (nr, range) = (libc::SYS_munmap as u64, pages(args[0], args[1]));
         if self.is_roams(args[0], args[1]) {
             self.refuse(tid, nr, "reaches into roam's own pages")
         } else if self.maps_files(range.clone()) {
             self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Unmap(range))
+        } else if self.allocations.is_doubtful(0) {
+            self.allocate(tid).await
         } else {
             self.allow(tid)
         }
@@ -110,7 +112,7 @@ impl Body {
         Ok(Script::one(&self.tracee(tid)?, libc::SYS_munmap, &span(&range)).await?)
     }
 
-    pub(super) fn on_remap(
+    pub(super) async fn on_remap(
         &mut self,
         tid: Pid,
         [old, old_len, new_len, flags, new, _]: [u64; 6],
@@ -122,7 +124,11 @@ impl Body {
         {
             return self.refuse(tid, libc::SYS_mremap as u64, "moves a mapped file");
         }
-        self.allow(tid)
+        if self.allocations.is_doubtful(new_len.saturating_sub(old_len)) {
+            self.allocate(tid).await
+        } else {
+            self.allow(tid)
+        }
     }
 
     fn maps_files(&self, range: Range<u64>) -> bool {

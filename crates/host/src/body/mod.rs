@@ -4,6 +4,7 @@
 //! so the faults with which the runner catches instructions disturb nothing.
 
 mod accesses;
+mod allocations;
 mod arrival;
 mod births;
 mod calls;
@@ -37,6 +38,7 @@ use roam_protocol::image::{Vdso, Wait};
 use roam_protocol::link::{News, Order, Step, ToHome};
 use roam_protocol::usage::Usage;
 
+use self::allocations::Allocations;
 pub use self::arrival::build;
 use self::calls::Outstanding;
 use self::departure::Departure;
@@ -63,6 +65,7 @@ struct Body {
     regions: Index,
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
+    allocations: Allocations,
     descriptors: Descriptors,
     phase: Phase,
     departure: Option<Box<Departure>>,
@@ -162,6 +165,7 @@ impl Body {
             template: Weak::new(),
             regions,
             watched: Vec::new(),
+            allocations: Allocations::default(),
             descriptors: Descriptors::default(),
             phase: Phase::Arriving,
             departure: None,

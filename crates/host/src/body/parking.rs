@@ -19,6 +19,7 @@ enum Cause {
     Fault(SignalInfo),
     SignalReturn,
     WatchedCall,
+    Allocation,
 }
 
 impl Body {
@@ -30,6 +31,7 @@ impl Body {
             Some(Cause::Fault(info)) if info.signal() == libc::SIGBUS && self.is_shared(info.address()) => {
                 self.on_access(tid).await?
             }
+            Some(Cause::Allocation) => self.allocate(tid).await?,
             Some(Cause::WatchedCall) => self.on_watched_call(tid)?,
             Some(Cause::Fault(info)) => self.on_fault(tid, info)?,
             Some(Cause::SignalReturn) => self.on_signal_return(tid)?,
@@ -118,6 +120,7 @@ impl Body {
             Status::Signal(_) => self.heed(tracee.signal_info()?).map(Cause::Fault),
             _ => None,
         };
+        let is_allocation = status == Status::Seccomp && self.is_allocation(registers.orig_rax, &registers.args());
         let (session, thread) = (self.session.clone(), self.thread(tid)?);
         thread.posture = Posture::Parked;
         registers = match (thread.waiting.take(), registers.call()) {
@@ -125,6 +128,7 @@ impl Body {
             (None, Some(nr)) if status == Status::Seccomp => {
                 cause = Some(match nr {
                     _ if nr == libc::SYS_rt_sigreturn as u64 => Cause::SignalReturn,
+                    _ if is_allocation => Cause::Allocation,
                     _ if watched_arguments(nr).is_some() => Cause::WatchedCall,
                     _ => bail!("it ran into roam's own code"),
                 });

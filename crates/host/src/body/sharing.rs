@@ -45,11 +45,7 @@ impl Body {
         }
         ensure!(unwatched.len() <= MOST_AT_ONCE, "it has shared memory in too many places");
         if !unwatched.is_empty() {
-            let program: Vec<_> = filter::watch(&unwatched, CODE).iter().map(filter::Instruction::word).collect();
-            let program = [program.len() as u64, script.data(&program)];
-            let (flags, program) =
-                (libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW, script.data(&program));
-            script.call(libc::SYS_seccomp, &[libc::SECCOMP_SET_MODE_FILTER.into(), flags, program]);
+            super::allocations::wear(script, &filter::watch(&unwatched, CODE));
             // The kernel limits the length of all filters together, and so this list.
             self.watched.extend(unwatched);
         }
@@ -167,7 +163,9 @@ impl Body {
         let tracee = self.tracee(tid)?;
         let registers = tracee.registers()?;
         let (nr, args) = (registers.orig_rax, registers.args());
-        let Some(count) = filter::watched_arguments(nr) else { return Ok(false) };
+        let Some(count) = filter::watched_arguments(nr).filter(|_| !self.is_allocation(nr, &args)) else {
+            return Ok(false);
+        };
         let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address));
         Ok(!match nr as i64 {
             libc::SYS_madvise => {

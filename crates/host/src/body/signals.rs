@@ -100,6 +100,9 @@ impl Body {
             libc::SIGSEGV if self.vdso.range.contains(&info.address()) => {
                 self.go_home(tid, "it reads the kernel's clock data".to_owned(), false)
             }
+            _ if self.allocations.may_explain(&info, &registers) => {
+                self.go_home(tid, "it needs more stack than its host allows".to_owned(), false)
+            }
             _ => self.ask(tid, Request::Fault(info), Then::Nothing),
         }
     }
