@@ -137,6 +137,9 @@ pub struct Listed {
     pub ended: bool,
     /// Whether its tracer had it stopped. No rule reads this.
     pub halted: bool,
+    /// Whether it was an ordinary process, with none of roam's code in it. Such a one is neither away nor frozen for a move.
+    #[serde(default)]
+    pub native: bool,
     /// Its name or command line, if that is not a witness's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alias: Option<String>,

@@ -18,6 +18,8 @@ pub const USER: u32 = 4242;
 const PERIOD: Duration = Duration::from_millis(200);
 /// As in `clients/witness.c`.
 const CARD_ADDRESS: u64 = 0x2000_0000_0000;
+/// Where every deputy has roam's own code.
+const STUB_ADDRESS: u64 = 0x6a00_0000_0000;
 const SLOT_BYTES: usize = 64;
 const MAX_THREADS: usize = 3;
 
@@ -123,7 +125,10 @@ fn look_at(pid: u64, folder: &Path, scan: &mut Scan) -> Option<()> {
         let usual = name == "witness" && (line.is_empty() || line.starts_with(b"witness\0"));
         let alias = (!usual).then(|| format!("{name}: {}", line.escape_ascii()));
         let state = field("State:")?.next()?;
-        scan.listed.push(Listed { pid, tracer, ended: matches!(state, "Z" | "X"), halted: state == "t", alias });
+        let (ended, halted) = (matches!(state, "Z" | "X"), state == "t");
+        // A process without memory reads as empty, and one that lacks the address gives an error.
+        let native = File::open(folder.join("mem")).is_ok_and(|memory| memory.read_at(&mut [0], STUB_ADDRESS).is_err());
+        scan.listed.push(Listed { pid, tracer, ended, halted, native, alias });
     }
 
     let stat = fs::read_to_string(folder.join("stat")).ok()?;

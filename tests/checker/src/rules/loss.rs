@@ -24,7 +24,9 @@ pub fn judge(history: &History, process: &Process, verdict: &mut Verdict) {
     let was_sent_kill = process.signals_sent.iter().any(|sent| 128 + sent.value == KILLED);
     let causes: Vec<&Blow> = match process.status() {
         Some(LOST) => causes_of_loss(history, process),
-        Some(KILLED) if !was_sent_kill => history.blows().filter(|blow| killed_its_keeper(process, blow)).collect(),
+        Some(KILLED) if !was_sent_kill => {
+            history.blows().filter(|blow| killed_its_keeper(history, process, blow)).collect()
+        }
         _ => return,
     };
     let (home, alive, seen) = (process.lane.home.node, process.last_alive(), end_seen(history, process));
@@ -115,7 +117,8 @@ fn strikes(history: &History, process: &Process, body: &Instance, blow: &Blow) -
 }
 
 /// Scans can miss a body that arrives just before its host dies, and one that has not yet put up its card after a
-/// fork or an exec. Either way the process was last seen at about the time of the fault.
+/// fork or an exec. Either way the process was last seen at about the time of the fault: by its card, or else as an
+/// ordinary process at home, since a newborn that is held there has no card for as long as that lasts.
 fn may_strike_unseen(process: &Process, blow: &Blow) -> bool {
     let home = process.lane.home.node;
     let reaches = match &blow.fault {
@@ -125,21 +128,44 @@ fn may_strike_unseen(process: &Process, blow: &Blow) -> bool {
     let times = process.copies.iter().chain(&process.shadows).map(|copy| copy.gone).filter(|gone| gone.is_finite());
     let vanished = times.fold(process.began(), Time::max);
     let ran_later = process.copies.iter().flat_map(Instance::runs).any(|run| run.from > over(blow));
+    let listings = process.listings(process.began(), process.waited_at().unwrap_or(Time::INFINITY));
+    let at_home = listings.filter(|(_, listed)| listed.is_some_and(|listed| listed.native)).last();
+    let left_home = at_home.map(|(scan, _)| scan.from).filter(|time| *time < over(blow));
     can_end(blow)
         && reaches
         && !ran_later
         && process.began() < over(blow) + HARMLESS_SECONDS
-        && blow.begun < vanished + HARMLESS_SECONDS
+        && blow.begun < left_home.map_or(vanished, |time| time.max(vanished)) + HARMLESS_SECONDS
 }
 
-/// A dead keeper takes its job with it.
-fn killed_its_keeper(process: &Process, blow: &Blow) -> bool {
+/// A dead keeper takes its own job with it, and no other.
+fn killed_its_keeper(history: &History, process: &Process, blow: &Blow) -> bool {
     let end = process.waited_at().unwrap_or(Time::INFINITY);
-    let mut tracers = process.listings(process.began(), blow.begun).filter_map(|(_, listed)| Some(listed?.tracer));
+    // A keeper has one job. So one that was never seen to trace anything may be that of a job which was never seen.
+    let has_other_job = || {
+        let before = process.home_scans.iter().filter(|scan| scan.to < blow.begun);
+        before.flat_map(|scan| &scan.listed).any(|listed| Some(listed.tracer) == blow.victim)
+    };
     blow.fault == Fault::Kill(process.lane.home.node, Part::Keeper)
         && blow.begun < end
         && process.began() < blow.struck + HARMLESS_SECONDS
-        && tracers.all(|tracer| tracer == 0 || Some(tracer) == blow.victim)
+        && keeper_of(history, process).map_or_else(|| !has_other_job(), |keeper| Some(keeper) == blow.victim)
+}
+
+/// Whoever was seen to trace the process at any time, or else its nearest ancestor that was seen.
+fn keeper_of(history: &History, process: &Process) -> Option<u64> {
+    let listings = process.listings(process.began(), process.waited_at().unwrap_or(Time::INFINITY));
+    let own = listings.filter_map(|(_, listed)| Some(listed?.tracer)).find(|tracer| *tracer != 0);
+    let parent_pid = || process.entries.first().map(|(_, entry)| entry.parent);
+    own.or_else(|| match process.born {
+        Some(born) => keeper_of(history, history.processes.get(&born.token)?),
+        // Its parent died before it could say so, and is known only by its PID.
+        None => {
+            let before = process.home_scans.iter().rfind(|scan| scan.to < process.began())?;
+            let parent = before.listed.iter().find(|listed| Some(listed.pid) == parent_pid())?;
+            Some(parent.tracer).filter(|tracer| *tracer != 0)
+        }
+    })
 }
 
 /// A body that was silent for over 10 s, while its home was awake, has been given up and cannot write again.

@@ -1,8 +1,8 @@
 //! The rules that weigh a record against the faults of its run.
 
-use super::sample::{PID, Sample, TOKEN, by_overseer};
+use super::sample::{KEEPER, PID, Sample, TOKEN, by_overseer, by_process};
 use crate::entry::{Entry, Kind};
-use crate::record::{Fault, Node, Part};
+use crate::record::{Fault, Listed, Node, Part};
 use crate::rules::Rule::*;
 use crate::rules::loss::{KILLED, LOST};
 
@@ -97,6 +97,45 @@ fn only_a_dead_keeper_or_the_user_may_kill() {
     Sample::ending(20.6, 21.0, KILLED).breaks(&[NoFalseDeath]);
     Sample::ending(20.6, 21.0, KILLED).strike(crash(1), 20.6, 30.0).breaks(&[NoFalseDeath]);
     Sample::ending(20.6, 21.0, KILLED).strike(Fault::Kill(0, Part::Keeper), 20.6, 20.6).breaks(&[]);
+}
+
+/// The keeper of the sample's job is killed at 20.6 s. A second process is born at `born`, and ends by SIGKILL at 23 s.
+fn second_is_killed(born: Entry, tracer: Option<u64>) -> Sample {
+    let mut sample = Sample::ending(20.6, 21.0, KILLED).strike(Fault::Kill(0, Part::Keeper), 20.6, 20.6);
+    sample.insert(Entry { step: 1, subject: TOKEN + 1, value: PID + 1, ..born });
+    sample.insert(by_overseer(Kind::Waited, 23.0, PID + 1, KILLED));
+    for scan in &mut sample.scans(0)[21..23] {
+        scan.listed.extend(tracer.map(|tracer| Listed { pid: PID + 1, tracer, ..Listed::default() }));
+    }
+    sample
+}
+
+#[test]
+fn a_dead_keeper_excuses_only_its_own_job() {
+    let is_excused = |sample: Sample| !sample.verdict().broken.contains_key(&NoFalseDeath);
+    let (own_child, next_job) = (by_process(Kind::Born, 20.55), by_overseer(Kind::Born, 21.2, 0, 0));
+    assert!(is_excused(second_is_killed(own_child, None)));
+    assert!(!is_excused(second_is_killed(next_job, Some(KEEPER + 100))));
+    assert!(!is_excused(second_is_killed(next_job, None)));
+}
+
+/// A second process is born at 2 s and lost at 27 s, and no card of it is ever seen. It is at home up to this scan.
+fn held_and_lost(until: usize) -> Sample {
+    let mut sample = Sample::new();
+    sample.insert(Entry { step: 1, ..by_overseer(Kind::Born, 2.0, TOKEN + 1, PID + 1) });
+    sample.insert(by_overseer(Kind::Waited, 27.0, PID + 1, LOST));
+    for (number, scan) in sample.scans(0).iter_mut().enumerate().take(27).skip(2) {
+        scan.listed.push(Listed { pid: PID + 1, native: number < until, ..Listed::default() });
+    }
+    sample
+}
+
+#[test]
+fn a_held_newborn_may_be_lost_unseen_only_by_a_fault_just_after_it_left_home() {
+    held_and_lost(20).strike(crash(2), 20.0, 40.0).breaks(&[]);
+    held_and_lost(20).breaks(&[NoFalseDeath]);
+    held_and_lost(16).strike(crash(2), 20.0, 40.0).breaks(&[NoFalseDeath]);
+    held_and_lost(22).strike(crash(2), 20.0, 40.0).breaks(&[NoFalseDeath]);
 }
 
 #[test]
