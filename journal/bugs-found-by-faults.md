@@ -119,10 +119,24 @@ processes with no signals and separate keepers took 3 s to die, and did so withi
 
 ## A loss that looked like a kill
 In storm 12 one lost process of a thousand ended by SIGKILL. Home had been paused in the very moment in which it declared the loss. The keeper gives a deputy
-2 s to stop, and kills one that does not; the pause used those up. That patience is now counted in ten spells, of which a pause takes one. The cause is read from
-the record's times and the code: no test can yet pause home at that point.
+2 s to stop, and kills one that does not; the pause used those up. Counting that patience in ten spells cured this case and not a stalled disk, so a loss now
+[waits without a limit](prompt-signals.md). `races::a_pause_of_home_as_it_declares_a_loss…` holds the keeper's collecting of stops, and pauses home there.
 
 ## A runner that never woke
 In storm 18 a runner served nobody for a minute, and kept three bodies that home had long declared lost. Its main thread was in `nanosleep`. That is how it
-slows down a body that outruns its link, and nothing in that loop was sure to let the runner's other tasks run. The loop now yields. This too is read from the
-remains: it has not been reproduced, and has no test.
+slows down a body that outruns its link, and nothing in that loop was sure to let the runner's other tasks run. The loop now yields. It spins only
+when no thread can run, as when the lease has lapsed, and the runner then never hears that the lease is back or the link is gone.
+`races::a_runner_whose_lease_lapses…` holds it in that loop across a cut. The keeper had a copy of the loop without the yield; they now share one.
+
+## A loss that no fault accounted for
+The repeat of storm 18 broke `NoFalseDeath` once, for a process that home's log had on a host that had just crashed. The record was not kept, so this is
+reasoned from the rule. The first guess was a move that commits as its destination crashes, but the rule excuses that already: the old copy vanishes at
+the time of the crash. What it cannot excuse is a process that had been out of sight for over 3 s. A newborn that is *held* at home is just that, since it has no card
+until it runs, and in that storm newborns waited for up to 10 s. If one is then placed on a host that crashes before the next scan, it was last
+"seen" at its birth.
+
+The watcher now notes whether a process at home is an ordinary one or a deputy. The last sight of it as an ordinary one counts like the last sight of a card,
+with the same 3 s, and only if it came before the fault. Excusing every process that lacks a card would have been simpler, and would have hidden false deaths of newborns.
+
+The rule for SIGKILL had the opposite flaw. A dead keeper excused any process whose tracer had not been seen *before* the kill, so also one of another
+job. It now takes the tracer from any time in the process's life, or from its ancestors. If none was ever seen, only a keeper that was never seen with a job will do.

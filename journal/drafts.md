@@ -53,7 +53,7 @@ Real-time priority for the keeper was refused on the test machine, so it was not
 **Another:** that a guest runs while it is sent. On one core and an unshaped link its own sender starved it, for up to 928 ms.
 The sender now pauses for a millisecond after every 30 ms of work.
 
-Where there can be no draft, a frozen parent gives its move up a second after it has lost a child.
+That was not enough for a parent that computes between its looks: see [prompt-signals.md](prompt-signals.md).
 
 ## Bytes and cycles
 - Asking `PAGEMAP_SCAN` whether a page is a file's makes the kernel look at each page's descriptor. Such scans were 22% of

@@ -65,6 +65,8 @@ impl Process {
     pub(super) fn heed_lost_child(&mut self) {
         if std::mem::take(&mut self.record.facts.borrow_mut().has_lost_child) {
             self.hurry();
+            // It may be waiting for room on a host that is slow to answer.
+            self.end_hold();
         }
     }
 
