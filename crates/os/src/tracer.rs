@@ -97,6 +97,11 @@ impl Tracer {
     }
 
     pub async fn run(&self) -> io::Result<()> {
+        self.run_with(async || ()).await
+    }
+
+    /// `before_collecting` is a place for a fault point.
+    pub async fn run_with(&self, before_collecting: impl AsyncFn()) -> io::Result<()> {
         let (mut next_sweep, mut is_sweep_owed) = (Instant::now(), false);
         loop {
             let sender = tokio::select! {
@@ -104,7 +109,7 @@ impl Tracer {
                 sender = self.next_sigchld() => Some(sender?),
                 () = async { sleep_until(next_sweep).await }, if is_sweep_owed => None,
             };
-            roam_faults::job_point("collecting").await;
+            before_collecting().await;
             let count = self.tracees.borrow().len();
             is_sweep_owed = count > FEW_TRACEES && sender.is_some() && Instant::now() < next_sweep;
             if is_sweep_owed {
