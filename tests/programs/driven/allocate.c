@@ -57,8 +57,11 @@ static bool succeeds(const char *way, size_t size) {
         return has_one_child(child);
     }
     // The pieces merge into one mapping, for which a child is charged at once.
-    if (!strcmp(way, "large-fork"))
-        for (int piece = 0; piece < 4; piece++) map_anonymous(size / 4);
+    if (!strcmp(way, "large-fork")) {
+        char *start = OK(reserve(size, PROT_NONE, 0));
+        for (char *piece = start; piece < start + size; piece += size / 4)
+            OK(mmap(piece, size / 4, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+    }
     return forks();
 }
 
