@@ -91,10 +91,10 @@ fn a_blocked_pipe_write_stays_whole_through_moves_and_ignored_signals() {
 }
 
 #[test]
-fn tracing_alone_does_not_show_when_ignored_signals_arrive() {
+fn tracing_alone_does_not_show_when_signals_arrive() {
     // Threads race for a signal only on several cores.
     let lab = Lab::builder(1).cpus(2).up();
-    for name in ["ignored_signals", "ignored_wakeups", "ignored_flood", "internet_sockets"] {
+    for name in ["ignored_signals", "ignored_wakeups", "ignored_flood", "killing_threads", "internet_sockets"] {
         lab.node(0).install(&program(name));
         assert_eq!(lab.node(0).run("", name).wait().ok(), "passed");
     }

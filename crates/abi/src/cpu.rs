@@ -9,6 +9,8 @@ pub const USER_END: u64 = (1 << 47) - PAGE;
 pub const RED_ZONE: u64 = 128;
 const SYSCALL_LEN: u64 = 2;
 const NO_CALL: u64 = u64::MAX;
+/// The code segment of 64-bit programs.
+const LONG_MODE: u64 = 0x33;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[repr(C)]
@@ -50,6 +52,10 @@ impl Registers {
         (self.orig_rax as i32 >= 0 && !is_wound_back).then_some(u64::from(self.orig_rax as u32))
     }
 
+    pub fn is_64_bit(&self) -> bool {
+        self.cs == LONG_MODE
+    }
+
     pub fn result(&self) -> i64 {
         self.rax as i64
     }
@@ -80,7 +86,6 @@ impl Registers {
     /// Runs 64-bit code at `rip`, whatever the thread was doing.
     pub fn at(self, rip: u64) -> Self {
         const TRAP_AND_ALIGNMENT_FLAGS: u64 = 1 << 8 | 1 << 18;
-        const LONG_MODE: u64 = 0x33;
         Self { rip, cs: LONG_MODE, eflags: self.eflags & !TRAP_AND_ALIGNMENT_FLAGS, ..self.outside_call() }
     }
 

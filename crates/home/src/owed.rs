@@ -87,7 +87,12 @@ impl Owed {
         let expiry_ns = || Some(entry.began_ns?.saturating_add(transfer.socket_timeout_ns()?));
         if result > 0 {
             let done = result as u64;
-            return transfer.is_short(done).then(|| Self { deadline_ns: None, done, expiry_ns: expiry_ns() });
+            // A 32-bit program's numbers mean other calls.
+            return (registers.is_64_bit() && transfer.is_short(done)).then(|| Self {
+                deadline_ns: None,
+                done,
+                expiry_ns: expiry_ns(),
+            });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
         let is_sleep_cut = || waits::time_left(nr, &args).is_some() && deadline_ns(thread, nr, &args).is_some();

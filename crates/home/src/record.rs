@@ -77,6 +77,8 @@ pub struct Facts {
     pub last_recall: Option<String>,
     /// Why another process needs it at home until its next exec.
     pub summoned: Option<String>,
+    /// The signals that it has waited for with `sigtimedwait` since its last exec.
+    pub awaited_signals: u64,
     /// The descriptors that its last body shared with no other process.
     pub unshared: Vec<i32>,
     /// All that it had used at its latest move.
@@ -118,6 +120,7 @@ impl Facts {
 
     pub fn forget_program(&mut self) {
         (self.why, self.pinned, self.summoned, self.recalls, self.last_recall) = Default::default();
+        self.awaited_signals = 0;
     }
 
     pub fn end_stay(&mut self, final_usage: Option<Usage>) {

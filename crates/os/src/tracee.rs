@@ -68,6 +68,7 @@ struct Shared {
     job_stopped: Cell<bool>,
     dumping_core: Cell<bool>,
     memory: OpenMemory,
+    before_reaping: Cell<Option<Box<dyn FnOnce()>>>,
 }
 
 /// A tracee that never runs by itself, and dies with this.
@@ -85,8 +86,8 @@ pub fn gone() -> io::Error {
 
 impl Tracee {
     pub(crate) fn new(tid: i32) -> Self {
-        let (statuses, bell, reaped, job_stopped, dumping_core, memory) = Default::default();
-        Self(Rc::new(Shared { tid, statuses, bell, reaped, job_stopped, dumping_core, memory }))
+        let (statuses, bell, reaped, job_stopped, dumping_core, memory, before_reaping) = Default::default();
+        Self(Rc::new(Shared { tid, statuses, bell, reaped, job_stopped, dumping_core, memory, before_reaping }))
     }
 
     pub(crate) fn push(&self, status: Status) {
@@ -110,6 +111,17 @@ impl Tracee {
     pub fn report_to(&self, bell: &Bell) {
         self.0.bell.replace(Some(bell.clone()));
         bell.notify_one();
+    }
+
+    /// Has `hook` called once it is dead, but before its parent is told.
+    pub fn before_reaping(&self, hook: impl FnOnce() + 'static) {
+        self.0.before_reaping.set(Some(Box::new(hook)));
+    }
+
+    pub(crate) fn prepare_reaping(&self) {
+        if let Some(hook) = self.0.before_reaping.take() {
+            hook();
+        }
     }
 
     pub fn ring(&self) {

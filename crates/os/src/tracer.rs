@@ -145,7 +145,9 @@ impl Tracer {
     fn collect_one(&self, of: Option<i32>) -> bool {
         // Look before reaping: a process's CPU clock goes when its zombie does.
         let Some((tid, dead)) = peek(of) else { return false };
-        if !dead {
+        if dead {
+            self.tracee(tid).prepare_reaping();
+        } else {
             self.note_lively(tid);
         }
         let cpu_ns = if dead { clock::process_cpu_ns(tid, clock::Cpu::Total).unwrap_or(0) } else { 0 };

@@ -99,6 +99,11 @@ static void note_end(pid_t child, int options) {
     note(" status %x", status);
 }
 
+static void *kill_own_process(void *argument UNUSED) {
+    kill(getpid(), SIGTERM);
+    _exit(1);
+}
+
 static void raise_child(void) {
     char code[8];
     sprintf(code, "%ld", below(100));
@@ -106,7 +111,19 @@ static void raise_child(void) {
     struct tms before, after;
     times(&before);
     pid_t child;
-    switch (below(5)) {
+    switch (below(7)) {
+    case 5: child = IN_CHILD(start_thread(kill_own_process, 0); for (;;) pause()); break;
+    case 6:
+        // A child that has threads and children of its own.
+        child = IN_CHILD({
+            self->noted = 0, self->tid = gettid();
+            send_much();
+            be_interrupted();
+            uint64_t sum = 0;
+            for (size_t at = 0; at < self->noted; at++) sum = sum * 31 + self->transcript[at];
+            _exit(sum % 251);
+        });
+        break;
     case 0: child = IN_CHILD(_exit(own_mask() == mask ? atoi(code) : 255)); break;
     case 1: child = IN_CHILD(execl("/proc/self/exe", "random_threads", code, NULL), _exit(255)); break;
     case 2:

@@ -6,6 +6,8 @@
 #define CHILDREN 60
 #define LENGTH (256 * 1024)
 
+enum { EPOLL, SIGNAL, SLEEP, SOCKET, WRITE, KINDS };
+
 static int ends[2], sockets[2];
 static atomic_bool is_over;
 
@@ -27,10 +29,10 @@ static void wait_in(int kind, int epoll) {
     struct timespec timeout = timespec_of(2 * MS), left = {7, 7};
     sigset_t never = set_of(SIGUSR2);
     switch (kind) {
-    case 0: EQ(epoll_wait(epoll, &event, 1, 2), 0); break;
-    case 1: FAILS(sigtimedwait(&never, NULL, &timeout), EAGAIN); break;
-    case 2: OK(nanosleep(&timeout, &left)), EQ(left.tv_sec, 7); break;
-    case 3: FAILS(read(sockets[0], bytes, 1), EAGAIN); break;
+    case EPOLL: EQ(epoll_wait(epoll, &event, 1, 2), 0); break;
+    case SIGNAL: FAILS(sigtimedwait(&never, NULL, &timeout), EAGAIN); break;
+    case SLEEP: OK(nanosleep(&timeout, &left)), EQ(left.tv_sec, 7); break;
+    case SOCKET: FAILS(read(sockets[0], bytes, 1), EAGAIN); break;
     default: EQ(write(ends[1], bytes, LENGTH), LENGTH);
     }
 }
@@ -45,8 +47,18 @@ int main(void) {
     pthread_t thief = start_thread(take_signals, 0), reader = start_thread(drain, 0);
     for (int round = 0; round < CHILDREN; round++) {
         pid_t child = IN_CHILD(sleep_for(MS / 2), kill(getppid(), SIGWINCH), sleep_for(MS / 2));
-        wait_in(round % 5, epoll);
+        wait_in(round % KINDS, epoll);
         reap(child);
+    }
+    // So it is when a child ends after the parent has made many calls.
+    for (int round = 0; round < 8; round++) {
+        int go[2];
+        OK(pipe(go));
+        pid_t child = IN_CHILD(expect(go[0], "go"), sleep_for(MS));
+        for (int call = 0; call < 300; call++) getpid();
+        sleep_for(30 * MS);
+        put(go[1], "go");
+        while (OK(waitpid(child, NULL, WNOHANG)) == 0) wait_in(WRITE, epoll);
     }
     is_over = true;
     OK(close(ends[1]));

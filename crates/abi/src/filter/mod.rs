@@ -91,7 +91,7 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report CPU time, reach into another process or bear on the lending of files, and the waits that the kernel
+/// that pin, report CPU time, reach into or kill another process or bear on the lending of files, and the waits that the kernel
 /// cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
@@ -110,6 +110,9 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prlimit64 => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prctl => Decision::when(is!(0: PR_SET_CHILD_SUBREAPER), TRACE, by_row),
+            _ if nr == __NR_kill => {
+                Decision::when(is!(1: 0, SIGKILL, SIGSTOP, SIGCONT, SIGCHLD, SIGURG, SIGWINCH), ALLOW, TRACE)
+            }
             _ if nr == __NR_wait4 => Decision::when(null(3, "no usage"), ALLOW, TRACE),
             _ if nr == __NR_waitid => Decision::when(null(4, "no usage"), ALLOW, TRACE),
             _ => by_row,

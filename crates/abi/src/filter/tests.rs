@@ -141,6 +141,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(inotify_add_watch) => {
                 call.args[2] as u32 & (libc::IN_OPEN | libc::IN_ACCESS | libc::IN_CLOSE_NOWRITE) != 0
             }
+            Some(kill) => ![0, 9, 17, 18, 19, 23, 28].contains(&(call.args[1] as i32)),
             Some(wait4) => call.args[3] != 0,
             Some(waitid) => call.args[4] != 0,
             _ if matches!(table::route(call.nr.into(), &call.args), Route::Pin(_)) => true,

@@ -1,4 +1,4 @@
-//! The two deadlines that the home kernel cannot keep by itself, so that the keeper has to.
+//! The deadlines that the home kernel cannot keep by itself, so that the keeper has to.
 
 use std::io;
 use std::time::Duration;
@@ -33,13 +33,15 @@ impl Process {
         let expiry_ns = self.threads.values().filter_map(|thread| thread.resumed.as_ref()?.expiry_ns).min();
         let expiry = expiry_ns
             .and_then(|ns| Instant::now().checked_add(Duration::from_nanos(ns.saturating_sub(monotonic_ns()))));
-        expiry.into_iter().chain(self.cpu_watch.due).min()
+        let looks = self.threads.values().filter_map(|thread| thread.kill.as_ref()?.next_look);
+        expiry.into_iter().chain(looks).chain(self.cpu_watch.due).min()
     }
 
     pub(super) fn on_alarm(&mut self) -> io::Result<()> {
         if self.cpu_watch.due.take_if(|due| *due <= Instant::now()).is_some() {
             self.check_cpu_limit()?;
         }
+        self.look_at_victims()?;
         // A socket's timeout starts afresh with each go at a call. Once stopped, the thread is given the result.
         for thread in self.threads.values_mut() {
             let Some(resumed) = &mut thread.resumed else { continue };

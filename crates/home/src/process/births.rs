@@ -108,6 +108,9 @@ impl Process {
         self.job.totals.borrow_mut().processes += u64::from(flags & THREAD == 0);
         if flags & VM != 0 {
             let tracee = self.job.tracer.claim(child.0, &self.record.bell);
+            if flags & THREAD == 0 {
+                self.ignored.expect_death_of(&tracee);
+            }
             self.threads.insert(child, Thread::new(tracee, if flags & THREAD != 0 { group } else { child }));
             return Ok(None);
         }
@@ -115,6 +118,7 @@ impl Process {
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.bell), child));
+        self.ignored.expect_death_of(&process.thread(child)?.tracee);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.story.borrow_mut().begin_program(self.record.story.borrow().command());
@@ -214,7 +218,8 @@ impl Process {
         let command = first_words(&tracee).unwrap_or_else(|| procfs::command_line(self.pid.0));
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
         (self.deputy, self.recall, self.views, self.draft) = Default::default();
-        (self.sharing, self.ignored) = Default::default();
+        self.sharing = Default::default();
+        self.ignored.forget_program();
         self.family = Default::default();
         self.record.facts.borrow_mut().forget_program();
         self.record.story.borrow_mut().begin_program(&command);

@@ -14,6 +14,7 @@ mod deaths;
 mod deputy;
 mod drafting;
 mod failed_births;
+mod kills;
 mod looking;
 mod moving;
 mod parking;
@@ -43,6 +44,7 @@ use self::baseline::Faulting;
 pub use self::births::{adopt_strays, seize_root};
 use self::deaths::Doom;
 use self::deputy::Deputy;
+use self::kills::Kill;
 use self::looking::Allowance;
 use self::moving::Recall;
 use self::resting::Rest;
@@ -107,6 +109,7 @@ struct Thread {
     /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or a wake-up may cut it short.
     needs_exit_stop: bool,
     shield: Shield,
+    kill: Option<Kill>,
     /// It is returning from a handler that began on another kind of CPU.
     foreign_frame: Option<ForeignFrame>,
     /// It came home to make its next call.
@@ -134,6 +137,7 @@ impl Thread {
             asks_usage: false,
             needs_exit_stop: false,
             shield: Shield::default(),
+            kill: None,
             foreign_frame: None,
             has_errand: false,
             lent_to: None,

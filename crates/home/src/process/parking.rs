@@ -114,6 +114,7 @@ impl Process {
     /// Lets a parked thread go on, unless something still keeps it.
     pub(super) async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.tell_job_control(tid)?;
+        self.thread(tid)?.kill = None;
         if self.halting || self.thread(tid)?.lent_to.is_some() {
             return Ok(());
         }

@@ -20,6 +20,7 @@ impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
         self.close_outlets();
+        self.note_stop(tid);
         let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
         thread.parked = false;
         let is_newborn = std::mem::take(&mut thread.is_newborn);
@@ -94,7 +95,8 @@ impl Process {
         let (has_rivals, thread) = (self.threads.len() > 1, self.thread(tid)?);
         let registers = thread.tracee.registers()?;
         let (nr, args) = (registers.call().unwrap_or(registers.orig_rax), registers.args());
-        if waits::is_watched(nr, &args) && thread.resumed.is_none() {
+        let is_native = thread.tracee.is_in_native_call()?;
+        if is_native && waits::is_watched(nr, &args) && thread.resumed.is_none() {
             if let Some(timeout) = waits::timeout(nr, &args).filter(|timeout| timeout.form != waits::Form::Millis)
                 && args[timeout.arg].wrapping_sub(registers.rsp) > NEAR_STACK_BYTES
             {
@@ -104,7 +106,7 @@ impl Process {
             thread.entry.note(&thread.tracee, nr, &args);
             thread.needs_exit_stop = has_rivals;
         }
-        if !thread.tracee.is_in_native_call()? {
+        if !is_native {
             self.pin("it makes 32-bit system calls".to_owned());
         } else if let Route::Pin(reason) = table::route(nr, &args) {
             self.pin(format!("it called {}, which {reason}", table::name(nr)));
@@ -116,6 +118,11 @@ impl Process {
             thread.asks_usage = true;
         } else if nr == libc::SYS_prlimit64 as u64 {
             thread.needs_exit_stop = true;
+        } else if nr == libc::SYS_rt_sigtimedwait as u64 {
+            let [signals] = thread.tracee.read_words(args[0]).unwrap_or_default();
+            self.record.facts.borrow_mut().awaited_signals |= signals;
+        } else if nr == libc::SYS_kill as u64 {
+            self.thread(tid)?.kill = self.foresee_kill(tid, &args);
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         }
@@ -146,6 +153,9 @@ impl Process {
         }
         if self.deputy.is_none() {
             self.amend_native_call(tid).await?;
+        }
+        if self.awaits_victims(tid)? {
+            return Ok(());
         }
         let must_park = self.halting || was_native && self.is_held();
         let (thread, registers) = (self.thread(tid)?, tracee.registers()?);
@@ -181,10 +191,11 @@ impl Process {
         let (signal, is_followed, thread) = (self.block_flood(tid, signal)?, self.is_followed(), self.thread(tid)?);
         let needs_finishing = thread.asks_usage || thread.needs_exit_stop || thread.foreign_frame.is_some();
         let is_shielded = thread.shield.traces_calls() && thread.resting.is_none();
-        if thread.resumed.is_some() || needs_finishing || is_followed || is_shielded {
+        if thread.resumed.is_some() || thread.kill.is_some() || needs_finishing || is_followed || is_shielded {
             return Ok(thread.tracee.resume_to_call(signal)?);
         }
-        Ok(thread.tracee.resume(signal)?)
+        thread.tracee.resume(signal)?;
+        Ok(self.note_untraced(tid)?)
     }
 }
 

@@ -4,12 +4,15 @@
 //! thread takes the signal first. If that is another one, the woken thread returns early from its call without a stop. So
 //! the keeper has to see calls end: by an exit stop, or in the deputy's mailbox (journal/ignored-signals.md).
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io;
+use std::rc::Rc;
 
 use roam_abi::cpu::{Registers, signal_bit};
 use roam_abi::waits;
 use roam_image::interrupted::{EINTR, is_restart};
-use roam_os::tracee::{Status, Tracee};
+use roam_os::tracee::{Status, Tracee, gone};
 use roam_protocol::Pid;
 use roam_stub::code;
 
@@ -31,6 +34,15 @@ pub(super) struct IgnoredSignals {
     are_expected: bool,
     /// Those that come faster than the keeper can discard them. Threads run with these blocked.
     flood: u64,
+    untraced: Rc<Untraced>,
+}
+
+/// The threads of a threaded process at home that would leave a call without a stop. Its children share this, because a
+/// child's SIGCHLD is sent at the instant at which the keeper reaps it.
+#[derive(Default)]
+struct Untraced {
+    threads: RefCell<BTreeMap<Pid, Tracee>>,
+    has_lost_child: Cell<bool>,
 }
 
 /// One thread's share of that.
@@ -86,9 +98,47 @@ impl IgnoredSignals {
     pub(super) fn flood(&self) -> u64 {
         self.flood
     }
+
+    pub(super) fn expect_death_of(&self, child: &Tracee) {
+        let untraced = self.untraced.clone();
+        child.before_reaping(move || {
+            untraced.has_lost_child.set(true);
+            for thread in untraced.threads.take().into_values() {
+                // One that has just died has a status to say so.
+                let _ = thread.interrupt();
+            }
+        });
+    }
+
+    /// Its children are still there after an exec.
+    pub(super) fn forget_program(&mut self) {
+        self.flood = 0;
+        self.untraced.threads.take();
+    }
 }
 
 impl Process {
+    pub(super) fn note_stop(&mut self, tid: Pid) {
+        self.ignored.untraced.threads.borrow_mut().remove(&tid);
+        if self.ignored.untraced.has_lost_child.take() {
+            self.expect_ignored_signals(tid);
+        }
+    }
+
+    /// The thread has been resumed, and will not stop at its calls.
+    pub(super) fn note_untraced(&mut self, tid: Pid) -> io::Result<()> {
+        let thread = self.threads.get(&tid).ok_or_else(gone)?;
+        if thread.desk.is_none() && thread.resting.is_none() && self.has_rivals(thread) {
+            self.ignored.untraced.threads.borrow_mut().insert(tid, thread.tracee.clone());
+        }
+        Ok(())
+    }
+
+    /// Whether another thread could take a signal that woke this one. A vfork child could not.
+    fn has_rivals(&self, thread: &Thread) -> bool {
+        self.threads.values().filter(|other| other.group == thread.group).nth(1).is_some()
+    }
+
     /// A thread has stopped for this signal.
     pub(super) fn note_signal(&mut self, tid: Pid, signal: i32, disposition: Disposition) {
         if disposition.action == Action::Handle {
@@ -115,13 +165,13 @@ impl Process {
     /// The job's filter cannot tell a write to a pipe from one to a file, nor which sockets have a timeout.
     fn expect_ignored_signals(&mut self, stopped: Pid) {
         self.ignored.are_expected = true;
-        let group = self.threads[&stopped].group;
-        if self.deputy.is_none() && self.threads.values().filter(|thread| thread.group == group).count() > 1 {
+        if self.deputy.is_none() && self.threads.get(&stopped).is_some_and(|thread| self.has_rivals(thread)) {
             self.trace_calls(stopped);
         }
     }
 
     fn trace_calls(&mut self, stopped: Pid) {
+        self.ignored.untraced.threads.take();
         for (tid, thread) in &mut self.threads {
             let will_stop = thread.shield.traces_calls() || thread.resumed.is_some() || thread.is_newborn;
             if *tid != stopped && !will_stop && !thread.parked && thread.resting.is_none() {
