@@ -134,6 +134,11 @@ impl Desk {
         thread.set_registers(self.idle(thread.registers()?))
     }
 
+    /// Whether something waits for the thread to be parked.
+    pub fn needs_trap(&self) -> bool {
+        self.waiting.is_some() || self.in_hand.as_ref().is_some_and(|call| call.review == Review::Doubted)
+    }
+
     pub fn is_open_to_review(&self) -> bool {
         self.in_hand.as_ref().is_some_and(|call| call.review != Review::Closed)
     }

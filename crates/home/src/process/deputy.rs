@@ -143,6 +143,7 @@ impl Process {
             captured.rseq.inspect(|rseq| thread::unregister_rseq(&mut script, *rseq));
             start_serving(&thread.tracee, desk, script).await?;
         }
+        self.note_move();
         let mut script = Script::default();
         process::set_cpu_timers(&mut script, &Default::default());
         self.empty(image, script).await
@@ -213,7 +214,9 @@ impl Process {
             thread.owed = remainder.map(|rest| rest.give(&thread.tracee)).transpose()?.or(wait);
             thread.entry.began_ns = thread.entry.began_ns.filter(|_| thread.owed.is_some());
         }
-        self.detach().await
+        self.detach().await?;
+        self.note_move();
+        Ok(())
     }
 
     /// Drops every page but the arguments. Files stay mapped, as `lsof` expects and as a return needs.

@@ -177,8 +177,7 @@ impl Process {
     /// Lets a thread go on from a stop at which it cannot be parked.
     pub(super) fn proceed(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
         let (halting, is_held, thread) = (self.halting, self.is_held(), self.thread(tid)?);
-        let has_business =
-            thread.desk.as_ref().map_or(is_held && thread.resumed.is_none(), |desk| desk.waiting.is_some());
+        let has_business = thread.desk.as_ref().map_or(is_held && thread.resumed.is_none(), |desk| desk.needs_trap());
         // Any stop uses up an earlier interrupt.
         if halting || has_business {
             thread.tracee.interrupt()?;

@@ -162,6 +162,15 @@ impl Process {
         }
     }
 
+    /// The process has moved, and all its threads are parked. A deputy's calls need no tracing.
+    pub(super) fn note_move(&mut self) {
+        self.ignored.flood = 0;
+        self.threads.values_mut().for_each(|thread| thread.shield.traced_calls = 0);
+        if self.ignored.are_expected {
+            self.expect_ignored_signals(self.pid);
+        }
+    }
+
     /// The job's filter cannot tell a write to a pipe from one to a file, nor which sockets have a timeout.
     fn expect_ignored_signals(&mut self, stopped: Pid) {
         self.ignored.are_expected = true;
@@ -259,8 +268,8 @@ impl Process {
 fn exit_if_cut(thread: &Thread, idle: Registers, result: i64, has_rivals: bool) -> Option<Registers> {
     let call = thread.desk.as_ref().filter(|desk| desk.is_open_to_review())?.in_hand.as_ref()?;
     (result == EINTR || result > 0 && has_rivals).then_some(())?;
-    let (rip, rcx) = (code::served(), code::served());
-    let mut leaving = Registers { orig_rax: call.packet.nr(), rax: result as u64, rip, rcx, ..idle };
+    let (orig_rax, rax, rcx) = (call.packet.nr(), result as u64, code::served());
+    let mut leaving = Registers { orig_rax, rax, rcx, ..idle.at(code::served()) };
     leaving.set_args(call.args);
     Owed::of(&thread.tracee, &leaving, thread.entry).filter(|owed| owed.explains(&leaving)).map(|_| leaving)
 }
