@@ -1,60 +1,111 @@
 //! Efficiency: the turnaround of a job run natively on one machine with as many cores as the cluster, divided by its
 //! turnaround under roam, from cold caches and with a new seed. A wrong result, a hang or a refusal scores 0.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use roam_tests::Lab;
+use anyhow::{Context, Result, ensure};
+use roam_tests::{Lab, roam_binary};
 
 use crate::workload::{Plan, Results, Workload};
 use crate::{Size, machine, median, timed};
 
+/// A job, with the size that it has unless the options give another.
+pub struct Case {
+    pub name: String,
+    pub workload: Workload,
+    pub processes_on_24_cores: usize,
+    pub seconds: f64,
+}
+
+impl Case {
+    pub fn of(workload: Workload, processes_on_24_cores: usize) -> Case {
+        Case { name: workload.to_string(), workload, processes_on_24_cores, seconds: 2.0 }
+    }
+}
+
+/// Of one binary on one case.
 pub struct Score {
-    workload: Workload,
+    name: String,
     label: String,
     median: f64,
     pub worst: f64,
 }
 
-struct Cluster<'a> {
+/// The lab's desktops.
+pub struct Cluster<'a> {
     nodes: usize,
+    cpus: usize,
     size: &'a Size,
 }
 
-pub fn measure(workload: Workload, size: &Size) -> Result<Score> {
-    let cluster = Cluster { nodes: size.nodes.unwrap_or((machine::cores() * 3 / 4 / size.cpus).clamp(2, 24)), size };
-    let processes = size.processes.unwrap_or(workload.default_processes(cluster.cores()));
-    let Size { cpus, link, seconds, megabytes, .. } = size;
-    let label =
-        format!("{processes} x {seconds} s x {megabytes} MB; lab, {} {cpus}-core nodes, {link} links", cluster.nodes);
-    println!("{workload}: {label}");
+/// Returns a score for each binary. In each run they all get the same job, and are held against the same native run.
+pub fn measure(case: &Case, size: &Size) -> Result<Vec<Score>> {
+    let (cluster, binaries, megabytes) = (Cluster::of(size), binaries(size)?, size.megabytes);
+    let processes = size.processes.unwrap_or((case.processes_on_24_cores * cluster.cores()).div_ceil(24));
+    let seconds = size.seconds.unwrap_or(case.seconds);
+    let label = format!("{processes} x {seconds} s x {megabytes} MB; {cluster}");
+    println!("{}: {label}", case.name);
 
-    let plan = Plan { processes, ..Plan::calibrate(cluster.one_machine().node(0), workload, *megabytes, *seconds)? };
+    let plan = Plan { processes, ..Plan::calibrate(cluster.one_machine().node(0), case.workload, megabytes, seconds)? };
     machine::warm(2 * cluster.cores() * megabytes);
-    let mut scores = Vec::new();
+    let mut scores = vec![Vec::new(); binaries.len()];
     for run in 1..=size.runs {
         let plan = Plan { seed: machine::new_seed(), ..plan };
+        print!("  run {run}: seed {}", plan.seed);
         let (ideal, expected) = cluster.run_natively(&plan)?;
-        let outcome = cluster.run(&plan, ideal, &expected);
-        timed::check_interrupt()?;
-        let (score, story) = match outcome {
-            Ok((turnaround, travel)) => (ideal / turnaround, format!("roam {turnaround:.2} s, {travel}")),
-            Err(error) => (0.0, format!("FAILED: {error:#}")),
-        };
-        println!("  run {run}: {score:.3}   seed {}, native {ideal:.2} s, {story}", plan.seed);
-        scores.push(score);
+        // Each goes first in its turn.
+        for turn in (0..binaries.len()).map(|turn| (turn + run as usize - 1) % binaries.len()) {
+            let outcome = cluster.run(&binaries[turn], &plan, ideal, &expected);
+            timed::check_interrupt()?;
+            let (score, story) = match outcome {
+                Ok((turnaround, travel)) => (ideal / turnaround, format!("{turnaround:.2} s, {travel}")),
+                Err(error) => (0.0, format!("FAILED: {error:#}")),
+            };
+            println!("    {score:.3}   {}: {story}", binaries[turn].display());
+            scores[turn].push(score);
+        }
     }
-    Ok(Score { workload, label, worst: scores.iter().copied().fold(f64::MAX, f64::min), median: median(scores) })
+    let score = |(binary, scores): (&PathBuf, Vec<f64>)| Score {
+        name: case.name.clone(),
+        label: if size.binaries.is_empty() { label.clone() } else { format!("{label}; {}", binary.display()) },
+        worst: scores.iter().copied().fold(f64::MAX, f64::min),
+        median: median(scores),
+    };
+    Ok(binaries.iter().zip(scores).map(score).collect())
+}
+
+pub fn binaries(size: &Size) -> Result<Vec<PathBuf>> {
+    if size.binaries.is_empty() {
+        return Ok(vec![roam_binary()]);
+    }
+    size.binaries.iter().map(|path| path.canonicalize().with_context(|| format!("find {}", path.display()))).collect()
+}
+
+impl std::fmt::Display for Cluster<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Cluster { nodes, cpus, size: Size { link, delay, .. } } = self;
+        write!(f, "lab, {nodes} {cpus}-core nodes, {link} links, delay {delay}")
+    }
 }
 
 impl Cluster<'_> {
-    fn cores(&self) -> usize {
-        self.nodes * self.size.cpus
+    pub fn of(size: &Size) -> Cluster<'_> {
+        let cores = (machine::cores() * 3 / 4).min(24);
+        let cpus = size.cpus.unwrap_or((cores / 2).clamp(1, 4));
+        Cluster { nodes: size.nodes.unwrap_or((cores / cpus).max(2)), cpus, size }
     }
 
-    /// A pool has a worker for each core. The others start everything at once.
-    fn at_once(&self, plan: &Plan) -> usize {
-        if plan.workload == Workload::Pool { self.cores() } else { plan.processes }
+    fn cores(&self) -> usize {
+        self.nodes * self.cpus
+    }
+
+    /// With the workloads on n0.
+    pub fn up(&self, binary: &Path) -> Lab {
+        let lab = Lab::builder(self.nodes).cpus(self.cpus).automatic().binary(binary);
+        let lab = machine::with_delay(machine::with_link(lab, &self.size.link), &self.size.delay).up();
+        machine::install_workloads(lab.node(0));
+        lab
     }
 
     /// Never up at the same time as the cluster, so that each has the machine's cores to itself.
@@ -64,26 +115,34 @@ impl Cluster<'_> {
         lab
     }
 
-    /// Where the job's memory would not fit, it starts one process for each core at a time.
+    /// The faster of the job as it is, if its memory fits, and the job with one process for each core at a time.
     fn run_natively(&self, plan: &Plan) -> Result<(f64, Results)> {
-        let fits = plan.processes * plan.megabytes < machine::free_megabytes() / 2;
-        let (lab, at_once) = (self.one_machine(), if fits { self.at_once(plan) } else { self.cores() });
-        let turnaround = timed::seconds_for(lab.node(0), &plan.command("", at_once))?;
-        let results = Results::read(lab.node(0));
-        ensure!(results.processes() == plan.processes, "the native run gave {} results", results.processes());
-        Ok((turnaround, results))
+        let run = |at_once: usize| -> Result<(f64, Results)> {
+            let lab = self.one_machine();
+            let turnaround = timed::seconds_for(lab.node(0), &plan.command("", at_once))?;
+            let results = Results::read(lab.node(0));
+            ensure!(results.processes() == plan.processes, "the native run gave {} results", results.processes());
+            print!(", native {turnaround:.2} s with {at_once} at once");
+            Ok((turnaround, results))
+        };
+        let (as_it_is, (mut fastest, results)) = (plan.at_once(self.cores()), run(self.cores().min(plan.processes))?);
+        if as_it_is != self.cores().min(plan.processes) && as_it_is * plan.megabytes < machine::free_megabytes() / 2 {
+            let (turnaround, again) = run(as_it_is)?;
+            ensure!(again == results, "the two native runs gave different results");
+            fastest = fastest.min(turnaround);
+        }
+        println!();
+        Ok((fastest, results))
     }
 
     /// The turnaround under roam, and a few words on how the job spread.
-    fn run(&self, plan: &Plan, ideal: f64, expected: &Results) -> Result<(f64, String)> {
-        let lab = Lab::builder(self.nodes).cpus(self.size.cpus).automatic();
-        let lab = machine::with_link(lab, &self.size.link).up();
+    fn run(&self, binary: &Path, plan: &Plan, ideal: f64, expected: &Results) -> Result<(f64, String)> {
+        let lab = self.up(binary);
         let home = lab.node(0);
-        machine::install_workloads(home);
 
         // Longer than home would need on its own.
         let hang = Duration::from_secs_f64(60.0 + 1.5 * ideal * self.nodes as f64);
-        let turnaround = timed::watch(home, &plan.command("roam run", self.at_once(plan)), hang, || {})?;
+        let turnaround = timed::watch(home, &plan.command("roam run", plan.at_once(self.cores())), hang, || {})?;
         ensure!(Results::read(home) == *expected, "the results differ from the native run's");
         let travel = home.last_travel();
         let away = 100.0 * travel.cpu_seconds_away / travel.cpu_seconds;
@@ -98,12 +157,12 @@ impl Cluster<'_> {
 
 /// The headline is sweep's figure, or that of the last workload if sweep was not run.
 pub fn summarise(scores: &[Score]) {
-    let Some(headline) = scores.iter().find(|score| score.workload == Workload::Sweep).or(scores.last()) else {
+    let Some(headline) = scores.iter().rfind(|score| score.name == "sweep").or(scores.last()) else {
         return;
     };
     println!("\n{:16}{:8}{:8}size", "workload", "median", "worst");
-    for Score { workload, label, median, worst } in scores {
-        println!("{workload:16}{median:<8.3}{worst:<8.3}{label}");
+    for Score { name, label, median, worst } in scores {
+        println!("{name:16}{median:<8.3}{worst:<8.3}{label}");
     }
-    println!("\n{} efficiency: {:.3}", headline.workload, headline.median);
+    println!("\n{} efficiency: {:.3}", headline.name, headline.median);
 }

@@ -33,6 +33,10 @@ pub fn with_link(lab: LabBuilder, rate: &str) -> LabBuilder {
     if rate == "unshaped" { lab } else { lab.link(rate) }
 }
 
+pub fn with_delay(lab: LabBuilder, time: &str) -> LabBuilder {
+    if time == "none" { lab } else { lab.delay(time) }
+}
+
 /// Returns the folder that has them.
 pub fn build_workloads() -> PathBuf {
     let bench = Path::new(env!("CARGO_MANIFEST_DIR"));

@@ -13,12 +13,11 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use roam_net::enrolment::Authority;
 use roam_protocol::NodeId;
-use roam_sim::night::Night;
 use roam_sim::score::Score;
 use serde::{Deserialize, Serialize};
 
 use crate::median;
-use crate::shift::{FIRST_USER, Follower, Native, Played, Shift, bash, folder_with_workloads};
+use crate::shift::{FIRST_USER, Follower, Native, Played, Shift, bash, folder_with_workloads, scaled_night};
 use crate::workload::Workload;
 
 /// In the overload, rates are printed this often, and calls are counted by the appends among them.
@@ -128,13 +127,7 @@ impl Line {
 impl Trial {
     fn shifts(&self) -> Vec<Shift> {
         let Trial { machines, slots, seed, processes, seconds, megabytes, .. } = *self;
-        let night = Night {
-            seed: seed.into(),
-            researchers: machines.div_ceil(15),
-            cores: machines * slots,
-            seconds,
-            megabytes,
-        };
+        let night = scaled_night(seed.into(), machines.div_ceil(15), machines * slots, seconds, megabytes);
         match self.kind {
             Kind::Farm => vec![Shift::new(Workload::Farm, seed, processes, seconds, megabytes)],
             Kind::Sweep => vec![Shift::new(Workload::Sweep, seed, processes, seconds, megabytes)],
@@ -159,7 +152,7 @@ impl Trial {
         let outcome = |(home, shift): (usize, &Shift)| {
             let (native, played) =
                 natives.get(&home).zip(played.get(&home)).with_context(|| format!("no word of job {home}"))?;
-            shift.outcome(native, played, 1.0)
+            shift.outcome(native, played, slots, 1.0)
         };
         let jobs = shifts.iter().enumerate().map(outcome).collect::<Result<Vec<_>>>()?;
         if self.kind == Kind::Overload {

@@ -19,9 +19,12 @@ mod swamped;
 mod timed;
 mod workload;
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use clap::{Args, Parser, ValueEnum};
 
+use crate::efficiency::Case;
 use crate::workload::Workload;
 
 /// Measures roam in a lab on this machine, and prints the headline figure last. Needs root.
@@ -73,6 +76,14 @@ enum Part {
     Farm,
     /// Python's multiprocessing.Pool with numpy
     Pool,
+    /// Such a pool with a worker for every three tasks of 1 s: 1,000 workers on 24 cores
+    WidePool,
+    /// Programs whose main thread waits while two others compute, and whose memory grows tenfold late
+    Threads,
+    /// 1,000 appends to one log a CPU second, and a counter under flock
+    Appender,
+    /// Equal processes of 20 s, five for every four cores: 30 on 24
+    Equal,
     /// 5,000 mixed calls a CPU second
     Chatty,
     /// 5,000 appends to one log a CPU second
@@ -105,21 +116,27 @@ enum Part {
 
 #[derive(Args)]
 struct Size {
-    /// Nodes in the cluster [default: three quarters of the machine's cores, from 2 to 24]
+    /// Nodes in the cluster [default: as many as have three quarters of the machine's cores, up to 24 cores]
     #[arg(long)]
     nodes: Option<usize>,
-    /// Cores of each node
-    #[arg(long, default_value_t = 1)]
-    cpus: usize,
+    /// Cores of each node, for whole jobs [default: 4, or fewer on a small machine]
+    #[arg(long)]
+    cpus: Option<usize>,
     /// The rate of each node's link, or "unshaped"
     #[arg(long, default_value = "1gbit")]
     link: String,
+    /// What is added to each round trip, for whole jobs, or "none"
+    #[arg(long, default_value = "1ms")]
+    delay: String,
+    /// The roam to measure, for whole jobs. Several take turns on the same jobs [default: the one that was built]
+    #[arg(long = "binary", value_name = "PATH")]
+    binaries: Vec<PathBuf>,
     /// Processes in the job [default: by workload, in proportion to the cluster's cores]
     #[arg(long)]
     processes: Option<usize>,
-    /// The mean CPU time of a process
-    #[arg(long, default_value_t = 2.0)]
-    seconds: f64,
+    /// The mean CPU time of a process [default: 2, unless the part says otherwise]
+    #[arg(long)]
+    seconds: Option<f64>,
     /// The memory of a process
     #[arg(long, default_value_t = 50)]
     megabytes: usize,
@@ -139,6 +156,7 @@ fn main() -> Result<()> {
     timed::end_on_interrupt()?;
 
     let (mut scores, mut nights) = (Vec::new(), Vec::new());
+    let mut measure = |case| efficiency::measure(&case, &size).map(|more| scores.extend(more));
     for part in parts {
         match part {
             Part::Speed => costs::speed()?,
@@ -152,11 +170,15 @@ fn main() -> Result<()> {
             Part::Move => moves::measure(&size.link, size.runs),
             Part::FanOut => fanout::measure(&size)?,
             Part::Peers => peers::compare(&size)?,
-            Part::Farm => scores.push(efficiency::measure(Workload::Farm, &size)?),
-            Part::Pool => scores.push(efficiency::measure(Workload::Pool, &size)?),
-            Part::Chatty => scores.push(efficiency::measure(Workload::Chatty, &size)?),
-            Part::ChattyAppends => scores.push(efficiency::measure(Workload::ChattyAppends, &size)?),
-            Part::Sweep => scores.push(efficiency::measure(Workload::Sweep, &size)?),
+            Part::Farm => measure(Case::of(Workload::Farm, 500))?,
+            Part::Pool => measure(Case::of(Workload::Pool, 500))?,
+            Part::WidePool => measure(Case { seconds: 1.0, ..Case::of(Workload::WidePool, 3000) })?,
+            Part::Threads => measure(Case::of(Workload::Threads, 500))?,
+            Part::Appender => measure(Case::of(Workload::Appender, 500))?,
+            Part::Equal => measure(Case { name: "equal".into(), seconds: 20.0, ..Case::of(Workload::Farm, 30) })?,
+            Part::Chatty => measure(Case::of(Workload::Chatty, 500))?,
+            Part::ChattyAppends => measure(Case::of(Workload::ChattyAppends, 120))?,
+            Part::Sweep => measure(Case::of(Workload::Sweep, 500))?,
             Part::Night => nights.push(night::Kind::Night),
             Part::NightAtBirth => nights.push(night::Kind::AtBirth),
             Part::Morning => nights.push(night::Kind::Morning),

@@ -10,7 +10,7 @@ use roam_sim::night::Night;
 use roam_sim::score::Score;
 use roam_tests::{Job, Lab, millis};
 
-use crate::shift::{FIRST_USER, Follower, Native, Played, Shift};
+use crate::shift::{FIRST_USER, Follower, Native, Played, Shift, scaled_night};
 use crate::{Size, machine, timed};
 
 /// A night that lasts for more mean process lengths than this hangs.
@@ -46,6 +46,7 @@ pub enum Kind {
 
 struct Setting<'a> {
     night: Night,
+    nodes: usize,
     share: f64,
     shifts: Vec<Shift>,
     link: &'a str,
@@ -57,8 +58,8 @@ pub fn measure(kinds: &[Kind], size: &Size, options: &Options) -> Result<()> {
     let share = options.share.unwrap_or((machine::cores() as f64 / 2.0 / nodes as f64).min(0.25));
     let seed = options.night_seed.unwrap_or(RandomState::new().hash_one(0) % 1_000_000);
     let (researchers, seconds, megabytes) = (nodes.div_ceil(15), options.length, options.most_megabytes);
-    let night = Night { seed, researchers, cores: nodes, seconds, megabytes };
-    let setting = Setting { night, share, shifts: Shift::of_night(&night, share), link: &size.link };
+    let night = scaled_night(seed, researchers, nodes, seconds, megabytes);
+    let setting = Setting { night, nodes, share, shifts: Shift::of_night(&night, share), link: &size.link };
     let processes: usize = setting.shifts.iter().map(|shift| shift.plan.processes).sum();
     println!(
         "night {seed}: {researchers} jobs, {processes} x {seconds} s x up to {megabytes} MB; lab, {nodes} nodes of {share:.3} cores"
@@ -72,15 +73,15 @@ pub fn measure(kinds: &[Kind], size: &Size, options: &Options) -> Result<()> {
 
 impl Setting<'_> {
     fn score(&self, kind: Kind, natives: &[Native]) -> Result<()> {
-        let mut lab = machine::with_link(Lab::builder(self.night.cores).cpus(self.share).automatic(), self.link);
+        let mut lab = machine::with_link(Lab::builder(self.nodes).cpus(self.share).automatic(), self.link);
         if kind == Kind::AtBirth {
             lab = lab.planted("AtBirthOnly");
         }
         let lab = lab.up();
-        let mut supply = vec![(0.0, self.night.cores as f64)];
+        let mut supply = vec![(0.0, self.nodes as f64)];
         let played = self.play(&lab, kind, &mut supply)?;
         let all = self.shifts.iter().zip(natives).zip(&played);
-        let outcomes = all.map(|((shift, native), played)| shift.outcome(native, played, self.share));
+        let outcomes = all.map(|((shift, native), played)| shift.outcome(native, played, self.nodes, self.share));
         let outcomes = outcomes.collect::<Result<Vec<_>>>()?;
         let score = Score::of(&outcomes, &supply);
 
@@ -117,9 +118,9 @@ impl Setting<'_> {
         while played.iter().any(Option::is_none) {
             timed::check_interrupt()?;
             while let Some(Shift { plan, .. }) = self.shifts.get(jobs.len()).filter(|shift| shift.start <= now()) {
-                let (home, script) = (lab.node(jobs.len()), plan.command("exec roam run", plan.processes));
+                let (home, script) = (lab.node(jobs.len()), plan.command("exec roam run", plan.at_once(self.nodes)));
                 let launch = home.command_as(FIRST_USER + jobs.len() as u32, &["bash", "-c", &script]);
-                jobs.push((now(), launch.env("OPENBLAS_NUM_THREADS", "1").spawn()));
+                jobs.push((now(), launch.spawn()));
             }
             for (((start, job), follower), played) in jobs.iter().zip(&mut followers).zip(&mut played) {
                 follower.look(now());

@@ -9,12 +9,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use roam_sim::night::{Night, Program};
+use roam_sim::night::Night;
 use roam_sim::score::Outcome;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use crate::workload::{Plan, Workload};
+use crate::workload::{Plan, Workload, cpu_time, with_cpu_time};
 
 /// Near enough to size a job. Its score rests on the CPU time that it really took.
 const STEPS_PER_SECOND: f64 = 1e6;
@@ -72,16 +72,10 @@ impl Shift {
     /// The jobs of a night whose slots are this part of a core.
     pub fn of_night(night: &Night, share: f64) -> Vec<Shift> {
         let shift = |(job, booking): (usize, roam_sim::night::Booking)| {
-            let workload = match booking.program {
-                Program::Farm => Workload::Farm,
-                Program::Sweep => Workload::Sweep,
-                Program::Pool => Workload::Pool,
-                Program::Chatty => Workload::Chatty,
-            };
             let (seed, cpu_seconds) = ((night.seed as u32 % 1_000_000) * 1000 + job as u32, booking.seconds * share);
             Shift {
                 start: booking.start,
-                ..Shift::new(workload, seed, booking.processes, cpu_seconds, booking.megabytes)
+                ..Shift::new(booking.program.into(), seed, booking.processes, cpu_seconds, booking.megabytes)
             }
         };
         night.bookings().into_iter().enumerate().map(shift).collect()
@@ -90,14 +84,12 @@ impl Shift {
     /// Runs every `parts`th process here, `at_once` at a time.
     pub fn run_natively(&self, part: usize, parts: usize, at_once: usize) -> Result<Native> {
         let folder = folder_with_workloads()?;
-        let script = format!("TIMEFORMAT='%3U %3S'; time {}", self.command("", at_once));
+        let script = with_cpu_time(&self.command("", at_once));
         let output =
             bash(folder.path(), &script).envs([("PART", part.to_string()), ("PARTS", parts.to_string())]).output()?;
-        let errors = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`{script}` failed: {errors}");
-        let times = errors.lines().last().context("read the shell's stopwatch")?.split(' ').map(str::parse::<f64>);
+        let cpu_seconds = cpu_time(&String::from_utf8_lossy(&output.stderr))?;
         let digests = Follower::new(folder.path()).finish(0.0, 0.0, true).digests;
-        Ok(Native { cpu_seconds: times.sum::<Result<f64, _>>()?, digests })
+        Ok(Native { cpu_seconds, digests })
     }
 
     /// The part of the job's work that each process has, in order of birth.
@@ -115,15 +107,25 @@ impl Shift {
         portions.collect::<Option<_>>().context("read the sweep's lengths")
     }
 
-    /// For slots that are `share` of a core.
-    pub fn outcome(&self, native: &Native, played: &Played, share: f64) -> Result<Outcome> {
+    /// For a cluster with so many slots, each of which is `share` of a core.
+    pub fn outcome(&self, native: &Native, played: &Played, slots: usize, share: f64) -> Result<Outcome> {
         ensure!(native.digests.len() == self.plan.processes, "the native run gave {} results", native.digests.len());
         let (work, mut ends) = (native.cpu_seconds / share, played.ends.clone());
         ends.resize(self.plan.processes, played.end);
-        let longest = work * self.portions()?.into_iter().fold(0.0, f64::max);
+        let threads = self.plan.workload.threads();
+        let longest = work * self.portions()?.into_iter().fold(0.0, f64::max) / threads as f64;
+        let most_cores = self.plan.at_once(slots) * threads;
         let correct = played.succeeded && played.digests == native.digests;
-        Ok(Outcome { start: played.start, end: played.end, work, longest, ends, correct })
+        Ok(Outcome { start: played.start, end: played.end, work, longest, most_cores, ends, correct })
     }
+}
+
+/// The full-size night with its jobs shrunk so that there are still 6.25 processes for each core.
+pub fn scaled_night(seed: u64, researchers: usize, cores: usize, seconds: f64, most_megabytes: usize) -> Night {
+    let scaled = |processes: usize| (processes * cores).div_ceil(120 * researchers);
+    let (least, most) = Night::full_size(seed).processes;
+    let megabytes = (most_megabytes.div_ceil(16), most_megabytes);
+    Night { seed, researchers, processes: (scaled(least), scaled(most)), seconds, megabytes }
 }
 
 /// Reads a job's `results` as they grow, and notes when each process was last heard of.
@@ -178,6 +180,6 @@ pub fn folder_with_workloads() -> Result<TempDir> {
 
 pub fn bash(folder: &Path, script: &str) -> Command {
     let mut command = Command::new("bash");
-    command.current_dir(folder).env("OPENBLAS_NUM_THREADS", "1").args(["-c", script]);
+    command.current_dir(folder).args(["-c", script]);
     command
 }

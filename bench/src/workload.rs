@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use roam_sim::night::Program;
 use roam_tests::Node;
 
-use crate::timed::seconds_for;
-
 const CALLS_PER_CPU_SECOND: f64 = 5000.0;
+const APPENDS_PER_CPU_SECOND: f64 = 1000.0;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Workload {
     Farm,
     Sweep,
     Pool,
+    WidePool,
+    Threads,
+    Appender,
     Chatty,
     ChattyAppends,
 }
@@ -25,21 +28,33 @@ impl fmt::Display for Workload {
             Workload::Farm => "farm",
             Workload::Sweep => "sweep",
             Workload::Pool => "pool",
+            Workload::WidePool => "wide-pool",
+            Workload::Threads => "threads",
+            Workload::Appender => "appender",
             Workload::Chatty => "chatty",
             Workload::ChattyAppends => "chatty-appends",
         })
     }
 }
 
+impl From<Program> for Workload {
+    fn from(program: Program) -> Workload {
+        match program {
+            Program::Farm => Workload::Farm,
+            Program::Sweep => Workload::Sweep,
+            Program::Pool => Workload::Pool,
+            Program::Threads => Workload::Threads,
+            Program::Appender => Workload::Appender,
+            Program::Chatty => Workload::Chatty,
+            Program::WidePool => Workload::WidePool,
+        }
+    }
+}
+
 impl Workload {
-    /// Scaled from the size for 24 cores.
-    pub fn default_processes(self, cores: usize) -> usize {
-        let on_24_cores = match self {
-            Workload::Farm | Workload::Sweep | Workload::Chatty => 500,
-            Workload::Pool => 240,
-            Workload::ChattyAppends => 120,
-        };
-        on_24_cores * cores / 24
+    /// Those of each process that compute.
+    pub fn threads(self) -> usize {
+        if self == Workload::Threads { 2 } else { 1 }
     }
 }
 
@@ -48,6 +63,7 @@ impl Workload {
 pub struct Plan {
     pub workload: Workload,
     pub seed: u32,
+    /// For a pool, its tasks.
     pub processes: usize,
     pub megabytes: usize,
     pub steps: u64,
@@ -55,31 +71,55 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Finds how many steps take one process `seconds` on this node. The work is fixed from then on.
+    /// Finds how many steps take one process `seconds` of CPU time on this node. The work is fixed from then on.
     pub fn calibrate(node: Node, workload: Workload, megabytes: usize, seconds: f64) -> Result<Plan> {
         let trial = Plan { workload, seed: 0, processes: 1, megabytes, steps: 0, steps_per_second: 1e6 };
         let fastest = |steps| -> Result<f64> {
-            let command = Plan { steps, ..trial }.command("", 1);
-            (0..3).try_fold(f64::MAX, |best, _| Ok(best.min(seconds_for(node, &command)?)))
+            let script = with_cpu_time(&Plan { steps, ..trial }.command("", 1));
+            (0..3).try_fold(f64::MAX, |best, _| Ok(best.min(cpu_time(&node.shell(&script).stderr)?)))
         };
         let steps = 1_000_000;
         let steps_per_second = steps as f64 / (fastest(steps)? - fastest(0)?);
         Ok(Plan { steps: (seconds * steps_per_second) as u64, steps_per_second, ..trial })
     }
 
+    /// How many processes the job has at a time, as its researcher would start it on a cluster with so many cores.
+    pub fn at_once(&self, cores: usize) -> usize {
+        match self.workload {
+            Workload::Pool => Program::Pool.at_once(self.processes, cores),
+            Workload::WidePool => Program::WidePool.at_once(self.processes, cores),
+            _ => self.processes,
+        }
+    }
+
     /// For a shell in the node's `/home`. `launcher` is `roam run`, or empty.
     pub fn command(&self, launcher: &str, at_once: usize) -> String {
         let Plan { seed, processes, steps, megabytes, .. } = self;
-        let slice = (self.steps_per_second / CALLS_PER_CPU_SECOND).ceil();
+        let slice = |calls: f64| (self.steps_per_second / calls).ceil();
+        let chatty = format!("CHATTY_SLICE={}", slice(CALLS_PER_CPU_SECOND));
         let (environment, program) = match self.workload {
-            Workload::Farm => (String::new(), "farm"),
-            Workload::Sweep => (String::new(), "sweep.sh"),
-            Workload::Pool => (String::new(), "pool.py"),
-            Workload::Chatty => (format!("CHATTY_SLICE={slice}"), "chatty"),
-            Workload::ChattyAppends => (format!("CHATTY_SLICE={slice} CHATTY_CALLS=appends"), "chatty"),
+            Workload::Farm => (String::new(), "./farm"),
+            Workload::Sweep => (String::new(), "./sweep.sh"),
+            Workload::Pool | Workload::WidePool => {
+                ("OPENBLAS_NUM_THREADS=1".into(), "${PYTHON:-/usr/bin/python3} pool.py")
+            }
+            Workload::Threads => (String::new(), "./threads"),
+            Workload::Appender => (format!("APPENDER_SLICE={}", slice(APPENDS_PER_CPU_SECOND)), "./appender"),
+            Workload::Chatty => (chatty, "./chatty"),
+            Workload::ChattyAppends => (chatty + " CHATTY_CALLS=appends", "./chatty"),
         };
-        format!("{environment} {launcher} ./{program} {seed} {processes} {steps} {megabytes} {at_once}").trim().into()
+        format!("{environment} {launcher} {program} {seed} {processes} {steps} {megabytes} {at_once}").trim().into()
     }
+}
+
+/// A bash script whose standard error, if the command succeeds, ends with what [`cpu_time`] reads.
+pub fn with_cpu_time(command: &str) -> String {
+    format!("TIMEFORMAT='%3U %3S'; time {command} || ! echo failed >&2")
+}
+
+pub fn cpu_time(errors: &str) -> Result<f64> {
+    let times = errors.lines().last().unwrap_or_default().split(' ').map(str::parse::<f64>);
+    times.sum::<Result<f64, _>>().ok().with_context(|| format!("a native run failed: {errors}"))
 }
 
 /// What each process appended, in its own order. Processes may interleave in any way.

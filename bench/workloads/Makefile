@@ -9,7 +9,7 @@ all: $(addprefix $(OUT)/,$(basename $(wildcard *.c)) sweep.sh peer.sh pool.py ph
 VPATH := ../../examples
 
 $(OUT)/%: %.c work.h | $(OUT)
-	$(CC) $(CFLAGS) -o $@ $< -lm
+	$(CC) $(CFLAGS) -o $@ $< -lm -pthread
 
 $(OUT)/%.sh: %.sh | $(OUT)
 	install $< $@

@@ -2,6 +2,7 @@
 """A multiprocessing.Pool of AT_ONCE workers gets through TASKS numpy tasks: SEED TASKS STEPS MB AT_ONCE."""
 import multiprocessing
 import os
+import resource
 import sys
 import zlib
 
@@ -24,6 +25,10 @@ def simulate(index):
         total += float(numpy.sqrt(flights, out=flights).sum())
     return f"{index} {total.hex()} {zlib.crc32(table):08x}"
 
+
+# The pool keeps two descriptors for each worker, and the usual limit is 1,024.
+_, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))
 
 with multiprocessing.Pool(workers) as pool, open("results", "a", buffering=1) as results:
     for line in pool.imap_unordered(simulate, range(part, tasks, parts)):

@@ -42,10 +42,17 @@ static inline uint64_t stream(uint64_t seed, long index) {
     return next_random(&mixed);
 }
 
+// Adds random entries until there are `count`.
+static inline void grow(Table *table, size_t count, uint64_t *state) {
+    uint64_t *words = realloc(table->words, count * sizeof(uint64_t));
+    if (!words) err(1, "allocate %zu words", count);
+    for (size_t i = table->count; i < count; i++) words[i] = next_random(state);
+    *table = (Table){words, count};
+}
+
 static inline Table random_table(long megabytes, uint64_t *state) {
-    Table table = {malloc(megabytes << 20), (megabytes << 20) / sizeof(uint64_t)};
-    if (!table.words) err(1, "allocate %ld MB", megabytes);
-    for (size_t i = 0; i < table.count; i++) table.words[i] = next_random(state);
+    Table table = {0};
+    grow(&table, (megabytes << 20) / sizeof(uint64_t), state);
     return table;
 }
 
@@ -86,16 +93,34 @@ static inline void reap(void) {
     if (status != 0) errx(1, "a child ended with wait status %d", status);
 }
 
-// Returns in each child with its index. The parent waits for them all and exits.
-static inline long fork_children(Size size) {
+// Returns in each child with its index, and in the parent with -1 once all have ended. Counts them in `started`.
+static inline long fork_all(Size size, long *started) {
     long running = 0;
     long part = atol(getenv("PART") ?: "0"), parts = atol(getenv("PARTS") ?: "1");
-    for (long index = part; index < size.processes; index += parts, running++) {
+    for (long index = part; index < size.processes; index += parts, running++, ++*started) {
         if (running == size.at_once) reap(), running--;
         pid_t child = fork();
         if (child < 0) err(1, "fork");
         if (child == 0) return index;
     }
     while (running-- > 0) reap();
-    exit(0);
+    return -1;
+}
+
+// Returns in each child with its index. The parent waits for them all and exits.
+static inline long fork_children(Size size) {
+    long started = 0, index = fork_all(size, &started);
+    if (index < 0) exit(0);
+    return index;
+}
+
+// Runs `PROGRAM SEED INDEX STEPS MB` for each index, and returns how many there were once all have ended.
+static inline long launch(Size size, const char *program) {
+    long started = 0, index = fork_all(size, &started);
+    if (index < 0) return started;
+    long numbers[] = {size.seed, index, size.steps, size.megabytes};
+    char words[4][24];
+    for (int i = 0; i < 4; i++) snprintf(words[i], sizeof words[i], "%ld", numbers[i]);
+    execl(program, program, words[0], words[1], words[2], words[3], NULL);
+    err(1, "run %s", program);
 }

@@ -38,6 +38,7 @@ pub struct LabBuilder {
     manual: bool,
     options: Vec<String>,
     faulty: bool,
+    binary: Option<PathBuf>,
     planted: Option<String>,
 }
 
@@ -90,6 +91,11 @@ impl LabBuilder {
         self
     }
 
+    /// Runs this `roam` in place of the one that was built.
+    pub fn binary(self, path: &Path) -> Self {
+        Self { binary: Some(path.into()), ..self }
+    }
+
     /// Runs the binary of `make faulty`, whose fault points are files in each node's `/home`.
     pub fn faulty(mut self) -> Self {
         self.faulty = true;
@@ -104,7 +110,7 @@ impl LabBuilder {
     #[track_caller]
     pub fn up(self) -> Lab {
         let mut lab = Lab::not_up(self.nodes);
-        lab.faulty = self.faulty;
+        (lab.faulty, lab.binary) = (self.faulty, self.binary);
         let count = self.nodes.to_string();
         let mut words = vec!["up", "--nodes", &count];
         words.extend(self.manual.then_some("--manual"));
@@ -124,6 +130,7 @@ pub struct Lab {
     folder: TempDir,
     nodes: usize,
     faulty: bool,
+    binary: Option<PathBuf>,
     /// Takes the lab down when its input ends, which happens even if the test is killed.
     janitor: Child,
 }
@@ -136,7 +143,7 @@ impl Lab {
     }
 
     pub fn builder(nodes: usize) -> LabBuilder {
-        LabBuilder { nodes, manual: true, options: Vec::new(), faulty: false, planted: None }
+        LabBuilder { nodes, manual: true, options: Vec::new(), faulty: false, binary: None, planted: None }
     }
 
     /// Only the folder, for tests of `roam lab up` itself.
@@ -145,7 +152,7 @@ impl Lab {
         let mut janitor = on_machine(folder.path(), "sh");
         janitor.args(["-c", r#"read _; "$ROAM_BIN" lab down && rm -rf "$ROAM_LAB""#]).process_group(0);
         janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
-        Lab { folder, nodes, faulty: false, janitor: janitor.spawn().expect("start sh") }
+        Lab { folder, nodes, faulty: false, binary: None, janitor: janitor.spawn().expect("start sh") }
     }
 
     /// `$ROAM_LAB`.
@@ -164,7 +171,8 @@ impl Lab {
 
     /// `roam lab WORDS...`.
     pub fn command(&self, words: &[&str]) -> Launch {
-        let mut command = on_machine(self.folder(), if self.faulty { faulty_binary() } else { roam_binary() });
+        let built = if self.faulty { faulty_binary } else { roam_binary };
+        let mut command = on_machine(self.folder(), self.binary.clone().unwrap_or_else(built));
         command.envs(self.faulty.then_some(("ROAM_FAULT_POINTS", "/home")));
         command.arg("lab").args(words);
         Launch::new(command)

@@ -59,6 +59,7 @@ impl Job {
                 start: now.as_secs_f64(),
                 work: unborn.iter().sum(),
                 longest: unborn.iter().copied().fold(0.0, f64::max),
+                most_cores: unborn.len(),
                 correct: true,
                 ..Outcome::default()
             },

@@ -159,9 +159,9 @@ fn waves() {
 
 /// Half the researchers on a sixth of the desktops, which is quick enough to compare policies.
 fn evening() {
-    let nights = [1, 2, 3].map(|seed| Night { researchers: 20, cores: 800, ..Night::full_size(seed) });
+    let nights = [1, 2, 3].map(|seed| Night { researchers: 20, processes: (167, 667), ..Night::full_size(seed) });
     for variant in [Variant::Full, Variant::NoLoans, Variant::NoTurns, Variant::SharesOnly, Variant::AtBirthOnly] {
-        play_together(nights.map(|night| (night, desktops(&night, variant), false)));
+        play_together(nights.map(|night| (night, desktops(100, night.seed, variant), false)));
     }
 }
 
@@ -169,14 +169,14 @@ fn night() {
     let plays =
         [(Variant::Full, false), (Variant::SharesOnly, false), (Variant::AtBirthOnly, false), (Variant::Full, true)];
     for night in (1..=3).map(Night::full_size) {
-        play_together(plays.map(|(variant, morning)| (night, desktops(&night, variant), morning)));
+        play_together(plays.map(|(variant, morning)| (night, desktops(600, night.seed, variant), morning)));
     }
 }
 
 /// What `make bench BENCH="night night-at-birth morning --nodes N --night-seed 1"` plays.
 fn lab() {
     for nodes in [60, 600] {
-        let night = Night { seed: 1, researchers: nodes / 15, cores: nodes, seconds: 15.0, megabytes: 8 };
+        let night = Night { seed: 1, researchers: nodes / 15, processes: (63, 250), seconds: 15.0, megabytes: (1, 8) };
         let cluster = |variant| Cluster { variant, step: Duration::from_millis(20), ..Cluster::of(nodes, 1) };
         let plays = [(Variant::Full, false), (Variant::AtBirthOnly, false), (Variant::Full, true)];
         play_together(plays.map(|(variant, morning)| (night, cluster(variant), morning)));
@@ -186,7 +186,7 @@ fn lab() {
 /// Ever more desktops, with a researcher for every fifteen. Each wants more than there is. 10,000 would take 30 GB, and hours.
 fn campus() {
     for nodes in [600, 2500] {
-        let mut world = World::new(desktops(&Night { cores: 8 * nodes, ..Night::full_size(1) }, Variant::Full));
+        let mut world = World::new(desktops(nodes, 1, Variant::Full));
         let (began, jobs) = (std::time::Instant::now(), nodes / 15);
         let mut in_use = Vec::new();
         for (homes, seconds) in [(0..jobs - 1, 30.0), (jobs - 1..jobs, 30.0)] {
@@ -205,9 +205,9 @@ fn campus() {
     }
 }
 
-fn desktops(night: &Night, variant: Variant) -> Cluster {
+fn desktops(nodes: usize, seed: u64, variant: Variant) -> Cluster {
     let step = Duration::from_secs(1);
-    Cluster { cores: 8, memory_bytes: 16 << 30, step, variant, ..Cluster::of(night.cores / 8, night.seed) }
+    Cluster { cores: 8, memory_bytes: 16 << 30, step, variant, ..Cluster::of(nodes, seed) }
 }
 
 fn play_together(plays: impl IntoIterator<Item = (Night, Cluster, bool)>) {

@@ -11,7 +11,8 @@ impl World {
     /// The first nodes are the homes. In a `morning`, owners come back to the last fifth, and use all their cores.
     pub fn play(&mut self, night: &Night, morning: bool) -> Score {
         let mut bookings = night.bookings().into_iter().enumerate().peekable();
-        let mut supply = vec![(0.0, night.cores as f64)];
+        let cores = self.nodes.len() * self.cluster.cores as usize;
+        let mut supply = vec![(0.0, cores as f64)];
         while bookings.peek().is_some() || self.jobs.iter().any(|job| job.ended.is_none()) {
             let now = self.now.as_secs_f64();
             while let Some((home, booking)) = bookings.next_if(|(_, booking)| booking.start <= now) {
@@ -27,7 +28,7 @@ impl World {
             if morning && supply.len() == 1 && now >= night.morning() {
                 let owned = self.nodes.len() / 5;
                 self.nodes.iter_mut().rev().take(owned).for_each(|node| node.owner_threads = self.cluster.cores);
-                supply.push((now, (night.cores - owned * self.cluster.cores as usize) as f64));
+                supply.push((now, (cores - owned * self.cluster.cores as usize) as f64));
             }
             if self.nodes.iter().any(|node| node.owner_threads > 0 && !node.guests.is_empty()) {
                 self.counts.eviction += self.cluster.step;

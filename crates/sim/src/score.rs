@@ -10,6 +10,8 @@ pub struct Outcome {
     /// What its processes took natively, all together and the longest.
     pub work: f64,
     pub longest: f64,
+    /// How many cores it could use at a time.
+    pub most_cores: usize,
     /// When each of them ended.
     pub ends: Vec<f64>,
     pub correct: bool,
@@ -52,21 +54,36 @@ impl fmt::Display for Score {
     }
 }
 
+/// How long one machine takes for processes with these CPU times, each in so many threads: all started at once to share its
+/// cores equally, or one for each core at a time in order of birth, whichever is faster.
+pub fn on_one_machine(lengths: &[f64], threads: usize, cores: usize) -> f64 {
+    let mut lengths: Vec<f64> = lengths.iter().map(|length| length / threads as f64).collect();
+    let mut free_at = vec![0.0_f64; (cores / threads).max(1)];
+    for length in &lengths {
+        free_at.iter_mut().min_by(|one, other| one.total_cmp(other)).into_iter().for_each(|first| *first += length);
+    }
+    lengths.sort_by(f64::total_cmp);
+    let slowdown = |index: usize| (((lengths.len() - index) * threads) as f64 / cores as f64).max(1.0);
+    let before = |index: usize| index.checked_sub(1).map_or(0.0, |previous| lengths[previous]);
+    let shared: f64 = (0..lengths.len()).map(|index| (lengths[index] - before(index)) * slowdown(index)).sum();
+    if threads > cores { shared } else { shared.min(free_at.into_iter().fold(0.0, f64::max)) }
+}
+
 fn cores_at(supply: &Supply, time: f64) -> f64 {
     supply.iter().rfind(|(from, _)| *from <= time).map_or(0.0, |(_, cores)| *cores)
 }
 
-/// When each job would end if work could be divided at will, with no job on more cores than it has processes.
+/// When each job would end if work could be divided at will, with no job on more cores than it could use.
 fn fluid_ends(jobs: &[Outcome], supply: &Supply) -> Vec<f64> {
     let (mut now, mut ends) = (0.0, vec![0.0; jobs.len()]);
     let mut left: Vec<f64> = jobs.iter().map(|job| job.work).collect();
     while left.iter().any(|work| *work > 0.0) {
         let mut present: Vec<usize> =
             (0..jobs.len()).filter(|&job| jobs[job].start <= now && left[job] > 0.0).collect();
-        present.sort_by_key(|&job| jobs[job].ends.len());
+        present.sort_by_key(|&job| jobs[job].most_cores);
         let mut free = cores_at(supply, now);
         let share = |(served, &job): (usize, &usize)| {
-            let cores = (free / (present.len() - served) as f64).min(jobs[job].ends.len().max(1) as f64);
+            let cores = (free / (present.len() - served) as f64).min(jobs[job].most_cores.max(1) as f64);
             free -= cores;
             (job, cores, now + left[job] / cores)
         };
@@ -83,7 +100,10 @@ fn fluid_ends(jobs: &[Outcome], supply: &Supply) -> Vec<f64> {
 }
 
 fn core_seconds_wanted(jobs: &[Outcome], supply: &Supply) -> f64 {
-    let lives = jobs.iter().flat_map(|job| job.ends.iter().flat_map(|end| [(job.start, 1.0), (*end, -1.0)]));
+    let threads = |job: &Outcome| (job.most_cores as f64 / job.ends.len() as f64).max(1.0);
+    let lives = jobs
+        .iter()
+        .flat_map(|job| job.ends.iter().flat_map(move |end| [(job.start, threads(job)), (*end, -threads(job))]));
     let mut changes: Vec<(f64, f64)> = lives.chain(supply.iter().map(|(from, _)| (*from, 0.0))).collect();
     changes.sort_by(|one, other| one.0.total_cmp(&other.0));
     let mut unfinished = 0.0;
@@ -100,7 +120,15 @@ mod tests {
 
     fn job(start: f64, ends: &[f64], work: f64) -> Outcome {
         let end = ends.iter().copied().fold(0.0, f64::max);
-        Outcome { start, end, work, longest: work / ends.len() as f64, ends: ends.to_vec(), correct: true }
+        Outcome {
+            start,
+            end,
+            work,
+            longest: work / ends.len() as f64,
+            most_cores: ends.len(),
+            ends: ends.to_vec(),
+            correct: true,
+        }
     }
 
     #[test]

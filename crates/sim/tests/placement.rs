@@ -140,7 +140,7 @@ fn equal_processes_take_turns_rather_than_leave_a_last_wave_half_empty() {
 
 #[test]
 fn a_small_night_is_close_to_the_fluid() {
-    let night = Night { seed: 1, researchers: 12, cores: 240, seconds: 60.0, megabytes: 100 };
+    let night = Night { seed: 1, researchers: 12, processes: (83, 333), seconds: 60.0, megabytes: (7, 100) };
     let step = std::time::Duration::from_millis(100);
     let score = World::new(Cluster { cores: 8, loss: 0.1, step, ..Cluster::of(30, 1) }).play(&night, false);
     assert!(score.median() > 0.9 && score.goodput > 0.95, "{score}");
