@@ -120,13 +120,13 @@ processes with no signals and separate keepers took 3 s to die, and did so withi
 ## A loss that looked like a kill
 In storm 12 one lost process of a thousand ended by SIGKILL. Home had been paused in the very moment in which it declared the loss. The keeper gives a deputy
 2 s to stop, and kills one that does not; the pause used those up. Counting that patience in ten spells cured this case and not a stalled disk, so a loss now
-[waits without a limit](prompt-signals.md). `races::a_pause_of_home_as_it_declares_a_loss…` holds the keeper's collecting of stops, and pauses home there.
+[waits without a limit](prompt-signals.md). `races::a_pause_of_home_as_it_declares_a_loss…` holds the keeper's collecting of stops, and pauses home there. It gets SIGKILL from the old code.
 
 ## A runner that never woke
 In storm 18 a runner served nobody for a minute, and kept three bodies that home had long declared lost. Its main thread was in `nanosleep`. That is how it
 slows down a body that outruns its link, and nothing in that loop was sure to let the runner's other tasks run. The loop now yields. It spins only
 when no thread can run, as when the lease has lapsed, and the runner then never hears that the lease is back or the link is gone.
-`races::a_runner_whose_lease_lapses…` holds it in that loop across a cut. The keeper had a copy of the loop without the yield; they now share one.
+`races::a_runner_whose_lease_lapses…` holds it in that loop across a cut, and without the yield the lost body stays for good. The keeper had a copy of the loop without the yield; they now share one.
 
 ## A loss that no fault accounted for
 The repeat of storm 18 broke `NoFalseDeath` once, for a process that home's log had on a host that had just crashed. The record was not kept, so this is
