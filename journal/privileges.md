@@ -53,6 +53,19 @@ against the effective uid that made it, so the keeper makes it under a uid of it
 and the status of each mapped file is compared before each reply. The same comparison saves the processes from all coming home when the queue overflows,
 which is likelier now that one queue also has lending's events.
 
+## The look for writers
+The lease that [lending](lending.md) takes for some microseconds can fail another's non-blocking `open`. It is still there.
+
+| way | verdict |
+|---|---|
+| Find writers without a lease | No call reports a file's count of writers. `exec` asks, but then fails writers with `ETXTBSY`. BPF could read it, given the kernel's layouts. |
+| Notice stores instead: with no dirty page, the next one changes the file's times | No event tells of that, so every lent file would need a `stat` before each reply. It does not hold on tmpfs. |
+| Hold other opens back while the lease is taken, by a fanotify permission mark | Exact, since the kernel counts a writer, then asks fanotify, and only then breaks leases. In a program of its own, with a look every 100 µs for 4 s, 15,521 of 3.4 million opens failed without the mark and none of 2.6 million with it. |
+
+The mark was not taken up. While it is there *every* open of the file on the machine waits for the keeper, so one that is frozen or swapped out at that
+instant holds up all who use, say, the C library. And if the keeper has no descriptor free for the event, the kernel refuses the open. Any
+user's job could aim both at any file that he can read. It would need a small process of its own, and to leave the system's files alone.
+
 ## What went wrong
 - **A process that makes itself non-dumpable while it is away has to come home**, and the kernel then refused the keeper its memory. It
   stayed away for ever. Filling a process may now use the privilege that emptying one may not.

@@ -135,5 +135,7 @@ fn a_fetch_that_waits_for_a_hung_server_holds_up_no_other_process() {
     wait_until("its files to be named", PATIENCE, || held.exists());
     home.shell("dd if=mounted/data iflag=nocache count=0").ok();
     scene.hang("hang-reads", 1, || fs::remove_file(held).expect("let the move go on"));
-    mover.wait().ok();
+    mover.wait();
+    scene.order("check");
+    scene.wait_until_done(1);
 }

@@ -110,11 +110,13 @@ impl FileServer {
 }
 
 impl<T: Send + Sync> Remote<T> {
+    /// For a short piece of work. See `FileServer::unless_stalled`.
     pub async fn with<R: Send + 'static>(
         self: Arc<Self>,
         work: impl FnOnce(&T) -> io::Result<R> + Send + 'static,
     ) -> io::Result<R> {
-        self.server.clone().run(move || work(self.value.as_ref().expect("there until the drop"))).await
+        let server = self.server.clone();
+        server.unless_stalled(0, server.run(move || work(self.value.as_ref().expect("there until the drop")))).await
     }
 
     pub fn is_local(&self) -> bool {

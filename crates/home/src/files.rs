@@ -37,7 +37,8 @@ pub struct Files {
 
 /// A file that has been watched since before it was read.
 struct Known {
-    watch: Rc<Watch>,
+    /// `None` if its version alone would show a change.
+    watch: Option<Rc<Watch>>,
     id: OnceCell<FileId>,
 }
 
@@ -48,20 +49,21 @@ impl Files {
         let mut version = file.version().await.with_context(|| doing("looking at"))?;
         ensure!(version.is_file(), "it maps {}, which is not a plain file", file.name().display());
         job.watches.catch_up(job);
-        let known = match self.unchanged(&version) {
-            Some(known) => known,
-            None => {
-                let watch = job.watches.watch(job, file).await.with_context(|| doing("watching"))?;
-                version = file.version().await.with_context(|| doing("looking at"))?;
-                self.unchanged(&version).unwrap_or_else(|| self.remember(version, watch))
-            }
-        };
+        let (known, watch) =
+            match self.unchanged(&version).and_then(|known| Some((known.clone(), known.watch.clone()?))) {
+                Some(watched) => watched,
+                None => {
+                    let watch = job.watches.watch(job, file).await.with_context(|| doing("watching"))?;
+                    version = file.version().await.with_context(|| doing("looking at"))?;
+                    (self.unchanged(&version).unwrap_or_else(|| self.remember(version, &watch)), watch)
+                }
+            };
         ensure!(version.len <= LARGEST_BYTES, "it maps {}, which is too large to copy", file.name().display());
         if let Some(id) = known.id.get() {
-            return Ok((*id, known.watch.clone()));
+            return Ok((*id, watch));
         }
         // A task of its own goes on when this process gives up, so that a slow file is ready for the next try.
-        let (job, mapped, watch) = (job.clone(), file.clone(), known.watch.clone());
+        let (job, mapped) = (job.clone(), file.clone());
         let reading = tokio::task::spawn_local(async move {
             known.id.get_or_try_init(|| job.files.read(&mapped, version.len)).await.copied()
         });
@@ -103,11 +105,15 @@ impl Files {
     }
 
     fn unchanged(&self, version: &Version) -> Option<Rc<Known>> {
-        self.known.borrow().get(version).filter(|known| !known.watch.has_changed()).cloned()
+        self.known
+            .borrow()
+            .get(version)
+            .filter(|known| !known.watch.as_ref().is_some_and(|watch| watch.has_changed()))
+            .cloned()
     }
 
-    fn remember(&self, version: Version, watch: Rc<Watch>) -> Rc<Known> {
-        let known = Rc::new(Known { watch, id: OnceCell::new() });
+    fn remember(&self, version: Version, watch: &Rc<Watch>) -> Rc<Known> {
+        let known = Rc::new(Known { watch: (!watch.is_polled()).then(|| watch.clone()), id: OnceCell::new() });
         self.make_room();
         if version.is_settled() {
             self.known.borrow_mut().insert(version, known.clone());

@@ -38,7 +38,7 @@ pub struct Version {
 impl Mapped {
     pub fn behind(job: &Job, thread: &Tracee, region: &Region) -> io::Result<Self> {
         let place = thread.task()?.mapped_file(&region.range)?;
-        let server = job.file_servers.of(Version::of(&cached_status(&place, "")?).device);
+        let server = job.file_servers.of(device_of(&cached_status(&place, "")?));
         Ok(Self { place: Arc::new(place), server })
     }
 
@@ -48,7 +48,7 @@ impl Mapped {
 
     /// `None` if only the file's server can say.
     pub fn local_version(&self) -> Option<Version> {
-        self.server.is_local().then(|| Some(Version::of(&cached_status(&self.place, "").ok()?)))?
+        self.server.is_local().then(|| Version::of(&self.place, AtFlags::STATX_DONT_SYNC).ok())?
     }
 
     pub async fn version(&self) -> io::Result<Version> {
@@ -58,7 +58,7 @@ impl Mapped {
         let Self { place, server } = self.clone();
         let asking = self.server.run(move || {
             server.learn_kind(&place);
-            Ok(Version::of(&statx(&place, "", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS)?))
+            Version::of(&place, AtFlags::empty())
         });
         self.server.unless_stalled(0, asking).await
     }
@@ -70,15 +70,16 @@ impl Mapped {
 }
 
 impl Version {
-    fn of(status: &Statx) -> Self {
-        Self {
-            device: makedev(status.stx_dev_major, status.stx_dev_minor),
+    fn of(file: &OwnedFd, how: AtFlags) -> io::Result<Self> {
+        let status = statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
+        Ok(Self {
+            device: device_of(&status),
             inode: status.stx_ino,
             len: status.stx_size,
             changed: (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec),
             mode: status.stx_mode.into(),
             owner: status.stx_uid,
-        }
+        })
     }
 
     pub fn is_file(&self) -> bool {
@@ -88,4 +89,8 @@ impl Version {
     pub fn is_settled(&self) -> bool {
         SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() as i64 - self.changed.0 > SETTLED_S)
     }
+}
+
+fn device_of(status: &Statx) -> u64 {
+    makedev(status.stx_dev_major, status.stx_dev_minor)
 }

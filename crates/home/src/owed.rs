@@ -40,6 +40,17 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// Has the pages read in that `note` will look at. A constant lies in the program's file, whose server may hang.
+    pub async fn fault_in(thread: &Tracee, nr: u64, registers: &Registers) {
+        const NEAR_STACK_BYTES: u64 = 16 << 10;
+        let args = registers.args();
+        let timeout = waits::timeout(nr, &args).filter(|timeout| timeout.form != Form::Millis);
+        let addresses = timeout.map(|timeout| args[timeout.arg]).into_iter().chain(waits::time_left(nr, &args));
+        for address in addresses.filter(|address| address.wrapping_sub(registers.rsp) > NEAR_STACK_BYTES) {
+            thread.fault_in(address, size_of::<libc::timespec>() as u64).await;
+        }
+    }
+
     /// For a thread that is entering a call.
     pub fn note(&mut self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
         self.deadline_ns = deadline_ns(thread, nr, args);

@@ -15,6 +15,7 @@ use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, S
 use roam_abi::cpu::{PAGE, words_of};
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
+use roam_protocol::marshal::MAX_SIZE;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, Statx};
 use rustix::net::SocketType;
@@ -100,8 +101,17 @@ impl<'a> Transfer<'a> {
         self
     }
 
-    /// What the call has written to the thread's memory so far.
+    /// The most that `received` can be.
+    pub fn received_bytes(self, done: u64) -> u64 {
+        self.outputs(done).iter().map(|output| output.filled).sum()
+    }
+
+    /// What the call has written to the thread's memory so far. That is never more than a forwarded call may carry.
     pub fn received(self, done: u64) -> io::Result<Vec<Vec<u8>>> {
+        let outputs = self.outputs(done);
+        if outputs.iter().map(|output| output.filled).sum::<u64>() > MAX_SIZE {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
         let gather = |Output { buffers, filled }| {
             let mut bytes = Vec::new();
             for (start, len) in buffers {
@@ -110,7 +120,7 @@ impl<'a> Transfer<'a> {
             }
             Ok(bytes)
         };
-        self.outputs(done).into_iter().map(gather).collect()
+        outputs.into_iter().map(gather).collect()
     }
 
     /// Puts what another thread has `received` from the same call into this one's buffers.

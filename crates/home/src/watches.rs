@@ -32,6 +32,7 @@ pub struct Watch {
     file: Mapped,
     /// Set if its status would show a write.
     version: Option<Version>,
+    is_polled: bool,
     changed: Cell<bool>,
     /// Set if whoever opens the file for writing counts as having changed it. It is of a local file system.
     guarded: OnceCell<File>,
@@ -40,11 +41,16 @@ pub struct Watch {
 impl Watch {
     fn new(file: &Mapped) -> Self {
         let version = file.local_version().filter(Version::is_settled);
-        Self { file: file.clone(), version, changed: Cell::new(false), guarded: OnceCell::new() }
+        Self { file: file.clone(), version, is_polled: false, changed: Cell::new(false), guarded: OnceCell::new() }
     }
 
     pub fn has_changed(&self) -> bool {
         self.changed.get()
+    }
+
+    /// Such a watch costs time before each reply, for as long as anybody holds it.
+    pub fn is_polled(&self) -> bool {
+        self.is_polled
     }
 
     pub fn is_local(&self) -> bool {
@@ -103,7 +109,7 @@ impl Watches {
     /// Waits for a file that has just been written to settle.
     async fn poll(&self, file: &Mapped) -> io::Result<Rc<Watch>> {
         for _ in 0..=Duration::from_secs(SETTLED_S as u64 + 1).div_duration_f32(POLL) as u32 {
-            let watch = Watch::new(file);
+            let watch = Watch { is_polled: true, ..Watch::new(file) };
             if let Some(version) = watch.version {
                 let mut polled = self.polled.borrow_mut();
                 let watch = polled.get(&version).and_then(Weak::upgrade).unwrap_or_else(|| Rc::new(watch));

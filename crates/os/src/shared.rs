@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
-use rustix::fs::{MemfdFlags, OFlags, Statx, memfd_create};
+use rustix::fs::{MemfdFlags, OFlags, Statx, fstat, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
 
@@ -29,7 +29,7 @@ impl SharedWords {
         let device = |status: Statx| (status.stx_dev_major, status.stx_dev_minor);
         let is_anonymous = fs::read_link(path_of(&handle))? == Path::new("/dev/zero (deleted)") && {
             let (status, internal) = (cached_status(&handle, "")?, memfd_create("roam", MemfdFlags::CLOEXEC)?);
-            device(status) == device(cached_status(internal, "")?) && status.stx_size == len
+            device(status) == device(cached_status(internal, "")?) && fstat(&handle)?.st_size as u64 == len
         };
         if !is_anonymous {
             return Err(io::Error::other("its shared memory has been replaced"));

@@ -48,9 +48,10 @@ pub fn borrow_descriptor(tid: i32, number: i32) -> io::Result<OwnedFd> {
     Ok(Privilege::Trace.exercise(|| rustix::process::pidfd_getfd(&thread, number, PidfdGetfdFlags::empty()))?)
 }
 
-/// What this kernel knows of a file without asking its server. An empty name means `folder` itself.
+/// What never changes about a file, without asking its server. Asking for its size or times too would wait for its writes on
+/// CIFS. An empty name means `folder` itself.
 pub fn cached_status(folder: impl AsFd, name: impl rustix::path::Arg) -> io::Result<Statx> {
-    let wanted = StatxFlags::BASIC_STATS | StatxFlags::MNT_ID;
+    let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::MNT_ID;
     Ok(rustix::fs::statx(folder, name, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted)?)
 }
 

@@ -78,3 +78,15 @@ fn a_long_file_under_proc_does_not_fill_the_keepers_memory() {
     job.send("\n");
     job.wait().ok();
 }
+
+#[test]
+fn a_long_read_that_a_move_interrupts_does_not_fill_the_keepers_memory() {
+    let lab = Lab::builder(2).cpus(2).up();
+    let home = lab.node(0);
+    let (job, pid) = start(home, &["long_read"]);
+    for _ in 0..10 {
+        home.mover(pid, "n1").finish();
+    }
+    let peak_kb = status(&keeper(home), "VmHWM:");
+    assert!(peak_kb < 200 << 10 && job.is_running(), "{peak_kb} kB");
+}

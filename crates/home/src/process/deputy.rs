@@ -25,11 +25,14 @@ use super::{Process, accounting};
 use crate::desk::Desk;
 use crate::mailbox::Segment;
 use crate::owed::{Owed, Remainder};
+use crate::transfer::Transfer;
 use crate::watches::Watch;
 use crate::{obstacles, privileges, sharing};
 
 /// Far more than a vDSO function takes, even if the clock ticks in its middle.
 const MOST_STEPS: usize = 5000;
+/// The keeper holds on to what an interrupted read has got, which can be far more than the process has memory.
+const MOST_RECEIVED_BYTES: u64 = 64 << 20;
 
 #[derive(Clone)]
 pub(super) struct Deputy {
@@ -50,6 +53,7 @@ impl Process {
         ensure!(self.threads.values().all(|thread| thread.group == self.pid), "it is in the middle of a vfork");
         obstacles::at_a_glance(self.pid)?;
         privileges::check_all(&self.tids(), self.job.spec.uid)?;
+        ensure!(self.received_bytes()? <= MOST_RECEIVED_BYTES, "it is in the middle of a long read");
         self.views.take_over(self.pid)?;
         let leader = self.thread(self.pid)?.tracee.clone();
         let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;
@@ -244,6 +248,16 @@ impl Process {
         desk.map_scratch(script);
         self.thread(tid)?.desk = Some(desk);
         Ok(())
+    }
+
+    /// What its interrupted calls have read so far.
+    fn received_bytes(&self) -> io::Result<u64> {
+        let received = |thread: &super::Thread| {
+            let Some(owed) = thread.owed else { return Ok(0) };
+            let registers = thread.tracee.registers()?;
+            Ok(Transfer::new(&thread.tracee, registers.rax, registers.args()).received_bytes(owed.done))
+        };
+        self.threads.values().map(received).sum()
     }
 
     /// An interrupted wait on a private futex goes on in the body. Any other interrupted call goes on in the deputy.

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::signals::MOST_AT_ONCE;
 use super::{Process, Thread};
 use crate::desk::Review;
-use crate::owed::Owed;
+use crate::owed::{Entry, Owed};
 
 /// A thread that does not stop within this is waiting for a disk or a network file system.
 const HALT_PATIENCE: Duration = Duration::from_secs(2);
@@ -175,6 +175,8 @@ impl Process {
     async fn reenter(&mut self, tid: Pid) -> anyhow::Result<()> {
         let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
         let (tracee, mut signal) = (thread.tracee.clone(), 0);
+        let registers = tracee.registers()?;
+        Entry::fault_in(&tracee, registers.rax, &registers).await;
         let mask = tracee.mask()?;
         tracee.set_mask(u64::MAX)?;
         loop {

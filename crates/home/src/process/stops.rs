@@ -13,9 +13,6 @@ use crate::desk::Review;
 use crate::disposition::{Action, Disposition};
 use crate::owed::{Entry, Owed};
 
-/// What lies this close above the stack pointer is taken to be on the stack.
-const NEAR_STACK_BYTES: u64 = 16 << 10;
-
 impl Process {
     pub(super) async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
@@ -97,12 +94,7 @@ impl Process {
         let (nr, args) = (registers.call().unwrap_or(registers.orig_rax), registers.args());
         let is_native = thread.tracee.is_in_native_call()?;
         if is_native && waits::is_watched(nr, &args) && thread.resumed.is_none() {
-            if let Some(timeout) = waits::timeout(nr, &args).filter(|timeout| timeout.form != waits::Form::Millis)
-                && args[timeout.arg].wrapping_sub(registers.rsp) > NEAR_STACK_BYTES
-            {
-                // A constant lies in the program's file.
-                thread.tracee.fault_in(args[timeout.arg], 16).await;
-            }
+            Entry::fault_in(&thread.tracee, nr, &registers).await;
             thread.entry.note(&thread.tracee, nr, &args);
             thread.needs_exit_stop = has_rivals;
         }
