@@ -30,6 +30,9 @@ call. `/proc/PID/mem` checks the file-system uid, once, at the open. It also clo
 which can change hands between the check and the call, while the open file is tied to one address space. Its price is that it writes through
 protections, so outside roam's own pages the keeper looks the mapping up first.
 
+In the lab, on a busy machine, as a user whose process is away (two runs each, before and after): a forwarded read of 64 bytes took 110 and 218 µs, then 108 and 113;
+one of 1 MB 1.8 and 2.4 ms, then 1.7 and 1.9; a `posix_spawn` 19 and 35 ms, then 19 and 20. The noise is larger than any cost.
+
 ## Handles
 A pidfd for each tracee, held for its life, would cost a descriptor a thread, and threads have none before Linux 6.9. Instead a handle is opened
 first, and `waitid` is asked afterwards whether that number is a tracee's. If the handle was of an earlier owner of the number, that one is dead.
@@ -52,6 +55,8 @@ that is what makes lending exact. The user's own allowance is not the keeper's t
 against the effective uid that made it, so the keeper makes it under a uid of its own, as a sandbox has one. If even that fails, nothing is lent,
 and the status of each mapped file is compared before each reply. The same comparison saves the processes from all coming home when the queue overflows,
 which is likelier now that one queue also has lending's events.
+
+With 200 jobs of one user on one home, all 200 were away within 22 s, with 200 instances between them.
 
 ## The look for writers
 The lease that [lending](lending.md) takes for some microseconds can fail another's non-blocking `open`. It is still there.

@@ -38,20 +38,22 @@ impl FileCredentials {
         Ok(Self { uid: for_files("Uid")?, gid: for_files("Gid")?, groups: ids("Groups"), capabilities })
     }
 
-    /// Makes them this process's for good, as those of this user. Threads inherit them, so it must have no other yet.
-    pub fn act_for(mut self, uid: u32) -> io::Result<()> {
-        let permitted = thread::capabilities(None)?.permitted;
-        self.uid = uid;
-        self.capabilities &= if self.uid == ROOT { permitted.bits() } else { 0 };
-        self.put_on()?;
-        USER.set(self).map_err(|_| io::ErrorKind::AlreadyExists.into())
+    /// Makes those of the user who runs `tid` this process's for good. Threads inherit them, so it must have no other yet.
+    pub fn act_for(uid: u32, tid: i32) -> io::Result<()> {
+        // Its other group IDs may be those of a set-gid program.
+        let real_gid = Fields::of(tid, "status")?.number("Gid", 10) as u32;
+        let mut user = Self { uid, gid: real_gid, ..Self::of(tid)? };
+        user.capabilities &= if uid == ROOT { thread::capabilities(None)?.permitted.bits() } else { 0 };
+        user.put_on()?;
+        USER.set(user).map_err(|_| io::ErrorKind::AlreadyExists.into())
     }
 
     /// For the calling thread alone. Only the threads of root's jobs can have other credentials than their user's.
     pub fn assume(&self) -> io::Result<()> {
         match USER.get() {
             Some(user) if user == self => Ok(()),
-            Some(user) if user.uid == ROOT => self.put_on(),
+            // Capabilities that are another user namespace's would be real here.
+            Some(user) if user.uid == ROOT && (self.uid == ROOT || self.capabilities == 0) => self.put_on(),
             _ => Err(io::ErrorKind::PermissionDenied.into()),
         }
     }

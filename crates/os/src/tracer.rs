@@ -221,12 +221,16 @@ mod tests {
         shell.args(["-c", "python3 -c \"$0\"; true", PROGRAM]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut shell = shell.spawn().unwrap();
         let mut lines = BufReader::new(shell.stdout.take().unwrap()).lines().map(Result::unwrap);
-        let leader = Tracer::new().unwrap().seize(lines.next().unwrap().parse().unwrap(), &Bell::default()).unwrap();
+        let tracer = Tracer::new().unwrap();
+        let leader = tracer.seize(lines.next().unwrap().parse().unwrap(), &Bell::default()).unwrap();
         leader.signal_process(0).unwrap();
 
         shell.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         lines.next().unwrap();
         assert_eq!(leader.signal_process(0).unwrap_err().raw_os_error(), Some(libc::ESRCH));
+        assert!(leader.task().is_err() && crate::task::borrow_descriptor(leader.tid(), 0).is_err());
+        tracer.check_leader(leader.tid());
+        assert_eq!(leader.take_status(), Some(Status::Ended { cpu_ns: 0 }));
         shell.wait().unwrap();
     }
 

@@ -41,10 +41,9 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     privileges::check_first(pid, job.spec.uid)?;
     let tracee =
         job.tracer.seize(pid.0, &process.record.bell).context("tracing the command; is a debugger attached?")?;
+    FileCredentials::act_for(job.spec.uid, pid.0).context("taking on the user's credentials")?;
     // It may have changed between the look and the seizing.
-    let user = FileCredentials::of(pid.0)?;
     privileges::check_first(pid, job.spec.uid)?;
-    user.act_for(job.spec.uid).context("taking on the user's credentials")?;
     process.threads.insert(pid, Thread::new(tracee, pid));
     process.record.story.borrow_mut().begin_program("roam run");
     job.totals.borrow_mut().processes += 1;
