@@ -2,13 +2,17 @@
 //! turnaround under roam, from cold caches and with a new seed. A wrong result, a hang or a refusal scores 0.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use roam_tests::{Lab, roam_binary};
 
+use crate::breakdown::{Breakdown, Sampler, Tally, sample_during};
 use crate::workload::{Plan, Results, Workload};
 use crate::{Size, machine, median, timed};
+
+/// Between samples: short beside a process, since its first and last intervals tell nothing of its sleep.
+const PERIOD: Duration = Duration::from_millis(200);
 
 /// A job, with the size that it has unless the options give another.
 pub struct Case {
@@ -135,23 +139,27 @@ impl Cluster<'_> {
         Ok((fastest, results))
     }
 
-    /// The turnaround under roam, and a few words on how the job spread.
+    /// The turnaround under roam, and a few lines on how the job spread and where the time went.
     fn run(&self, binary: &Path, plan: &Plan, ideal: f64, expected: &Results) -> Result<(f64, String)> {
         let lab = self.up(binary);
         let home = lab.node(0);
 
         // Longer than home would need on its own.
         let hang = Duration::from_secs_f64(60.0 + 1.5 * ideal * self.nodes as f64);
-        let turnaround = timed::watch(home, &plan.command("roam run", plan.at_once(self.cores())), hang, || {})?;
-        ensure!(Results::read(home) == *expected, "the results differ from the native run's");
+        let processes = plan.at_once(self.cores());
+        let samplers =
+            lab.nodes().zip(0..).map(|(node, index)| Sampler::of_node(node, None, (index == 0).then_some(*plan)));
+        let job = || timed::watch(home, &plan.command("roam run", processes), hang, || {});
+        let (turnaround, samples) = sample_during(samplers.collect(), Instant::now(), PERIOD, job);
+        timed::check_interrupt()?;
+        let account = format!("\n{:12}{}\n{:12}{}", "", Breakdown::of(&samples), "", Tally::of(home, processes));
+        let turnaround = turnaround.map_err(|error| anyhow!("{error:#}{account}"))?;
+        ensure!(Results::read(home) == *expected, "the results differ from the native run's{account}");
         let travel = home.last_travel();
         let away = 100.0 * travel.cpu_seconds_away / travel.cpu_seconds;
-        let (moves, calls) = (travel.moves, travel.calls_forwarded);
-        let busy = 100.0 * travel.cpu_seconds / (turnaround * self.cores() as f64);
+        let calls = format!("{} calls forwarded and {} not", travel.calls_forwarded, travel.calls_local);
         let sent = home.bytes_sent() >> 20;
-        let spread = format!("{away:.0}% of CPU time away, cores {busy:.1}% busy with the job, home sent {sent} MB");
-        let answered = travel.calls_local;
-        Ok((turnaround, format!("{moves} moves, {calls} calls forwarded and {answered} not, {spread}")))
+        Ok((turnaround, format!("{away:.0}% of CPU time away, {calls}, home sent {sent} MB{account}")))
     }
 }
 

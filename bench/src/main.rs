@@ -3,6 +3,7 @@
 //! Build it without `--release`: a panic must unwind to take the lab down, and nothing here is timed.
 
 mod answers;
+mod breakdown;
 mod costs;
 mod demo;
 mod efficiency;

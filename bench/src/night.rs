@@ -8,9 +8,10 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use roam_sim::night::Night;
 use roam_sim::score::Score;
-use roam_tests::{Job, Lab, millis};
+use roam_tests::{Job, Lab, Node, millis, seconds};
 
-use crate::shift::{FIRST_USER, Follower, Native, Played, Shift, scaled_night};
+use crate::breakdown::{Breakdown, Sampler, Tally, sample_during};
+use crate::shift::{FIRST_USER, Follower, Native, Played, Shift};
 use crate::{Size, machine, timed};
 
 /// A night that lasts for more mean process lengths than this hangs.
@@ -58,7 +59,11 @@ pub fn measure(kinds: &[Kind], size: &Size, options: &Options) -> Result<()> {
     let share = options.share.unwrap_or((machine::cores() as f64 / 2.0 / nodes as f64).min(0.25));
     let seed = options.night_seed.unwrap_or(RandomState::new().hash_one(0) % 1_000_000);
     let (researchers, seconds, megabytes) = (nodes.div_ceil(15), options.length, options.most_megabytes);
-    let night = scaled_night(seed, researchers, nodes, seconds, megabytes);
+    // The full-size night has 120 cores for each researcher.
+    let scaled = |processes: usize| (processes * nodes).div_ceil(120 * researchers);
+    let (least, most) = Night::full_size(seed).processes;
+    let processes = (scaled(least), scaled(most));
+    let night = Night { seed, researchers, processes, seconds, megabytes: (megabytes.div_ceil(16), megabytes) };
     let setting = Setting { night, nodes, share, shifts: Shift::of_night(&night, share), link: &size.link };
     let processes: usize = setting.shifts.iter().map(|shift| shift.plan.processes).sum();
     println!(
@@ -79,19 +84,26 @@ impl Setting<'_> {
         }
         let lab = lab.up();
         let mut supply = vec![(0.0, self.nodes as f64)];
-        let played = self.play(&lab, kind, &mut supply)?;
+        lab.nodes().take(self.shifts.len()).for_each(machine::install_workloads);
+        let sampler = |(index, node): (usize, Node)| {
+            Sampler::of_node(node, Some(self.share), self.shifts.get(index).map(|shift: &Shift| shift.plan))
+        };
+        let samplers = lab.nodes().enumerate().map(sampler).collect();
+        let (played, samples) =
+            sample_during(samplers, Instant::now(), seconds(1), || self.play(&lab, kind, &mut supply));
+        let played = played?;
         let all = self.shifts.iter().zip(natives).zip(&played);
         let outcomes = all.map(|((shift, native), played)| shift.outcome(native, played, self.nodes, self.share));
         let outcomes = outcomes.collect::<Result<Vec<_>>>()?;
         let score = Score::of(&outcomes, &supply);
 
-        let (mut moves, mut lost) = (0, 0);
+        let mut tallies = Vec::new();
         for (home, (shift, job)) in self.shifts.iter().zip(&outcomes).enumerate() {
             let row = lab.node(home).jobs().pop().unwrap_or_default();
             let count = |name: &str| row[name].as_f64().unwrap_or(0.0);
-            (moves, lost) = (moves + count("moves") as u64, lost + count("lost") as u64);
+            tallies.push(Tally::of(lab.node(home), shift.plan.at_once(self.nodes)));
             println!(
-                "  {:7}{:4} x {:4.1} s from {:5.1} to {:5.1} s: {:.3}; {} moves, {:.2} of its native CPU time",
+                "  {:10}{:4} x {:4.1} s from {:5.1} to {:5.1} s: {:.3}; {} moves, {:.2} of its native CPU time",
                 shift.plan.workload,
                 shift.plan.processes,
                 job.work / shift.plan.processes as f64,
@@ -102,14 +114,14 @@ impl Setting<'_> {
                 count("cpu_seconds") / natives[home].cpu_seconds,
             );
         }
-        println!("{kind:?}: {score}; {moves} moves, {lost} lost");
+        println!("  {}", Breakdown::of(&samples));
+        println!("{kind:?}: {score}; {}", tallies.into_iter().sum::<Tally>());
         ensure!(outcomes.iter().all(|job| job.correct), "a job failed, hung or gave wrong results");
         Ok(())
     }
 
     fn play(&self, lab: &Lab, kind: Kind, supply: &mut Vec<(f64, f64)>) -> Result<Vec<Played>> {
         let homes = || lab.nodes().take(self.shifts.len());
-        homes().for_each(machine::install_workloads);
         let mut followers: Vec<Follower> = homes().map(|home| Follower::new(&home.home())).collect();
         let mut played: Vec<Option<Played>> = homes().map(|_| None).collect();
         let (mut jobs, mut owners): (Vec<(f64, Job)>, Option<Owners>) = (Vec::new(), None);

@@ -92,6 +92,13 @@ impl Shift {
         Ok(Native { cpu_seconds, digests })
     }
 
+    /// Runs one process alone. The time that the launcher takes without any is taken off, since a whole job has only one.
+    pub fn run_one_natively(&self, process: usize) -> Result<Native> {
+        let run = |part| self.run_natively(part, self.plan.processes, 1);
+        let (launcher, native) = (run(self.plan.processes)?, run(process)?);
+        Ok(Native { cpu_seconds: native.cpu_seconds - launcher.cpu_seconds, ..native })
+    }
+
     /// The part of the job's work that each process has, in order of birth.
     pub fn portions(&self) -> Result<Vec<f64>> {
         let count = self.plan.processes;
@@ -118,14 +125,6 @@ impl Shift {
         let correct = played.succeeded && played.digests == native.digests;
         Ok(Outcome { start: played.start, end: played.end, work, longest, most_cores, ends, correct })
     }
-}
-
-/// The full-size night with its jobs shrunk so that there are still 6.25 processes for each core.
-pub fn scaled_night(seed: u64, researchers: usize, cores: usize, seconds: f64, most_megabytes: usize) -> Night {
-    let scaled = |processes: usize| (processes * cores).div_ceil(120 * researchers);
-    let (least, most) = Night::full_size(seed).processes;
-    let megabytes = (most_megabytes.div_ceil(16), most_megabytes);
-    Night { seed, researchers, processes: (scaled(least), scaled(most)), seconds, megabytes }
 }
 
 /// Reads a job's `results` as they grow, and notes when each process was last heard of.

@@ -31,7 +31,7 @@ pub fn watch(node: Node, command: &str, limit: Duration, mut meanwhile: impl FnM
         check_interrupt()?;
         ensure!(start.elapsed() < limit, "`{command}` had not ended after {limit:.0?}");
         meanwhile();
-        sleep(millis(100));
+        sleep(millis(20));
     }
     check_interrupt()?;
     let outcome = job.wait();
