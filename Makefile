@@ -66,6 +66,7 @@ check-random: packages tools build
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.
 bench: packages build faulty
+	@scripts/install-missing bench
 	cargo run --quiet --locked --package roam-bench -- $(BENCH)
 
 plots:

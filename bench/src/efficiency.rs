@@ -12,7 +12,7 @@ use crate::workload::{Plan, Results, Workload};
 use crate::{Size, machine, median, timed};
 
 /// Between samples: short beside a process, since its first and last intervals tell nothing of its sleep.
-const PERIOD: Duration = Duration::from_millis(200);
+pub const PERIOD: Duration = Duration::from_millis(200);
 
 /// A job, with the size that it has unless the options give another.
 pub struct Case {

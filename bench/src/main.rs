@@ -13,6 +13,7 @@ mod machines;
 mod moves;
 mod night;
 mod no_gain;
+mod no_slower;
 mod peers;
 mod scale;
 mod shift;
@@ -65,6 +66,8 @@ enum Part {
     Held,
     /// Jobs that cannot gain: 10,000 runs of `true`, and plain I/O
     NoGain,
+    /// SQLite writers, mpirun and joblib, against their time at home without roam
+    NoSlower,
     /// Calls that a host answers, and programs that read files
     Answers,
     /// Moves of 1 MB and 800 MB, beside a bare copy
@@ -107,6 +110,8 @@ enum Part {
     HerdLate,
     /// The same with invitations late too
     HerdAllLate,
+    /// The herd, with processes that make 2,000 calls home a CPU second
+    HerdCalling,
     /// One busy node among 1,000 idle ones
     NeedleBusy,
     /// One idle node among 1,000 busy ones
@@ -167,6 +172,7 @@ fn main() -> Result<()> {
             Part::Budget => swamped::budget(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::NoGain => no_gain::measure(&size)?,
+            Part::NoSlower => no_slower::measure(&size)?,
             Part::Answers => answers::measure()?,
             Part::Move => moves::measure(&size.link, size.runs),
             Part::FanOut => fanout::measure(&size)?,
@@ -189,9 +195,10 @@ fn main() -> Result<()> {
                 .into_iter()
                 .try_for_each(scale::rest)?,
             Part::Split => scale::split(scale::nodes(&size, 1000))?,
-            Part::Herd => scale::herd(scale::nodes(&size, 320), scale::News::Prompt)?,
-            Part::HerdLate => scale::herd(scale::nodes(&size, 320), scale::News::LateGossip)?,
-            Part::HerdAllLate => scale::herd(scale::nodes(&size, 320), scale::News::AllLate)?,
+            Part::Herd => scale::herd(scale::nodes(&size, 320), scale::News::Prompt, 0)?,
+            Part::HerdCalling => scale::herd(scale::nodes(&size, 320), scale::News::Prompt, 2000)?,
+            Part::HerdLate => scale::herd(scale::nodes(&size, 320), scale::News::LateGossip, 0)?,
+            Part::HerdAllLate => scale::herd(scale::nodes(&size, 320), scale::News::AllLate, 0)?,
             Part::NeedleBusy => scale::one_busy(scale::nodes(&size, 1000))?,
             Part::NeedleIdle => scale::one_idle(scale::nodes(&size, 1000))?,
             Part::Demo => demo::run()?,

@@ -18,6 +18,7 @@ use crate::workload::{Plan, Workload, cpu_time, with_cpu_time};
 
 /// Near enough to size a job. Its score rests on the CPU time that it really took.
 const STEPS_PER_SECOND: f64 = 1e6;
+const POOL_STEPS_PER_SECOND: f64 = 1.5e6;
 /// The first researcher. The others follow.
 pub const FIRST_USER: u32 = 5000;
 
@@ -49,11 +50,12 @@ pub struct Played {
 
 impl Shift {
     pub fn new(workload: Workload, seed: u32, processes: usize, cpu_seconds: f64, megabytes: usize) -> Shift {
-        let steps = (cpu_seconds * STEPS_PER_SECOND) as u64;
+        let steps_per_second = if workload.is_pool() { POOL_STEPS_PER_SECOND } else { STEPS_PER_SECOND };
+        let steps = (cpu_seconds * steps_per_second) as u64;
         Shift {
             start: 0.0,
             is_paced: false,
-            plan: Plan { workload, seed, processes, megabytes, steps, steps_per_second: STEPS_PER_SECOND },
+            plan: Plan { workload, seed, processes, megabytes, steps, steps_per_second },
         }
     }
 

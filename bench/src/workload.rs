@@ -52,6 +52,10 @@ impl From<Program> for Workload {
 }
 
 impl Workload {
+    pub fn is_pool(self) -> bool {
+        matches!(self, Workload::Pool | Workload::WidePool)
+    }
+
     /// Those of each process that compute.
     pub fn threads(self) -> usize {
         if self == Workload::Threads { 2 } else { 1 }

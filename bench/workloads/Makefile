@@ -4,7 +4,7 @@ OUT ?= ../../target/workloads
 CFLAGS := -O2 -g -std=gnu11 -Wall -Wextra -Werror -D_GNU_SOURCE
 
 .PHONY: all
-all: $(addprefix $(OUT)/,$(basename $(wildcard *.c)) sweep.sh peer.sh pool.py photons job.sh)
+all: $(addprefix $(OUT)/,$(basename $(wildcard *.c)) $(wildcard *.sh *.py) photons job.sh)
 
 VPATH := ../../examples
 

@@ -15,7 +15,7 @@ use roam_os::cgroup::parse_cores;
 use roam_tests::Node;
 use serde::{Deserialize, Serialize};
 
-use crate::workload::{Plan, Workload};
+use crate::workload::Plan;
 
 const TICKS_PER_SECOND: f64 = 100.0;
 const PAGE_BYTES: u64 = 4096;
@@ -58,7 +58,7 @@ impl Demand {
     /// Every process has a part at home, even when it is away. One of them is the launcher.
     fn threads(&self, processes_at_home: usize) -> usize {
         let mut unfinished = processes_at_home.saturating_sub(1);
-        if matches!(self.plan.workload, Workload::Pool | Workload::WidePool) {
+        if self.plan.workload.is_pool() {
             let finished = read(self.folder.join("results")).lines().count();
             unfinished = unfinished.min(self.plan.processes.saturating_sub(finished));
         }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use roam_tests::{Value, millis};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tempfile::TempDir;
 
 use super::overload::Overload;
@@ -104,7 +104,7 @@ impl Machine {
         command.args(["--port", &self.port.to_string(), "--peers", &peers.join(",")]);
         command.arg("--identity").arg(self.identities.join(name)).arg("--socket").arg(path.join("socket"));
         command.arg("--state").arg(path.join("state")).arg("--cache").arg(path.join("cache"));
-        Ok(Daemon { _process: Group::spawn(command.args(&self.daemon_options))?, folder })
+        Ok(Daemon { process: Group::spawn(command.args(&self.daemon_options))?, folder })
     }
 
     /// Returns once every job has ended, which its home shows by closing or refusing a connection.
@@ -191,7 +191,7 @@ impl Home<'_> {
 
 /// With its binary, socket, cache and state in a folder that goes with it.
 struct Daemon {
-    _process: Group,
+    process: Group,
     folder: TempDir,
 }
 
@@ -214,6 +214,19 @@ impl Daemon {
     }
 }
 
+impl Drop for Daemon {
+    /// Keepers and runners outlive a daemon, and would still be there in the next run. They are known by its own copy of the binary.
+    fn drop(&mut self) {
+        self.process.kill();
+        let is_ours =
+            |entry: &fs::DirEntry| fs::read_link(entry.path().join("exe")).is_ok_and(|exe| exe == self.binary());
+        let ours = fs::read_dir("/proc").into_iter().flatten().flatten().filter(is_ours);
+        for pid in ours.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)) {
+            let _ = kill_process(pid, Signal::KILL);
+        }
+    }
+}
+
 /// A process group, which is killed on drop. What it prints goes to standard error.
 struct Group(Child);
 
@@ -221,15 +234,19 @@ impl Group {
     fn spawn(command: &mut Command) -> Result<Group> {
         Ok(Group(command.process_group(0).stdin(Stdio::null()).stdout(io::stderr()).spawn()?))
     }
-}
 
-impl Drop for Group {
-    fn drop(&mut self) {
+    fn kill(&mut self) {
         // Once the leader has been waited for, its number may be another's.
         if matches!(self.0.try_wait(), Ok(None)) {
             let _ = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
             let _ = self.0.wait();
         }
+    }
+}
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        self.kill();
     }
 }
 

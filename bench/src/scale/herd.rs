@@ -22,8 +22,8 @@ pub enum News {
     AllLate,
 }
 
-/// One node in sixteen falls idle.
-pub fn herd(nodes: usize, news: News) -> Result<()> {
+/// One node in sixteen falls idle. Each process makes so many calls home in a CPU second.
+pub fn herd(nodes: usize, news: News, calls: usize) -> Result<()> {
     let busy = nodes - nodes.div_ceil(16);
     let idle = busy..nodes;
     let (plan, late, limit) = match news {
@@ -31,9 +31,13 @@ pub fn herd(nodes: usize, news: News) -> Result<()> {
         News::LateGossip => (plan(nodes).planted("LateGossip"), ", gossip 10 s late", LIMIT_SECONDS),
         News::AllLate => (plan(nodes).planted("LateNews"), ", all load news 10 s late", LIMIT_SECONDS + 10.0),
     };
-    println!("herd: {busy} crowded nodes and {} that fall idle, of {} cores{late}; lab", idle.len(), share(nodes));
+    println!(
+        "herd: {busy} crowded nodes and {} that fall idle, of {} cores{late}, {calls} calls a CPU second; lab",
+        idle.len(),
+        share(nodes)
+    );
     let cluster = Cluster::up(plan);
-    cluster.fill(|node| if node < busy { 3 } else { 1 });
+    cluster.fill_with_callers(calls, |node| if node < busy { 3 } else { 1 });
     sleep(seconds(QUIET_SECONDS));
 
     let fell_idle = cluster.end_jobs(idle.clone());

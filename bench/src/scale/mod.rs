@@ -128,8 +128,13 @@ impl Cluster {
 
     /// Gives each node a job of so many processes. All are drained meanwhile, so that each job stays at its home.
     fn fill(&self, processes: impl Fn(usize) -> usize) {
+        self.fill_with_callers(0, processes);
+    }
+
+    fn fill_with_callers(&self, calls: usize, processes: impl Fn(usize) -> usize) {
         self.on_each(self.all(), |node| self.roam(node, &["drain"]));
-        let starting: Vec<Job> = self.all().map(|node| launch(self.lab.node(node), processes(node)).spawn()).collect();
+        let starting: Vec<Job> =
+            self.all().map(|node| launch(self.lab.node(node), processes(node), calls).spawn()).collect();
         starting.iter().for_each(|shell| drop(shell.wait().ok()));
         wait_until("every job to start", PATIENCE, || self.all().all(|node| self.computing(node) > 0));
         sleep(SETTLING);
@@ -157,13 +162,13 @@ impl Cluster {
     }
 }
 
-/// Starts a job of endless processes, which ends with the lab.
-fn launch(home: Node, processes: usize) -> Launch {
-    home.command(&["setsid", "--fork", "roam", "run", "./spin", &processes.to_string()])
+/// Starts a job of endless processes that make so many calls in a CPU second. It ends with the lab.
+fn launch(home: Node, processes: usize, calls: usize) -> Launch {
+    home.command(&["setsid", "--fork", "roam", "run", "./spin", &processes.to_string(), &calls.to_string()])
 }
 
 fn start_job(home: Node, processes: usize) {
-    launch(home, processes).finish().ok();
+    launch(home, processes, 0).finish().ok();
 }
 
 /// The folders of a node's processes.
