@@ -68,5 +68,7 @@ The price is in waits at home. On a busy machine, an `epoll_wait` that returns a
 ## What we took from it
 Each leak was in a case that the tests had with one thread only. `random_threads` now has up to five, with children, under a rain of ignored and handled signals. Its
 steps have outcomes that do not depend on the schedule, so transcripts can be compared. The code from before these changes fails its first sequence.
+New seeds also showed that a `nanosleep` whose time lies in a `PROT_NONE` page slept instead of failing: the keeper had begun to read memory through `/proc`,
+which ignores that protection, and so took the EFAULT for an interruption's.
 The hard part was to keep the native run quiet: even untraced, an ignored signal wakes some other thread if the one that it was sent to blocks it, as `pthread_create`
 and `posix_spawn` do for a moment.

@@ -11,6 +11,7 @@ use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::waits::{self, Form};
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::monotonic_ns;
+use roam_os::maps::Index;
 use roam_os::tracee::Tracee;
 
 use crate::transfer::Transfer;
@@ -90,6 +91,14 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
     Some(monotonic_ns().saturating_add(span_ns))
 }
 
+/// Whether the call itself could. The keeper reads through /proc, which does not stop at `PROT_NONE`.
+fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
+    let Some(address) = waits::timeout(nr, args).map(|timeout| args[timeout.arg]) else { return false };
+    let span = address..address.saturating_add(size_of::<libc::timespec>() as u64);
+    let is_open = |index: Index| index.overlapping(span).all(|region| region.protection != libc::PROT_NONE);
+    deadline_ns(thread, nr, args).is_some() && Index::open(thread.tid()).is_ok_and(is_open)
+}
+
 impl Owed {
     /// What a stopped thread is owed, if anything.
     pub fn of(thread: &Tracee, registers: &Registers, entry: Entry) -> Option<Self> {
@@ -106,7 +115,7 @@ impl Owed {
             });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
-        let is_sleep_cut = || waits::time_left(nr, &args).is_some() && deadline_ns(thread, nr, &args).is_some();
+        let is_sleep_cut = || waits::time_left(nr, &args).is_some() && can_read_timeout(thread, nr, &args);
         let is_interrupted = is_restart(result) && result != -ERESTARTNOINTR
             || result == EINTR && nr != libc::SYS_close as u64
             || result == -i64::from(libc::EFAULT) && is_sleep_cut();
