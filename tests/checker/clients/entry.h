@@ -91,10 +91,10 @@ static inline int wait_for_child(u64 token, int flags, pid_t *pid) {
     return 1;
 }
 
-static inline void note_birth(u64 token, u64 child_token, pid_t child, u64 always_runnable) {
+static inline void note_birth(u64 token, u64 child_token, pid_t child, u64 spinning_threads) {
     struct entry entry = observe(BORN, token);
     entry.subject = child_token;
     entry.value = child;
-    entry.step = always_runnable;
+    entry.step = spinning_threads;
     put(LOG, &entry);
 }

@@ -1,7 +1,9 @@
 // The user at home, outside roam: starts a job again and again until a file named `stop` appears, waits for it and
 // for its orphans, signals its processes, tells them the time, and copies what they pipe to it into their log.
 //
-//   overseer NAME SEED COMMAND...     writes NAME.log. The word TOKEN in COMMAND becomes the new job's token
+//   overseer NAME SEED MS COMMAND...     writes NAME.log, and sends a signal every MS milliseconds
+//
+// The word TOKEN in COMMAND becomes the new job's token.
 #include "entry.h"
 
 #include <fcntl.h>
@@ -9,7 +11,7 @@
 #include <sys/pidfd.h>
 #include <sys/prctl.h>
 
-enum { OVERSEER = 0, MAX_TARGETS = 512, TICK_MS = 20, SIGNAL_MS = 100, RELAUNCH_MS = 300, SIGNALS_PER_KILL = 40 };
+enum { OVERSEER = 0, MAX_TARGETS = 512, TICK_MS = 20, RELAUNCH_MS = 300, SIGNALS_PER_KILL = 40 };
 
 static struct target {
     u64 token, signals;
@@ -82,8 +84,9 @@ static void send_signal(void) {
 }
 
 int main(int count, char **words) {
-    if (count < 4) return 122;
+    if (count < 5) return 122;
     chance = strtoull(words[2], NULL, 10);
+    u64 signal_ms = strtoull(words[3], NULL, 10);
     open_as(LOG, words[1], "log", O_WRONLY | O_APPEND);
     open_as(NOTICE, words[1], "notice", O_RDWR);
     int ends[2];
@@ -101,11 +104,11 @@ int main(int count, char **words) {
         next_tick = time_ms + TICK_MS;
         int stop = !access("stop", F_OK), found;
         write_notice(stop);
-        if (!job && !stop && time_ms >= next_launch) job = launch(words + 3);
+        if (!job && !stop && time_ms >= next_launch) job = launch(words + 4);
         while ((found = wait_for_child(OVERSEER, WNOHANG, &ended)) == 1)
             if (ended == job) job = 0, next_launch = time_ms + RELAUNCH_MS;
         if (found < 0 && stop) break;
-        if (target_count && !stop && time_ms >= next_signal) send_signal(), next_signal = time_ms + SIGNAL_MS;
+        if (target_count && !stop && time_ms >= next_signal) send_signal(), next_signal = time_ms + signal_ms;
     }
     relay(ends[0]);
 }

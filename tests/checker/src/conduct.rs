@@ -63,7 +63,9 @@ pub fn conduct(options: &Options, folder: &Path) {
     if options.is_automatic() {
         lab = lab.automatic();
     }
-    let run = Mutex::new(Run { automatic: options.is_automatic(), ..Run::default() });
+    lab = options.link.iter().fold(lab, |lab, rate| lab.link(rate));
+    lab = options.delay.iter().fold(lab, |lab, time| lab.delay(time));
+    let run = Mutex::new(Run { automatic: options.is_automatic(), slots: options.slots(), ..Run::default() });
     let places = (0..=nodes).map(|_| Mutex::default()).collect();
     let conductor = Conductor { options, folder, lab: lab.up(), run, places };
     for node in conductor.lab.nodes() {
@@ -111,9 +113,9 @@ impl Conductor<'_> {
     fn oversee(&self, home: Boot, number: usize, job: &JobPlan) -> Job {
         let name = format!("n{}-{}-lane{number}", home.node, home.number);
         let seed = crate::entry::seal(&[self.options.seed, home.number as u64, number as u64]);
-        let (options, kind) = (job.options.join(" "), job.kind);
-        let line =
-            format!("overseer {name} {seed} roam run {options} -- witness TOKEN {} {} {kind}", job.workers, job.pages);
+        let JobPlan { workers, pages, megabytes, signal_ms, kind, .. } = job;
+        let witness = format!("witness TOKEN {workers} {pages} {megabytes} {kind}");
+        let line = format!("overseer {name} {seed} {signal_ms} roam run {} -- {witness}", job.options.join(" "));
         let node = self.lab.node(home.node);
         let overseer = node.command_as(USER, &line.split_whitespace().collect::<Vec<_>>()).spawn();
         wait_until("an overseer's first entry", PATIENCE, || !node.read(&format!("{name}.log")).is_empty());
@@ -182,8 +184,46 @@ impl Conductor<'_> {
         }
     }
 
+    /// Turns a fault on a node of the same kind, home or host, whose link shows that it is in the middle of a move. One
+    /// time in three it then waits for the traffic to end, since the commit comes next.
+    fn aim(&self, fault: &Fault, rng: &mut Rng) -> Option<Fault> {
+        const SAMPLE_MS: u64 = 20;
+        // 200 Mbit/s, which no client's calls reach.
+        const BULK_BYTES: u64 = 25_000 * SAMPLE_MS;
+        let (nodes, homes) = (usize::from(self.options.nodes), usize::from(self.options.homes));
+        let (planned, candidates) = match fault {
+            Fault::Partition { from, to, .. } => (if from.len() < to.len() { from[0] } else { to[0] }, 0..nodes),
+            _ => fault.node().map(|node| (node, if node < homes { 0..homes } else { homes..nodes }))?,
+        };
+        // A node that has a fault already is locked.
+        let watcher = |node: Node| Some((node, self.places[node].try_lock().ok()?.as_ref()?.watcher.clone()));
+        let in_bulk = |watchers: Vec<(Node, Arc<Watcher>)>| -> Vec<Node> {
+            let before: Vec<_> = watchers.iter().map(|(_, watcher)| watcher.traffic()).collect();
+            sleep(millis(SAMPLE_MS));
+            let grown = watchers.iter().zip(before).map(|((node, it), old)| Some((*node, it.traffic()? - old?)));
+            grown.flatten().filter(|(_, bytes)| *bytes > BULK_BYTES).map(|(node, _)| node).collect()
+        };
+        let deadline = now() + 3.0;
+        let node = loop {
+            match rng.choice(in_bulk(candidates.clone().filter_map(watcher).collect())) {
+                Some(node) => break node,
+                None if now() > deadline => return None,
+                None => {}
+            }
+        };
+        if rng.usize(..3) == 0 {
+            while now() < deadline && !in_bulk(watcher(node).into_iter().collect()).is_empty() {}
+        }
+        watcher(node).map(|_| fault.swapped(planned, node))
+    }
+
     fn strike(&self, Planned { fault, lasts, at }: &Planned) {
+        // The other half are left to chance: aiming them all would let few moves end.
+        let mut rng = Rng::with_seed(!at.to_bits());
+        let aimed = (self.options.large && rng.bool()).then(|| self.aim(fault, &mut rng)).flatten();
+        let (fault, called) = (aimed.as_ref().unwrap_or(fault), now());
         let mut place = self.place(fault.node().unwrap_or(self.places.len() - 1));
+        let in_mid_move = aimed.is_some() && now() < called + 0.05;
         let node = self.lab.node(fault.node().unwrap_or(0));
         let disks = |verb| node.exec(&["sh", "-c", include_str!("disks.sh"), "disks.sh", verb]).ok();
         let (begun, mut victim) = (now(), None);
@@ -218,7 +258,15 @@ impl Conductor<'_> {
             Fault::Drain(_) => wait_until("undrain", PATIENCE, || node.exec(&["roam", "undrain"]).code == 0),
             Fault::Kill(..) | Fault::Other(_) => {}
         }
-        self.run().blows.push(Blow { fault: fault.clone(), victim, begun, struck, mending, mended: now() });
+        self.run().blows.push(Blow {
+            fault: fault.clone(),
+            victim,
+            in_mid_move,
+            begun,
+            struck,
+            mending,
+            mended: now(),
+        });
         if let Fault::Crash { node, .. } = fault {
             *place = Some(self.arrive(*node));
         }

@@ -14,7 +14,7 @@ pub enum Kind {
     /// The `step`th piece of output of a `thread`, counted from 1. `subject` is its mark: the clock when it began.
     /// `value` is the most that the thread has seen the clock fall from one reading to the next.
     Step,
-    /// `fork` returned `value` for the child with the token `subject`. `step` is 1 if that child never sleeps.
+    /// `fork` returned `value` for the child with the token `subject`. `step` of its threads never sleep.
     Born,
     /// The child with the PID `subject` ended with `value`, as a shell's `$?` has it.
     Waited,

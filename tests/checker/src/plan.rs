@@ -45,9 +45,18 @@ pub struct Options {
     /// For how long new faults begin
     #[arg(long, default_value_t = 40.0)]
     pub seconds: f64,
-    /// For each node, as in `roam lab up`: 1, or a fraction
+    /// For each node, as in `roam lab up`: whole cores, or a fraction of one
     #[arg(long, default_value_t = 1.0)]
     pub cpus: f64,
+    /// Each node's link, as in `roam lab up`
+    #[arg(long)]
+    pub link: Option<String>,
+    /// Added to each round trip, as in `roam lab up`
+    #[arg(long)]
+    pub delay: Option<String>,
+    /// For a storm or a balance run: processes of 100 to 800 MB, and faults that wait for a move to strike in
+    #[arg(long)]
+    pub large: bool,
     /// With every fault mended, a job that has not stopped after this long hangs. A body has half as long again to go
     #[arg(long, default_value_t = 60.0)]
     pub grace_seconds: f64,
@@ -63,6 +72,10 @@ pub struct JobPlan {
     pub workers: usize,
     /// The memory of each thread.
     pub pages: usize,
+    /// The largest dataset that a process may have besides.
+    pub megabytes: usize,
+    /// Between two signals to the job. Every fortieth is fatal.
+    pub signal_ms: usize,
     /// Its workers are `mixed`, or only compute (`steady`), or mostly write (`chatty`).
     pub kind: &'static str,
 }
@@ -82,15 +95,32 @@ impl Options {
         self.automatic || [Scenario::Balance, Scenario::Night].contains(&self.scenario)
     }
 
+    pub fn slots(&self) -> usize {
+        self.cpus.ceil() as usize
+    }
+
     pub fn jobs(&self) -> Vec<JobPlan> {
         let (nodes, homes) = (usize::from(self.nodes), usize::from(self.homes));
         let mut jobs = Vec::new();
         for home in 0..homes {
             let mut add = |options: &str, workers, pages, kind| {
                 let options = options.split_whitespace().map(String::from).collect();
-                jobs.push(JobPlan { home, options, workers, pages, kind });
+                // A signal changes how a move goes, and a large process needs time to be moved at all.
+                let (megabytes, signal_ms) = if self.large && kind != "chatty" { (800, 1000) } else { (0, 100) };
+                jobs.push(JobPlan { home, options, workers, pages, megabytes, signal_ms, kind });
             };
             let on = format!("--on n{}", nodes - 1 - home % (nodes - 1));
+            if self.scenario == Scenario::Balance && self.large {
+                // A third of the workers have two threads.
+                add("", nodes * self.slots() * 3 / 4 / homes + 1, 8, "steady");
+                continue;
+            }
+            if self.large {
+                add("--shuffle 1000", 1, 8, "chatty");
+                add("--shuffle 4000", self.workers, 8, "mixed");
+                add("", self.workers, 8, "mixed");
+                continue;
+            }
             if self.scenario == Scenario::Balance {
                 add("", nodes / homes + 1, 256, "steady");
                 if home == 0 {

@@ -33,6 +33,9 @@ impl Boot {
 pub struct Run {
     /// Whether roam was to move processes by itself.
     pub automatic: bool,
+    /// How many cores each node has, if more than one.
+    #[serde(default)]
+    pub slots: usize,
     pub began: Time,
     /// When the jobs were told to stop.
     pub stopped: Time,
@@ -87,6 +90,19 @@ impl Fault {
         }
     }
 
+    /// The same fault with two nodes in each other's place.
+    pub fn swapped(&self, one: Node, other: Node) -> Fault {
+        let swap = |node: &Node| [(one, other), (other, one)].iter().find(|it| it.0 == *node).map_or(*node, |it| it.1);
+        let mut fault = self.clone();
+        match &mut fault {
+            Fault::Crash { node, .. } | Fault::Pause(node) | Fault::Kill(node, _) => *node = swap(node),
+            Fault::FillDisks(node) | Fault::Drain(node) => *node = swap(node),
+            Fault::Partition { from, to, .. } => from.iter_mut().chain(to).for_each(|node| *node = swap(node)),
+            Fault::Other(_) => {}
+        }
+        fault
+    }
+
     /// Whether it keeps two nodes from talking, in either direction.
     pub fn separates(&self, one: Node, other: Node) -> bool {
         match self {
@@ -105,6 +121,9 @@ pub struct Blow {
     pub fault: Fault,
     /// The PID on its node of the process that was killed.
     pub victim: Option<u64>,
+    /// Whether its node was sending or receiving memory, or had just ceased to. No rule reads this.
+    #[serde(default)]
+    pub in_mid_move: bool,
     pub begun: Time,
     pub struck: Time,
     pub mending: Time,
@@ -156,6 +175,9 @@ pub struct Card {
     pub tracer: u64,
     /// Its time in user mode, in hundredths of a second.
     pub ticks: u64,
+    /// Its resident memory. No rule reads this.
+    #[serde(default)]
+    pub megabytes: u64,
     /// Changes whenever it computes.
     pub beats: u64,
     pub slots: Vec<Slot>,

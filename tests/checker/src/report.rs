@@ -15,13 +15,19 @@ pub struct Figures {
     pub nodes: usize,
     pub faults: usize,
     pub faults_by_kind: BTreeMap<String, usize>,
+    /// Those that were aimed at a move. Others fall in one by chance.
+    pub faults_in_mid_move: usize,
     pub processes: usize,
     /// The median over the run.
     pub processes_alive: usize,
     /// Bodies seen to advance after another copy had been seen. Returns home and short stays are not counted.
     pub moves_seen: usize,
+    /// Those of them with 100 MB or more.
+    pub large_moves_seen: usize,
     pub writes: usize,
     pub signals: usize,
+    /// From `sigqueue` to the handler, where no fault was in the way.
+    pub worst_signal_seconds: Time,
     pub lost: usize,
     /// The lanes of jobs that lost a process, and the CPU time that was seen to go into lost processes and into all.
     pub jobs_hit: usize,
@@ -70,11 +76,14 @@ impl Figures {
             nodes: run.boots.iter().filter(|boot| boot.number == 0).count(),
             faults: run.blows.len(),
             faults_by_kind,
+            faults_in_mid_move: history.blows().filter(|blow| blow.in_mid_move).count(),
             processes: history.processes.len(),
             processes_alive: alive.get(alive.len() / 2).copied().unwrap_or(0),
-            moves_seen: processes().map(moves_seen).sum(),
+            moves_seen: processes().map(|process| moves_seen(process, 0)).sum(),
+            large_moves_seen: processes().map(|process| moves_seen(process, 100)).sum(),
             writes: count(Kind::Step),
             signals: count(Kind::Got),
+            worst_signal_seconds: verdict.slowest_signal.as_ref().map_or(0.0, |(seconds, _)| *seconds),
             lost: lost().count(),
             jobs_hit: lost().map(|process| &process.lane.name).collect::<BTreeSet<_>>().len(),
             cpu_seconds_lost: lost().map(ticks_seen).sum::<u64>() as Time / 100.0,
@@ -94,9 +103,10 @@ fn ticks_seen(process: &Process) -> u64 {
     process.copies.iter().flat_map(|copy| copy.advances()).map(|advance| advance.ticks).sum()
 }
 
-fn moves_seen(process: &Process) -> usize {
+fn moves_seen(process: &Process, least_megabytes: u64) -> usize {
     let first = process.copies.iter().map(|copy| copy.first_seen()).fold(Time::INFINITY, Time::min);
-    process.bodies().filter(|body| body.first_seen() > first && body.advances().next().is_some()).count()
+    let bodies = process.bodies().filter(|body| body.sightings.iter().any(|it| it.1.megabytes >= least_megabytes));
+    bodies.filter(|body| body.first_seen() > first && body.advances().next().is_some()).count()
 }
 
 pub fn print_verdict(verdict: &Verdict, figures: &Figures) {
@@ -105,6 +115,7 @@ pub fn print_verdict(verdict: &Verdict, figures: &Figures) {
         evidence.iter().take(EVIDENCE_SHOWN).for_each(|line| println!("  {line}"));
     }
     verdict.longest_wait.iter().for_each(|evidence| println!("The longest wait: {evidence}"));
+    verdict.slowest_signal.iter().for_each(|(_, evidence)| println!("The slowest signal: {evidence}"));
     println!("{}", serde_json::to_string(figures).expect("plain data"));
 }
 
@@ -114,6 +125,8 @@ pub fn print_total(all: &[Figures]) {
     let worst = |figure: fn(&Figures) -> Time| all.iter().map(figure).fold(0.0, Time::max);
     let (faults, moves, writes) = (count(|run| run.faults), count(|run| run.moves_seen), count(|run| run.writes));
     println!("\n{faults} faults, {moves} moves seen, {} processes, {writes} writes", count(|run| run.processes));
+    let (aimed, large) = (count(|run| run.faults_in_mid_move), count(|run| run.large_moves_seen));
+    println!("{aimed} of the faults were aimed at a move, and {large} of the moves were of 100 MB or more");
     let (loss, timed) = (worst(|run| run.worst_loss_seconds), count(|run| run.losses_timed));
     println!("worst time from a host's death to the parent's wait: {loss:.2} s, of {timed} losses (limit 10 s)");
     let wait = worst(|run| run.longest_wait_seconds.unwrap_or(0.0));

@@ -96,6 +96,13 @@ impl Watcher {
         self.processes().into_iter().flatten().filter(|(_, folder)| is_part(folder)).map(|(pid, _)| pid).collect()
     }
 
+    /// The bytes that the node has sent and received.
+    pub fn traffic(&self) -> Option<u64> {
+        let devices = fs::read_to_string(self.proc.join("1/net/dev")).ok()?;
+        let counts = devices.lines().find_map(|line| line.trim_start().strip_prefix("eth0:"))?;
+        counts.split_whitespace().step_by(8).map(|count| count.parse::<u64>().ok()).sum()
+    }
+
     /// Kills that one process of the node, and says whether it was there.
     pub fn kill(&self, pid: u64) -> bool {
         File::open(self.proc.join(pid.to_string()))
@@ -135,7 +142,8 @@ fn look_at(pid: u64, folder: &Path, scan: &mut Scan) -> Option<()> {
     let stat: Vec<&str> = stat.rsplit_once(") ")?.1.split(' ').collect();
     scan.runnable += usize::from(stat.first() == Some(&"R"));
     let (ticks, started) = (stat.get(11)?.parse().ok()?, stat.get(19)?.parse().ok()?);
-    let mut card = Card { own_pid, copy: (pid, started), tracer, ticks, ..Card::default() };
+    let megabytes = stat.get(21)?.parse::<u64>().ok()? / 256;
+    let mut card = Card { own_pid, copy: (pid, started), tracer, ticks, megabytes, ..Card::default() };
     let mut bytes = [0; SLOT_BYTES * MAX_THREADS];
     let _ = File::open(folder.join("mem")).and_then(|memory| memory.read_exact_at(&mut bytes, CARD_ADDRESS));
     for (thread, slot) in (0..).zip(bytes.chunks(SLOT_BYTES)) {

@@ -49,6 +49,9 @@ fn only_those_who_may_trace_a_deputy_reach_its_mailboxes() {
         // Root's success shows that the search would find the memory.
         assert!(ways(0, "free").ends_with("map_files mem process_vm_readv"));
         assert!(["open:", "no Landlock"].contains(&ways(ALICE, "confined").as_str()), "{}", ways(ALICE, "confined"));
+        // Also without Landlock: its own user has no way but those that the kernel keeps for tracers.
+        let own = ways(ALICE, "free");
+        assert!(["open:", "open: mem process_vm_readv"].contains(&own.as_str()), "{own}");
         assert_eq!(ways(MALLORY, "free"), "open:");
     }
 }

@@ -1,6 +1,7 @@
 //! PIDs, the host name, listings, signals and exit statuses are those of home.
 
-use super::loss::{KILLED, LOST};
+use super::Verdict;
+use super::loss::{KILLED, LOST, was_disturbed};
 use crate::entry::Kind;
 use crate::history::{History, Process};
 use crate::record::Listed;
@@ -51,6 +52,18 @@ pub fn signals_arrive(_: &History, process: &Process) -> Option<String> {
     let mut before = process.signals_sent.iter().filter(|sent| sent.clocks.monotonic_ns < goodbye.told.monotonic_ns);
     let missed = before.find(|sent| sent.step == 0 || sent.step > count)?;
     Some(format!("went on to its end without signal {} (number {}), sent well before", missed.value, missed.step))
+}
+
+/// Only a figure, since no document gives signals an exact limit.
+pub fn time_signals(history: &History, process: &Process, verdict: &mut Verdict) {
+    for (sent, got) in process.signals_sent.iter().filter(|sent| sent.step > 0).zip(process.of_kind(Kind::Got)) {
+        let (from, to) = (process.time_of(sent), process.time_of(got));
+        let is_slowest = verdict.slowest_signal.as_ref().is_none_or(|(seconds, _)| to - from > *seconds);
+        if is_slowest && !was_disturbed(history, process, from, to) {
+            let evidence = format!("{} got it at {}, after {:.2} s", process.token, history.clock(to), to - from);
+            verdict.slowest_signal = Some((to - from, evidence));
+        }
+    }
 }
 
 /// Its parent is told what it exited with, or a signal that was sent. Losses have rules of their own.

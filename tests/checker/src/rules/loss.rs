@@ -56,14 +56,26 @@ fn is_final(history: &History, process: &Process, blow: &Blow) -> bool {
         || history.deadline(process.lane.home.node, blow.struck, LIMIT_SECONDS) < blow.mending
 }
 
-/// When its parent's `wait` returned. A parent that was away may have had troubles of its own, or have died and left
-/// it to the overseer; what counts then is when home's kernel had the end ready.
+/// When its parent's `wait` returned. A parent that was away may have been struck itself, or have died and left it to
+/// the overseer; what counts then is when home's kernel had the end ready.
 fn end_seen(history: &History, process: &Process) -> Time {
     let Some((_, waited)) = process.waited else { return Time::INFINITY };
     let is_own_parent = process.born.is_some_and(|born| born.token == waited.token);
     let never_left = |parent: &Process| !parent.lane.pinned && parent.bodies().next().is_none();
-    let stayed_home = waited.token == OVERSEER || history.processes.get(&waited.token).is_some_and(never_left);
-    if is_own_parent && stayed_home { process.time_of(waited) } else { process.last_alive() }
+    let (ready, seen) = (process.last_alive(), process.time_of(waited));
+    let was_able = |parent: &Process| never_left(parent) || !was_disturbed(history, parent, ready, seen);
+    let counts = waited.token == OVERSEER || history.processes.get(&waited.token).is_some_and(was_able);
+    if is_own_parent && counts { seen } else { ready }
+}
+
+/// Whether, between two times, a fault parted any two nodes among its home and those that had a copy of it.
+pub fn was_disturbed(history: &History, process: &Process, from: Time, to: Time) -> bool {
+    history.blows().filter(|blow| blow.begun < to && from < blow.mended + HARMLESS_SECONDS).any(|blow| {
+        let was_there = |body: &&Instance| body.first_seen() < to && blow.begun.max(from - LIMIT_SECONDS) < body.gone;
+        let hosts = process.bodies().chain(&process.shadows).filter(was_there).map(|body| body.boot.node);
+        let nodes: Vec<_> = hosts.chain([process.lane.home.node]).collect();
+        nodes.iter().any(|one| nodes.iter().any(|other| blow.fault.separates(*one, *other)))
+    })
 }
 
 /// The faults that may have taken the process, the latest first: one for each body that was seen to be struck,
@@ -130,7 +142,8 @@ fn may_strike_unseen(process: &Process, blow: &Blow) -> bool {
     let ran_later = process.copies.iter().flat_map(Instance::runs).any(|run| run.from > over(blow));
     let listings = process.listings(process.began(), process.waited_at().unwrap_or(Time::INFINITY));
     let at_home = listings.filter(|(_, listed)| listed.is_some_and(|listed| listed.native)).last();
-    let left_home = at_home.map(|(scan, _)| scan.from).filter(|time| *time < over(blow));
+    // One that was still at home when the fault had set in cannot have gone to a host that it struck.
+    let left_home = at_home.map(|(scan, _)| scan.from).filter(|time| *time < blow.struck);
     can_end(blow)
         && reaches
         && !ran_later

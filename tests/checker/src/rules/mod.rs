@@ -45,6 +45,8 @@ pub struct Verdict {
     pub broken: BTreeMap<Rule, Vec<String>>,
     /// For each process that was lost to a fault, the seconds from that fault to its parent's `wait`.
     pub loss_seconds: Vec<Time>,
+    /// The longest that a signal took to reach its handler with no fault in the way, and which it was.
+    pub slowest_signal: Option<(Time, String)>,
     /// The longest that a node was idle while work that could have run there waited.
     pub longest_wait_seconds: Time,
     /// Where and when that was.
@@ -96,6 +98,7 @@ pub fn judge(history: &History) -> Verdict {
             verdict.accuse(rule, process, check(history, process));
         }
         loss::judge(history, process, &mut verdict);
+        identity::time_signals(history, process, &mut verdict);
     }
     copies::no_blanks_left(history, &mut verdict);
     output::no_surprises(history, &mut verdict);

@@ -136,6 +136,28 @@ fn a_held_newborn_may_be_lost_unseen_only_by_a_fault_just_after_it_left_home() {
     held_and_lost(20).breaks(&[NoFalseDeath]);
     held_and_lost(16).strike(crash(2), 20.0, 40.0).breaks(&[NoFalseDeath]);
     held_and_lost(22).strike(crash(2), 20.0, 40.0).breaks(&[NoFalseDeath]);
+    for fault in [Fault::Pause(2), cut(2, 0)] {
+        held_and_lost(20).strike(fault.clone(), 20.0, 40.0).breaks(&[]);
+        held_and_lost(27).strike(fault, 20.0, 40.0).breaks(&[NoFalseDeath]);
+    }
+}
+
+/// The sample's process, which is on n1, has a child on n2. That is over at home at 27 s, and waited for at `waited`.
+fn child_of_a_guest(waited: f64) -> Sample {
+    let mut sample = Sample::new();
+    sample.insert(Entry { subject: TOKEN + 1, value: PID + 1, ..by_process(Kind::Born, 19.5) });
+    sample.insert(Entry { subject: PID + 1, value: LOST, ..by_process(Kind::Waited, waited) });
+    for scan in &mut sample.scans(0)[19..27] {
+        scan.listed.push(Listed { pid: PID + 1, ..Listed::default() });
+    }
+    sample.strike(crash(2), 20.6, 40.0)
+}
+
+#[test]
+fn a_parent_that_is_away_must_see_a_loss_in_time_unless_it_was_struck_itself() {
+    child_of_a_guest(30.2).breaks(&[]);
+    child_of_a_guest(33.2).breaks(&[LossSeenInTime]);
+    child_of_a_guest(33.2).strike(cut(0, 1), 28.0, 32.0).breaks(&[]);
 }
 
 #[test]
@@ -200,4 +222,25 @@ fn work_that_waits_30_s_beside_an_idle_node_is_caught_unless_it_is_exempt() {
     let cut_off = held_until(40.0).strike(cut(2, 0), 0.0, 20.0).strike(Fault::Drain(0), 0.0, 20.0);
     cut_off.breaks(&[]);
     assert_eq!(cut_off.verdict().unreachable_seconds, 18.0);
+}
+
+/// A second process has threads that never sleep, and computes on n2 from 2 s to 45 s. A third is held at home meanwhile.
+/// Each node has two cores, and those of n0 and n1 are taken.
+fn beside_threads(threads: u64) -> Sample {
+    let mut sample = held_until(45.0);
+    sample.0.run.slots = 2;
+    sample.insert(Entry { step: threads, ..by_overseer(Kind::Born, 2.0, TOKEN + 2, PID + 2) });
+    sample.insert(by_overseer(Kind::Waited, 45.0, PID + 2, 125));
+    sample.compute(2, 31, 2..45);
+    for scan in &mut sample.scans(2)[2..45] {
+        (scan.cards[0].token, scan.cards[0].slots[0].returned, scan.runnable) = (TOKEN + 2, 0, 1);
+    }
+    (0..2).for_each(|node| sample.scans(node).iter_mut().for_each(|scan| scan.runnable = 2));
+    sample
+}
+
+#[test]
+fn a_node_is_idle_while_one_of_its_cores_is() {
+    beside_threads(1).breaks(&[NoIdleWaiting]);
+    beside_threads(2).breaks(&[]);
 }

@@ -33,7 +33,8 @@ pub fn by_overseer(kind: Kind, time: Time, subject: u64, value: u64) -> Entry {
 pub fn card(time: Time, copy: u64) -> Card {
     let (step, ticks) = (time as u64 - 1, (time * 100.0) as u64);
     let slot = Slot { thread: 0, step, mark: step, returned: step };
-    Card { token: TOKEN, own_pid: PID, copy: (copy, 0), tracer: RUNNER, ticks, beats: ticks, slots: vec![slot] }
+    let (copy, slots) = ((copy, 0), vec![slot]);
+    Card { token: TOKEN, own_pid: PID, copy, tracer: RUNNER, ticks, megabytes: 1, beats: ticks, slots }
 }
 
 pub struct Sample(pub Record);
@@ -128,7 +129,8 @@ impl Sample {
         if let Fault::Crash { node, .. } = fault {
             self.scans(node).retain(|scan| scan.to < from);
         }
-        self.0.run.blows.push(Blow { fault, victim, begun: from, struck: from + 0.01, mending: to, mended: to + 0.01 });
+        let (struck, mended) = (from + 0.01, to + 0.01);
+        self.0.run.blows.push(Blow { fault, victim, in_mid_move: false, begun: from, struck, mending: to, mended });
         self
     }
 
