@@ -52,8 +52,9 @@ The price is in waits at home. On a busy machine, an `epoll_wait` that returns a
 
 ## The other leaks
 - **A flood.** The kernel rearms a periodic timer when its signal is taken, so a fast one with an ignored signal had fired again before the keeper
-  could resume the thread, and no instruction ever ran. If an ignored signal is pending again at its own stop, threads now run with it blocked, and are traced so that
-  it is unblocked for each call that would see the mask. Sending the process home, as for a storm of handled signals, is no cure: it starved there too.
+  could resume the thread, and no instruction ever ran. If an ignored signal is pending again at its own stop 16 times, threads now run with it blocked, and are traced so that
+  it is unblocked for each call that would see the mask. Once was too few: `random_calls` had a blocked SIGURG in both queues, and a handler
+  then saw it in its mask. Sending the process home, as for a storm of handled signals, is no cure: it starved there too.
 - **A fatal signal is not instant.** Natively `kill` ends every thread before it returns. Traced, the others ran on until one had been through its stop:
   in 98 of 100 runs, a thread that killed its own process went on to `_exit(1)`, and in 95 of 100 a killed child still answered its parent. The killer now waits
   at the exit of `kill`. Sending SIGKILL instead would have changed the status.

@@ -8,6 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use roam_abi::cpu::{Registers, signal_bit};
 use roam_abi::waits;
@@ -24,6 +25,10 @@ use crate::owed::Owed;
 /// For how many calls a thread is traced after a sign that ignored signals are about. They cost some 10 ms together.
 const TRACED_CALLS: u32 = 256;
 
+/// A few copies of a signal queue up while it is blocked. So many repeats, with no such gap between them, are a flood.
+const FLOOD_REPEATS: u32 = 16;
+const FLOOD_GAP: Duration = Duration::from_secs(1);
+
 /// The result of a call that has yet to be made.
 const ENTERING: i64 = -(libc::ENOSYS as i64);
 
@@ -34,6 +39,8 @@ pub(super) struct IgnoredSignals {
     are_expected: bool,
     /// Those that come faster than the keeper can discard them. Threads run with these blocked.
     flood: u64,
+    /// How often one has been pending again at its own stop, and when that last was.
+    repeats: Option<(u32, Instant)>,
     untraced: Rc<Untraced>,
 }
 
@@ -99,6 +106,11 @@ impl IgnoredSignals {
         self.flood
     }
 
+    fn count_repeat(&mut self) -> u32 {
+        let earlier = self.repeats.filter(|(_, at)| at.elapsed() < FLOOD_GAP).map_or(0, |(count, _)| count);
+        self.repeats.insert((earlier.saturating_add(1), Instant::now())).0
+    }
+
     pub(super) fn expect_death_of(&self, child: &Tracee) {
         let untraced = self.untraced.clone();
         child.before_reaping(move || {
@@ -148,7 +160,7 @@ impl Process {
             self.ignored.flood &= !signal_bit(signal);
             return;
         }
-        if disposition.is_pending {
+        if disposition.is_pending && self.ignored.count_repeat() >= FLOOD_REPEATS {
             self.ignored.flood |= signal_bit(signal);
             self.trace_calls(tid);
         }
