@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use roam_tests::{Job, Lab, Node, Process, program};
+use roam_tests::{Job, Lab, Node, Process, SIGPWR, program};
 
 use super::status;
 
@@ -89,4 +89,34 @@ fn a_long_read_that_a_move_interrupts_does_not_fill_the_keepers_memory() {
     }
     let peak_kb = status(&keeper(home), "VmHWM:");
     assert!(peak_kb < 200 << 10 && job.is_running(), "{peak_kb} kB");
+}
+
+/// Most tests run root's jobs, whose keepers never lack a privilege.
+#[test]
+fn a_users_keeper_can_still_compare_frames_hear_of_a_revocation_and_end_a_lost_process() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let (family, _) = start(home, &["family", "32"]);
+    let children = [(); 3].map(|()| {
+        family.send("fork\n");
+        family.ready()
+    });
+    let sent = children.map(|child| home.move_to(child, "n1")["bytes_sent"].as_u64().expect("a count"));
+    assert!(sent[2] < 1 << 20, "{sent:?}");
+
+    let (job, pid) = start(home, &["hold_memory", "1"]);
+    home.move_to(pid, "n1");
+    home.exec(&["roam", "revoke", "n1"]).ok();
+    assert_eq!(job.wait().signal(), Some(SIGPWR));
+    assert!(home.events().iter().any(|event| event["reason"] == "n1 has been revoked"));
+}
+
+/// A program that its user may not read is not dumpable, so its memory and descriptors are closed to him.
+#[test]
+fn tracing_stays_hidden_from_a_process_that_is_not_dumpable() {
+    let lab = Lab::builder(1).cpus(2).up();
+    let home = lab.node(0);
+    home.install(&program("ignored_signals"));
+    home.shell("chmod 711 ignored_signals").ok();
+    assert!(home.command_as(USER, &["roam", "run", "ignored_signals"]).finish().ok().ends_with("passed"));
 }
