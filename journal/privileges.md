@@ -49,6 +49,9 @@ of an open file lets it be used and dropped only there. A file of a local system
 - **`stat` of `/proc/PID/fd/N`** asks the server, unless it has `AT_STATX_DONT_SYNC`.
 - **Pieces of files went to a host in one queue**, so one hung file held up every other.
 
+With a FUSE daemon hung for over a minute at each of five such places, another process of the job went on making calls, was listed, and moved.
+Before, it was not served at all in four of them, and could not move in the fifth.
+
 ## inotify
 One instance a job instead of two would still stop at 128 jobs. One for the node, in the daemon, could not be read before each reply, and
 that is what makes lending exact. The user's own allowance is not the keeper's to take. Linux counts an instance, and all its watches,
