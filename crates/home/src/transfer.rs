@@ -217,6 +217,9 @@ impl<'a> Transfer<'a> {
         let sound_socket = || self.socket().filter(|socket| blocks() && !has_error(socket));
         let is_stream = |socket| sockopt::socket_type(socket) == Ok(SocketType::STREAM);
         match self.nr {
+            // A copy that stopped at the end of its source may itself have moved that end.
+            SYS_copy_file_range if self.is_same_file(self.args[2]) => false,
+            SYS_sendfile if self.is_same_file(self.args[1]) => false,
             SYS_getrandom | SYS_getdents64 | SYS_copy_file_range => true,
             SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => {
                 let is_memory = |file: Statx| kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES;
@@ -238,6 +241,11 @@ impl<'a> Transfer<'a> {
                 Err(_) => false,
             },
         }
+    }
+
+    fn is_same_file(self, other: u64) -> bool {
+        let identity = |call: Self| call.file().ok().map(|file| (file.stx_dev_major, file.stx_dev_minor, file.stx_ino));
+        identity(self) == identity(Self { args: [other, 0, 0, 0, 0, 0], ..self })
     }
 
     fn file(self) -> io::Result<Statx> {
