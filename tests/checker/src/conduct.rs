@@ -65,6 +65,9 @@ pub fn conduct(options: &Options, folder: &Path) {
     }
     lab = options.link.iter().fold(lab, |lab, rate| lab.link(rate));
     lab = options.delay.iter().fold(lab, |lab, time| lab.delay(time));
+    if let Some(size) = &options.host_memory {
+        lab = (usize::from(options.homes)..nodes).fold(lab, |lab, host| lab.node_memory(host, size));
+    }
     let run = Mutex::new(Run { automatic: options.is_automatic(), slots: options.slots(), ..Run::default() });
     let places = (0..=nodes).map(|_| Mutex::default()).collect();
     let conductor = Conductor { options, folder, lab: lab.up(), run, places };

@@ -54,6 +54,9 @@ pub struct Options {
     /// Added to each round trip, as in `roam lab up`
     #[arg(long)]
     pub delay: Option<String>,
+    /// The memory of each node that is no home, as in `roam lab up`
+    #[arg(long)]
+    pub host_memory: Option<String>,
     /// For a storm or a balance run: processes of 100 to 800 MB, and faults that wait for a move to strike in
     #[arg(long)]
     pub large: bool,
