@@ -102,7 +102,9 @@ fn work_spreads_only_to_cpus_that_fit_and_why_says_so() {
     wait_until("a process on n3", PATIENCE, || home.ps().iter().any(|row| row["node"] == "n3"));
     wait_for("the reason", PATIENCE, || {
         let why = |row: &roam_tests::Value| home.exec(&["roam", "why", &row["pid"].to_string()]).ok();
-        home.ps().iter().map(why).find(|why| why.contains("no idle node has a CPU that fits"))
+        home.ps().iter().map(why).find(|why| {
+            why.contains("no reachable idle node fits the process's CPU or memory; `roam move` says what its CPU lacks")
+        })
     });
     assert!(home.events().iter().all(|event| event["to"] != "n1" && event["to"] != "n2"));
 }

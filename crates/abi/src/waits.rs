@@ -69,6 +69,11 @@ pub(crate) fn rule(nr: u64) -> &'static Rule<Option<Timeout>> {
     WAITS.iter().find(|(call, _)| *call == nr as u32).map_or(&NONE, |(_, rule)| rule)
 }
 
+/// Whether the call can be given a timeout at all.
+pub fn takes_timeout(nr: u64) -> bool {
+    WAITS.iter().any(|(call, _)| *call == nr as u32)
+}
+
 /// The relative timeout of a call. There is none if it is absent, null, zero milliseconds, infinite or absolute.
 pub fn timeout(nr: u64, args: &[u64; 6]) -> Option<Timeout> {
     *rule(nr).decide(args)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use roam_protocol::placement::Pressure;
 use tokio::time::sleep;
 
 use crate::Daemon;
@@ -17,19 +18,19 @@ impl Daemon {
             bail!("{lack}");
         }
         self.state.set_draining(draining)?;
-        self.placing.tell(|placer| placer.ledger.set_draining(draining));
+        self.placing.tell(|placer| placer.ledger.set_drain(draining.then_some(Pressure::Drain)));
         tracing::info!(draining, "root has said whether to drain");
         Ok(())
     }
 
     /// Returns when the guests have gone. Unlike a drain, this is forgotten by the next daemon.
     pub async fn vacate(&self) -> Result<()> {
-        self.placing.tell(|placer| placer.ledger.set_closing());
+        self.placing.tell(|placer| placer.ledger.set_drain(Some(Pressure::Shutdown)));
         let (_, bytes) = self.placing.guests_use();
         let deadline = self.now() + LEAST_PATIENCE + Duration::from_secs(bytes / SLOW_BYTES_PER_SECOND);
-        let placer = &self.placing.placer;
+        let placer = &self.placing.node;
         tracing::info!(guests = placer.borrow().ledger.guest_count(), "the node is shutting down");
-        while placer.borrow().ledger.tenants().next().is_some() && self.now() < deadline {
+        while placer.borrow().ledger.guest_jobs().next().is_some() && self.now() < deadline {
             sleep(Duration::from_millis(50)).await;
         }
         let guests = placer.borrow().ledger.guest_count();

@@ -12,9 +12,9 @@ use rand::seq::IteratorRandom;
 use roam_faults::Bug;
 use roam_net::identity::Identity;
 use roam_net::seal::{self, Opened, Seal};
-use roam_protocol::local::Advice;
+use roam_protocol::local::{Advice, Destination};
 use roam_protocol::membership::{Member, Members, ROUND, Record, Summary};
-use roam_protocol::placement::{Allowance, Report};
+use roam_protocol::placement::Report;
 use roam_protocol::{JobKey, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
@@ -40,10 +40,10 @@ pub enum Datagram {
     Hints(Hints),
     /// Whoever learns of a member learns of its load too.
     Records(Vec<(Record, Option<Report>)>),
-    Allowance {
+    /// The host would answer this job's claim differently now. It says so again until the job has asked.
+    Prompt {
         host: NodeId,
         key: JobKey,
-        allowance: Allowance,
     },
     /// The sender holds a report of an earlier life of this node with this higher version: the node's clock has gone back.
     Outranked(u64),
@@ -168,14 +168,14 @@ impl Daemon {
         let mut hints = Hints { from: members.own().clone(), to, summary, answer_wanted, reports };
         if tell == Tell::All {
             let room_bytes = DATAGRAM_BYTES.saturating_sub(encoded_bytes(&hints) + 2);
-            hints.reports.extend(self.placing.placer.borrow_mut().board.digest(room_bytes));
+            hints.reports.extend(self.placing.node.borrow_mut().board.digest(room_bytes));
         }
         self.gossip.send(self.now(), to, &Datagram::Hints(hints));
     }
 
     /// Sends the records that a node with this summary may lack.
     fn send_differences(&self, to: SocketAddr, summary: &Summary) {
-        let (members, placer) = (self.gossip.members.borrow(), self.placing.placer.borrow());
+        let (members, placer) = (self.gossip.members.borrow(), self.placing.node.borrow());
         let records = members.differences(summary);
         let mut entries =
             records.map(|record| (record.clone(), placer.board.get(&record.member.node).cloned())).peekable();
@@ -224,10 +224,8 @@ impl Daemon {
             Some(Datagram::Records(entries)) => self.receive_records(source, entries),
             Some(Datagram::Hints(hints)) if hints.from.node != *self.node() => self.receive_hints(hints),
             Some(Datagram::Hints(_)) => {}
-            Some(Datagram::Allowance { host, key, allowance }) => {
-                self.advise(key, Advice::Allowance(host, allowance));
-            }
-            Some(Datagram::Outranked(version)) => self.placing.placer.borrow_mut().outrank(version),
+            Some(Datagram::Prompt { host, key }) => self.advise(key, Advice::Prompt(Destination::Node(host))),
+            Some(Datagram::Outranked(version)) => self.placing.node.borrow_mut().outrank(version),
             None => tracing::debug!("a datagram was malformed"),
         }
     }
@@ -242,7 +240,7 @@ impl Daemon {
             self.gossip.send(self.now(), from.address, &Datagram::Records(vec![(held, None)]));
         }
         drop(members);
-        let version = self.placing.placer.borrow().board.get(&from.node).map_or(0, |report| report.version);
+        let version = self.placing.node.borrow().board.get(&from.node).map_or(0, |report| report.version);
         if reports.first().is_some_and(|own| version > own.version) {
             self.gossip.send(self.now(), from.address, &Datagram::Outranked(version));
         }
@@ -304,9 +302,9 @@ impl Daemon {
         }
     }
 
-    pub fn send_allowance(&self, home: &NodeId, key: JobKey, allowance: Allowance) {
+    pub fn send_prompt(&self, home: &NodeId, key: JobKey) {
         if let Some(address) = self.address_of(home) {
-            self.gossip.send(self.now(), address, &Datagram::Allowance { host: self.node().clone(), key, allowance });
+            self.gossip.send(self.now(), address, &Datagram::Prompt { host: self.node().clone(), key });
         }
     }
 

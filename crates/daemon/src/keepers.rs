@@ -7,8 +7,9 @@ use std::rc::Rc;
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_protocol::listing::JobRow;
 use roam_protocol::local::{
-    Advice, Answer, COMMAND_LIMIT_CHARS, FromKeeper, KeeperSpec, Question, RunOptions, ToKeeper,
+    Advice, Answer, COMMAND_LIMIT_CHARS, Destination, FromKeeper, KeeperSpec, Question, RunOptions, ToKeeper,
 };
+use roam_protocol::placement::Need;
 use roam_protocol::{JobKey, Pid};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
@@ -76,7 +77,8 @@ impl Daemon {
             command: command.chars().take(COMMAND_LIMIT_CHARS).collect(),
             options,
             automatic: !self.settings.manual,
-            room: self.placing.placer.borrow().first_room(),
+            slots: self.placing.node.borrow().ledger.limits().slots,
+            free_bytes: self.placing.node.borrow().ledger.free_home_bytes(),
         };
         let mut child = spawn::start("keeper", &spec).map_err(|error| format!("{error:#}"))?;
         let (seized, mut outcome) = oneshot::channel();
@@ -91,10 +93,9 @@ impl Daemon {
         outcome.unwrap_or_else(|| Err("the job's keeper ended as it started; the daemon's log says why".into()))
     }
 
-    /// Returns whether the keeper will get it. One that is far behind has no use for more advice.
-    pub fn advise(&self, key: JobKey, advice: Advice) -> bool {
-        let keepers = self.keepers.borrow();
-        keepers.connected.get(&key).is_some_and(|keeper| keeper.outbox.try_send(ToKeeper::Advice(advice)).is_ok())
+    /// A keeper that is far behind has no use for more advice, and will ask again.
+    pub fn advise(&self, key: JobKey, advice: Advice) {
+        self.keepers.borrow().connected.get(&key).map(|keeper| keeper.outbox.try_send(ToKeeper::Advice(advice)));
     }
 
     /// The answer, unless the keeper ends first.
@@ -165,14 +166,20 @@ impl Daemon {
             FromKeeper::Reserve { id, node, avoid, memory_bytes } => {
                 let (daemon, outbox) = (self.clone(), outbox.clone());
                 spawn_local(async move {
-                    let grant = daemon.insist(key, node, avoid, memory_bytes).await;
-                    let _ = outbox.send(ToKeeper::Reserved { id, grant }).await;
+                    let reservation = daemon.reserve(key, node, avoid, memory_bytes).await;
+                    let _ = outbox.send(ToKeeper::Reserved { id, reservation }).await;
                 });
             }
-            FromKeeper::Need(need) => self.set_need(job, need),
+            FromKeeper::Need(need) => {
+                let need = Need { home_cpu: self.placing.machine.borrow().in_slots(need.home_cpu), ..need };
+                self.placing.tell(|placer| placer.set_need(key, &job.user, need));
+            }
             FromKeeper::Lost(host) => self.placing.tell(|placer| placer.lost(self.now(), &host)),
             FromKeeper::Avoid(host) => self.placing.tell(|placer| placer.avoid(self.now(), &host)),
-            FromKeeper::Release(grant) => self.release(key, grant),
+            FromKeeper::Claim(place, claim) => {
+                let node = if let Destination::Node(host) = place { host } else { self.node().clone() };
+                spawn_local(self.clone().pass_on_claim(key, node, claim));
+            }
             FromKeeper::Event(event) => self.history.borrow_mut().record(job.uid, event),
             FromKeeper::Answer { id, answer } => {
                 if let Some(keeper) = self.keepers.borrow_mut().connected.get_mut(&key) {

@@ -10,6 +10,8 @@ mod draining;
 mod enrolment;
 mod fair_log;
 mod gossip;
+mod grants;
+mod guests;
 mod history;
 mod keepers;
 mod kernel;
@@ -21,7 +23,6 @@ mod owner;
 mod peers;
 mod placing;
 mod quotas;
-mod reservations;
 mod roster;
 mod runners;
 mod seeds;
@@ -55,7 +56,7 @@ pub use trouble::{BadSetting, explain};
 /// What a daemon reads from other daemons, for fuzzing.
 pub mod wire {
     pub use crate::gossip::{Datagram, Hints};
-    pub use crate::peers::{Request, Response};
+    pub use crate::peers::{Request, Response, Wanted};
 }
 
 /// All of a daemon's state. Its tasks share one thread, and none holds a borrow while it waits.
@@ -122,6 +123,8 @@ async fn serve(settings: Settings) -> Result<()> {
     let generation = state.next_generation()?;
     let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));
     let (cpu, shown) = settings.cpus();
+    let (cache, cpu_tag) = (settings.cache(), cpu.class().tag());
+    std::fs::create_dir_all(&cache).with_context(|| format!("making {}", cache.display()))?;
     let daemon = Rc::new(Daemon {
         spec: NodeSpec {
             node: node.clone(),
@@ -136,7 +139,13 @@ async fn serve(settings: Settings) -> Result<()> {
         versions: upgrade::Versions::new()?,
         identity,
         peers: peers::Peers::default(),
-        placing: placing::Placing::new(&settings, &node, generation, state.is_draining() || cannot_host.is_some())?,
+        placing: placing::Placing::new(
+            &settings,
+            &node,
+            cpu_tag,
+            generation,
+            state.is_draining() || cannot_host.is_some(),
+        )?,
         cannot_host,
         quotas: quotas::Quotas::default(),
         keepers: RefCell::default(),
@@ -149,8 +158,7 @@ async fn serve(settings: Settings) -> Result<()> {
     tracing::info!(%node, %address, version = %env!("CARGO_PKG_VERSION"), protocol = %Protocol::own(), "the daemon is up");
 
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    daemon.placing.tell(|placer| placer.set_cpu(daemon.spec.cpu.class().tag()));
-    daemon.measure(0);
+    daemon.measure();
     spawn_local(daemon.clone().keep_certificate());
     spawn_local(daemon.clone().watch_owner());
     spawn_local(daemon.clone().serve_metrics());

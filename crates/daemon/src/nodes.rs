@@ -38,7 +38,7 @@ impl Daemon {
     pub async fn nodes(&self, polled: usize) -> Vec<NodeRow> {
         self.poll_members(self.stalest(polled)).await;
         self.own_report();
-        let (members, placer) = (self.gossip.members.borrow(), self.placing.placer.borrow());
+        let (members, placer) = (self.gossip.members.borrow(), self.placing.node.borrow());
         let all = members.others().map(|known| (&known.member, known.is_up())).chain([(members.own(), true)]);
         let mut rows: Vec<_> = all.map(|(member, up)| self.row(member, up, placer.board.get(&member.node))).collect();
         for (node, &(address, _)) in self.versions.foreigners.borrow().iter() {
@@ -52,7 +52,7 @@ impl Daemon {
     }
 
     fn stalest(&self, count: usize) -> Vec<Member> {
-        let placer = self.placing.placer.borrow();
+        let placer = self.placing.node.borrow();
         let heard: HashMap<_, _> = placer.board.reports().map(|(report, heard)| (&report.node, heard)).collect();
         let mut up: Vec<Member> = self.gossip.members.borrow().up().cloned().collect();
         up.sort_by_key(|member| heard.get(&member.node));

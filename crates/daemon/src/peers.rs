@@ -9,7 +9,7 @@ use std::time::Duration;
 use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
 use roam_protocol::cpu::Class;
-use roam_protocol::placement::{Ask, Refusal, Report};
+use roam_protocol::placement::{Claim, Grant, Refusal, Report};
 use roam_protocol::{JobKey, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -23,18 +23,28 @@ const IDLE_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// With the home's report, so that the host judges by the job's present share, and the CPU that it is shown.
-    Reserve(Ask, Report, Class),
-    Release(JobKey, u64),
+    /// With the home's report, and the CPU that the job is shown.
+    Room { key: JobKey, wanted: Wanted, report: Report, cpu: Class },
     /// For `roam doctor`: whether the asker is heard, and can be reached where its gossip says that it is.
     CallBack,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
-    Reserved(Result<u64, Refusal>, Report),
-    Released,
+    Room(Result<Granted, Refusal>, Report),
     CalledBack { by_tcp: bool, is_heard: bool },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Wanted {
+    Grant(Claim),
+    Reservation { memory_bytes: u64 },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Granted {
+    Grant(Grant),
+    Reservation(u64),
 }
 
 /// One connection to each node that was asked lately. Requests take turns on it.
@@ -93,13 +103,9 @@ impl Daemon {
     pub async fn serve_peer(self: Rc<Self>, node: NodeId, mut stream: Stream) -> io::Result<()> {
         loop {
             let response = match timeout(2 * IDLE_LIFE, frame::read(&mut stream, MESSAGE_LIMIT_BYTES)).await?? {
-                Request::Reserve(ask, report, cpu) => {
+                Request::Room { key, wanted, report, cpu } => {
                     self.hear_reports(vec![report]);
-                    Response::Reserved(self.grant(&node, ask, cpu).await, self.own_report())
-                }
-                Request::Release(key, reservation) => {
-                    self.settle(&node, key, reservation);
-                    Response::Released
+                    Response::Room(self.make_room(&node, key, wanted, cpu).await, self.own_report())
                 }
                 Request::CallBack => {
                     let is_heard = self.gossip.members.borrow().is_up(&node);

@@ -8,18 +8,21 @@ use std::time::Duration;
 
 use roam_net::link::JobTag;
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
-use roam_protocol::local::{FromRunner, Guest, RunnerSpec, ToRunner};
+use roam_protocol::local::{FromRunner, RunnerSpec, Terms, ToRunner};
 use roam_protocol::{JobKey, NodeId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
+use crate::guests::JobCgroup;
 use crate::{Daemon, quotas, spawn};
 
 const RUNNER_LIMIT: usize = 1024;
 const START_TIMEOUT: Duration = Duration::from_secs(6);
 /// Connections that a runner has not taken yet. More are dropped, and their senders try again.
 const DOOR_LIMIT: usize = 256;
+
+const CGROUP_REMOVALS: u32 = 60;
 
 #[derive(Default)]
 pub struct Runners {
@@ -37,11 +40,17 @@ struct Start {
 pub struct Runner {
     pub key: JobKey,
     pub pid: i32,
-    pub guests: Vec<Guest>,
-    pub fetching: bool,
-    pub lapsed: bool,
-    home: NodeId,
+    pub home: NodeId,
+    pub guests: u32,
+    pub cgroup: JobCgroup,
+    terms: watch::Sender<Terms>,
     door: mpsc::Sender<OwnedFd>,
+}
+
+impl Runner {
+    pub fn set_terms(&self, terms: Terms) {
+        self.terms.send_if_modified(|before| std::mem::replace(before, terms) != terms);
+    }
 }
 
 impl Runners {
@@ -87,8 +96,9 @@ impl Daemon {
             return Ok(start.waiters.subscribe());
         }
         runners.check_share(key, home)?;
-        let (node, cache, cgroups) = (self.spec.clone(), self.settings.cache(), self.placing.guest_cgroup_files());
-        let spec = RunnerSpec { node, key, home: home.clone(), cache, cgroups };
+        let (node, cache, cgroup) =
+            (self.spec.clone(), self.settings.cache(), self.placing.machine.borrow().guests.new_name());
+        let spec = RunnerSpec { node, key, home: home.clone(), cache, cgroup };
         let mut child = spawn::start("runner", &spec).map_err(|error| format!("{error:#}"))?;
         let (waiters, started) = watch::channel(());
         runners.starting.insert(tag, Start { key, home: home.clone(), waiters });
@@ -104,9 +114,9 @@ impl Daemon {
     }
 
     pub async fn hand_to_runner(self: &Rc<Self>, tag: JobTag, socket: OwnedFd) -> io::Result<()> {
-        // An idle runner may have retired just after room was granted to its job.
-        let is_wanted = |(key, home): (JobKey, &NodeId)| (JobTag::from(key) == tag).then(|| (key, home.clone()));
-        let tenant = self.placing.placer.borrow().ledger.tenants().find_map(is_wanted);
+        let is_wanted =
+            |(key, home, _): (JobKey, &NodeId, u32)| (JobTag::from(key) == tag).then(|| (key, home.clone()));
+        let tenant = self.placing.node.borrow().ledger.guest_jobs().find_map(is_wanted);
         if let Some((key, home)) = tenant {
             self.ensure_runner(key, &home).await.map_err(io::Error::other)?;
         }
@@ -125,32 +135,39 @@ impl Daemon {
     ) -> io::Result<()> {
         let (key, tag) = (spec.key, JobTag::from(spec.key));
         let (door, mut arrivals) = mpsc::channel(DOOR_LIMIT);
-        let runner =
-            Runner { key, pid, guests: Vec::new(), fetching: false, lapsed: false, home: spec.home.clone(), door };
+        let (terms, mut new_terms) = watch::channel(self.placing.node.borrow().ledger.terms(key));
+        let runner = Runner { key, pid, home: spec.home.clone(), guests: 0, cgroup: spec.cgroup.clone(), terms, door };
         self.runners.borrow_mut().connected.insert(tag, runner);
         self.runners.borrow_mut().starting.remove(&tag);
 
         let handing = async {
-            let mut gentle = self.placing.gentle.subscribe();
-            gentle.mark_changed();
+            new_terms.mark_changed();
             loop {
                 let (message, socket): (_, Option<OwnedFd>) = tokio::select! {
+                    biased;
+                    Ok(()) = new_terms.changed() => (ToRunner::Terms(*new_terms.borrow()), None),
                     Some(socket) = arrivals.recv() => (ToRunner::Connection, Some(socket)),
-                    _ = gentle.changed() => (ToRunner::Gentle(*gentle.borrow()), None),
+                    else => return Ok(()),
                 };
                 writer.send(&message, socket.as_ref().map(AsFd::as_fd)).await?;
             }
         };
         let listening = async {
             loop {
-                let (message, _) = reader.recv(MESSAGE_LIMIT_BYTES).await?;
-                if let FromRunner::Guests { guests, .. } = &message {
-                    self.set_guests(key, &spec.home, guests);
+                match reader.recv(MESSAGE_LIMIT_BYTES).await?.0 {
+                    FromRunner::Guests { count, arriving } => {
+                        self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.guests = count);
+                        self.placing.tell(|placer| {
+                            placer.ledger.inherit(self.now(), key, &spec.home, count);
+                            arriving.into_iter().for_each(|reservation| placer.ledger.redeem(key, reservation));
+                        });
+                        self.measure_memory();
+                    }
+                    FromRunner::NeedsMemory => {
+                        self.measure_memory();
+                        self.placing.tell(|placer| placer.ledger.grow(key));
+                    }
                 }
-                self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| match message {
-                    FromRunner::Guests { guests, lapsed } => (runner.guests, runner.lapsed) = (guests, lapsed),
-                    FromRunner::Fetching(fetching) => runner.fetching = fetching,
-                });
             }
         };
         let ended: io::Result<()> = tokio::select! {
@@ -159,8 +176,14 @@ impl Daemon {
         };
         if self.runners.borrow().connected.get(&tag).is_some_and(|runner| runner.pid == pid) {
             self.runners.borrow_mut().connected.remove(&tag);
-            self.set_guests(key, &spec.home, &[]);
-            self.placing.tell(|placer| placer.ledger.set_fetching(key, false));
+            self.placing.tell(|placer| placer.ledger.set_use(key, &spec.home, 0, 0));
+        }
+        // The kernel is still ending the bodies of a runner that was killed.
+        for _ in 0..CGROUP_REMOVALS {
+            if self.placing.machine.borrow_mut().guests.remove(&spec.cgroup).is_ok() {
+                break;
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
         ended
     }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use roam_daemon::wire::{Datagram, Request, Response};
+use roam_daemon::wire::{Datagram, Request, Response, Wanted};
 use roam_protocol::local::Hello;
 use roam_protocol::membership::{Member, Members};
-use roam_protocol::placement::{Limits, Need, NodeSample, Placer, Report, Step};
+use roam_protocol::placement::{Need, Report};
 use roam_protocol::{JobKey, NodeId};
+use roam_sched::node::{Limits, Node};
 
 use crate::take;
 
@@ -26,15 +27,14 @@ fn cluster() -> Members {
 /// A series of messages, to a node that is also home to a job that wants cores.
 pub fn messages(mut input: &[u8]) -> Option<()> {
     let _ = roam_net::frame::decode::<Hello>(input);
-    let limits = Limits { slots: 2, total_bytes: 8 << 30, reserve_bytes: 1 << 30 };
-    let (mut placer, mut members, mut now) = (Placer::new(member(0).node, limits, 1, 1), cluster(), Duration::ZERO);
-    placer.set_need(JobKey([9; 16]), 1, "ada", Need { cores: 2, waiting: 9, wanted: 4, ..Need::default() });
-    let mut asked = Vec::new();
-    while let Some(reports) = hear(&mut input, now, &mut placer, &mut members, &mut asked) {
+    let limits = Limits { slots: 2, reserve_cores: 0, total_bytes: 8 << 30, reserve_bytes: 1 << 30 };
+    let (mut placer, mut members, mut now) = (Node::new(member(0).node, limits, 0, 1, 1), cluster(), Duration::ZERO);
+    placer.set_need(JobKey([9; 16]), "ada", Need { cores: 2, waiting: 9, ..Need::default() });
+    while let Some(reports) = hear(&mut input, now, &mut placer, &mut members) {
         now += TURN;
         reports.into_iter().for_each(|report| placer.hear(now, report));
-        placer.tick(now, NodeSample { interval: TURN, own_load: 0.0, guest_bytes: 0, available_bytes: 6 << 30 });
-        asked.extend(placer.poll(now));
+        placer.tick(now, TURN, 0.0);
+        placer.poll(now);
         placer.board.digest(1200);
         members.round(4 * now);
         members.take_changes();
@@ -42,13 +42,7 @@ pub fn messages(mut input: &[u8]) -> Option<()> {
     (!now.is_zero()).then_some(())
 }
 
-fn hear(
-    input: &mut &[u8],
-    now: Duration,
-    placer: &mut Placer,
-    members: &mut Members,
-    asked: &mut Vec<Step>,
-) -> Option<Vec<Report>> {
+fn hear(input: &mut &[u8], now: Duration, placer: &mut Node, members: &mut Members) -> Option<Vec<Report>> {
     Some(match take::<u8>(input)? % 3 {
         0 => match take(input)? {
             Datagram::Hints(hints) => {
@@ -66,20 +60,20 @@ fn hear(
             _ => Vec::new(),
         },
         1 => match take(input)? {
-            Request::Reserve(ask, report, class) => {
-                let _ = class.fits(&class);
-                let _ = placer.reserve(now, &report.node, ask);
+            Request::Room { key, wanted, report, cpu } => {
+                let _ = cpu.fits(&cpu);
+                let _ = match wanted {
+                    Wanted::Grant(claim) => placer.ledger.claim(now, key, &report.node, claim).map(drop),
+                    Wanted::Reservation { memory_bytes } => {
+                        placer.ledger.reserve(now, key, &report.node, memory_bytes).map(drop)
+                    }
+                };
                 vec![report]
             }
             _ => Vec::new(),
         },
         _ => match take(input)? {
-            Response::Reserved(outcome, report) => {
-                if let Some(Step::Ask { host, ask }) = asked.pop() {
-                    placer.answered(now, &host, ask, outcome.as_ref().map(drop));
-                }
-                vec![report]
-            }
+            Response::Room(_, report) => vec![report],
             _ => Vec::new(),
         },
     })

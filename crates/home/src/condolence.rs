@@ -61,6 +61,18 @@ impl Condolences {
     }
 }
 
+/// Tells the job's terminal that the job needs more memory than any node has for it.
+pub fn warn_of_memory(job: &Job) {
+    let line = format!(
+        "\rroam: job {} does not fit: no node has the memory that its processes need. See `roam why`.\r\n",
+        job.spec.job
+    );
+    let first = job.processes.borrow().keys().next().copied().filter(|_| !job.spec.options.quiet);
+    if let Some(Err(error)) = first.map(|pid| terminal(pid)?.write(line.as_bytes())) {
+        tracing::debug!(%error, "no terminal was told of a lack of memory");
+    }
+}
+
 /// The process's root may have another terminal of that name, so this opens nothing until it has seen the very device.
 fn terminal(pid: Pid) -> io::Result<File> {
     let (task, device) = (Task::of(pid.0)?, Stat::of_thread(pid.0)?.field(7));

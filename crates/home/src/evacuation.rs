@@ -3,15 +3,15 @@
 //! A draining host waits until there is a core elsewhere. This one cannot, so any place with the memory will do, whatever
 //! the job's options say.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::HashSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use roam_protocol::NodeId;
-use roam_protocol::local::Advice;
-use roam_protocol::placement::Room;
+use roam_protocol::local::{Advice, Destination};
+use roam_protocol::placement::Pressure;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::sleep;
 
@@ -21,37 +21,21 @@ use crate::record::{Mail, MoveOrder, Record};
 /// The policy gets this long to find idle cores for them.
 const GRACE: Duration = Duration::from_secs(1);
 const MOVES_AT_ONCE: usize = 2;
-/// Home keeps this part of its memory free. Better one process lost than home's own programs.
-const MARGIN_DIVISOR: u64 = 8;
 
+#[derive(Default)]
 pub struct Evacuation {
     hosts: RefCell<HashSet<NodeId>>,
-    room: Cell<Room>,
     /// Processes come home one at a time, so that each sees what the last has taken.
     way_home: Mutex<()>,
 }
 
-impl Evacuation {
-    pub fn new(room: Room) -> Self {
-        Self { hosts: RefCell::default(), room: Cell::new(room), way_home: Mutex::new(()) }
-    }
-
-    fn fits_at_home(&self, bytes: u64) -> bool {
-        let Room { available_bytes, total_bytes, .. } = self.room.get();
-        bytes + total_bytes / MARGIN_DIVISOR <= available_bytes.min(roam_os::procfs::meminfo("MemAvailable:"))
-    }
-}
-
-/// The host repeats its word for as long as it has guests, so whatever fails here is tried again.
+/// The host says the same in each answer, so whatever fails here is tried again.
 pub fn heed(job: &Rc<Job>, advice: &Advice) {
-    match advice {
-        Advice::Room(room) => job.evacuation.room.set(*room),
-        Advice::Allowance(host, allowance)
-            if allowance.is_last_call() && job.evacuation.hosts.borrow_mut().insert(host.clone()) =>
-        {
-            tokio::task::spawn_local(clear(job.clone(), host.clone()));
-        }
-        _ => {}
+    if let Advice::Answer { place: Destination::Node(host), grant: Some(grant), .. } = advice
+        && grant.pressure == Some(Pressure::Shutdown)
+        && job.evacuation.hosts.borrow_mut().insert(host.clone())
+    {
+        tokio::task::spawn_local(clear(job.clone(), host.clone()));
     }
 }
 
@@ -69,7 +53,7 @@ async fn rescue(job: &Rc<Job>, host: &NodeId, record: Rc<Record>) {
     let is_stranded = || {
         job.record(record.pid).is_some_and(|listed| Rc::ptr_eq(&listed, &record))
             && record.host().as_ref() == Some(host)
-            && job.balancer.consult(|policy, _| policy.is_to_move(record.pid)) != Some(true)
+            && !job.balancer.consult(|scheduler, _| scheduler.is_to_move(record.pid))
     };
     let moves = async |seat| {
         let (asker, outcome) = oneshot::channel();
@@ -85,7 +69,8 @@ async fn rescue(job: &Rc<Job>, host: &NodeId, record: Rc<Record>) {
     }
     if is_stranded() {
         let _turn = job.evacuation.way_home.lock().await;
-        if is_stranded() && job.evacuation.fits_at_home(record.resident_bytes()) {
+        if is_stranded() && record.resident_bytes() < job.balancer.consult(|scheduler, _| scheduler.spare_home_bytes())
+        {
             moves(None).await;
         }
     }

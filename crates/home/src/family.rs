@@ -87,7 +87,8 @@ impl Member {
         }
         let bytes = Stat::of_thread(parent.0).map_or(0, |stat| stat.resident_bytes());
         // The two keep the small pages.
-        let has_room = || job.balancer.consult(|policy, _| policy.spare_home_bytes() > bytes) == Some(true);
+        let has_room =
+            || !job.balancer.is_directed && job.balancer.consult(|policy, _| policy.spare_home_bytes() > 2 * bytes);
         if bytes >= GATHERED_FROM_BYTES.max(2 * self.family.gathered_bytes.get()) && has_room() {
             self.family.gathered_bytes.set(bytes);
             // A parent must be free to hear of a lost child.

@@ -18,7 +18,7 @@ use roam_protocol::image::FileId;
 use roam_protocol::lease::{Echo, LOST_AFTER_NS, RENEWAL_NS, Vigil};
 use roam_protocol::lending::Lending;
 use roam_protocol::link::{Delivery, Holding, News, Order, Preface, Purpose, Step, ToHome, ToHost};
-use roam_protocol::local::{FromKeeper, Grant};
+use roam_protocol::local::FromKeeper;
 use roam_protocol::relay::Relay;
 use roam_protocol::views::{Sight, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
@@ -71,6 +71,7 @@ enum State {
 /// Room on a host that is linked and ready.
 pub struct Seat {
     pub host: Rc<Host>,
+    /// Zero if the room is part of the job's grant.
     pub reservation: u64,
 }
 
@@ -81,7 +82,7 @@ pub struct Tenancy {
 }
 
 impl Hosts {
-    pub async fn seat(&self, job: &Rc<Job>, Grant { host: peer, reservation }: Grant) -> anyhow::Result<Seat> {
+    pub async fn seat(&self, job: &Rc<Job>, peer: Peer, reservation: u64) -> anyhow::Result<Seat> {
         let host = self.linked.borrow_mut().entry(peer.node.clone()).or_insert_with(|| Host::link(job, peer)).clone();
         let state = host.state.subscribe().wait_for(|state| *state != State::Dialling).await?.clone();
         match state {

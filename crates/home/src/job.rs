@@ -11,7 +11,7 @@ use roam_net::local::LineSender;
 use roam_net::pages::Carrier;
 use roam_os::tracer::Tracer;
 use roam_protocol::listing::{Event, EventKind, JobRow};
-use roam_protocol::local::{FromKeeper, Grant, KeeperSpec};
+use roam_protocol::local::{FromKeeper, KeeperSpec, Reservation};
 use roam_protocol::timeline::Timeline;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::{Notify, oneshot};
@@ -66,7 +66,7 @@ pub struct Job {
     pub chronicle: RefCell<Chronicle>,
     pub tracker: RefCell<Tracker>,
     pub condolences: Condolences,
-    reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Grant, String>>>>,
+    reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, String>>>>,
     last_number: Cell<u64>,
     emptied: Notify,
 }
@@ -92,7 +92,7 @@ impl Job {
             stamper: Stamper::new(),
             placing: JobPlacing::default(),
             balancer: Balancer::new(&spec),
-            evacuation: Evacuation::new(spec.room),
+            evacuation: Evacuation::default(),
             processes: RefCell::default(),
             totals: RefCell::new(JobRow { job, user, command, running: true, ..JobRow::default() }),
             chronicle: RefCell::new(Chronicle::new(&spec)),
@@ -161,13 +161,14 @@ impl Job {
         self.daemon.send(FromKeeper::Reserve { id, node, avoid, memory_bytes });
         let answer = tokio::time::timeout(DAEMON_PATIENCE, receiver).await;
         self.reservations.borrow_mut().remove(&id);
-        let grant = answer.ok().and_then(Result::ok).context("this node's daemon did not answer; is it running?")?;
-        self.hosts.seat(self, grant.map_err(|reason| anyhow!(reason))?).await
+        let answer = answer.ok().and_then(Result::ok).context("this node's daemon did not answer; is it running?")?;
+        let Reservation { host, number } = answer.map_err(|reason| anyhow!(reason))?;
+        self.hosts.seat(self, host, number).await
     }
 
-    pub fn reserved(&self, id: u64, grant: Result<Grant, String>) {
+    pub fn reserved(&self, id: u64, reservation: Result<Reservation, String>) {
         if let Some(sender) = self.reservations.borrow_mut().remove(&id) {
-            let _ = sender.send(grant);
+            let _ = sender.send(reservation);
         }
     }
 

@@ -77,7 +77,6 @@ fn hurry() {
 async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> {
     tokio::task::spawn_local(questions::answer(job.clone(), daemon));
     tokio::task::spawn_local(balancing::balance(job.clone()));
-    tokio::task::spawn_local(balancing::watch_effort(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
     tokio::task::spawn_local(watches::listen(job.clone()));
     tokio::select! {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use roam_protocol::NodeId;
 use roam_protocol::local::Destination;
-use roam_protocol::placement::Arrival;
+use roam_sched::job::Arrival;
 use tokio::time::Instant;
 
 use crate::hosts::Seat;
@@ -42,8 +42,8 @@ pub struct Placing {
     record: Rc<Record>,
     pub due: Option<Instant>,
     seeking: bool,
-    /// Its user has put it somewhere, which outranks the job's options until its next exec.
-    placed_by_user: bool,
+    /// Its user has put it somewhere, or it has outgrown its host. Either outranks the job's options until its next exec.
+    ignores_options: bool,
     arrived: Instant,
     /// Grows while attempts to be away keep coming to nothing.
     patience: Duration,
@@ -63,7 +63,7 @@ impl Placing {
             record,
             due: None,
             seeking: false,
-            placed_by_user: false,
+            ignores_options: false,
             arrived,
             patience: Duration::ZERO,
             job_stopped: false,
@@ -90,12 +90,14 @@ impl Placing {
     }
 
     pub fn ended(&self, cpu_ns_at_home: u64) {
-        self.job.balancer.tell_of(self.record.pid, |policy, _| policy.ended(self.record.pid, self.cpu(cpu_ns_at_home)));
+        self.job
+            .balancer
+            .tell_of(self.record.pid, |policy, now| policy.ended(now, self.record.pid, self.cpu(cpu_ns_at_home)));
     }
 
     pub fn set_job_stopped(&mut self, stopped: bool) {
         if std::mem::replace(&mut self.job_stopped, stopped) != stopped {
-            self.job.balancer.tell(|policy, now| policy.set_stopped(now, self.record.pid, stopped));
+            self.job.balancer.tell(|policy, _| policy.set_stopped(self.record.pid, stopped));
         }
     }
 
@@ -108,7 +110,8 @@ impl Placing {
 
     /// Brings the facts into line with whether the policy holds it.
     pub fn follow_policy(&self) {
-        if let Some(held) = self.job.balancer.consult(|policy, _| policy.is_held(self.record.pid)) {
+        if !self.job.balancer.is_directed {
+            let held = self.job.balancer.consult(|policy, _| policy.is_held(self.record.pid));
             let mut facts = self.record.facts.borrow_mut();
             (facts.held, facts.held_away) = (held && facts.stay.is_none(), held && facts.stay.is_some());
         }
@@ -117,7 +120,7 @@ impl Placing {
     /// It was just born or has just exec'd, and has not run since.
     fn fresh(&mut self) {
         self.follow_policy();
-        (self.placed_by_user, self.patience, self.arrived) = (false, Duration::ZERO, Instant::now());
+        (self.ignores_options, self.patience, self.arrived) = (false, Duration::ZERO, Instant::now());
         self.plan();
         if self.is_wanted_away() && self.record.host().is_none() {
             self.due = Some(Instant::now());
@@ -134,11 +137,12 @@ impl Placing {
         };
         // While the policy still has it in its old place, to which the time since the last sample belongs.
         balancing::sample(&self.job, &self.record);
+        let outgrew_host = self.job.balancer.consult(|scheduler, _| scheduler.has_outgrown_host(self.record.pid));
         self.job.balancer.tell(|policy, now| policy.moved(now, self.record.pid, self.place(), arrival));
         // An exec on the way to the halt has held it for a move, and this was that move.
         self.record.facts.borrow_mut().held &= self.seeking;
         self.follow_policy();
-        self.placed_by_user |= by_user;
+        self.ignores_options |= by_user || outgrew_host;
         if forced && self.arrived.elapsed() < WORTHWHILE {
             self.lose_patience();
         } else if forced {
@@ -169,8 +173,8 @@ impl Placing {
 
     /// The policy gave this order before something happened that it did not know of.
     pub fn is_stale(&self, order: &MoveOrder) -> bool {
-        order.asker.is_none()
-            && self.job.balancer.consult(|policy, _| policy.is_to_move(self.record.pid)) == Some(false)
+        let is_policys = order.asker.is_none() && !self.job.balancer.is_directed;
+        is_policys && !self.job.balancer.consult(|policy, _| policy.is_to_move(self.record.pid))
     }
 
     /// An order has come, and the process need wait for it no longer.
@@ -259,11 +263,11 @@ impl Placing {
     }
 
     fn is_wanted_away(&self) -> bool {
-        !self.placed_by_user && (wanted_on(&self.job).is_some() || self.job.spec.options.shuffle_ms.is_some())
+        !self.ignores_options && (wanted_on(&self.job).is_some() || self.job.spec.options.shuffle_ms.is_some())
     }
 
     pub fn shuffles_at_calls(&self) -> bool {
-        !self.placed_by_user && self.job.spec.options.shuffle_ms == Some(0)
+        !self.ignores_options && self.job.spec.options.shuffle_ms == Some(0)
     }
 }
 

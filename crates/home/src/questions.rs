@@ -16,12 +16,12 @@ pub type Receiver = LineReceiver<ToKeeper>;
 pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
     loop {
         match daemon.recv().await {
-            Incoming::Connected => _ = job.balancer.tell(|policy, _| policy.reconnected()),
+            Incoming::Connected => job.balancer.tell(|policy, _| policy.reconnected()),
             Incoming::Message(ToKeeper::Advice(advice), _) => {
                 crate::evacuation::heed(&job, &advice);
-                job.balancer.advise(advice, job.processes.borrow().len());
+                job.balancer.advise(advice);
             }
-            Incoming::Message(ToKeeper::Reserved { id, grant }, _) => job.reserved(id, grant),
+            Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
             Incoming::Message(ToKeeper::Ask { id, question }, _) => {
                 let job = job.clone();
                 tokio::task::spawn_local(async move {

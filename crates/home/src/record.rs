@@ -9,10 +9,10 @@ use roam_os::procfs::{self, Fields, Stat};
 use roam_os::tracee::Bell;
 use roam_protocol::link::{News, Report};
 use roam_protocol::listing::{JobRow, MoveRow, ProcessRow, ProcessState};
-use roam_protocol::placement::Sample;
 use roam_protocol::timeline::Doing;
 use roam_protocol::usage::{Rusage, Usage};
 use roam_protocol::{Epoch, NodeId, Pid};
+use roam_sched::job::Sample;
 use tokio::sync::oneshot;
 
 use crate::chronicle::Story;
@@ -38,6 +38,8 @@ pub struct Record {
     /// Its reads and writes and their bytes, as the kernel has counted them, if it has made no call at home since.
     pub kernel_io: Cell<Option<[u64; 3]>>,
     pub reading: RefCell<Reading>,
+    /// The latest that was taken at home.
+    last_sample: Cell<Option<Sample>>,
 }
 
 pub enum Mail {
@@ -159,8 +161,8 @@ impl Facts {
 
 impl Record {
     pub fn new(pid: Pid, parent: Option<Pid>) -> Self {
-        let (bell, inbox, chute, facts, story, calls, kernel_io, reading) = Default::default();
-        Self { pid, parent, bell, inbox, chute, facts, story, calls, kernel_io, reading }
+        let (bell, inbox, chute, facts, story, calls, kernel_io, reading, last_sample) = Default::default();
+        Self { pid, parent, bell, inbox, chute, facts, story, calls, kernel_io, reading, last_sample }
     }
 
     pub fn post(&self, mail: Mail) {
@@ -192,35 +194,46 @@ impl Record {
 
     pub fn sample(&self, job: &Job) -> Sample {
         let (facts, time) = (self.facts.borrow(), Duration::from_nanos);
-        let (io_calls, io_bytes) = self.io(&facts);
-        let forwarded_calls = self.forwarded_calls();
-        if let Some(Stay { report: Report { at_ns, usage, resident_bytes, runnable }, .. }) = facts.stay {
-            let (cpu, system) = (time(usage.cpu_ns), time(usage.system_ns));
-            let (at, runnable) = (time(at_ns), runnable > 0);
+        if let Some(Stay { report, .. }) = &facts.stay {
+            let (io_calls, io_bytes) = self.io(&facts);
             return Sample {
-                at,
-                cpu,
-                system,
-                memory_bytes: resident_bytes,
-                runnable,
+                at: time(report.at_ns),
+                cpu: time(report.usage.cpu_ns),
+                system: time(report.usage.system_ns),
+                faults: report.faults,
+                resident_bytes: report.resident_bytes,
+                runnable: report.runnable,
                 io_calls,
                 io_bytes,
-                forwarded_calls,
+                served: time(report.served_ns),
+                waited: time(report.waited_ns),
+                queued: time(report.queued_ns),
+                is_loading: report.is_loading,
+                is_paused: report.is_paused,
             };
         }
-        let (away, stat) = (facts.away(), Stat::of_process(self.pid.0).ok());
-        Sample {
-            at: time(clock::monotonic_ns()),
-            cpu: time(self.cpu_ns_at_home().saturating_add(away.cpu_ns)),
+        let (away, at) = (facts.away(), time(clock::monotonic_ns()));
+        let cpu = time(self.cpu_ns_at_home().saturating_add(away.cpu_ns));
+        // Thousands may be asleep, and must cost next to nothing.
+        if let Some(last) = self.last_sample.get().filter(|last| last.cpu == cpu && last.runnable == 0) {
+            return Sample { at, ..last };
+        }
+        let (stat, (io_calls, io_bytes)) = (Stat::of_process(self.pid.0).ok(), self.io(&facts));
+        // As in the load average. Forks that queue for the locks of their family's memory do not want company.
+        let runnable = stat.as_ref().map_or(0, |stat| procfs::threads_in(&['R', 't', 'D'], self.pid.0, stat));
+        let sample = Sample {
+            at,
+            cpu,
             system: time(stat.as_ref().map_or(0, Stat::system_ns).saturating_add(away.system_ns)),
-            memory_bytes: stat.as_ref().map_or(0, Stat::resident_bytes),
-            // As in the load average. Forks that queue for the locks of their family's memory do not want company.
-            runnable: stat.is_some_and(|stat| procfs::threads_in(&['R', 't', 'D'], self.pid.0, &stat) > 0)
-                && !job.tracer.is_job_stopped(self.pid.0),
+            faults: stat.as_ref().map_or(0, Stat::minor_faults).saturating_add(away.minor_faults),
+            resident_bytes: stat.as_ref().map_or(0, Stat::resident_bytes),
+            runnable: if job.tracer.is_job_stopped(self.pid.0) { 0 } else { runnable },
             io_calls,
             io_bytes,
-            forwarded_calls,
-        }
+            ..Sample::default()
+        };
+        self.last_sample.set(Some(sample));
+        sample
     }
 
     /// The reads and writes that were made at home, by the process, its deputy or a clerk, and their bytes.

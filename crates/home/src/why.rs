@@ -61,7 +61,7 @@ pub fn place(job: &Job, record: &Record) -> String {
             (format!("at home, on {},", job.home()), pin.or_else(obstacle).or(facts.why.clone()))
         }
     };
-    let waiting = job.balancer.consult(|policy, now| policy.why_waiting(now, pid)).flatten();
+    let waiting = job.balancer.consult(|policy, now| policy.why_waiting(now, pid));
     let mut words = match (&why, waiting) {
         (Some(why), Some(waiting)) => format!("Process {pid} is {place} because {why}; {waiting}"),
         (Some(why), None) => format!("Process {pid} is {place} because {why}"),
@@ -100,7 +100,7 @@ pub async fn pace(job: &Job, record: &Record) -> Option<String> {
         Some(format!(
             "It computes with {slow}{percent}, and waits for home in {calls:.0} calls a second, such as {call}."
         ))
-    } else if cores < FULL_SPEED && record.sample(job).runnable {
+    } else if cores < FULL_SPEED && record.sample(job).runnable > 0 {
         let node = record.host().unwrap_or_else(|| job.home().clone());
         Some(format!("It gets only {percent}, since {node} has other work."))
     } else {

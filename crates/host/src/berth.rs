@@ -4,23 +4,34 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Deref;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
+use roam_os::procfs::CoreTimes;
 use roam_os::tracee::Bell;
 use roam_protocol::Epoch;
 use roam_protocol::link::{News, Order, Report};
-use roam_protocol::local::Guest;
 
 use crate::meter::Meter;
 use crate::session::Session;
+
+/// A daemon that has more memory to grant does so well within this time.
+const LONG_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Slot {
     pub epoch: Epoch,
     pub bell: Bell,
     pub meter: RefCell<Option<Meter>>,
-    /// The reservation, until the body first runs.
-    pub arriving_under: Cell<Option<u64>>,
+    /// Until the body first runs.
+    pub arrival: Cell<Option<Arrival>>,
+    paused_since: Cell<Option<Instant>>,
     /// A reply that tells of a forked child brings the child's berth.
     orders: RefCell<VecDeque<(Order, Option<Berth>)>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub reservation: u64,
+    pub bytes: u64,
 }
 
 impl Slot {
@@ -33,18 +44,37 @@ impl Slot {
         self.orders.borrow_mut().pop_front()
     }
 
-    pub fn report(&self) -> Option<(Epoch, Report)> {
-        Some((self.epoch, self.meter.borrow_mut().as_mut()?.report()))
+    pub fn report(&self, per_call: CoreTimes) -> Option<Report> {
+        let is_paused = self.paused_since.get().is_some_and(|since| since.elapsed() >= LONG_PAUSE);
+        Some(Report { is_paused, ..self.meter.borrow_mut().as_mut()?.report(per_call) })
+    }
+
+    /// The memory that is on its way here, and that no pause can hold back.
+    pub fn bytes_to_come(&self) -> u64 {
+        let arrived = || self.meter.borrow().as_ref().map_or(0, Meter::resident_bytes);
+        self.arrival.get().map_or(0, |arrival| arrival.bytes.saturating_sub(arrived()))
+    }
+
+    pub fn is_growing(&self) -> bool {
+        !self.is_paused() && self.arrival.get().is_none() && self.meter.borrow().as_ref().is_some_and(Meter::is_growing)
+    }
+
+    /// Whether the body must not run, for lack of memory.
+    pub fn is_paused(&self) -> bool {
+        self.paused_since.get().is_some()
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        if is_paused != self.is_paused() {
+            self.paused_since.set(is_paused.then(Instant::now));
+            self.bell.notify_one();
+        }
     }
 
     pub fn tell_title(&self, session: &Session) {
         if let Some(news) = self.meter.borrow_mut().as_mut().and_then(Meter::new_title) {
             session.tell(self.epoch, news);
         }
-    }
-
-    pub fn guest(&self) -> Option<Guest> {
-        self.meter.borrow().as_ref().map(|meter| meter.guest(self.arriving_under.get()))
     }
 }
 
@@ -57,8 +87,8 @@ pub struct Berth {
 
 impl Berth {
     pub fn open(session: &Rc<Session>, epoch: Epoch) -> Self {
-        let (bell, meter, arriving_under, orders) = Default::default();
-        let slot = Rc::new(Slot { epoch, bell, meter, arriving_under, orders });
+        let (bell, meter, arrival, paused_since, orders) = Default::default();
+        let slot = Rc::new(Slot { epoch, bell, meter, arrival, paused_since, orders });
         let displaced = session.slots.borrow_mut().insert(epoch, slot.clone());
         drop(displaced);
         Self { session: session.clone(), last_word: None, slot }

@@ -11,6 +11,7 @@ mod borrowed;
 mod cache;
 mod clock;
 mod depot;
+mod growth;
 pub mod instruction;
 mod intake;
 mod limits;
@@ -34,9 +35,11 @@ use roam_net::local::{Incoming, Line, LineSender, runner_line};
 use roam_net::pages::Carrier;
 use roam_net::stock::Shelf;
 use roam_net::{frame, link};
+use roam_os::cgroup::Cgroup;
 use roam_os::tracer::Tracer;
 use roam_protocol::link::Purpose;
-use roam_protocol::local::{FromRunner, RunnerSpec, ToRunner};
+use roam_protocol::local::{FromRunner, RunnerSpec, Terms, ToRunner};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::depot::Ports;
@@ -51,6 +54,9 @@ const GREETING_LIMIT_BYTES: usize = 32 << 10;
 struct Runner {
     spec: RunnerSpec,
     daemon: LineSender<FromRunner>,
+    terms: watch::Sender<Terms>,
+    /// That of its bodies.
+    cgroup: Cgroup,
     tracer: Tracer,
     identity: Identity,
     carrier: Carrier,
@@ -68,10 +74,13 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let tracer = Tracer::new().context("preparing to trace")?;
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
+        let own = Cgroup::own().context("finding the runner's cgroup")?;
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
         let (carrier, ports, session) = (Carrier::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
         let runner = Rc::new(Runner {
-            watchdog: Watchdog::start(&spec.cgroups),
+            watchdog: Watchdog::start(own.child(spec.cgroup.parent().context("a cgroup without a parent")?)),
+            terms: watch::Sender::default(),
+            cgroup: own.child(&spec.cgroup),
             spec,
             daemon,
             tracer,
@@ -88,7 +97,7 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
                 let incoming = tokio::time::timeout(LINGER / 10, receiver.recv()).await;
                 let session = runner.session.borrow().upgrade();
                 // An owner who comes and goes must not keep it alive, and with it the daemon from its upgrade.
-                if session.is_some() || !matches!(incoming, Err(_) | Ok(Incoming::Message(ToRunner::Gentle(_), _))) {
+                if session.is_some() || !matches!(incoming, Err(_) | Ok(Incoming::Message(ToRunner::Terms(_), _))) {
                     needed = Instant::now();
                 }
                 match incoming {
@@ -96,7 +105,10 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
                     Ok(Incoming::Message(ToRunner::Connection, Some(socket))) => {
                         tokio::task::spawn_local(runner.clone().greet(socket));
                     }
-                    Ok(Incoming::Message(ToRunner::Gentle(gentle), _)) => runner.carrier.set_gentle(gentle),
+                    Ok(Incoming::Message(ToRunner::Terms(terms), _)) => {
+                        runner.carrier.set_gentle(terms.is_gentle);
+                        runner.terms.send_replace(terms);
+                    }
                     _ => {}
                 }
             }

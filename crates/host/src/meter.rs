@@ -1,19 +1,25 @@
 //! Measures what a body and its threads use, on top of what they had used before they came.
 
 use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
-use roam_os::procfs::{self, Fields, Stat};
+use roam_os::procfs::{self, CoreTimes, Fields, Stat};
 use roam_os::tracee::Tracee;
-use roam_protocol::Pid;
 use roam_protocol::link::{News, Report};
-use roam_protocol::local::Guest;
 use roam_protocol::usage::Usage;
 
 use crate::title::Title;
 
+/// A call that takes longer than this is waiting for something other than home.
+const SHORT_CALL_NS: u64 = 200_000_000;
+
 pub struct Meter {
-    pid: Pid,
     leader: Tracee,
     tally: Tally,
+    /// The calls that the runner has dealt with since the last report, and the page faults here up to then.
+    new_calls: u64,
+    reported_faults: u64,
+    /// Its part of the runner's times.
+    served: CoreTimes,
+    waited_ns: u64,
     /// `None` until the body has its memory.
     title: Option<Title>,
 }
@@ -25,12 +31,9 @@ pub struct Tally {
 }
 
 impl Meter {
-    pub fn new(pid: Pid, leader: Tracee, before: Usage) -> Self {
-        Self { pid, leader, tally: Tally::new(before), title: None }
-    }
-
-    pub fn guest(&self, arriving_under: Option<u64>) -> Guest {
-        Guest { pid: self.pid, host_pid: self.leader.tid(), arriving_under }
+    pub fn new(leader: Tracee, before: Usage) -> Self {
+        let (new_calls, reported_faults, served, waited_ns, title) = Default::default();
+        Self { leader, tally: Tally::new(before), new_calls, reported_faults, served, waited_ns, title }
     }
 
     pub fn watch_title(&mut self) {
@@ -43,6 +46,26 @@ impl Meter {
 
     pub fn count_local_call(&mut self) {
         self.tally.here.local_calls += 1;
+        self.new_calls += 1;
+    }
+
+    /// Home has answered a call after this long. `None` if the call was a wait by its nature.
+    pub fn count_reply(&mut self, waited_ns: Option<u64>) {
+        self.waited_ns += waited_ns.filter(|ns| *ns < SHORT_CALL_NS).unwrap_or(0);
+        self.new_calls += 1;
+    }
+
+    pub fn new_calls(&self) -> u64 {
+        self.new_calls
+    }
+
+    /// Whether it has touched new memory since its last report.
+    pub fn is_growing(&self) -> bool {
+        self.leader.live_tid().and_then(Stat::of_process).is_ok_and(|stat| stat.minor_faults() > self.reported_faults)
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.leader.live_tid().and_then(Stat::of_thread).map_or(0, |stat| stat.resident_bytes())
     }
 
     pub fn count_late_call(&mut self) {
@@ -69,10 +92,25 @@ impl Meter {
         self.cpu()
     }
 
-    pub fn report(&mut self) -> Report {
+    pub fn report(&mut self, per_call: CoreTimes) -> Report {
         let (usage, stat) = (self.cpu(), self.leader.live_tid().and_then(Stat::of_process).ok());
         let runnable = stat.as_ref().map_or(0, |stat| procfs::threads_in(&['R'], self.leader.tid(), stat));
-        Report { at_ns: monotonic_ns(), usage, resident_bytes: stat.map_or(0, |stat| stat.resident_bytes()), runnable }
+        self.reported_faults = stat.as_ref().map_or(self.reported_faults, Stat::minor_faults);
+        let calls = std::mem::take(&mut self.new_calls);
+        self.served.running_ns += calls * per_call.running_ns;
+        self.served.queued_ns += calls * per_call.queued_ns;
+        let own = self.leader.live_tid().and_then(CoreTimes::of).unwrap_or_default();
+        Report {
+            at_ns: monotonic_ns(),
+            usage,
+            resident_bytes: stat.map_or(0, |stat| stat.resident_bytes()),
+            runnable,
+            faults: self.tally.before.minor_faults.saturating_add(self.reported_faults),
+            served_ns: self.served.running_ns,
+            queued_ns: self.served.queued_ns + own.queued_ns,
+            waited_ns: self.waited_ns,
+            ..Report::default()
+        }
     }
 }
 
@@ -83,7 +121,7 @@ impl Tally {
 
     pub fn of_thread(&mut self, thread: &Tracee) -> Usage {
         if let Ok(stat) = thread.live_tid().and_then(Stat::of_thread) {
-            let cpu_ns = procfs::thread_cpu_ns(thread.tid()).unwrap_or(stat.user_ns() + stat.system_ns());
+            let cpu_ns = CoreTimes::of(thread.tid()).map_or(stat.user_ns() + stat.system_ns(), |it| it.running_ns);
             self.here.advance_cpu(cpu_ns, stat.user_ns(), stat.system_ns());
             self.count(Some(&stat), thread.tid());
         }

@@ -86,13 +86,14 @@ impl Sandbox {
     pub async fn start(runner: &Rc<Runner>, clock_page: OwnedFd, shown: &Cpu) -> anyhow::Result<Self> {
         // The pair belongs to the host's network, so it must be of a kind that can never be given another address.
         let (socket, inner) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        runner.cgroup.create().context("making the job's cgroup")?;
         let descriptors = [inner.as_fd(), clock_page.as_fd()];
         let nursery = roam_os::sandbox::start(
             &runner.tracer,
             &Bell::default(),
             &elf::program(),
             descriptors,
-            &runner.spec.cgroups,
+            &runner.cgroup.join_files(),
             limits::most_tasks(),
         )?;
         let listener = furnish(&nursery, shown.must_fault_on(&runner.spec.node.cpu))

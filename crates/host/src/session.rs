@@ -10,25 +10,27 @@ use roam_net::channel::{self, Outbox, Recipient};
 use roam_net::frame;
 use roam_net::link::Stream;
 use roam_os::clock::now_ns;
+use roam_os::procfs::CoreTimes;
 use roam_protocol::Epoch;
 use roam_protocol::cpu::Cpu;
 use roam_protocol::image::FileId;
 use roam_protocol::lease::{Lease, RENEWAL_NS};
 use roam_protocol::lending::{Borrowing, Pledge};
-use roam_protocol::link::{News, Order, Outcome, Preface, ToHome, ToHost};
+use roam_protocol::link::{News, Order, Outcome, Preface, Report, ToHome, ToHost};
 use roam_protocol::local::FromRunner;
 use tokio::sync::Notify;
 
 use crate::alarms::Alarms;
-use crate::berth::{Berth, Slot};
+use crate::berth::{Arrival, Berth, Slot};
 use crate::borrowed::Borrowed;
 use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::limits::Backlog;
+use crate::meter::Meter;
 use crate::sandbox::{Lent, Sandbox};
 use crate::supply::Supply;
 use crate::templates::Templates;
-use crate::{Runner, body};
+use crate::{Runner, body, growth};
 
 pub struct Session {
     pub runner: Rc<Runner>,
@@ -49,6 +51,9 @@ pub struct Session {
     token: Cell<u64>,
     lapsed: Cell<bool>,
     replaced: Notify,
+    pub guests_changed: Notify,
+    /// The runner's CPU time as of its last reports.
+    reported_times: Cell<CoreTimes>,
 }
 
 impl Session {
@@ -78,6 +83,7 @@ impl Session {
             outcome = session.alarms.run() => outcome.context("timing sleeps"),
             outcome = session.keep_lease() => outcome,
             outcome = session.relieve() => outcome,
+            outcome = growth::guard(&session) => outcome,
             () = session.replaced.notified() => Ok(()),
         };
         session.sandbox.destroy();
@@ -109,6 +115,8 @@ impl Session {
             token: Cell::new(0),
             lapsed: Cell::new(false),
             replaced: Notify::new(),
+            guests_changed: Notify::new(),
+            reported_times: Cell::new(own_times()),
         }))
     }
 
@@ -137,8 +145,11 @@ impl Session {
     }
 
     pub fn list_guests(&self) {
-        let guests = self.slots.borrow().values().filter_map(|slot| slot.guest()).collect();
-        self.runner.daemon.send(FromRunner::Guests { guests, lapsed: self.is_lapsed() });
+        let slots = self.slots.borrow();
+        let guests = || slots.values().filter(|slot| slot.meter.borrow().is_some());
+        let arriving = guests().filter_map(|slot| Some(slot.arrival.get()?.reservation)).collect();
+        self.runner.daemon.send(FromRunner::Guests { count: guests().count() as u32, arriving });
+        self.guests_changed.notify_one();
     }
 
     /// To be told of each call before it is queued.
@@ -171,7 +182,7 @@ impl Session {
                 self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
             }
             self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get() });
-            let reports: Vec<_> = self.slots.borrow().values().filter_map(|slot| slot.report()).collect();
+            let reports = self.reports();
             if !reports.is_empty() && !self.is_lapsed() {
                 self.outbox.send(ToHome::Reports(reports));
                 self.slots.borrow().values().for_each(|slot| slot.tell_title(self));
@@ -180,14 +191,32 @@ impl Session {
         }
     }
 
+    /// The runner's own CPU time and wait for a core are put down to the bodies, by the number of their calls.
+    fn reports(&self) -> Vec<(Epoch, Report)> {
+        let (slots, times) = (self.slots.borrow(), own_times());
+        let calls: u64 = slots.values().filter_map(|slot| slot.meter.borrow().as_ref().map(Meter::new_calls)).sum();
+        let before = self.reported_times.replace(times);
+        let part = |now_ns: u64, before_ns| now_ns.saturating_sub(before_ns).checked_div(calls).unwrap_or(0);
+        let per_call = CoreTimes {
+            running_ns: part(times.running_ns, before.running_ns),
+            queued_ns: part(times.queued_ns, before.queued_ns),
+        };
+        let is_loading = self.supply.is_fetching();
+        let report = |slot: &Rc<Slot>| Some((slot.epoch, Report { is_loading, ..slot.report(per_call)? }));
+        slots.values().filter_map(report).collect()
+    }
+
     fn check_lease(&self) {
         let lapsed = !self.lease.get().holds(lease_now_ns());
         if self.lapsed.replace(lapsed) != lapsed {
             self.clock.set_unread(lapsed);
-            self.list_guests();
             self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
         }
     }
+}
+
+fn own_times() -> CoreTimes {
+    CoreTimes::of(rustix::thread::gettid().as_raw_pid()).unwrap_or_default()
 }
 
 /// Time spent suspended counts against the lease.
@@ -222,7 +251,7 @@ impl Recipient for Inbox {
             ToHost::Delivery(id, delivery) => session.supply.arrived(id, delivery),
             ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
                 let berth = Berth::open(session, epoch);
-                berth.arriving_under.set(Some(plan.reservation));
+                berth.arrival.set(Some(Arrival { reservation: plan.reservation, bytes: plan.resident_bytes }));
                 body::build(berth, plan);
             }
             ToHost::Order(epoch, mut order) => {

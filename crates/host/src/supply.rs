@@ -13,7 +13,6 @@ use roam_net::relay;
 use roam_net::stock::Stock;
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, FILE_PIECE_BYTES, Holding, ToHome};
-use roam_protocol::local::FromRunner;
 use tokio::sync::mpsc;
 
 use crate::Runner;
@@ -43,11 +42,9 @@ impl Supply {
         // There is room for what an earlier, failed fetch may still have on its way.
         let (sender, deliveries) = mpsc::channel(2 * WINDOW as usize + 2);
         self.fetches.borrow_mut().as_mut().context(GONE)?.insert(stock.id, sender);
-        self.runner.daemon.send(FromRunner::Fetching(true));
         self.runner.shelf.put(stock);
         let fetched = self.fetch(stock, deliveries).await;
         self.fetches.borrow_mut().as_mut().map(|fetches| fetches.remove(&stock.id));
-        self.runner.daemon.send(FromRunner::Fetching(self.fetches.borrow().iter().any(|fetches| !fetches.is_empty())));
         fetched.inspect_err(|_| self.withdraw(stock))
     }
 
@@ -65,6 +62,10 @@ impl Supply {
         if let Some(fetch) = self.fetches.borrow().as_ref().and_then(|fetches| fetches.get(&id)) {
             let _ = fetch.try_send(delivery);
         }
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.fetches.borrow().iter().any(|fetches| !fetches.is_empty())
     }
 
     pub fn abandon(&self) {

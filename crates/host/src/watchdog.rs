@@ -4,12 +4,12 @@
 //! the runner blocks in the kernel, its lease runs out, and home declares healthy processes lost. Nor could a starved
 //! guest be frozen and sent away.
 
-use std::fs;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use roam_os::cgroup::Cgroup;
 
 /// The runner is in trouble if it cannot run an idle task, or finish a hurried step, within this.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -22,22 +22,20 @@ pub struct Watchdog(Arc<AtomicUsize>);
 struct Overdue<'a>(&'a AtomicUsize);
 
 impl Watchdog {
-    /// Watches the calling runtime. `cgroups` are the guests' join files.
-    pub fn start(cgroups: &[PathBuf]) -> Self {
-        let switch = cgroups.iter().map(|file| file.with_file_name("cpu.idle")).find(|switch| switch.exists());
+    /// Watches the calling runtime. `guests` is the cgroup of all the node's guests.
+    pub fn start(guests: Cgroup) -> Self {
         let (overdue, runtime) = (Arc::new(AtomicUsize::new(0)), tokio::runtime::Handle::current());
         let watchdog = Self(overdue.clone());
-        let Some(switch) = switch else { return watchdog };
         std::thread::spawn(move || {
             loop {
                 let sign_of_life = runtime.spawn(async {});
                 std::thread::sleep(PATIENCE);
                 let is_stuck = || !sign_of_life.is_finished() || overdue.load(Relaxed) > 0;
                 if is_stuck() {
-                    while is_stuck() && fs::write(&switch, "0").is_ok() {
+                    while is_stuck() && guests.set_idle(false).is_ok() {
                         std::thread::sleep(LOAN);
                     }
-                    let _ = fs::write(&switch, "1");
+                    let _ = guests.set_idle(true);
                 }
             }
         });

@@ -1,6 +1,5 @@
 //! What /proc says about a thread. A keeper is told what its user would be, and more only of its tracees.
 
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
 
@@ -104,20 +103,20 @@ pub fn threads_in(states: &[char], pid: i32, stat: &Stat) -> u32 {
     stats.filter(|stat| states.contains(&stat.state)).count() as u32
 }
 
-/// The exact CPU time of one thread, as of the last time that it left its core.
-pub fn thread_cpu_ns(tid: i32) -> io::Result<u64> {
-    let text = read(tid, "schedstat")?;
-    text.split(' ').next().and_then(|ns| ns.parse().ok()).ok_or_else(|| io::ErrorKind::InvalidData.into())
+/// For how long one thread has run, and waited for a core, as of the last time that it got or left one.
+#[derive(Clone, Copy, Default)]
+pub struct CoreTimes {
+    pub running_ns: u64,
+    pub queued_ns: u64,
 }
 
-/// For each thread of this process, how long it has run or waited for a core.
-pub fn own_threads_runnable_ns() -> HashMap<i32, u64> {
-    let of_thread = |entry: fs::DirEntry| {
-        let tid = entry.file_name().to_str()?.parse().ok()?;
-        let text = read(tid, "schedstat").ok()?;
-        Some((tid, text.split(' ').take(2).filter_map(|ns| ns.parse::<u64>().ok()).sum()))
-    };
-    fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(of_thread).collect()
+impl CoreTimes {
+    pub fn of(tid: i32) -> io::Result<CoreTimes> {
+        let text = read(tid, "schedstat")?;
+        let mut numbers = text.split(' ').map(|ns| ns.parse().ok());
+        let mut next = || numbers.next().flatten().ok_or(io::ErrorKind::InvalidData);
+        Ok(CoreTimes { running_ns: next()?, queued_ns: next()? })
+    }
 }
 
 /// `u64::MAX` stands for no limit.

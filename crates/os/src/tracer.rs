@@ -33,8 +33,6 @@ pub struct Tracer {
     /// Those that stopped or were born last.
     lively: Cell<[i32; 8]>,
     sigchld: AsyncFd<OwnedFd>,
-    /// Counts the statuses that are collected.
-    pub stops: Cell<u64>,
 }
 
 impl Tracer {
@@ -49,12 +47,7 @@ impl Tracer {
             let flags = libc::SFD_CLOEXEC | libc::SFD_NONBLOCK;
             OwnedFd::from_raw_fd(crate::check(libc::signalfd(-1, &set, flags).into())? as i32)
         };
-        Ok(Self {
-            tracees: RefCell::default(),
-            lively: Cell::default(),
-            sigchld: crate::watch(signals)?,
-            stops: Cell::new(0),
-        })
+        Ok(Self { tracees: RefCell::default(), lively: Cell::default(), sigchld: crate::watch(signals)? })
     }
 
     pub fn seize(&self, tid: i32, bell: &Bell) -> io::Result<Tracee> {
@@ -162,7 +155,6 @@ impl Tracer {
             } else if matches!(status, Status::Ended { .. }) && tracee.is_claimed() {
                 self.forget(tid);
             }
-            self.stops.set(self.stops.get() + 1);
             tracee.push(status);
         }
         true

@@ -148,6 +148,8 @@ pub struct Plan {
     pub is_draft: bool,
     pub limits: Limits,
     pub reservation: u64,
+    /// What it has where it is now, and so what the job's other bodies must leave for it.
+    pub resident_bytes: u64,
     /// Where the pages will come from.
     pub source: NodeId,
     /// A few pages from home come at once, in the form that a connection would bring them in.
@@ -257,6 +259,17 @@ pub struct Report {
     pub resident_bytes: u64,
     /// Its threads that are running, or waiting for a core.
     pub runnable: u32,
+    /// Its page faults since its birth.
+    pub faults: u64,
+    /// Since it came: the runner's CPU time for its calls, and the time that it has spent in short calls home.
+    pub served_ns: u64,
+    pub waited_ns: u64,
+    /// For how long its first thread, or the runner on its behalf, has waited for a core.
+    pub queued_ns: u64,
+    /// The host is fetching a file for the job.
+    pub is_loading: bool,
+    /// The job has had no memory left there since the last report, and this body wants more.
+    pub is_paused: bool,
 }
 
 /// What a connection for pages is asked to do next.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cpu::Cpu;
 use crate::listing::{Event, JobRow, MoveRow, NodeRow, Overview, ProcessRow};
-use crate::placement::{Allowance, Need, Offer, Room};
+use crate::placement::{Claim, Grant, Need, Outlook};
 use crate::timeline::Timeline;
 use crate::{JobKey, NodeId, Peer, Pid};
 
@@ -46,9 +46,11 @@ pub struct KeeperSpec {
     pub user: String,
     pub command: String,
     pub options: RunOptions,
-    /// Whether this home's processes move without being asked to, and what the job has at home to begin with.
+    /// Whether this home's processes move without being asked to.
     pub automatic: bool,
-    pub room: Room,
+    /// Home's cores, and the memory that it would grant as the job starts.
+    pub slots: u32,
+    pub free_bytes: u64,
 }
 
 /// All that a runner starts from.
@@ -59,8 +61,8 @@ pub struct RunnerSpec {
     pub home: NodeId,
     /// The folder of mapped files, which all runners of the node share.
     pub cache: PathBuf,
-    /// A single-threaded process joins the guests' cgroups by writing `0` to each of these files.
-    pub cgroups: Vec<PathBuf>,
+    /// The cgroup that it makes for its bodies, as a child of its own or from the top if this starts with `/`.
+    pub cgroup: PathBuf,
 }
 
 /// The first message on a connection to the daemon's socket.
@@ -127,16 +129,16 @@ pub enum Destination {
 
 /// Room that a host has set aside for one process. It lapses unless a body claims it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
+pub struct Reservation {
     pub host: Peer,
-    pub reservation: u64,
+    pub number: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromKeeper {
     /// The first process is seized, so `roam run` may exec; or why it is not.
     Seized(Result<(), String>),
-    /// Asks for room on a node that a user chose, however busy its cores are. When the grant comes, the job has a
+    /// Asks for room on a node that a user chose, however busy its cores are. When the answer comes, the job has a
     /// runner there. With no `node`, any other node will do, except `avoid`.
     Reserve {
         id: u64,
@@ -151,8 +153,8 @@ pub enum FromKeeper {
     },
     /// The job's last word.
     Finished(JobRow),
-    /// Gives back room that no body will claim.
-    Release(Grant),
+    /// Answered by [`Advice::Answer`].
+    Claim(Destination, Claim),
     /// The job could not link to this host, though its daemon answered.
     Avoid(NodeId),
     /// The job had processes on this host when it was lost.
@@ -164,7 +166,7 @@ pub enum FromKeeper {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToKeeper {
-    Reserved { id: u64, grant: Result<Grant, String> },
+    Reserved { id: u64, reservation: Result<Reservation, String> },
     Ask { id: u64, question: Question },
     Advice(Advice),
 }
@@ -172,9 +174,15 @@ pub enum ToKeeper {
 /// News for the job's placement policy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Advice {
-    Offer(Offer),
-    Room(Room),
-    Allowance(NodeId, Allowance),
+    Outlook(Outlook),
+    /// With the address of a host. There is no grant if it refused or could not be reached.
+    Answer {
+        place: Destination,
+        host: Option<Peer>,
+        grant: Option<Grant>,
+    },
+    /// The node would answer the job's claim differently now.
+    Prompt(Destination),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,26 +209,25 @@ pub enum Answer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromRunner {
-    /// Every body that the runner has now, and whether their lease has lapsed, so that none is about to need a core.
-    /// Sent when either changes, and on reconnecting.
-    Guests { guests: Vec<Guest>, lapsed: bool },
-    /// Whether any file is on its way from home. A body that waits for one is about to need its core.
-    Fetching(bool),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Guest {
-    pub pid: Pid,
-    /// The body's PID as the host's daemon sees it.
-    pub host_pid: i32,
-    /// The reservation that it has claimed, until it first runs.
-    pub arriving_under: Option<u64>,
+    /// How many bodies the runner has now, and the reservations of those that have yet to run. Sent when either changes,
+    /// and on reconnecting.
+    Guests { count: u32, arriving: Vec<u64> },
+    /// Its bodies have outgrown their limit, and are paused.
+    NeedsMemory,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToRunner {
     /// Comes with the descriptor of a TCP connection that asked for this job and has not begun TLS yet.
     Connection,
-    /// Whether the node's owner is using every core, so that even sending guests away must take little.
-    Gentle(bool),
+    Terms(Terms),
+}
+
+/// What a runner must keep to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The memory of all its bodies.
+    pub limit_bytes: u64,
+    /// The node's owner is using every core, so that even sending guests away must take little.
+    pub is_gentle: bool,
 }

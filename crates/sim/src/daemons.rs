@@ -1,28 +1,29 @@
-//! Nodes, and what a daemon does around its [`Placer`].
+//! Nodes, and what a daemon does around the placement code.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use roam_protocol::local::Grant;
-use roam_protocol::placement::{
-    Allowance, Ask, Claim, GuestSample, Limits, NodeSample, Offer, Placer, Refusal, Report, Step,
-};
-use roam_protocol::{JobKey, NodeId, Peer, Pid};
+use roam_protocol::local::Destination;
+use roam_protocol::placement::{Claim, Grant, Report};
+use roam_protocol::{JobKey, NodeId};
+use roam_sched::node::{self, Limits, Step};
 
-use crate::{Cluster, Variant, World};
+use crate::{Cluster, World};
 
 const GOSSIP_ROUND: Duration = Duration::from_millis(500);
 const DIGEST_BYTES: usize = 1300;
 
 pub struct Node {
-    pub placer: Placer,
+    pub placer: node::Node,
     /// How many threads its owner keeps busy.
     pub owner_threads: u32,
     pub(crate) own_cpu: f64,
-    /// That of its own processes, and of its guests.
-    pub(crate) memory_bytes: [u64; 2],
-    /// By the index of their job.
-    pub(crate) guests: BTreeMap<usize, Vec<Pid>>,
+    pub(crate) used_bytes: u64,
+    /// The number and the memory of each job's guests, by the index of the job.
+    pub(crate) guests: BTreeMap<usize, (u32, u64)>,
+    /// When it has each job's files.
+    pub(crate) warm: BTreeMap<usize, Duration>,
+    known: BTreeSet<usize>,
     stirred: bool,
     last_tick: Duration,
     next_round: Duration,
@@ -30,10 +31,9 @@ pub struct Node {
 
 pub(crate) enum Message {
     Reports(Vec<Report>),
-    Ask(Ask, Report),
-    Answer(Ask, Result<u64, Refusal>, Report),
-    Return(JobKey, u64),
-    Allowance(NodeId, JobKey, Allowance),
+    Claim(JobKey, Claim, Report),
+    Answer(JobKey, Option<Grant>, Report),
+    Prompt(JobKey, NodeId),
 }
 
 pub(crate) fn name_of(index: usize) -> NodeId {
@@ -46,23 +46,23 @@ pub(crate) fn index_of(node: &NodeId) -> usize {
 
 impl Node {
     pub(crate) fn new(index: usize, cluster: &Cluster, random: &mut fastrand::Rng) -> Node {
-        let slots = cluster.cores * if cluster.variant == Variant::TwoPerCore { 2 } else { 1 };
-        let limits = Limits { slots, total_bytes: cluster.memory_bytes, reserve_bytes: cluster.memory_bytes / 8 };
-        let mut placer = Placer::new(name_of(index), limits, 1, random.u64(..));
-        placer.tick(Duration::ZERO, NodeSample { available_bytes: cluster.memory_bytes, ..NodeSample::default() });
+        let total_bytes = cluster.memory_bytes;
+        let limits = Limits { slots: cluster.cores, reserve_cores: 0, total_bytes, reserve_bytes: total_bytes / 8 };
         Node {
-            placer,
+            placer: node::Node::new(name_of(index), limits, 0, 1, random.u64(..)),
             owner_threads: 0,
             own_cpu: 0.0,
-            memory_bytes: [0; 2],
+            used_bytes: 0,
             guests: BTreeMap::new(),
+            warm: BTreeMap::new(),
+            known: BTreeSet::new(),
             stirred: false,
             last_tick: Duration::ZERO,
             next_round: GOSSIP_ROUND.mul_f64(random.f64()),
         }
     }
 
-    pub(crate) fn stir(&mut self) -> &mut Placer {
+    pub(crate) fn stir(&mut self) -> &mut node::Node {
         self.stirred = true;
         &mut self.placer
     }
@@ -72,30 +72,31 @@ impl World {
     pub(crate) fn introduce_nodes(&mut self) {
         let reports: Vec<Report> = self.nodes.iter_mut().map(|node| node.placer.report(self.now).clone()).collect();
         for node in &mut self.nodes {
-            reports.iter().for_each(|report| node.placer.hear(self.now, report.clone()));
+            reports.iter().for_each(|report| node.placer.meet(self.now, report.clone()));
         }
     }
 
+    fn measure_memory(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        node.known.extend(node.guests.keys());
+        for &job in &node.known {
+            let (guests, bytes) = node.guests.get(&job).copied().unwrap_or_default();
+            node.placer.ledger.set_use(self.jobs[job].key, &name_of(self.jobs[job].home), guests, bytes);
+        }
+        node.known.retain(|job| node.guests.contains_key(job));
+        node.placer.ledger.set_available(self.cluster.memory_bytes.saturating_sub(node.used_bytes));
+    }
+
     pub(crate) fn tick_daemon(&mut self, index: usize) {
-        let (now, node) = (self.now, &mut self.nodes[index]);
-        let interval = now - node.last_tick;
-        if interval >= node.placer.tick_period() {
-            for (job, pid) in node.guests.iter().flat_map(|(job, pids)| pids.iter().map(|pid| (&self.jobs[*job], pid)))
-            {
-                let process = &job.processes[pid];
-                let sample = GuestSample {
-                    runnable: process.is_runnable(now).into(),
-                    memory_bytes: process.memory_bytes,
-                    ..GuestSample::default()
-                };
-                node.placer.ledger.observe_guest(job.key, *pid, sample);
-            }
+        let (now, interval) = (self.now, self.now - self.nodes[index].last_tick);
+        if interval >= self.nodes[index].placer.tick_period() {
+            self.measure_memory(index);
+            let node = &mut self.nodes[index];
             let own_load = (std::mem::take(&mut node.own_cpu) / interval.as_secs_f64()) as f32;
-            let [own_bytes, guest_bytes] = node.memory_bytes;
-            let available_bytes = self.cluster.memory_bytes.saturating_sub(own_bytes + guest_bytes);
-            node.stir().tick(now, NodeSample { interval, own_load, guest_bytes, available_bytes });
+            node.stir().tick(now, interval, own_load);
             node.last_tick = now;
         }
+        let node = &mut self.nodes[index];
         if now >= node.next_round {
             node.next_round += GOSSIP_ROUND;
             let mut reports = vec![node.placer.report(now).clone()];
@@ -110,57 +111,56 @@ impl World {
             return;
         }
         for step in self.nodes[index].placer.poll(self.now) {
-            let report = self.nodes[index].placer.report(self.now).clone();
             match step {
-                Step::Ask { host, ask } => self.send(index_of(&host), Duration::ZERO, Message::Ask(ask, report)),
-                Step::Tell(_) if self.cluster.variant == Variant::NoInvitations => {}
-                Step::Tell(node) => self.send_datagram(index_of(&node), Duration::ZERO, Message::Reports(vec![report])),
-                Step::Allow { .. } if self.cluster.variant == Variant::AtBirthOnly => {}
-                Step::Allow { home, key, allowance } => {
-                    self.send_datagram(
-                        index_of(&home),
-                        Duration::ZERO,
-                        Message::Allowance(report.node, key, allowance),
-                    );
+                Step::Tell(node) => {
+                    let report = self.nodes[index].placer.report(self.now).clone();
+                    self.send_datagram(index_of(&node), Duration::ZERO, Message::Reports(vec![report]));
                 }
-                Step::Room { key, room } => self.policy_of(key).set_room(room),
+                Step::Prompt(key, home) => {
+                    self.send_datagram(index_of(&home), Duration::ZERO, Message::Prompt(key, name_of(index)))
+                }
+                Step::Advise(key, outlook) => self.scheduler_of(key).advised(outlook),
+                Step::Release(key, node) => self.claim(index, key, &node, Claim::default()),
             }
         }
+    }
+
+    pub(crate) fn claim(&mut self, home: usize, key: JobKey, node: &NodeId, claim: Claim) {
+        let placer = self.nodes[home].stir();
+        placer.claiming(key, node, claim);
+        let message = Message::Claim(key, claim, placer.report(self.now).clone());
+        self.counts.claims += u64::from(index_of(node) != home);
+        self.send(index_of(node), Duration::ZERO, message);
     }
 
     pub(crate) fn deliver(&mut self, to: usize, message: Message) {
+        let place = |node: NodeId| if index_of(&node) == to { Destination::Home } else { Destination::Node(node) };
+        if matches!(message, Message::Claim(..)) {
+            self.measure_memory(to);
+        }
         let (now, placer) = (self.now, self.nodes[to].stir());
         match message {
             Message::Reports(reports) => reports.into_iter().for_each(|report| placer.hear(now, report)),
-            Message::Ask(ask, report) => {
+            Message::Claim(key, claim, report) => {
                 let home = report.node.clone();
                 placer.hear(now, report);
-                let is_meek = self.cluster.variant == Variant::AtBirthOnly && ask.claim == Claim::Share;
-                let outcome =
-                    placer.reserve(now, &home, if is_meek { Ask { claim: Claim::Spare, ..ask } } else { ask });
-                self.counts.asks += 1;
-                self.counts.refusals += u64::from(outcome.is_err());
-                let answer = Message::Answer(ask, outcome, placer.report(now).clone());
+                let answer =
+                    Message::Answer(key, placer.ledger.claim(now, key, &home, claim).ok(), placer.report(now).clone());
                 self.send(index_of(&home), Duration::ZERO, answer);
             }
-            Message::Answer(ask, outcome, report) => {
-                let host = Peer { node: report.node.clone(), address: ([0; 4], 0).into() };
+            Message::Answer(key, grant, report) => {
+                let host = report.node.clone();
                 placer.hear(now, report);
-                placer.answered(now, &host.node, ask, outcome.as_ref().map(|_| ()));
-                if let Ok(reservation) = outcome {
-                    let (grant, memory_bytes, claim) = (Grant { host, reservation }, ask.memory_bytes, ask.claim);
-                    self.policy_of(ask.key).offered(Offer { grant, memory_bytes, claim });
-                }
+                self.scheduler_of(key).answered(now, place(host), grant);
             }
-            Message::Return(key, reservation) => placer.ledger.settle(key, reservation),
-            Message::Allowance(host, key, allowance) => self.policy_of(key).allowed(now, host, allowance),
+            Message::Prompt(key, host) => self.scheduler_of(key).prompted(place(host)),
         }
     }
 
-    fn policy_of(&mut self, key: JobKey) -> &mut roam_protocol::placement::Policy {
+    fn scheduler_of(&mut self, key: JobKey) -> &mut roam_sched::job::Scheduler {
         let job = &mut self.jobs[u128::from_le_bytes(key.0) as usize - 1];
         job.stirred = true;
-        &mut job.policy
+        &mut job.scheduler
     }
 
     fn send_datagram(&mut self, to: usize, delay: Duration, message: Message) {

@@ -1,7 +1,8 @@
 //! A seeded simulation of a cluster around the real placement code. `cargo run --release -p roam-sim` compares policies.
 //!
 //! Time goes in fixed steps. In each, cores are shared among runnable processes (guests get what the node's own leave
-//! over), each node's link is shared among the images that it is sending, and messages that are due arrive.
+//! over, by their grants), each node's link is shared among the images on it, and messages that are due arrive. A process
+//! that is away waits a round trip for each call, and a job's first process on a host waits for the job's files.
 //!
 //! [`custody`] is a simulation of its own, of the hand-off, the lease and the clock.
 
@@ -15,11 +16,12 @@ mod scenario;
 pub mod score;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use daemons::{Message, Node};
 use keepers::Job;
-pub use scenario::{Behaviour, Cluster, Variant, Workload};
+pub use scenario::{Behaviour, Cluster, Launch, Workload};
 
 pub struct World {
     pub cluster: Cluster,
@@ -37,14 +39,18 @@ pub struct World {
 pub struct Counts {
     pub moves: u64,
     pub bytes_moved: u64,
-    pub asks: u64,
-    pub refusals: u64,
-    /// Running processes that were stopped.
-    pub holds: u64,
+    pub claims: u64,
     /// The largest part of its memory that any node has used. Above 1 a real one would have killed something.
     pub fullest: f64,
     /// How long the owners who came back in a morning had guests.
     pub eviction: Duration,
+}
+
+impl fmt::Display for Counts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Counts { moves, bytes_moved, claims, fullest, .. } = self;
+        write!(f, "{moves} moves, {:.1} GB, {claims} claims, fullest {fullest:.2}", *bytes_moved as f64 / 1e9)
+    }
 }
 
 impl World {
@@ -99,7 +105,8 @@ impl World {
         (0..self.nodes.len()).for_each(|index| self.tick_daemon(index));
         (0..self.jobs.len()).for_each(|index| self.tick_keeper(index));
         // A round trip is shorter than a step, so an exchange runs to its end within one.
-        loop {
+        for round in 0.. {
+            assert!(round < 2000, "the nodes go on talking for ever");
             (0..self.jobs.len()).for_each(|index| self.poll_keeper(index));
             (0..self.nodes.len()).for_each(|index| self.poll_daemon(index));
             if self.mail.first_key_value().is_none_or(|((due, _), _)| *due > self.now) {

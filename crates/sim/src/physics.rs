@@ -1,18 +1,22 @@
 //! What processes do with the cores and links that they get.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roam_protocol::Pid;
-use roam_protocol::local::Grant;
+use roam_sched::job::Sample;
 
-use crate::{Behaviour, World};
+use crate::keepers::Job;
+use crate::{Behaviour, Launch, Workload, World};
 
 /// How fast a process fills its memory, for each second of CPU time.
 const GROWTH_BYTES_PER_SECOND: f64 = 1.5e9;
 /// A process just after its exec.
-pub const FRESH_BYTES: u64 = 256 << 10;
-/// What a move takes beyond the time of its bytes, with the forwarded calls that follow it.
-pub const MOVE_OVERHEAD: Duration = Duration::from_millis(10);
+const FRESH_BYTES: u64 = 256 << 10;
+/// The CPU time that a call home takes there.
+const CALL_SECONDS_AT_HOME: f64 = 12e-6;
+/// The weight of a job that has been granted no core, beside one that has.
+const LEAST_WEIGHT: f64 = 1.0 / 16.0;
 const NAP: Duration = Duration::from_secs(1);
 
 pub struct Process {
@@ -20,129 +24,204 @@ pub struct Process {
     pub held: bool,
     pub transfer: Option<Transfer>,
     pub cpu: f64,
-    pub system: f64,
-    pub memory_bytes: u64,
-    pub length: f64,
-    pub asleep_until: Duration,
-    pub napped: bool,
-    pub at_barrier: bool,
+    pub waited: f64,
+    pub own_bytes: u64,
+    system: f64,
+    /// The CPU time at which its task is done. A pool's worker may have none.
+    task: Option<f64>,
+    asleep_until: Duration,
+    has_napped: bool,
+    is_at_barrier: bool,
 }
 
 pub struct Transfer {
     pub to: usize,
-    pub grant: Option<Grant>,
     pub bytes_left: f64,
-    pub overhead_left: Duration,
+    pub not_before: Duration,
+}
+
+impl Workload {
+    pub(crate) fn inherited_bytes(&self) -> u64 {
+        if self.launch == Launch::Fork { self.memory_bytes } else { 0 }
+    }
 }
 
 impl Process {
-    pub fn new(node: usize, length: f64) -> Process {
+    pub fn new(node: usize, task: Option<f64>, held: bool) -> Process {
+        let (transfer, cpu, waited, system, asleep_until, has_napped, is_at_barrier) = Default::default();
         Process {
             node,
-            held: false,
-            transfer: None,
-            cpu: 0.0,
-            system: 0.0,
-            memory_bytes: FRESH_BYTES,
-            length,
-            asleep_until: Duration::ZERO,
-            napped: false,
-            at_barrier: false,
+            held,
+            transfer,
+            cpu,
+            waited,
+            own_bytes: FRESH_BYTES,
+            system,
+            task,
+            asleep_until,
+            has_napped,
+            is_at_barrier,
         }
     }
 
-    pub fn is_runnable(&self, now: Duration) -> bool {
-        !self.held && self.transfer.is_none() && now >= self.asleep_until
+    /// It goes on while it is being copied.
+    fn is_runnable(&self, now: Duration) -> bool {
+        !self.held && self.task.is_some() && now >= self.asleep_until
+    }
+
+    pub fn sample(&self, now: Duration, workload: &Workload) -> Sample {
+        // A caller is mostly seen waiting.
+        let is_seen_runnable =
+            self.is_runnable(now) && (self.waited == 0.0 || fastrand::Rng::with_seed(self.cpu.to_bits()).bool());
+        Sample {
+            at: now,
+            cpu: Duration::from_secs_f64(self.cpu),
+            system: Duration::from_secs_f64(self.system),
+            faults: self.own_bytes / 4096,
+            resident_bytes: self.own_bytes.max(workload.inherited_bytes()),
+            runnable: if is_seen_runnable { workload.threads } else { 0 },
+            io_calls: (self.cpu * workload.calls) as u64,
+            waited: Duration::from_secs_f64(self.waited),
+            ..Sample::default()
+        }
+    }
+}
+
+impl Job {
+    /// The cores that one of its processes would use if it never had to wait for one.
+    fn appetite(&self, process: &Process, round_trip_seconds: f64) -> f64 {
+        let waiting = if process.node == self.home { 0.0 } else { self.workload.calls * round_trip_seconds };
+        f64::from(self.workload.threads) / (1.0 + waiting)
     }
 }
 
 impl World {
-    pub(crate) fn compute(&mut self) {
-        let (now, step) = (self.now, self.cluster.step.as_secs_f64());
-        // For each node, its runnable processes and their memory: its own, and its guests'.
-        let mut runnable: Vec<[f64; 2]> = self.nodes.iter().map(|node| [f64::from(node.owner_threads), 0.0]).collect();
-        let mut memory = vec![[0; 2]; self.nodes.len()];
-        for job in &self.jobs {
-            runnable[job.home][0] += f64::from(job.is_launching());
+    /// The part of its appetite that a process gets: on each node, for its own processes and for each job's guests.
+    fn speeds(&mut self) -> (Vec<f64>, BTreeMap<(usize, usize), f64>) {
+        let (now, cores) = (self.now, f64::from(self.cluster.cores));
+        let mut own: Vec<f64> = self.nodes.iter().map(|node| f64::from(node.owner_threads)).collect();
+        let mut guests: BTreeMap<usize, BTreeMap<usize, f64>> = BTreeMap::new();
+        self.nodes.iter_mut().for_each(|node| (node.used_bytes, node.guests) = (0, BTreeMap::new()));
+        for (index, job) in self.jobs.iter().enumerate().filter(|(_, job)| job.ended.is_none()) {
+            own[job.home] += f64::from(job.is_launching());
+            self.nodes[job.home].used_bytes += job.workload.inherited_bytes();
             for process in job.processes.values() {
-                let side = usize::from(process.node != job.home);
-                runnable[process.node][side] += f64::from(process.is_runnable(now));
-                memory[process.node][side] += process.memory_bytes;
+                let appetite =
+                    if process.is_runnable(now) { job.appetite(process, self.cluster.round_trip_seconds) } else { 0.0 };
+                let (node, mut bytes) = (&mut self.nodes[process.node], process.own_bytes);
+                if process.node == job.home {
+                    own[job.home] += appetite;
+                } else {
+                    own[job.home] += appetite * job.workload.calls * CALL_SECONDS_AT_HOME;
+                    *guests.entry(process.node).or_default().entry(index).or_default() += appetite;
+                    let (count, sum) = node.guests.entry(index).or_default();
+                    bytes += if *count == 0 { job.workload.inherited_bytes() } else { 0 };
+                    (*count, *sum) = (*count + 1, *sum + bytes);
+                }
+                node.used_bytes += bytes;
             }
         }
-        let cores = f64::from(self.cluster.cores);
-        let speeds = |[own, guests]: &[f64; 2]| [(cores / own).min(1.0), ((cores - own).max(0.0) / guests).min(1.0)];
-        let speeds: Vec<[f64; 2]> = runnable.iter().map(speeds).collect();
-        for ((node, [own, _]), memory) in self.nodes.iter_mut().zip(runnable).zip(memory) {
-            node.own_cpu += own.min(cores) * step;
-            node.memory_bytes = memory;
-            self.counts.fullest =
-                self.counts.fullest.max((memory[0] + memory[1]) as f64 / self.cluster.memory_bytes as f64);
+        let mut guest_speeds = BTreeMap::new();
+        for (node, jobs) in guests {
+            let weight = |job: usize| {
+                f64::from(self.nodes[node].placer.ledger.part(self.jobs[job].key).weight).max(LEAST_WEIGHT)
+            };
+            let mut jobs: Vec<(usize, f64, f64)> =
+                jobs.into_iter().map(|(job, appetite)| (job, appetite, weight(job))).collect();
+            jobs.sort_by(|one, other| (one.1 / one.2).total_cmp(&(other.1 / other.2)));
+            let (mut left, mut weights) = ((cores - own[node]).max(0.01), jobs.iter().map(|job| job.2).sum::<f64>());
+            for (job, appetite, weight) in jobs {
+                let given = appetite.min(left * weight / weights);
+                (left, weights) = (left - given, weights - weight);
+                guest_speeds.insert((node, job), given / appetite.max(1e-9));
+            }
         }
+        for (node, own) in self.nodes.iter_mut().zip(&own) {
+            node.own_cpu += own.min(cores) * self.cluster.step.as_secs_f64();
+            self.counts.fullest = self.counts.fullest.max(node.used_bytes as f64 / self.cluster.memory_bytes as f64);
+        }
+        (own.iter().map(|own| (cores / own).min(1.0)).collect(), guest_speeds)
+    }
 
+    pub(crate) fn compute(&mut self) {
+        let (now, step, round_trip) = (self.now, self.cluster.step.as_secs_f64(), self.cluster.round_trip_seconds);
+        let (own_speeds, guest_speeds) = self.speeds();
         for index in 0..self.jobs.len() {
             let job = &mut self.jobs[index];
-            let (behaviour, all_arrived) = (job.workload.behaviour, job.arrived == job.workload.processes);
-            let mut ended: Vec<Pid> = Vec::new();
-            for (pid, process) in &mut job.processes {
-                if all_arrived {
-                    process.asleep_until = Duration::ZERO;
+            let (mut processes, mut ended) = (std::mem::take(&mut job.processes), Vec::<Pid>::new());
+            for (pid, process) in &mut processes {
+                let speed = guest_speeds.get(&(process.node, index)).unwrap_or(&own_speeds[process.node]);
+                let used = step * speed * job.appetite(process, round_trip);
+                if process.is_runnable(now) && process.node != job.home {
+                    process.waited += used * job.workload.calls * round_trip;
                 }
-                if !process.is_runnable(now) {
-                    continue;
-                }
-                let done = process.cpu >= process.length;
-                let naps = behaviour == if done { Behaviour::ComputeThenSleep } else { Behaviour::SleepThenCompute };
-                if naps && !std::mem::replace(&mut process.napped, true) {
-                    process.asleep_until = now + NAP;
-                    continue;
-                }
-                let used = step * speeds[process.node][usize::from(process.node != job.home)];
-                (process.cpu, job.cpu_seconds) = (process.cpu + used, job.cpu_seconds + used);
-                let grown = FRESH_BYTES + (process.cpu * GROWTH_BYTES_PER_SECOND) as u64;
-                process.memory_bytes = grown.min(job.workload.memory_bytes);
-                match behaviour {
-                    _ if !done => continue,
-                    Behaviour::SleepingBarrier if !all_arrived => process.asleep_until = Duration::MAX,
-                    Behaviour::PollingBarrier if !all_arrived => process.system += used / 2.0,
-                    Behaviour::SpinningBarrier if !all_arrived => {}
-                    _ => {
-                        ended.push(*pid);
-                        continue;
-                    }
-                }
-                job.arrived += usize::from(!std::mem::replace(&mut process.at_barrier, true));
+                ended.extend(job.advance(now, process, used).then_some(*pid));
             }
-            job.launcher_cpu += if job.is_launching() { step * speeds[job.home][0] } else { 0.0 };
+            job.processes = processes;
+            job.launcher_cpu += if job.is_launching() { step * own_speeds[job.home] } else { 0.0 };
             ended.into_iter().for_each(|pid| self.end_process(index, pid));
         }
     }
 
-    /// A process is frozen for the whole of its move.
     pub(crate) fn transfer(&mut self) {
-        let mut sending = vec![0.0; self.nodes.len()];
+        // The images that each node is sending, and receiving.
+        let mut sharing = vec![[0.0_f64; 2]; self.nodes.len()];
         for process in self.jobs.iter().flat_map(|job| job.processes.values()) {
-            sending[process.node] +=
-                f64::from(process.transfer.as_ref().is_some_and(|transfer| transfer.bytes_left > 0.0));
+            if let Some(transfer) = process.transfer.as_ref().filter(|transfer| transfer.bytes_left > 0.0) {
+                sharing[process.node][0] += 1.0;
+                sharing[transfer.to][1] += 1.0;
+            }
         }
-        let (step, mut arrived) = (self.cluster.step, Vec::new());
+        let (step_bytes, mut arrived) =
+            (self.cluster.link_bytes_per_second * self.cluster.step.as_secs_f64(), Vec::new());
         for (index, job) in self.jobs.iter_mut().enumerate() {
             for (pid, process) in &mut job.processes {
                 let Some(transfer) = &mut process.transfer else { continue };
-                if transfer.bytes_left > 0.0 {
-                    transfer.bytes_left -=
-                        self.cluster.link_bytes_per_second * step.as_secs_f64() / sending[process.node];
-                    // A step may be much longer than a whole move.
-                    if transfer.bytes_left <= 0.0 && 2 * transfer.overhead_left < step {
-                        arrived.push((index, *pid));
-                    }
-                } else if transfer.overhead_left > step {
-                    transfer.overhead_left -= step;
-                } else {
-                    arrived.push((index, *pid));
-                }
+                transfer.bytes_left -= step_bytes / sharing[process.node][0].max(sharing[transfer.to][1]).max(1.0);
+                arrived
+                    .extend((transfer.bytes_left <= 0.0 && self.now >= transfer.not_before).then_some((index, *pid)));
             }
         }
         arrived.into_iter().for_each(|(index, pid)| self.arrive(index, pid));
+    }
+}
+
+impl Job {
+    /// Lets a process use so much CPU time, if it can. Returns whether it has ended.
+    fn advance(&mut self, now: Duration, process: &mut Process, used: f64) -> bool {
+        let (behaviour, all_have_come) = (self.workload.behaviour, self.at_barrier == self.workload.tasks);
+        if process.task.is_none() && !process.held && !self.is_launching() {
+            process.task = self.tasks.pop().map(|length| process.cpu + length);
+            return false;
+        }
+        if all_have_come {
+            process.asleep_until = Duration::ZERO;
+        }
+        if !process.is_runnable(now) {
+            return false;
+        }
+        let is_done = process.task.is_some_and(|end| process.cpu + used >= end);
+        let naps = behaviour == if is_done { Behaviour::ComputeThenSleep } else { Behaviour::SleepThenCompute };
+        if naps && !std::mem::replace(&mut process.has_napped, true) {
+            process.asleep_until = now + NAP;
+            return false;
+        }
+        (process.cpu, self.cpu_seconds) = (process.cpu + used, self.cpu_seconds + used);
+        let full_bytes = self.workload.memory_bytes / if self.workload.launch == Launch::Fork { 5 } else { 1 };
+        process.own_bytes = full_bytes.min(FRESH_BYTES + (process.cpu * GROWTH_BYTES_PER_SECOND) as u64);
+        match behaviour {
+            _ if !is_done => return false,
+            Behaviour::SleepingBarrier if !all_have_come => process.asleep_until = Duration::MAX,
+            Behaviour::PollingBarrier if !all_have_come => process.system += used / 2.0,
+            Behaviour::SpinningBarrier if !all_have_come => {}
+            _ => {
+                self.outcome.ends.push(now.as_secs_f64());
+                process.task = None;
+                return !matches!(self.workload.launch, Launch::Pool(_))
+                    || self.outcome.ends.len() == self.workload.tasks;
+            }
+        }
+        self.at_barrier += usize::from(!std::mem::replace(&mut process.is_at_barrier, true));
+        false
     }
 }

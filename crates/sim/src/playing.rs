@@ -1,6 +1,6 @@
 //! A [`Night`] in the simulator.
 
-use crate::night::{Night, Program};
+use crate::night::Night;
 use crate::score::Score;
 use crate::{Workload, World};
 
@@ -16,13 +16,8 @@ impl World {
         while bookings.peek().is_some() || self.jobs.iter().any(|job| job.ended.is_none()) {
             let now = self.now.as_secs_f64();
             while let Some((home, booking)) = bookings.next_if(|(_, booking)| booking.start <= now) {
-                let workload = Workload {
-                    // Even equal work takes a little longer on some machines than on others.
-                    sigma: if booking.program == Program::Sweep { 0.6 } else { 0.03 },
-                    memory_bytes: (booking.megabytes as u64) << 20,
-                    inherits: booking.program == Program::Farm,
-                    ..Workload::sweep(booking.processes, booking.seconds)
-                };
+                let workload = Workload::of(booking.program, booking.processes, booking.seconds, cores);
+                let workload = Workload { memory_bytes: (booking.megabytes as u64) << 20, ..workload };
                 self.start(home, &format!("user {home}"), workload);
             }
             if morning && supply.len() == 1 && now >= night.morning() {

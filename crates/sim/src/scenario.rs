@@ -1,6 +1,10 @@
-//! What is simulated: the machines, the jobs, and the variants of the policy.
+//! What is simulated: the machines and the jobs.
 
 use std::time::Duration;
+
+use roam_sched::job::Mode;
+
+use crate::night::Program;
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -9,16 +13,18 @@ pub struct Cluster {
     pub cores: u32,
     pub memory_bytes: u64,
     pub link_bytes_per_second: f64,
+    /// What a call home takes.
+    pub round_trip_seconds: f64,
     /// Added to every report that travels by gossip.
     pub gossip_delay: Duration,
     /// The part of all datagrams that is lost.
     pub loss: f64,
-    pub variant: Variant,
+    pub mode: Mode,
     pub step: Duration,
 }
 
 impl Cluster {
-    /// One-core nodes with 8 GB and 1 Gbit/s.
+    /// One-core nodes with 8 GB, 1 Gbit/s and a round trip of 1 ms.
     pub fn of(nodes: usize, seed: u64) -> Cluster {
         Cluster {
             seed,
@@ -26,34 +32,13 @@ impl Cluster {
             cores: 1,
             memory_bytes: 8 << 30,
             link_bytes_per_second: 118e6,
+            round_trip_seconds: 1.2e-3,
             gossip_delay: Duration::ZERO,
             loss: 0.0,
-            variant: Variant::Full,
-            step: Duration::from_millis(2),
+            mode: Mode::Automatic,
+            step: Duration::from_millis(5),
         }
     }
-}
-
-/// The real policy, or the same with one of its senses taken away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Variant {
-    Full,
-    /// No process has siblings, so each runs at home until it has shown itself to be long.
-    NoSiblings,
-    /// Homes learn of idle cores by gossip alone.
-    NoInvitations,
-    /// A process that has begun its work is never moved or stopped, and no job claims a core that is in use.
-    AtBirthOnly,
-    /// No job lends cores to one that is in its last wave.
-    NoLoans,
-    /// No process makes way for a sibling on a host.
-    NoTurns,
-    /// Neither of those.
-    SharesOnly,
-    /// A core always waits for its next process.
-    NoOverlap,
-    /// Each core is given a second process, so that it never waits for the next.
-    TwoPerCore,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,29 +54,60 @@ pub enum Behaviour {
     SpinningBarrier,
 }
 
-/// A launcher that starts all its processes at once, each with a fork and an exec.
+/// How the launcher starts its tasks, which it does all at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Launch {
+    Exec,
+    /// They are forked with all their memory, and rewrite a fifth of it.
+    Fork,
+    /// So many workers are forked, and then take one task after another.
+    Pool(usize),
+}
+
 #[derive(Clone, Debug)]
 pub struct Workload {
-    pub processes: usize,
-    /// Run times are log-normal, with this mean.
+    pub tasks: usize,
+    /// Their CPU times are log-normal, with this mean.
     pub seconds: f64,
     pub sigma: f64,
     pub memory_bytes: u64,
-    /// They are forked with all their memory, and rewrite a fifth of it.
-    pub inherits: bool,
+    pub threads: u32,
+    /// Calls home for each second of CPU time.
+    pub calls: f64,
+    /// The programs and libraries that a host has to fetch first.
+    pub files_bytes: u64,
+    pub launch: Launch,
     pub behaviour: Behaviour,
 }
 
 impl Workload {
     /// The benchmark's sweep, with processes of 50 MB.
-    pub fn sweep(processes: usize, seconds: f64) -> Workload {
+    pub fn sweep(tasks: usize, seconds: f64) -> Workload {
         Workload {
-            processes,
+            tasks,
             seconds,
             sigma: 0.6,
             memory_bytes: 50 << 20,
-            inherits: false,
+            threads: 1,
+            calls: 0.0,
+            files_bytes: 3 << 20,
+            launch: Launch::Exec,
             behaviour: Behaviour::Compute,
+        }
+    }
+
+    /// One of the benchmark's workloads, on a cluster with so many cores.
+    pub fn of(program: Program, tasks: usize, seconds: f64, cores: usize) -> Workload {
+        // Even equal work takes a little longer on some machines than on others.
+        let equal = Workload { sigma: 0.03, ..Workload::sweep(tasks, seconds) };
+        let pool = |workers: usize| Workload { launch: Launch::Pool(workers), files_bytes: 60 << 20, ..equal.clone() };
+        match program {
+            Program::Sweep => Workload::sweep(tasks, seconds),
+            Program::Farm => Workload { launch: Launch::Fork, ..equal },
+            Program::Pool | Program::WidePool => pool(program.at_once(tasks, cores)),
+            Program::Threads => Workload { threads: 2, ..equal },
+            Program::Appender => Workload { calls: 1000.0, ..equal },
+            Program::Chatty => Workload { calls: 100.0, ..equal },
         }
     }
 
@@ -100,17 +116,12 @@ impl Workload {
         Workload { sigma: 0.0, ..Workload::sweep(processes, 1e6) }
     }
 
+    pub(crate) fn processes(&self) -> usize {
+        if let Launch::Pool(workers) = self.launch { workers } else { self.tasks }
+    }
+
     pub(crate) fn draw(&self, random: &mut fastrand::Rng) -> Vec<f64> {
         let mut normal = || (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (std::f64::consts::TAU * random.f64()).cos();
-        (0..self.processes).map(|_| self.seconds * (self.sigma * (normal() - self.sigma / 2.0)).exp()).collect()
+        (0..self.tasks).map(|_| self.seconds * (self.sigma * (normal() - self.sigma / 2.0)).exp()).collect()
     }
-}
-
-/// How long one machine takes for processes of these lengths, if they all start at once and share its cores equally.
-pub(crate) fn native_seconds(lengths: &[f64], cores: u32) -> f64 {
-    let mut sorted = lengths.to_vec();
-    sorted.sort_by(f64::total_cmp);
-    let slowdown = |index: usize| ((sorted.len() - index) as f64 / f64::from(cores)).max(1.0);
-    let before = |index: usize| index.checked_sub(1).map_or(0.0, |previous| sorted[previous]);
-    (0..sorted.len()).map(|index| (sorted[index] - before(index)) * slowdown(index)).sum()
 }

@@ -1,6 +1,6 @@
 //! Placement's promises, each under several seeds and with a tenth of all datagrams lost.
 
-use roam_protocol::placement::{Ask, Claim};
+use roam_protocol::placement::{Claim, Pressure};
 use roam_protocol::{JobKey, NodeId};
 use roam_sim::night::Night;
 use roam_sim::{Behaviour, Cluster, Workload, World};
@@ -108,7 +108,7 @@ fn guests_leave_an_owner_or_a_draining_node_for_other_hosts() {
             world.run_for(10.0);
             let host = (1..5).find(|&node| world.jobs[0].running_on(node) == 1).unwrap();
             world.nodes[host].owner_threads = u32::from(!drain);
-            world.nodes[host].placer.ledger.set_draining(drain);
+            world.nodes[host].placer.ledger.set_drain(drain.then_some(Pressure::Drain));
             world.run_for(5.0);
             assert_eq!([host, 0].map(|node| world.jobs[0].running_on(node)), [0, 1]);
             assert!(world.measure_cores(1.0)[0] > 2.99);
@@ -117,15 +117,11 @@ fn guests_leave_an_owner_or_a_draining_node_for_other_hosts() {
 }
 
 #[test]
-fn reservations_that_nobody_uses_keep_a_core_idle_for_seconds_only() {
-    let ask = Ask { key: JobKey([9; 16]), memory_bytes: 1, claim: Claim::Spare };
+fn a_grant_that_nobody_renews_keeps_a_core_idle_for_seconds_only() {
     for mut world in worlds(2) {
-        // A home that is cut off from its processes asks first, twice running.
-        let asked = [(); 2].map(|()| {
-            world.nodes[1].placer.reserve(world.now, &NodeId("n9".into()), ask).unwrap();
-            world.run_until(PROMISE_SECONDS, |world| world.nodes[1].placer.ledger.spare_cores() == 1).unwrap()
-        });
-        assert!(asked.iter().sum::<f64>() < 7.0, "{asked:?}");
+        let (key, home, claim) = (JobKey([9; 16]), NodeId("n9".into()), Claim { cores: 1, fair_cores: 1.0, bytes: 1 });
+        assert_eq!(world.nodes[1].placer.ledger.claim(world.now, key, &home, claim).unwrap().cores, 1);
+        world.run_until(7.0, |world| world.nodes[1].placer.ledger.spare_cores() == 1).unwrap();
     }
 }
 
@@ -140,7 +136,7 @@ fn equal_processes_take_turns_rather_than_leave_a_last_wave_half_empty() {
 
 #[test]
 fn a_small_night_is_close_to_the_fluid() {
-    let night = Night { seed: 1, researchers: 12, processes: (83, 333), seconds: 60.0, megabytes: (7, 100) };
+    let night = Night { seed: 1, researchers: 12, processes: (83, 333), seconds: 60.0, megabytes: (6, 100) };
     let step = std::time::Duration::from_millis(100);
     let score = World::new(Cluster { cores: 8, loss: 0.1, step, ..Cluster::of(30, 1) }).play(&night, false);
     assert!(score.median() > 0.9 && score.goodput > 0.95, "{score}");

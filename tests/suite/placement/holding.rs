@@ -104,7 +104,8 @@ signal.pause()
     assert_eq!(job.next_line(), format!("from {sender} set()"));
 }
 
-/// Ten parents, each with a sleeping child. Once there is a file `go`, they compute, and look out for its end.
+/// Ten parents, each with a sleeping child. Once there is a file `go`, they compute, take more memory than their home has
+/// for all of them, and look out for its end.
 const BUSY_PARENTS: &str = r#"
 import os, time
 for _ in range(10):
@@ -115,8 +116,10 @@ for _ in range(10):
         os.write(1, f"ready {child}\n".encode())
         while not os.path.exists("go"):
             time.sleep(0.05)
+        memory = []
         while not (ended := os.waitpid(child, os.WNOHANG))[0]:
             sum(range(1_000_000))
+            memory += [b"x" * 4_000_000 for _ in range(len(memory) < 60)]
         os.write(1, f"{os.getpid()} saw {ended[1]}\n".encode())
         while True:
             pass
@@ -125,7 +128,7 @@ time.sleep(1000)
 
 #[test]
 fn a_parent_that_is_held_sees_a_lost_child_in_time() {
-    let lab = Lab::builder(2).automatic().up();
+    let lab = Lab::builder(2).memory("1G").automatic().up();
     let home = lab.node(0);
     home.write("parents.py", BUSY_PARENTS);
     let job = home.run("", "/usr/bin/python3 parents.py");

@@ -1,6 +1,7 @@
 //! Jobs that spread by themselves.
 
 mod holding;
+mod memory;
 mod owner;
 mod shares;
 mod spreading;

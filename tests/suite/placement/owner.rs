@@ -40,6 +40,18 @@ fn the_owner_has_the_core_from_the_first_second_and_the_guests_leave() {
 }
 
 #[test]
+fn other_load_takes_cores_one_for_one_and_does_not_close_a_node() {
+    let lab = Lab::builder(2).node_cpus(1, 2).automatic().up();
+    let (home, desktop) = (lab.node(0), lab.node(1));
+    desktop.install(&program("spin"));
+    let _indexer = desktop.command(&["spin"]).spawn();
+    wait_until("n1 to see the load", PATIENCE, || home.nodes()[1]["load"].as_f64() >= Some(0.75));
+    let _job = start_spinners(home, 0, 20);
+    wait_until("a guest beside it", PROMISED, || spinners(home, "running").contains(&"n1".to_owned()));
+    assert_eq!(home.nodes()[1]["state"], "up");
+}
+
+#[test]
 fn guests_leave_when_the_owner_needs_the_memory() {
     let lab = Lab::builder(3).node_memory(1, "1G").automatic().up();
     let _job = one_guest_on_n1(&lab);

@@ -164,3 +164,35 @@ fn workers_spread(lab: &Lab, count: usize, shape: &str, nodes: &[&str]) {
 fn processes_whose_main_thread_only_waits_leave_a_crowded_home() {
     workers_spread(&Lab::builder(3).automatic().up(), 3, "joined", &["n0", "n1", "n2"]);
 }
+
+#[test]
+fn a_process_goes_where_its_threads_fit() {
+    let lab = Lab::builder(3).cpus(2).node_cpus(1, 1).automatic().up();
+    workers_spread(&lab, 2, "pair", &["n0", "n2"]);
+}
+
+#[test]
+fn workers_that_run_a_command_every_few_milliseconds_leave_a_crowded_home() {
+    workers_spread(&Lab::builder(3).automatic().up(), 3, "system", &["n0", "n1", "n2"]);
+}
+
+#[test]
+fn one_of_two_callers_on_one_core_returns_to_a_home_that_falls_idle() {
+    const CALLER: &str = "
+import os
+os.fork()
+while True:
+    sum(range(20_000))
+    os.stat('/proc/uptime')
+";
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    home.install(&program("spin"));
+    home.write("caller.py", CALLER);
+    let others = [(); 3].map(|()| home.command(&["spin"]).spawn());
+    let _job = home.run("", "/usr/bin/python3 caller.py");
+    let places = || home.ps().iter().map(|row| text(&row["node"])).collect::<Vec<_>>();
+    wait_until("both to leave", PATIENCE, || places() == ["n1", "n1"]);
+    others.iter().for_each(|other| other.kill(roam_tests::SIGKILL));
+    wait_until("one to return", PROMISED, || places().iter().filter(|node| *node == "n0").count() == 1);
+}

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use roam_tests::{Job, Lab, Node, Process, SIGPWR, program};
+use roam_tests::{Job, Lab, Node, Process, SIGKILL, program};
 
 use super::status;
 
@@ -66,15 +66,16 @@ fn an_honest_guest_that_needs_more_pids_goes_home() {
 }
 
 #[test]
-fn a_guest_that_takes_all_memory_dies_alone() {
-    let lab = Lab::builder(2).node_memory(1, "512M").up();
+fn a_guest_that_takes_all_memory_is_sent_home_and_dies_there() {
+    let lab = Lab::builder(2).memory("1G").node_memory(1, "512M").up();
     let (home, host) = (lab.node(0), lab.node(1));
     [home, host].iter().for_each(|node| node.install(&program("hostile_guest")));
     host.install(&program("hold_memory"));
     let (owner, daemon) = (host.spawn("exec hold_memory 300"), named(host, "roam daemon").pid);
     owner.ready();
 
-    assert_eq!(home.run_on(1, "hostile_guest memory").wait().signal(), Some(SIGPWR));
+    assert_eq!(home.run_on(1, "hostile_guest memory").wait().signal(), Some(SIGKILL));
+    assert_eq!(host.status()["out_of_memory_kills"], 0);
     owner.assert_intact();
     assert_eq!(named(host, "roam daemon").pid, daemon);
 }

@@ -94,6 +94,7 @@ pub async fn owner(found: &mut Findings, settings: &Settings) {
     match owner::someone_present(settings.yield_to.unwrap_or_default()).await {
         Ok(Some(reason)) => found.ok(format!("guests must yield now, since {reason}")),
         Ok(None) => {}
+        Err(_) if settings.yield_to.is_none() => {}
         Err(error) => found.warn(format!("`yield_to` has no effect: {error:#}; start systemd-logind, or leave it out")),
     }
 }

@@ -24,7 +24,8 @@ impl Daemon {
         while !hours.is_empty() || yield_to != YieldTo::Load {
             let claim = if hours.is_empty() || hours::include(hours, TimeZone::system().to_datetime(Timestamp::now())) {
                 someone_present(yield_to).await.unwrap_or_else(|error| {
-                    if !std::mem::replace(&mut has_complained, true) {
+                    // A machine without logind has no desktop, so the default needs no complaint.
+                    if !std::mem::replace(&mut has_complained, true) && self.settings.yield_to.is_some() {
                         tracing::warn!("guests yield only to load: {error:#}");
                     }
                     None
@@ -33,7 +34,7 @@ impl Daemon {
                 Some("it is outside their hours")
             };
             if std::mem::replace(&mut before, claim) != claim {
-                self.placing.tell(|placer| placer.ledger.set_claimed(claim.is_some()));
+                self.placing.tell(|placer| placer.ledger.set_owner_present(claim.is_some()));
                 match claim {
                     Some(reason) => tracing::info!("guests must leave, since {reason}"),
                     None => tracing::info!("guests may come again"),

@@ -19,10 +19,10 @@ const PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum YieldTo {
-    /// Other programs that use the CPU or the memory
-    #[default]
+    /// Other programs that use all the cores or the memory
     Load,
     /// Also anyone who is using this machine's own keyboard or mouse
+    #[default]
     Keyboard,
     /// Also anyone who is logged in, here or from afar
     Login,

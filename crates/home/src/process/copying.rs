@@ -140,6 +140,7 @@ impl Process {
             is_draft,
             limits,
             reservation,
+            resident_bytes: self.record.resident_bytes(),
             source,
             pages: enclosed,
         })));

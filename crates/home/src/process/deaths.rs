@@ -53,7 +53,7 @@ impl Process {
         self.record.facts.borrow_mut().end_stay(None);
         self.doom = Some(Doom(self.pid, libc::SIGPWR));
         if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)) {
-            self.job.balancer.tell(|policy, now| policy.bereaved(now, parent.pid));
+            self.job.balancer.tell(|policy, now| policy.lost_child(now, parent.pid));
             parent.facts.borrow_mut().has_lost_child = true;
             parent.post(Mail::Holding);
         }

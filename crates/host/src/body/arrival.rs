@@ -104,7 +104,7 @@ impl Body {
             Ok(()) => {
                 let leader = self.thread(self.pid)?;
                 leader.tally = Tally::new(image.threads[0].usage);
-                let meter = Meter::new(self.pid, self.tracee(self.pid)?, image.usage);
+                let meter = Meter::new(self.tracee(self.pid)?, image.usage);
                 self.berth.meter.replace(Some(meter));
                 let files = gather_files(&session, image);
                 self.furnish(plan, files).await
@@ -199,7 +199,7 @@ impl Body {
             self.tids().into_iter().try_for_each(|tid| self.resume_nap(tid))?;
         }
         self.stay();
-        if self.berth.arriving_under.take().is_some() {
+        if self.berth.arrival.take().is_some() {
             self.session.list_guests();
         }
         self.release_all().await

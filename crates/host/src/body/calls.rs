@@ -4,8 +4,10 @@ use std::ops::Range;
 
 use anyhow::bail;
 use roam_abi::table::{self, Duty, Route};
+use roam_abi::waits;
 use roam_faults::{Bug, point};
 use roam_image::window::Window;
+use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, News, Outcome, Request, Signal};
@@ -31,6 +33,8 @@ pub(super) struct Outstanding {
     pub effect: Effect,
     /// `Descriptors::upsets` as it left.
     upsets: u64,
+    /// When it left, unless it is a wait with a timeout, whose length says nothing of home.
+    left_ns: Option<u64>,
 }
 
 /// What is left to do here when home has done its part.
@@ -151,9 +155,10 @@ impl Body {
     /// The thread stays where it is until the request is answered or withdrawn.
     pub(super) fn ask(&mut self, tid: Pid, request: Request, then: Then) -> anyhow::Result<()> {
         let (effect, upsets) = (self.begin_effect(tid, &request), self.descriptors.upsets);
-        let thread = self.thread(tid)?;
+        let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
+        let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
         let (sequence, withdrawals) = thread.tickets.next_call();
-        thread.call = Some(Outstanding { sequence, then, effect, upsets });
+        thread.call = Some(Outstanding { sequence, then, effect, upsets, left_ns });
         // Before the call, through which another process may learn that it should look.
         self.berth.tell_title(&self.session);
         if let Request::Packet(packet) = &request {
@@ -195,6 +200,7 @@ impl Body {
         let Some(call) = self.thread(tid)?.call.take_if(|call| call.sequence == sequence) else {
             bail!("home answered a call that was not made");
         };
+        self.meter(|meter| meter.count_reply(call.left_ns.map(|left_ns| monotonic_ns() - left_ns)));
         let is_sure = call.upsets == self.descriptors.upsets && !self.is_being_upset() && self.is_own_thread(tid);
         self.end_effect(call.effect, &outcome, is_sure);
         let tracee = self.tracee(tid)?;

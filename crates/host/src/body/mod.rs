@@ -73,6 +73,8 @@ struct Body {
     full_speed_until: Instant,
     /// Its threads are parked because the lease has lapsed.
     lapsed: bool,
+    /// They are parked because the job has no memory left here.
+    paused: bool,
     /// They are parked because this one has asked for an exec, which none of them may outlive.
     execing: Option<Pid>,
 }
@@ -154,7 +156,7 @@ impl Drop for Thread {
 impl Body {
     fn new(berth: Berth, pid: Pid, leader: Thread, vdso: Vdso, usage: Usage) -> io::Result<Self> {
         let regions = Index::open(leader.tracee().live_tid()?)?;
-        berth.occupy(Meter::new(pid, leader.tracee().clone(), usage));
+        berth.occupy(Meter::new(leader.tracee().clone(), usage));
         let (session, threads) = (berth.session.clone(), BTreeMap::from([(pid, leader)]));
         Ok(Self {
             berth,
@@ -171,6 +173,7 @@ impl Body {
             departure: None,
             full_speed_until: Instant::now(),
             lapsed: false,
+            paused: false,
             execing: None,
         })
     }
@@ -195,6 +198,9 @@ impl Body {
     async fn turn(&mut self) -> anyhow::Result<()> {
         if self.lapsed != self.session.is_lapsed() {
             self.follow_lease().await
+        } else if self.paused != self.berth.is_paused() {
+            self.paused = !self.paused;
+            if self.paused { self.park_all().await } else { self.release_all().await }
         } else if self.execing.take_if(|tid| self.threads.get(tid).is_none_or(|thread| thread.call.is_none())).is_some()
         {
             self.release_all().await

@@ -175,7 +175,7 @@ impl Body {
 
     /// Lets a parked thread go on, unless something still keeps it.
     pub(super) async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let may_run = matches!(self.phase, Phase::Running) && !self.lapsed && self.execing.is_none();
+        let may_run = matches!(self.phase, Phase::Running) && !self.lapsed && !self.paused && self.execing.is_none();
         let thread = self.thread(tid)?;
         let is_kept = thread.job_stopped || thread.lent_to.is_some() || thread.call.is_some();
         let is_kept = is_kept || thread.naps.is_asleep();

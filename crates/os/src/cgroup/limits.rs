@@ -44,9 +44,18 @@ impl Cgroup {
         Some(numbers.next()?? / numbers.next()??)
     }
 
+    /// Its part of a core that it shares with siblings, from 1 to 10,000.
+    pub fn set_weight(&self, weight: u32) -> io::Result<()> {
+        let (folder, weight) = (self.folder(Controller::Cpu)?, weight.clamp(1, 10_000));
+        match folder.version {
+            Version::V1 => folder.write("cpu.shares", weight * 1024 / 100),
+            Version::V2 => folder.write("cpu.weight", weight),
+        }
+    }
+
     /// Makes it yield at once to its siblings.
-    pub fn set_idle(&self) -> io::Result<()> {
-        self.folder(Controller::Cpu)?.write("cpu.idle", 1)
+    pub fn set_idle(&self, is_idle: bool) -> io::Result<()> {
+        self.folder(Controller::Cpu)?.write("cpu.idle", u8::from(is_idle))
     }
 
     /// Unknown if it does not exist.
@@ -93,8 +102,16 @@ impl Cgroup {
 
     /// The memory that it uses, less the cached files that the kernel can take back.
     pub fn memory_used(&self) -> io::Result<u64> {
+        self.memory_used_if_above(0)
+    }
+
+    /// The same, but cheaper: any figure up to `bytes` may include cached files.
+    pub fn memory_used_if_above(&self, bytes: u64) -> io::Result<u64> {
         let folder = self.folder(Controller::Memory)?;
         let charged = folder.number(folder.pick("memory.usage_in_bytes", "memory.current"), "")?;
+        if charged <= bytes {
+            return Ok(charged);
+        }
         let (stat, prefix) = (folder.read("memory.stat")?, folder.pick("total_", ""));
         let cached = ["active_file ", "inactive_file "].map(|name| field(&stat, &format!("{prefix}{name}")));
         Ok(charged.saturating_sub(cached.into_iter().flatten().sum()))

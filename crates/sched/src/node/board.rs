@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use super::shares::Shares;
-use crate::NodeId;
-use crate::placement::Report;
+use roam_protocol::NodeId;
+use roam_protocol::placement::Report;
 
 /// A home renews its report far more often than this while it has jobs.
 const DEMAND_LIFE: Duration = Duration::from_secs(30);
@@ -15,7 +14,7 @@ const REPAIRS: usize = 6;
 /// The most of a digest that goes to all but hungry homes. It bounds the traffic of a cluster without work.
 const LESSER_BYTES: usize = 400;
 /// A report without its name and demands.
-const BARE_BYTES: usize = 33;
+const BARE_BYTES: usize = 35;
 
 #[derive(Default)]
 pub struct Board {
@@ -47,7 +46,7 @@ impl Urgency {
     fn of(report: &Report) -> Urgency {
         match report {
             _ if report.is_hungry() => Urgency::Hungry,
-            _ if report.spare_cores > 0 || !report.demands.is_empty() => Urgency::Useful,
+            _ if report.spare_cores > 0 || report.borrowed_cores > 0 || !report.demands.is_empty() => Urgency::Useful,
             _ => Urgency::Other,
         }
     }
@@ -106,10 +105,6 @@ impl Board {
         entries.filter(move |entry| now < entry.heard + DEMAND_LIFE).map(|entry| &entry.report)
     }
 
-    pub(super) fn shares(&self, now: Duration) -> Shares {
-        Shares::of(self.homes(now))
-    }
-
     /// The reports most worth telling someone, up to `room_bytes` of them: those of hungry homes first.
     pub fn digest(&mut self, mut room_bytes: usize) -> Vec<Report> {
         // A rumour has reached nearly everyone once each hearer has told about twice the logarithm of their number.
@@ -153,5 +148,5 @@ impl Board {
 
 /// An upper bound on the encoded size, for a machine with fewer than 16,384 cores, guests or gigabytes.
 fn most_bytes(report: &Report) -> usize {
-    report.node.0.len() + BARE_BYTES + 17 * report.demands.len()
+    report.node.0.len() + BARE_BYTES + 12 * report.demands.len()
 }

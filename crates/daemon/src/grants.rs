@@ -1,0 +1,117 @@
+//! Claims and reservations as they pass between daemons.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use roam_protocol::cpu::Class;
+use roam_protocol::local::{Advice, Destination, Reservation};
+use roam_protocol::placement::{Claim, Grant, Refusal};
+use roam_protocol::{JobKey, NodeId, Peer};
+
+use crate::Daemon;
+use crate::peers::{Granted, Request, Response, Wanted};
+
+const PATIENCE: Duration = Duration::from_secs(8);
+/// A node that is thought to be down is asked all the same, since it may just have come back.
+const PATIENCE_IF_DOWN: Duration = Duration::from_secs(2);
+/// How many nodes are tried when any will do.
+const TRIES: usize = 8;
+
+impl Daemon {
+    /// Makes a claim for one of this home's jobs, on a host or here, and tells the job the answer.
+    pub async fn pass_on_claim(self: Rc<Self>, key: JobKey, node: NodeId, claim: Claim) {
+        self.placing.tell(|placer| placer.claiming(key, &node, claim));
+        if node == *self.node() {
+            let grant = self.grant(&node, key, claim).ok();
+            return self.advise(key, Advice::Answer { place: Destination::Home, host: None, grant });
+        }
+        let host = self.find_member(&node).await.ok();
+        let outcome = match &host {
+            Some(host) => self.ask_host(host, key, Wanted::Grant(claim)).await,
+            None => Err(Refusal::Failed("it is unknown".into())),
+        };
+        tracing::debug!(%node, ?claim, ?outcome, "made a claim");
+        let grant = if let Ok(Granted::Grant(grant)) = outcome { Some(grant) } else { None };
+        if grant.is_none() {
+            self.placing.tell(|placer| placer.avoid(self.now(), &node));
+        }
+        self.advise(key, Advice::Answer { place: Destination::Node(node), host, grant });
+    }
+
+    /// Gets room for one process on `node` however busy its cores are; with no `node`, on any but `avoid`.
+    pub async fn reserve(
+        &self,
+        key: JobKey,
+        node: Option<NodeId>,
+        avoid: Option<NodeId>,
+        memory_bytes: u64,
+    ) -> Result<Reservation, String> {
+        let hosts = match node {
+            Some(node) if node == *self.node() => return Err(format!("{node} is the job's home")),
+            Some(node) => vec![self.find_member(&node).await?],
+            None => {
+                let members = self.gossip.members.borrow();
+                let others = members.up().filter(|member| Some(&member.node) != avoid.as_ref());
+                let mut hosts: Vec<Peer> = others.map(|member| member.peer()).collect();
+                hosts.shuffle(&mut self.gossip.random.borrow_mut());
+                let board = &self.placing.node.borrow().board;
+                hosts.sort_by_key(|host| board.get(&host.node).is_some_and(|report| !board.may_fit(report)));
+                hosts
+            }
+        };
+        let mut refused = "no other node is up".to_owned();
+        for host in hosts.into_iter().take(TRIES) {
+            match self.ask_host(&host, key, Wanted::Reservation { memory_bytes }).await {
+                Ok(Granted::Reservation(number)) => return Ok(Reservation { host, number }),
+                Ok(Granted::Grant(_)) => refused = format!("{} answered out of turn", host.node),
+                Err(refusal) => refused = format!("{} cannot take it: {refusal}", host.node),
+            }
+        }
+        Err(refused)
+    }
+
+    async fn ask_host(&self, host: &Peer, key: JobKey, wanted: Wanted) -> Result<Granted, Refusal> {
+        let up = self.gossip.members.borrow().is_up(&host.node);
+        let request = Request::Room { key, wanted, report: self.own_report(), cpu: self.spec.shown.class() };
+        match self.ask_peer(host, &request, if up { PATIENCE } else { PATIENCE_IF_DOWN }).await {
+            Ok(Response::Room(outcome, report)) => {
+                if matches!(outcome, Err(Refusal::OtherCpu(_))) {
+                    self.placing.tell(|placer| placer.board.rule_out(report.cpu));
+                }
+                self.hear_reports(vec![report]);
+                outcome
+            }
+            Ok(_) => Err(Refusal::Failed("it answered out of turn".into())),
+            Err(error) => Err(Refusal::Failed(format!("it is down or unreachable ({error})"))),
+        }
+    }
+
+    /// Answers another home. A job that is granted cores gets its runner only when it comes to use them.
+    pub async fn make_room(
+        self: &Rc<Self>,
+        home: &NodeId,
+        key: JobKey,
+        wanted: Wanted,
+        cpu: Class,
+    ) -> Result<Granted, Refusal> {
+        if home == self.node() {
+            return Err(Refusal::Failed("it is the job's home".into()));
+        }
+        self.cannot_host.clone().map_or(Ok(()), |lack| Err(Refusal::Failed(lack)))?;
+        cpu.fits(&self.spec.cpu.class()).map_err(Refusal::OtherCpu)?;
+        match wanted {
+            Wanted::Grant(claim) => self.grant(home, key, claim).map(Granted::Grant),
+            Wanted::Reservation { memory_bytes } => {
+                self.measure_memory();
+                let number = self.placing.tell(|placer| placer.ledger.reserve(self.now(), key, home, memory_bytes))?;
+                self.ensure_runner(key, home).await.map(|()| Granted::Reservation(number)).map_err(Refusal::Failed)
+            }
+        }
+    }
+
+    fn grant(&self, home: &NodeId, key: JobKey, claim: Claim) -> Result<Grant, Refusal> {
+        self.measure_memory();
+        self.placing.tell(|placer| placer.ledger.claim(self.now(), key, home, claim))
+    }
+}

@@ -1,0 +1,178 @@
+//! What a process has been doing lately, from samples of its counters.
+
+use std::time::Duration;
+
+use crate::{LINK_BYTES_PER_SECOND, smooth};
+
+/// Rates are averaged over this long, which is a couple of a host's reports.
+const SMOOTHING: Duration = Duration::from_millis(400);
+/// A process that wanted less of a core than this between two samples is asleep.
+const ASLEEP: f32 = 0.05;
+/// Its calls and its time in the kernel are judged over this much CPU time.
+const WINDOW: Duration = Duration::from_millis(25);
+/// What a read or a write, and the start of a child, cost a process that is away, on a good network.
+const CALL_SECONDS: f32 = 100e-6;
+const FORK_SECONDS: f32 = 3e-3;
+/// A process that spends this part of its time in calls, and touches no new memory, looks as if it is polling.
+const POLLING: f32 = 0.25;
+const PAGE_BYTES: u64 = 4096;
+
+/// A process's counters since its birth, wherever it ran.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    /// When it was taken, on the clock of the node that the process is on.
+    pub at: Duration,
+    pub cpu: Duration,
+    /// The part of `cpu` that it spent in the kernel.
+    pub system: Duration,
+    pub faults: u64,
+    pub resident_bytes: u64,
+    /// Its threads that are running, or waiting for a core.
+    pub runnable: u32,
+    /// The reads and writes that home has made, or would have to make, and their bytes.
+    pub io_calls: u64,
+    pub io_bytes: u64,
+    /// Since it came to its host: the runner's CPU time for it, and the time that it has spent in short calls home.
+    pub served: Duration,
+    pub waited: Duration,
+    /// Its wait for a core there. `runnable` misses that of a caller, which is asleep whenever the runner looks.
+    pub queued: Duration,
+    /// Its host is fetching a file for the job, so that it may only seem to be asleep.
+    pub is_loading: bool,
+    /// Its host has paused it for lack of memory.
+    pub is_paused: bool,
+}
+
+pub(super) struct Meter {
+    last: Sample,
+    /// Whether `last` was taken where and as the process is now running, so that the next sample gives rates.
+    has_baseline: bool,
+    /// In cores: what it uses; what it would use if it never had to wait for one; and its threads that wait for home.
+    pub rate: f32,
+    pub load: f32,
+    pub waiting: f32,
+    /// What it used between the last two samples.
+    pub latest_rate: f32,
+    pub is_growing: bool,
+    pub is_polling: bool,
+    /// For how long it would wait for home in each second of CPU time, if it were away.
+    pub cost_of_calls: f32,
+    window: Sample,
+    forks_in_window: u32,
+    /// The memory that it had from its parent. `None` until a fork's first sample.
+    inherited_bytes: Option<u64>,
+}
+
+impl Meter {
+    pub fn of_program(cpu: Duration) -> Meter {
+        Meter { inherited_bytes: Some(0), ..Meter::new(Sample { cpu, ..Sample::default() }) }
+    }
+
+    pub fn of_fork(parents_bytes: u64) -> Meter {
+        Meter::new(Sample { resident_bytes: parents_bytes, ..Sample::default() })
+    }
+
+    fn new(last: Sample) -> Meter {
+        Meter {
+            last,
+            has_baseline: false,
+            rate: 1.0,
+            load: 1.0,
+            waiting: 0.0,
+            latest_rate: 1.0,
+            is_growing: false,
+            is_polling: false,
+            cost_of_calls: 0.0,
+            window: last,
+            forks_in_window: 0,
+            inherited_bytes: None,
+        }
+    }
+
+    /// It runs in a new place or after a hold, and is taken to fill so many cores until it shows otherwise.
+    pub fn restart(&mut self, cores: f32) {
+        (self.rate, self.latest_rate, self.load, self.waiting) = (cores, cores, cores, 0.0);
+        (self.has_baseline, self.is_growing, self.last.is_paused) = (false, false, false);
+    }
+
+    pub fn forked(&mut self) {
+        self.forks_in_window = self.forks_in_window.saturating_add(1);
+    }
+
+    pub fn observe(&mut self, sample: Sample) {
+        let faulted_bytes = sample.faults.saturating_mul(PAGE_BYTES);
+        self.inherited_bytes.get_or_insert(sample.resident_bytes.saturating_sub(faulted_bytes));
+        self.observe_habits(sample);
+        let (own_before, last) = (self.own_bytes(), std::mem::replace(&mut self.last, sample));
+        self.is_growing = self.own_bytes() > own_before;
+        let interval = sample.at.saturating_sub(last.at);
+        if !std::mem::replace(&mut self.has_baseline, true)
+            || interval.is_zero()
+            || sample.is_loading
+            || last.is_loading
+        {
+            return;
+        }
+        // A host's figures are not to be trusted with more than the largest machine has.
+        let per_second = |now: Duration, before| now.saturating_sub(before).div_duration_f32(interval).min(1024.0);
+        let rate = per_second(sample.cpu, last.cpu) + per_second(sample.served, last.served);
+        let waiting = per_second(sample.waited, last.waited);
+        let by_count = sample.runnable.min(last.runnable).min(1024) as f32;
+        let by_time = (rate + per_second(sample.queued, last.queued) + waiting).min(1.0);
+        let load = rate.max(by_count.max(by_time) - waiting);
+        // Falling asleep frees a core at once, and waking takes it again.
+        let is_sudden = (load + waiting < ASLEEP && sample.runnable == 0) || self.demand() < ASLEEP;
+        let over = if is_sudden { Duration::ZERO } else { SMOOTHING };
+        for (average, value) in [(&mut self.rate, rate), (&mut self.load, load), (&mut self.waiting, waiting)] {
+            smooth(average, value, interval, over);
+        }
+        self.latest_rate = rate;
+    }
+
+    fn observe_habits(&mut self, sample: Sample) {
+        let (before, cpu) = (self.window, sample.cpu.saturating_sub(self.window.cpu));
+        if cpu < WINDOW {
+            return;
+        }
+        let served = sample.served.saturating_sub(before.served);
+        let in_calls = (sample.system.saturating_sub(before.system) + served).div_duration_f32(cpu + served);
+        self.is_polling = in_calls >= POLLING && sample.faults <= before.faults;
+        let seconds = sample.io_calls.saturating_sub(before.io_calls) as f32 * CALL_SECONDS
+            + sample.io_bytes.saturating_sub(before.io_bytes) as f32 / LINK_BYTES_PER_SECOND
+            + std::mem::take(&mut self.forks_in_window) as f32 * FORK_SECONDS;
+        (self.cost_of_calls, self.window) = (seconds / cpu.as_secs_f32(), sample);
+    }
+
+    /// Its threads that are runnable or in a short call home.
+    pub fn demand(&self) -> f32 {
+        self.load + self.waiting
+    }
+
+    /// The part of its speed that its calls home leave it.
+    pub fn speed_despite_calls(&self) -> f32 {
+        if self.waiting < ASLEEP { 1.0 } else { self.rate / (self.rate + self.waiting) }
+    }
+
+    pub fn cpu(&self) -> Duration {
+        self.last.cpu
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.last.runnable > 0
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.last.is_paused
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.last.resident_bytes
+    }
+
+    /// The memory that it does not share with its family. A page that a fork has copied shows only as a fault.
+    pub fn own_bytes(&self) -> u64 {
+        let Sample { resident_bytes, faults, .. } = self.last;
+        let added_bytes = resident_bytes.saturating_sub(self.inherited_bytes.unwrap_or(resident_bytes));
+        added_bytes.max(faults.saturating_mul(PAGE_BYTES).min(resident_bytes))
+    }
+}

@@ -1,0 +1,381 @@
+//! A keeper's part in placement: within its grants, a job is its own scheduler.
+//!
+//! This file takes in what happens. For each decision, `table` tells workers from helpers, `holds` stops what must wait,
+//! `queue` lists what wants a core, `refill` hands out the cores that the job has, and `claims` asks for the rest.
+
+mod claims;
+mod holds;
+mod kinds;
+mod meter;
+mod process;
+mod queue;
+mod refill;
+mod site;
+mod stall;
+mod table;
+mod why;
+
+use std::time::Duration;
+
+use claims::{Claims, Lack, Sites};
+pub use meter::Sample;
+use process::{Process, Role, State};
+use refill::Refill;
+use roam_protocol::Pid;
+use roam_protocol::local::Destination;
+use roam_protocol::placement::{Claim, Grant, Need, Outlook};
+use site::{Site, Usage};
+use stall::Stall;
+use table::{HomeRoom, Table};
+pub use why::Reason;
+
+use crate::TICK;
+
+/// How often processes at home are sampled while something is about to happen to one.
+const FAST_TICK: Duration = Duration::from_millis(12);
+/// How long a process stays where it is after a move, and after a user's move.
+const STAY: Duration = Duration::from_secs(2);
+const CHOSEN_STAY: Duration = Duration::from_secs(20);
+/// Shorter holds are not worth an event.
+const ANNOUNCE_AFTER: Duration = Duration::from_millis(200);
+/// How long a parent runs, whatever else should stop it, so that it can hear of a lost child.
+const TIME_TO_LOOK: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mode {
+    Automatic,
+    /// No process moves once it has begun its work, and no job takes another's cores. It shows what those are worth.
+    AtBirth,
+    /// Processes move by themselves only to leave a host that is draining or out of memory.
+    Manual,
+    /// The job's options say where its processes go. It only claims the cores that they use there.
+    Directed,
+}
+
+impl Mode {
+    fn spreads(self) -> bool {
+        matches!(self, Mode::Automatic | Mode::AtBirth)
+    }
+}
+
+/// What the keeper must do.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Order {
+    /// Stop a running process, unseen, where it is.
+    Hold(Pid),
+    /// A process has been held for long enough to tell its user.
+    Announce(Pid, Reason),
+    Release(Pid),
+    /// Move a process and let it run there. If that fails, a held one is still held.
+    Move(Pid, Destination, Reason),
+    /// Pass this to a node, and its answer to [`Scheduler::answered`].
+    Claim(Destination, Claim),
+    /// Pass this to the daemon.
+    Tell(Need),
+    /// Tell the job's user that it needs more memory than there is.
+    CannotFit,
+}
+
+/// How a process came to be in a new place.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Arrival {
+    Ordered,
+    /// Its user put it there.
+    Chosen,
+    /// It had to come home.
+    Recalled,
+}
+
+pub struct Scheduler {
+    mode: Mode,
+    home_slots: u32,
+    table: Table,
+    sites: Sites,
+    outlook: Outlook,
+    stall: Stall,
+    home_cpu: Duration,
+    tick_period: Duration,
+    told: Option<(Need, Duration)>,
+    has_warned: bool,
+}
+
+impl Scheduler {
+    /// `home_bytes` is the memory that home would grant now.
+    pub fn new(now: Duration, root: Pid, mode: Mode, home_slots: u32, home_bytes: u64) -> Scheduler {
+        let room = HomeRoom { slots: home_slots, load: 0.0, bytes: home_bytes };
+        let home = Site::with_grant(Grant { bytes: home_bytes, most_bytes: home_bytes, ..Grant::default() });
+        Scheduler {
+            mode,
+            home_slots,
+            table: Table::new(now, root, mode.spreads().then_some(room)),
+            sites: Sites::from([(Destination::Home, home)]),
+            outlook: Outlook::default(),
+            stall: Stall::default(),
+            home_cpu: Duration::ZERO,
+            tick_period: TICK,
+            told: None,
+            has_warned: false,
+        }
+    }
+
+    /// A process has forked. The child may be held from the start.
+    pub fn born(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, place: Destination) {
+        self.table.born(now, pid, parent, place);
+        self.tick_period = FAST_TICK;
+    }
+
+    /// A process that had used `cpu` has exec'd, which it does at home, and may be held.
+    pub fn exec(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, program: &str, cpu: Duration) {
+        self.table.exec(now, pid, parent, program, cpu);
+        self.tick_period = FAST_TICK;
+    }
+
+    pub fn ended(&mut self, now: Duration, pid: Pid, cpu: Duration) {
+        if let Some(process) = self.table.ended(pid, cpu).filter(|process| process.role == Role::Worker) {
+            self.home_cpu +=
+                if process.is_home() { cpu.saturating_sub(process.meter.cpu()).min(TICK) } else { Duration::ZERO };
+            self.stall.end(now);
+        }
+    }
+
+    pub fn sampled(&mut self, pid: Pid, sample: Sample) {
+        let before = self.table.get(pid).filter(|process| process.is_home()).map(|process| process.meter.cpu());
+        self.table.sampled(pid, sample);
+        if let Some((process, before)) = self.table.get(pid).filter(|process| process.role == Role::Worker).zip(before)
+        {
+            self.home_cpu += process.meter.cpu().saturating_sub(before);
+        }
+    }
+
+    /// A process is running in a new place.
+    pub fn moved(&mut self, now: Duration, pid: Pid, place: Destination, arrival: Arrival) {
+        let Some((process, kinds)) = self.table.get_mut(pid) else { return };
+        let was_ordered = matches!(&process.state, State::Moving { to, .. } if *to == place);
+        if !process.is_home() {
+            process.tried_speed = Some((process.meter.speed_despite_calls(), now + CHOSEN_STAY));
+        }
+        process.state = State::Running;
+        process.run(kinds);
+        process.place = place;
+        match arrival {
+            Arrival::Recalled => process.recalled(now),
+            Arrival::Ordered => process.stays_until = now + STAY,
+            Arrival::Chosen => process.stays_until = now + CHOSEN_STAY,
+        }
+        if !was_ordered && !process.is_home() {
+            // Its job claims a core for it only once it has used one.
+            process.meter.restart(0.0);
+        }
+        process.since = now;
+    }
+
+    /// Something keeps a process at home that was to leave. That may pass, so it is tried again from time to time.
+    pub fn must_stay(&mut self, pid: Pid) {
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.pin());
+    }
+
+    /// A host that granted cores cannot be linked to.
+    pub fn unreachable(&mut self, now: Duration, place: Destination) {
+        self.sites.entry(place).and_modify(|site| site.shun(now));
+    }
+
+    /// A move that was ordered did not happen.
+    pub fn move_failed(&mut self, now: Duration, pid: Pid) {
+        if let Some((process, _)) = self.table.get_mut(pid)
+            && let State::Moving { held_for, .. } = process.state
+        {
+            let held = |reason| State::Held { since: now, reason, is_announced: true };
+            process.state = held_for.map_or(State::Running, held);
+            process.back_off(now);
+        }
+    }
+
+    /// A held process runs again without an order, since it has a signal to deal with. It may be held anew.
+    pub fn woken(&mut self, pid: Pid) {
+        if let Some((process, kinds)) = self.table.get_mut(pid).filter(|(process, _)| process.held_for().is_some()) {
+            process.run(kinds);
+        }
+    }
+
+    /// A child of this process was lost with its host, and it has been promised to see that in time.
+    pub fn lost_child(&mut self, now: Duration, pid: Pid) {
+        self.woken(pid);
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.awake_until = now + TIME_TO_LOOK);
+    }
+
+    /// Whether a signal has stopped the process.
+    pub fn set_stopped(&mut self, pid: Pid, is_stopped: bool) {
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.is_stopped = is_stopped);
+    }
+
+    /// Whether an order to move still stands. It does not once the process has exec'd, or moved for another reason.
+    pub fn is_to_move(&self, pid: Pid) -> bool {
+        self.table.get(pid).is_some_and(|process| matches!(process.state, State::Moving { .. }))
+    }
+
+    /// One that is ordered to move is held until it has.
+    pub fn is_held(&self, pid: Pid) -> bool {
+        let is_held =
+            |process: &Process| matches!(process.state, State::Held { .. } | State::Moving { held_for: Some(_), .. });
+        self.table.get(pid).is_some_and(is_held)
+    }
+
+    pub fn has_outgrown_host(&self, pid: Pid) -> bool {
+        self.table.get(pid).is_some_and(|process| process.has_outgrown_host)
+    }
+
+    pub fn advised(&mut self, outlook: Outlook) {
+        // The daemon leaves out what it knows of hosts while the job needs none.
+        let host_cores = if outlook.host_cores == 0 { self.outlook.host_cores } else { outlook.host_cores };
+        let share = match self.mode {
+            Mode::Automatic => outlook.share,
+            Mode::AtBirth => 0,
+            // It cannot take its share elsewhere.
+            Mode::Manual | Mode::Directed => outlook.share.max(1),
+        };
+        self.outlook = Outlook { host_cores, share, ..outlook };
+    }
+
+    /// A node has answered a claim, or could not be reached.
+    pub fn answered(&mut self, now: Duration, place: Destination, grant: Option<Grant>) {
+        self.outlook.vacancies.retain(|vacancy| !matches!(&place, Destination::Node(host) if *host == vacancy.host));
+        if place != Destination::Home && grant.is_some_and(|grant| grant.pressure.is_some()) {
+            // The host's needs outrank the wish of the user who put a process there.
+            let guests = self.table.processes.values_mut().filter(|process| process.place == place);
+            guests.for_each(|process| process.stays_until = process.stays_until.min(now + STAY));
+        }
+        self.sites.entry(place).and_modify(|site| site.answered(now, grant));
+    }
+
+    /// A node says that it would answer the job's claim differently now.
+    pub fn prompted(&mut self, place: Destination) {
+        self.sites.entry(place).and_modify(Site::prompt);
+    }
+
+    /// The daemon is a new one, and knows nothing of the job.
+    pub fn reconnected(&mut self) {
+        self.told = None;
+        self.sites.values_mut().for_each(Site::forget_claim);
+    }
+
+    /// How long until the processes at home should be sampled again, and [`Scheduler::poll`] be called.
+    pub fn tick_period(&self) -> Duration {
+        self.tick_period
+    }
+
+    pub fn to_sample(&self) -> Vec<Pid> {
+        let running = self.table.processes.values().filter(|process| process.is_home() && process.is_running());
+        running.map(|process| process.pid).collect()
+    }
+
+    /// Whether all its processes are running at home, so that births and ends can wait for the next tick.
+    pub fn is_calm(&self) -> bool {
+        self.tick_period < TICK
+            && self.table.processes.values().all(|process| process.is_home() && process.is_running())
+    }
+
+    /// All the memory that the job could still take at home, if it had to.
+    pub fn spare_home_bytes(&self) -> u64 {
+        self.sites[&Destination::Home].spare_bytes(true)
+    }
+
+    /// The forks that `parent` has at home stay there until then. Whoever leaves first founds the family's snapshot, and
+    /// one that has been running has rewritten much of what its unborn siblings will have in common.
+    pub fn keep_forks(&mut self, parent: Pid, until: Duration) {
+        let forks =
+            self.table.processes.values_mut().filter(|process| process.parent == Some(parent) && process.is_home());
+        forks.for_each(|process| process.stays_until = until);
+    }
+
+    /// What is to be done after all that has been passed in.
+    pub fn poll(&mut self, now: Duration) -> Vec<Order> {
+        let mut orders = Vec::new();
+        self.count_usage(now);
+        let mut cannot_fit = false;
+        if self.mode.spreads() {
+            let home = &self.sites[&Destination::Home];
+            let bytes = if home.pressure().is_none() { home.spare_bytes(false) } else { 0 };
+            self.table.classify(now, HomeRoom { slots: self.home_slots, load: home.usage.load, bytes }, &mut orders);
+            cannot_fit = holds::save_memory(now, &mut self.table, &self.sites, &mut orders);
+        }
+        if !orders.is_empty() {
+            self.count_usage(now);
+        }
+        let queue = queue::queue(now, self.mode, &self.table, &self.sites);
+        let is_any_held = queue.iter().any(|waiting| self.table.processes[&waiting.birth].lacks_room());
+        if !is_any_held {
+            self.stall.end(now);
+        }
+        self.stall.check(now, &self.table, self.sites.values().map(Site::cores).sum());
+        let Scheduler { table, sites, stall, outlook, .. } = self;
+        let lack = Refill { now, table, sites, stall, outlook, orders: &mut orders }.run(&queue);
+        if self.mode == Mode::Automatic && !is_any_held {
+            holds::take_turns(now, &mut self.table, &mut self.sites, &mut orders);
+        }
+        let is_urgent = holds::end_turns(now, &mut self.table, &mut orders) | self.table.needs_watching(now);
+        self.tick_period = if is_urgent && self.mode.spreads() { FAST_TICK } else { TICK };
+        let is_growing = self
+            .table
+            .processes
+            .values()
+            .any(|process| process.is_home() && process.is_running() && process.meter.is_growing);
+        Claims { now, sites: &mut self.sites, outlook: &mut self.outlook, lack, orders: &mut orders }
+            .make(self.home_slots, is_growing);
+        if (cannot_fit || (is_any_held && self.stall.is_stuck())) && !std::mem::replace(&mut self.has_warned, true) {
+            orders.push(Order::CannotFit);
+        }
+        self.announce(now, &mut orders);
+        self.tell(now, lack, &mut orders);
+        orders
+    }
+
+    fn count_usage(&mut self, now: Duration) {
+        self.table.update_horizon();
+        let (Table { processes, kinds, .. }, lengths) = (&self.table, self.table.lengths());
+        self.sites.values_mut().for_each(|site| site.usage = Usage::default());
+        for process in processes.values() {
+            let from = site_mut(&mut self.sites, &process.place);
+            from.usage.count(process, kinds, lengths);
+            if let State::Moving { to, .. } = &process.state {
+                from.usage.sent.add(process);
+                site_mut(&mut self.sites, to).usage.expect(to, process, kinds, lengths);
+            }
+        }
+        self.sites.values_mut().for_each(|site| site.observe(now));
+        site_mut(&mut self.sites, &Destination::Home).disown_freed_bytes();
+    }
+
+    fn announce(&mut self, now: Duration, orders: &mut Vec<Order>) {
+        for process in self.table.processes.values_mut() {
+            if let State::Held { since, reason, is_announced: is_announced @ false } = &mut process.state
+                && now >= *since + ANNOUNCE_AFTER
+            {
+                *is_announced = true;
+                orders.push(Order::Announce(process.pid, *reason));
+            }
+        }
+    }
+
+    /// The daemon hears at once that processes have begun to wait, and of the rest at the pace of ticks.
+    fn tell(&mut self, now: Duration, lack: Lack, orders: &mut Vec<Order>) {
+        let cores = self.sites.values().map(Site::cores).sum();
+        let hosts = self.sites.iter().filter(|(place, _)| **place != Destination::Home);
+        let in_place = hosts.map(|(_, site)| site.cores_needed().saturating_sub(site.cores())).sum();
+        let least_bytes = lack.least.map_or(0, |least| least.bytes);
+        let need = Need { cores, waiting: lack.cores_away.max(in_place), least_bytes, home_cpu: self.home_cpu };
+        let is_due = |(told, at): &(Need, Duration)| {
+            (told.waiting == 0 && need.waiting > 0) || (*told != need && now >= *at + TICK / 2)
+        };
+        if self.told.as_ref().is_none_or(is_due) {
+            self.told = Some((need, now));
+            orders.push(Order::Tell(need));
+        }
+    }
+}
+
+fn site_mut<'a>(sites: &'a mut Sites, place: &Destination) -> &'a mut Site {
+    if !sites.contains_key(place) {
+        sites.insert(place.clone(), Site::default());
+    }
+    sites.get_mut(place).expect("it was just added")
+}

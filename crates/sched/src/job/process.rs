@@ -1,0 +1,232 @@
+//! One process as the scheduler sees it.
+
+use std::time::Duration;
+
+use roam_protocol::Pid;
+use roam_protocol::local::Destination;
+
+use super::Reason;
+use super::kinds::{KindId, Kinds};
+use super::meter::Meter;
+use crate::LINK_BYTES_PER_SECOND;
+
+/// A process with this many living children is in charge of them: others wait for it to hand out work.
+const MANY_CHILDREN: u32 = 4;
+/// Such a process is still starting them if it has forked within this time.
+const LAUNCHING: Duration = Duration::from_secs(1);
+/// A process that would wait for home this many times as long as it computes does better on a crowded home than away.
+const IO_BOUND: f32 = 2.0;
+/// Attempts to be away that come to nothing are repeated after four times as long each, from the first of these to the
+/// last. From the second on, the process counts as pinned meanwhile.
+const RETRIES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis(500), Duration::from_secs(15)];
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum State {
+    Running,
+    Held { since: Duration, reason: Reason, is_announced: bool },
+    Moving { to: Destination, held_for: Option<Reason> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Role {
+    /// It has been held since its birth or exec, or since it was a sleeper.
+    Newborn,
+    /// It runs without a core of its own, until it shows which of the following it is.
+    OnTrial,
+    /// It fell asleep before it had done any work, as a pool's workers do.
+    Sleeper,
+    /// It started a child before it had done any work.
+    Parent,
+    /// It has computed for long, or its siblings say that it will. Only workers count against a job's cores at home.
+    Worker,
+}
+
+/// How far a process has come towards showing that it computes for long.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Work {
+    /// It has not forked or exec'd since it had used this much CPU time.
+    Since(Duration),
+    /// It has forked since its last sample.
+    Interrupted,
+    Shown,
+}
+
+pub(super) struct Process {
+    pub pid: Pid,
+    pub parent: Option<Pid>,
+    pub kind: KindId,
+    pub place: Destination,
+    pub state: State,
+    pub role: Role,
+    pub meter: Meter,
+    /// When it was born or exec'd, was last tried, or came to where it is.
+    pub since: Duration,
+    pub work: Work,
+    pub children: u32,
+    pub last_fork: Option<Duration>,
+    /// It has started others of its own kind, so its size says nothing of theirs.
+    pub starts_own_kind: bool,
+    /// A signal has stopped it, so a core is of no use to it.
+    pub is_stopped: bool,
+    /// It may use a node's last memory, since the job cannot go on otherwise.
+    pub is_essential: bool,
+    /// A host has paused it, and it was ordered away for that.
+    pub has_outgrown_host: bool,
+    pub stays_until: Duration,
+    /// It is not held before this, so that it can hear of a lost child.
+    pub awake_until: Duration,
+    /// What calls home left of its speed when it was last away, and until when that is believed.
+    pub tried_speed: Option<(f32, Duration)>,
+    /// How long it had to wait after its last attempt to be away came to nothing.
+    retry: Duration,
+}
+
+impl Process {
+    pub fn new(
+        now: Duration,
+        pid: Pid,
+        parent: Option<Pid>,
+        kind: KindId,
+        place: Destination,
+        meter: Meter,
+    ) -> Process {
+        Process {
+            pid,
+            parent,
+            kind,
+            place,
+            state: State::Running,
+            role: Role::Parent,
+            since: now,
+            work: Work::Since(meter.cpu()),
+            meter,
+            children: 0,
+            last_fork: None,
+            starts_own_kind: false,
+            is_stopped: false,
+            is_essential: false,
+            has_outgrown_host: false,
+            stays_until: now,
+            awake_until: now,
+            tried_speed: None,
+            retry: Duration::ZERO,
+        }
+    }
+
+    pub fn is_home(&self) -> bool {
+        self.place == Destination::Home
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.state == State::Running
+    }
+
+    pub fn held_for(&self) -> Option<Reason> {
+        if let State::Held { reason, .. } = self.state { Some(reason) } else { None }
+    }
+
+    /// Whether its job holds it, or its host has paused it.
+    pub fn lacks_room(&self) -> bool {
+        self.held_for().is_some() || self.meter.is_paused()
+    }
+
+    /// Whether it takes part of a core where it is. A process that is making way for a sibling is back in a moment.
+    pub fn uses_core(&self) -> bool {
+        let is_active = self.is_running() || self.held_for() == Some(Reason::Turn);
+        is_active && !self.is_stopped && (self.role == Role::Worker || !self.is_home())
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.uses_core() && self.meter.demand() >= 0.5
+    }
+
+    pub fn has_many_children(&self) -> bool {
+        self.children >= MANY_CHILDREN
+    }
+
+    pub fn is_launcher(&self, now: Duration) -> bool {
+        self.has_many_children() && self.last_fork.is_some_and(|forked| now < forked + LAUNCHING)
+    }
+
+    pub fn is_io_bound(&self) -> bool {
+        self.meter.cost_of_calls >= IO_BOUND
+    }
+
+    /// Something keeps it at home for now.
+    pub fn is_pinned(&self, now: Duration) -> bool {
+        self.is_home() && self.retry >= RETRIES[1] && now < self.stays_until
+    }
+
+    /// A launcher stays, since its children would only have to come back to exec.
+    pub fn may_move(&self, now: Duration) -> bool {
+        now >= self.stays_until && !(self.is_home() && self.is_launcher(now))
+    }
+
+    /// The cores that it fills when nothing holds it up.
+    pub fn threads(&self, kinds: &Kinds) -> f32 {
+        let threads = if self.role == Role::Newborn { kinds[self.kind].threads } else { self.meter.demand() };
+        threads.round().max(1.0)
+    }
+
+    /// The part of its speed at home that it would keep on a core of its own elsewhere.
+    pub fn speed_away(&self, now: Duration) -> f32 {
+        match self.tried_speed {
+            _ if !self.is_home() => self.meter.speed_despite_calls(),
+            Some((speed, until)) if now < until => speed,
+            _ => 1.0 / (1.0 + self.meter.cost_of_calls),
+        }
+    }
+
+    /// The memory that it has in a place, or would bring there. At home its family's is there in any case.
+    pub fn bytes_at(&self, place: &Destination) -> u64 {
+        if *place == Destination::Home && self.is_home() { self.meter.own_bytes() } else { self.meter.resident_bytes() }
+    }
+
+    /// What it is expected to add to that. One that its host had to pause is far from done.
+    pub fn growth_bytes(&self, kinds: &Kinds) -> u64 {
+        let expected = if self.starts_own_kind { 0 } else { kinds[self.kind].bytes };
+        let least = if self.meter.is_paused() { self.meter.own_bytes() / 4 } else { 0 };
+        expected.saturating_sub(self.meter.own_bytes()).max(least)
+    }
+
+    /// What its move has to send, besides what its family has in common.
+    pub fn image_bytes(&self) -> u64 {
+        self.meter.own_bytes().max(128 << 10)
+    }
+
+    pub fn move_time(&self) -> Duration {
+        Duration::from_secs_f32(self.image_bytes() as f32 / LINK_BYTES_PER_SECOND)
+    }
+
+    pub fn hold(&mut self, now: Duration, reason: Reason) {
+        self.state = State::Held { since: now, reason, is_announced: false };
+    }
+
+    pub fn run(&mut self, kinds: &Kinds) {
+        if self.held_for() != Some(Reason::Turn) {
+            self.meter.restart(self.threads(kinds));
+        }
+        self.state = State::Running;
+        if self.role == Role::Newborn {
+            self.role = Role::Worker;
+        }
+    }
+
+    pub fn back_off(&mut self, now: Duration) {
+        self.retry = (self.retry * 4).clamp(RETRIES[0], RETRIES[2]);
+        self.stays_until = now + self.retry;
+    }
+
+    /// Its next failure to move pins it.
+    pub fn pin(&mut self) {
+        self.retry = self.retry.max(RETRIES[1] / 4);
+    }
+
+    /// It had to come home. That is held against it unless its stay was long enough to be worth two moves.
+    pub fn recalled(&mut self, now: Duration) {
+        if now >= self.since + RETRIES[1] + 2 * self.move_time() {
+            self.retry = Duration::ZERO;
+        }
+        self.back_off(now);
+    }
+}

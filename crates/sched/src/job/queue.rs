@@ -1,0 +1,90 @@
+//! The processes that would take a core, in the order in which they get one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roam_protocol::local::Destination;
+use roam_protocol::placement::Pressure;
+
+use super::claims::Sites;
+use super::process::{Process, Role, State};
+use super::site::Site;
+use super::table::{Birth, Table};
+use super::{Mode, Reason};
+
+/// A process waits this long, and as long again as its move would take, before it leaves a crowded place. It may get a core
+/// there, and waiting as long as the move takes is never twice as bad as the best choice.
+const HESITATION: (Duration, Duration) = (Duration::from_millis(300), Duration::from_secs(10));
+/// A process that keeps less of its speed than this away would be better off on an idle core at home.
+const SLOWED_BY_CALLS: f32 = 0.8;
+/// One that would keep this much of its present speed leaves a crowded home, since those that stay gain.
+pub(super) const NO_SLOWER: f32 = 0.9;
+
+#[derive(Clone, Copy)]
+pub(super) struct Waiting {
+    pub birth: Birth,
+    pub reason: Reason,
+}
+
+/// First those that a host wants gone; then the held, begun ones first; then those that share a core or wait for home.
+pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites) -> Vec<Waiting> {
+    let [mut evicted, mut begun, mut newborn, mut slowed] = [const { Vec::new() }; 4];
+    let mut cramped: BTreeMap<&Destination, Vec<(Birth, &Process)>> = BTreeMap::new();
+    for (&birth, process) in &table.processes {
+        let (site, waiting) = (&sites[&process.place], |reason| Waiting { birth, reason });
+        match (&process.state, eviction(mode, process, site)) {
+            (State::Moving { .. }, _) => {}
+            (_, Some(reason)) => evicted.push(waiting(reason)),
+            _ if process.is_stopped || !mode.spreads() || table.awaits_verdict(process) => {}
+            (State::Held { reason: Reason::Turn, .. }, _) => {}
+            (State::Held { reason, .. }, _) if process.role != Role::Newborn => begun.push(waiting(*reason)),
+            (State::Held { reason, .. }, _) => newborn.push(waiting(*reason)),
+            _ if mode == Mode::AtBirth => {}
+            _ if !process.is_busy() || !process.may_move(now) || !is_worth_moving(now, process, site, table) => {}
+            _ if !process.is_home() && process.is_io_bound() => slowed.push(waiting(Reason::Calls)),
+            _ if site.cramped_since().is_some() => cramped.entry(&process.place).or_default().push((birth, process)),
+            _ if !process.is_home() && process.speed_away(now) < SLOWED_BY_CALLS => slowed.push(waiting(Reason::Calls)),
+            _ => {}
+        }
+    }
+    let mut cramped: Vec<_> = cramped.into_iter().map(|(place, processes)| (&sites[place], processes)).collect();
+    cramped.sort_by(|(one, _), (other, _)| one.speed().total_cmp(&other.speed()));
+    let surplus = cramped.into_iter().flat_map(|(site, processes)| surplus(now, site, processes));
+    evicted.into_iter().chain(begun).chain(newborn).chain(surplus).chain(slowed).collect()
+}
+
+/// Why its host wants the process gone.
+pub(super) fn eviction(mode: Mode, process: &Process, site: &Site) -> Option<Reason> {
+    let pressure = site.pressure().map(|(pressure, _)| pressure).filter(|_| !process.is_home());
+    match (pressure, mode) {
+        _ if process.meter.is_paused() && !process.is_home() => Some(Reason::Memory),
+        (_, Mode::Directed) => None,
+        (Some(Pressure::Drain | Pressure::Shutdown), _) => Some(Reason::Drain),
+        (Some(Pressure::Memory), _) => Some(Reason::Memory),
+        (Some(Pressure::Owner), Mode::Automatic) => Some(Reason::Owner),
+        _ => None,
+    }
+}
+
+/// It would be no slower elsewhere, and will not have ended by the time that it gets there.
+fn is_worth_moving(now: Duration, process: &Process, site: &Site, table: &Table) -> bool {
+    let outlasts_move =
+        table.lengths().left_to(process).is_none_or(|left| left >= process.move_time().mul_f32(site.speed()));
+    outlasts_move && (!process.is_home() || process.speed_away(now) >= NO_SLOWER * site.speed())
+}
+
+/// As many as a place has too many. The youngest go, since they have the most work left and the least memory.
+fn surplus(now: Duration, site: &Site, mut processes: Vec<(Birth, &Process)>) -> Vec<Waiting> {
+    processes.sort_by_key(|(_, process)| {
+        (process.has_many_children(), process.speed_away(now) < SLOWED_BY_CALLS, process.meter.cpu())
+    });
+    let (mut leaving, mut load) = (Vec::new(), 0.0);
+    for (birth, process) in processes {
+        let hesitation = (HESITATION.0 + process.move_time()).min(HESITATION.1);
+        if site.is_overloaded_without(load) && site.cramped_since().is_some_and(|since| now >= since + hesitation) {
+            load += process.meter.load;
+            leaving.push(Waiting { birth, reason: Reason::Load });
+        }
+    }
+    leaving
+}

@@ -1,0 +1,290 @@
+//! Gives the processes in the queue their places.
+//!
+//! A core gets one process at a time, or as many as it takes to cover their waiting. Cores are shared on purpose only in
+//! the job's last wave, to break a stall, and for a process that cannot stay where it is.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use roam_protocol::local::Destination;
+use roam_protocol::placement::Outlook;
+
+use super::claims::{self, Lack, Sites, Size};
+use super::process::{Process, Role, State};
+use super::queue::{NO_SLOWER, Waiting};
+use super::site::{MOST_PER_CORE, Site, bytes_needed, work_left};
+use super::stall::{Stall, Urgency};
+use super::table::{HOME_SLACK, Table};
+use super::{Order, Reason};
+
+/// A core waits 30 to 100 ms for its next process, which is worth hiding if they are shorter than this.
+const SHORT: Duration = Duration::from_secs(30);
+/// A queue that has had no newcomer for this long is taken to be complete. By then other jobs have made room, if they will.
+const SETTLED: Duration = Duration::from_millis(500);
+/// A process that its host wants gone waits this long for a core before it takes part of one.
+const EVICTION_PATIENCE: Duration = Duration::from_secs(2);
+/// A process moves from one crowded place to another only if it will be this much faster there.
+const WORTH_SHARING: f32 = 1.5;
+
+/// One round of decisions.
+pub(super) struct Refill<'a> {
+    pub now: Duration,
+    pub table: &'a mut Table,
+    pub sites: &'a mut Sites,
+    pub stall: &'a mut Stall,
+    pub outlook: &'a Outlook,
+    pub orders: &'a mut Vec<Order>,
+}
+
+/// What holds for the whole round.
+#[derive(Clone, Copy)]
+struct Phase {
+    /// Hosts start the next process before the last has ended.
+    runs_ahead: bool,
+    /// No more than one process is held for each core, and no more cores are in sight. Starting them all now lets
+    /// them end together, where they would otherwise make a wave that leaves cores idle.
+    is_last_wave: bool,
+    is_saturated: bool,
+}
+
+/// Whether home is so slow to answer that more processes away would only queue for it.
+pub(super) fn is_saturated(now: Duration, table: &Table) -> bool {
+    let away = || table.processes.values().filter(|process| process.is_busy() && !process.is_home());
+    let is_starved = |process: &&Process| now >= process.stays_until && process.speed_away(now) < 1.0 / MOST_PER_CORE;
+    2 * away().filter(is_starved).count() > away().count()
+}
+
+impl Refill<'_> {
+    /// Returns what is needed for the processes that are left.
+    pub fn run(mut self, queue: &[Waiting]) -> Lack {
+        let (phase, mut lack) = (self.phase(queue), Lack::default());
+        // Newborns of a kind are alike, so thousands are passed over once one has found no place.
+        let (mut unplaced_kinds, mut link_is_full) = (BTreeSet::new(), false);
+        for &waiting in queue {
+            let process = &self.table.processes[&waiting.birth];
+            let is_plain = process.role == Role::Newborn && process.is_home() && process.may_move(self.now);
+            // A running process does not take a core that a newborn will have as soon as the link is free.
+            let is_passed_over = (is_plain && unplaced_kinds.contains(&process.kind))
+                || (waiting.reason == Reason::Load && link_is_full);
+            if !is_passed_over && self.place(waiting, phase) {
+                continue;
+            }
+            let process = &self.table.processes[&waiting.birth];
+            unplaced_kinds.extend(is_plain.then_some(process.kind));
+            let (size, is_first) = (self.size(process), lack.cores == 0);
+            lack.cores += size.cores;
+            if is_first {
+                lack.bytes_at_home = bytes_needed(process, &Destination::Home, &self.table.kinds);
+            }
+            if self.may_leave(process, waiting.reason, phase) {
+                lack.cores_away += size.cores;
+                lack.least = Some(lack.least.map_or(size, |least| Size {
+                    cores: least.cores.min(size.cores),
+                    bytes: least.bytes.min(size.bytes),
+                }));
+                let link = &mut self.sites.entry(process.place.clone()).or_default().usage.sending;
+                link_is_full |= !link.has_room_for(process) && process.role == Role::Newborn;
+                if link.has_room_for(process) {
+                    link.add(process);
+                    lack.cores_at_once += size.cores;
+                }
+            }
+        }
+        lack
+    }
+
+    fn phase(&self, queue: &[Waiting]) -> Phase {
+        let (now, table) = (self.now, &*self.table);
+        let held = || {
+            queue.iter().map(|waiting| &table.processes[&waiting.birth]).filter(|process| process.held_for().is_some())
+        };
+        let cores: u32 = self.sites.values().map(Site::cores).sum();
+        let is_deep = held().map(|process| process.threads(&table.kinds)).sum::<f32>() > cores as f32;
+        let has_callers =
+            || table.processes.values().any(|process| process.is_busy() && process.meter.speed_despite_calls() < 0.8);
+        let is_complete = || held().all(|process| now >= process.since + SETTLED);
+        let first = queue.first().map(|waiting| self.size(&table.processes[&waiting.birth]));
+        let expects_cores = || first.is_some_and(|size| claims::expects_cores(now, self.sites, self.outlook, size));
+        let has_grown = || self.sites.values().any(|site| now < site.grew() + SETTLED);
+        Phase {
+            runs_ahead: is_deep
+                && table.lengths().mean().map_or_else(has_callers, |mean| mean < SHORT || has_callers()),
+            is_last_wave: !is_deep && is_complete() && !has_grown() && !expects_cores(),
+            is_saturated: is_saturated(now, table),
+        }
+    }
+
+    fn place(&mut self, waiting: Waiting, phase: Phase) -> bool {
+        let process = &self.table.processes[&waiting.birth];
+        let is_held = process.lacks_room();
+        if let Some(place) = self
+            .idle_place(process, waiting.reason, phase)
+            .or_else(|| self.shared_place(process, waiting.reason, phase))
+        {
+            if is_held {
+                self.stall.end(self.now);
+            }
+            self.start(waiting, place, false);
+            return true;
+        }
+        let bytes = self.size(process).bytes;
+        let Some(urgency) = self.stall.allows(bytes).filter(|_| is_held) else { return false };
+        let Some(place) = self.urgent_place(process, waiting.reason, phase, urgency) else { return false };
+        self.stall.spend(bytes);
+        self.start(waiting, place, urgency >= Urgency::Essential);
+        true
+    }
+
+    /// Where a core would otherwise be idle: where it is if possible, or else where most is idle.
+    fn idle_place(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
+        let threads = self.size(process).cores as f32;
+        let is_idle = |(place, site): &(&Destination, &Site)| match process.role {
+            // A launcher or a helper was stopped only to save memory.
+            Role::Parent | Role::OnTrial | Role::Sleeper
+                if process.held_for().is_some() && **place == process.place =>
+            {
+                true
+            }
+            _ if process.held_for().is_some() => {
+                site.has_idle_time(threads, phase.runs_ahead && **place != Destination::Home)
+            }
+            _ => {
+                site.has_idle_cores(threads.min(site.cores().max(1) as f32))
+                    && self.gain(process, reason, place, site) >= NO_SLOWER
+            }
+        };
+        let places = self
+            .sites
+            .iter()
+            .filter(is_idle)
+            .filter(|(place, site)| self.may_go(process, reason, phase, place, site, None));
+        let rank =
+            |(place, site): &(&Destination, &Site)| (**place == process.place, site.cores() as f32 - site.usage.load);
+        places
+            .max_by(|one, other| rank(one).partial_cmp(&rank(other)).unwrap_or(std::cmp::Ordering::Equal))
+            .map(|(place, _)| place.clone())
+    }
+
+    fn shared_place(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
+        let site = &self.sites[&process.place];
+        let evicted_since = site.pressure().map_or(process.since, |(_, since)| since);
+        let may_share = match reason {
+            // It mostly waits for home, where it would at least get part of a core.
+            Reason::Calls if process.is_io_bound() => {
+                let home = &self.sites[&Destination::Home];
+                let has_room = home.usage.load < (home.cores() + HOME_SLACK) as f32;
+                let may_go = self.may_go(process, reason, phase, &Destination::Home, home, None);
+                return (has_room && may_go).then_some(Destination::Home);
+            }
+            Reason::Owner | Reason::Memory if !process.is_home() && process.role != Role::Newborn => {
+                self.now >= evicted_since + EVICTION_PATIENCE
+            }
+            Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => phase.is_last_wave,
+            Reason::Drain | Reason::Calls | Reason::Turn => false,
+        };
+        let is_gain = |place: &Destination, site: &Site| {
+            self.gain(process, reason, place, site) >= WORTH_SHARING
+                && !(*place == Destination::Home && site.has_guests())
+        };
+        let is_open = |place: &Destination, site: &Site| {
+            self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
+        };
+        may_share.then(|| self.least_crowded(process, is_open)).flatten()
+    }
+
+    fn urgent_place(&self, process: &Process, reason: Reason, phase: Phase, urgency: Urgency) -> Option<Destination> {
+        let is_open =
+            |place: &Destination, site: &Site| self.may_go(process, reason, phase, place, site, Some(urgency));
+        self.least_crowded(process, is_open)
+    }
+
+    /// The place that would be done soonest with the process. Where it is now wins a tie.
+    fn least_crowded(&self, process: &Process, is_open: impl Fn(&Destination, &Site) -> bool) -> Option<Destination> {
+        let work = work_left(process, self.table.lengths());
+        let end = |(place, site): &(&Destination, &Site)| {
+            (site.usage.work + work) / (site.cores() as f32).max(0.5)
+                * if **place == process.place { 0.98 } else { 1.0 }
+        };
+        let open = self.sites.iter().filter(|(place, site)| is_open(place, site));
+        open.min_by(|one, other| end(one).total_cmp(&end(other))).map(|(place, _)| place.clone())
+    }
+
+    /// How many times faster the process would be in another place.
+    fn gain(&self, process: &Process, reason: Reason, place: &Destination, site: &Site) -> f32 {
+        if !matches!(reason, Reason::Load | Reason::Calls) {
+            return f32::INFINITY;
+        }
+        let calls = |place: &Destination| if *place == Destination::Home { 1.0 } else { process.speed_away(self.now) };
+        let here = self.sites[&process.place].speed() * calls(&process.place);
+        site.speed_with(process.threads(&self.table.kinds)) * calls(place) / here.max(f32::MIN_POSITIVE)
+    }
+
+    /// Whether the process could run in a place, however busy its cores are.
+    fn may_go(
+        &self,
+        process: &Process,
+        reason: Reason,
+        phase: Phase,
+        place: &Destination,
+        site: &Site,
+        urgency: Option<Urgency>,
+    ) -> bool {
+        let (is_here, is_home) = (*place == process.place, *place == Destination::Home);
+        let can_get_there = match is_here {
+            true => process.held_for().is_some(),
+            false if is_home => process.may_move(self.now),
+            false => self.may_leave(process, reason, phase),
+        };
+        let has_link = is_here || self.sites[&process.place].usage.sending.has_room_for(process);
+        let needs_no_cores = is_home
+            && (urgency >= Some(Urgency::Essential)
+                || (is_here && !matches!(process.role, Role::Worker | Role::Newborn)));
+        // Home has what the process would have had without roam.
+        let has_cores = needs_no_cores || site.cores() >= if is_home { 1 } else { self.size(process).cores };
+        let bytes = bytes_needed(process, place, &self.table.kinds);
+        let fits_as_it_is = || site.spare_bytes(true) > bytes - process.growth_bytes(&self.table.kinds);
+        let has_memory = match urgency {
+            None | Some(Urgency::Doubtful) => site.pressure().is_none() && site.spare_bytes(false) > bytes,
+            Some(Urgency::Essential) => site.spare_bytes(true) > bytes,
+            Some(Urgency::Desperate) => fits_as_it_is(),
+            Some(Urgency::Alone) => is_home && (is_here || fits_as_it_is()),
+        };
+        can_get_there && has_link && has_cores && has_memory
+    }
+
+    /// Whether it may go to a host.
+    fn may_leave(&self, process: &Process, reason: Reason, phase: Phase) -> bool {
+        process.may_move(self.now) && reason != Reason::Calls && !(phase.is_saturated && process.is_home())
+    }
+
+    /// What the process needs on a host. One with more threads than a host has cores takes a whole host.
+    fn size(&self, process: &Process) -> Size {
+        let (kinds, widest) = (&self.table.kinds, self.outlook.host_cores.max(1));
+        Size {
+            cores: (process.threads(kinds) as u32).min(widest),
+            bytes: process.meter.resident_bytes().saturating_add(process.growth_bytes(kinds)),
+        }
+    }
+
+    /// Keeps the place for the process, and sends it there unless that place's link is full.
+    fn start(&mut self, Waiting { birth, reason }: Waiting, place: Destination, is_essential: bool) {
+        let lengths = self.table.lengths();
+        let (Some(process), kinds) = (self.table.processes.get_mut(&birth), &self.table.kinds) else { return };
+        let to = &mut self.sites.entry(place.clone()).or_default().usage;
+        let has_link = to.receiving.has_room_for(process);
+        to.expect(&place, process, kinds, lengths);
+        process.is_essential = is_essential;
+        process.has_outgrown_host |= process.meter.is_paused();
+        if process.place == place {
+            process.run(kinds);
+            return self.orders.push(Order::Release(process.pid));
+        }
+        let from = &mut self.sites.entry(process.place.clone()).or_default().usage;
+        from.release(process);
+        from.sending.add(process);
+        if has_link {
+            process.state = State::Moving { to: place.clone(), held_for: process.held_for() };
+            self.orders.push(Order::Move(process.pid, place, reason));
+        }
+    }
+}

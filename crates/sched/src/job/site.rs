@@ -1,0 +1,311 @@
+//! One node on which a job has a grant, a claim or processes: what it has there, and what its processes make of that.
+
+use std::time::Duration;
+
+use roam_protocol::local::Destination;
+use roam_protocol::placement::{Claim, Grant, Pressure};
+
+use super::kinds::Kinds;
+use super::process::{Process, Role};
+use super::table::Lengths;
+use crate::{RENEWAL, TICK};
+
+/// With this much of a core idle for each of its threads, another process is welcome.
+const SPARE: f32 = 0.35;
+/// With this much more load than cores, one should go. As it is above `1 - SPARE`, no arrival causes it.
+const OVERLOAD: f32 = 0.75;
+/// However much they wait for home, a core gets no more processes than this.
+pub(super) const MOST_PER_CORE: f32 = 8.0;
+/// A core that has had nothing to do for this long goes back. That leaves a launcher time to replace a process.
+const IDLE_CORE_KEPT: Duration = Duration::from_millis(300);
+/// A node sends, and receives, this much at a time: in small images, and again in large ones, of which one may be any size.
+const LINK_BYTES: u64 = 32 << 20;
+const SMALL_IMAGE_BYTES: u64 = 4 << 20;
+
+#[derive(Default)]
+pub(super) struct Site {
+    /// Empty until a claim has been answered, and after one has been refused.
+    grant: Grant,
+    /// What the job had there when it made the claim that `grant` answers, and whether it got less than it asked for.
+    granted_on_bytes: u64,
+    is_short: bool,
+    pressed_since: Duration,
+    grew: Duration,
+    claim: Claim,
+    claimed: Duration,
+    /// While a claim is unanswered: what the job had there when it made it.
+    open_on_bytes: Option<u64>,
+    is_prompted: bool,
+    shunned_until: Duration,
+    /// The part of the job's share that it wants to have there.
+    pub fair_cores: f32,
+    pub usage: Usage,
+    idle_since: Option<Duration>,
+    cramped_since: Option<Duration>,
+    pub next_turn: Duration,
+}
+
+/// The job's processes that are at a site or on their way there. It is counted anew for each decision.
+#[derive(Default)]
+pub(super) struct Usage {
+    processes: u32,
+    /// In cores: what they use, would use without contention, and would use if home answered at once.
+    rate: f32,
+    pub load: f32,
+    demand: f32,
+    /// The CPU seconds that they have left, or their number while nothing is known of that.
+    pub work: f32,
+    bytes: u64,
+    /// What the busy ones are expected to add to that, and the sleeping ones.
+    growth_bytes: u64,
+    sleepers_growth_bytes: u64,
+    /// The cores that held processes could use there without a move.
+    held: f32,
+    /// The images that are leaving, the same with those that this decision has in mind, and those that are coming.
+    pub sent: Link,
+    pub sending: Link,
+    pub receiving: Link,
+}
+
+/// The bytes of the small and of the large images that are on a link. Images that share one all arrive late.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Link([u64; 2]);
+
+impl Link {
+    pub fn has_room_for(self, process: &Process) -> bool {
+        self.0[usize::from(process.image_bytes() > SMALL_IMAGE_BYTES)] < LINK_BYTES
+    }
+
+    pub fn add(&mut self, process: &Process) {
+        let bytes = &mut self.0[usize::from(process.image_bytes() > SMALL_IMAGE_BYTES)];
+        *bytes = bytes.saturating_add(process.image_bytes());
+    }
+}
+
+impl Usage {
+    /// Counts a process that is here, whatever it is doing.
+    pub fn count(&mut self, process: &Process, kinds: &Kinds, lengths: Lengths) {
+        self.processes += 1;
+        self.bytes = self.bytes.saturating_add(process.bytes_at(&process.place));
+        if process.uses_core() {
+            let meter = &process.meter;
+            self.rate += meter.rate;
+            self.load += meter.load.max(meter.demand() / MOST_PER_CORE);
+            self.demand += meter.demand();
+            self.work += work_left(process, lengths) * meter.demand().min(1.0);
+        } else if process.held_for().is_some() && !process.is_stopped && !process.is_home() {
+            self.held += process.threads(kinds);
+        }
+        if process.is_busy() || (process.role == Role::OnTrial && process.is_running()) {
+            self.growth_bytes = self.growth_bytes.saturating_add(process.growth_bytes(kinds));
+        } else if process.role == Role::Worker && process.is_running() {
+            self.sleepers_growth_bytes = self.sleepers_growth_bytes.saturating_add(process.growth_bytes(kinds));
+        }
+    }
+
+    /// Counts a process that is about to run in this place.
+    pub fn expect(&mut self, place: &Destination, process: &Process, kinds: &Kinds, lengths: Lengths) {
+        let threads = process.threads(kinds);
+        (self.rate, self.load, self.demand) = (self.rate + threads, self.load + threads, self.demand + threads);
+        self.work += work_left(process, lengths);
+        self.growth_bytes = self.growth_bytes.saturating_add(bytes_needed(process, place, kinds));
+        if process.place != *place {
+            self.processes += 1;
+            self.receiving.add(process);
+        }
+    }
+
+    /// A running process is about to leave.
+    pub fn release(&mut self, process: &Process) {
+        let meter = &process.meter;
+        if process.uses_core() {
+            (self.rate, self.load) = (self.rate - meter.rate, self.load - meter.load);
+            self.demand -= meter.demand();
+        }
+    }
+}
+
+pub(super) fn work_left(process: &Process, lengths: Lengths) -> f32 {
+    lengths.horizon.saturating_sub(process.meter.cpu()).as_secs_f32()
+}
+
+/// The memory that a process would add to a place, now and as it grows.
+pub(super) fn bytes_needed(process: &Process, place: &Destination, kinds: &Kinds) -> u64 {
+    process.growth_bytes(kinds).saturating_add(if process.place == *place { 0 } else { process.bytes_at(place) })
+}
+
+impl Site {
+    pub fn with_grant(grant: Grant) -> Site {
+        Site { grant, ..Site::default() }
+    }
+
+    pub fn cores(&self) -> u32 {
+        self.grant.cores
+    }
+
+    pub fn has_guests(&self) -> bool {
+        self.grant.has_guests
+    }
+
+    /// When it last got more cores.
+    pub fn grew(&self) -> Duration {
+        self.grew
+    }
+
+    /// With the time since which it has lasted.
+    pub fn pressure(&self) -> Option<(Pressure, Duration)> {
+        Some((self.grant.pressure?, self.pressed_since))
+    }
+
+    /// Notes how long its cores have been too many or too few. To be called once the usage has been counted.
+    pub fn observe(&mut self, now: Duration) {
+        self.usage.sending = self.usage.sent;
+        let is_cramped = self.excess() >= OVERLOAD && self.usage.load - self.usage.rate >= SPARE;
+        self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(now));
+    }
+
+    /// Memory that the job has freed is not its own to use again, since the node may have counted it as free already.
+    /// That matters at home, where no runner holds the job to its grant.
+    pub fn disown_freed_bytes(&mut self) {
+        self.granted_on_bytes = self.granted_on_bytes.min(self.usage.bytes);
+    }
+
+    pub fn cramped_since(&self) -> Option<Duration> {
+        self.cramped_since
+    }
+
+    /// Whether a process should still leave once others with this much load have.
+    pub fn is_overloaded_without(&self, load: f32) -> bool {
+        self.excess() - load >= OVERLOAD
+    }
+
+    fn excess(&self) -> f32 {
+        self.usage.load - self.cores() as f32
+    }
+
+    /// The part of their speed that its processes keep. Cores that others leave unused may make that more than is granted.
+    pub fn speed(&self) -> f32 {
+        self.speed_with(0.0).max(self.usage.rate / self.usage.load.max(f32::MIN_POSITIVE)).min(1.0)
+    }
+
+    /// The same with this many more threads, as far as that is granted.
+    pub fn speed_with(&self, threads: f32) -> f32 {
+        (self.cores() as f32 / (self.usage.load + threads).max(f32::MIN_POSITIVE)).min(1.0)
+    }
+
+    /// Whether its cores would be idle without another process. With `ahead`, some are started before others end.
+    pub fn has_idle_time(&self, threads: f32, ahead: bool) -> bool {
+        let cores = self.cores() + if ahead { self.cores().div_ceil(4) } else { 0 };
+        cores as f32 - self.usage.load >= SPARE * threads
+    }
+
+    /// Whether it has whole cores for a process, even if the others there should stop waiting for home.
+    pub fn has_idle_cores(&self, threads: f32) -> bool {
+        self.cores() as f32 - self.usage.demand >= threads - SPARE
+    }
+
+    /// The cores that its processes there can use. Callers wait for home part of the time, but should rarely wait for a core too.
+    pub fn cores_needed(&self) -> u32 {
+        let Usage { load, demand, held, .. } = self.usage;
+        (demand.min((2.0 * load).max(1.0)) + held - (1.0 - OVERLOAD)).ceil() as u32
+    }
+
+    /// The memory left for further processes. `is_essential` takes the node's last, and what sleepers might need.
+    pub fn spare_bytes(&self, is_essential: bool) -> u64 {
+        let Usage { bytes, growth_bytes, sleepers_growth_bytes, .. } = self.usage;
+        let (granted, kept) =
+            if is_essential { (self.grant.most_bytes, 0) } else { (self.grant.bytes, sleepers_growth_bytes) };
+        let limit = if granted == 0 { 0 } else { granted.saturating_add(self.granted_on_bytes) };
+        [bytes, growth_bytes, kept].into_iter().fold(limit, u64::saturating_sub)
+    }
+
+    /// By how much the busy processes there will outgrow a grant that the node would not raise.
+    pub fn missing_bytes(&self) -> u64 {
+        let limit = self.grant.most_bytes.saturating_add(self.granted_on_bytes);
+        if self.is_short { self.usage.bytes.saturating_add(self.usage.growth_bytes).saturating_sub(limit) } else { 0 }
+    }
+
+    pub fn is_out_of_memory(&self) -> bool {
+        self.grant.most_bytes == 0
+    }
+
+    /// The cores that it has asked for, and may get in a moment.
+    pub fn cores_coming(&self, now: Duration) -> u32 {
+        let is_likely = self.open_on_bytes.is_some() && now < self.claimed + RENEWAL / 2;
+        if is_likely { self.claim.cores.saturating_sub(self.cores().max(self.cores_needed())) } else { 0 }
+    }
+
+    /// One claim is open at a time, so that answers cannot overtake each other. The daemon answers within seconds or never.
+    pub fn may_claim(&self, now: Duration) -> bool {
+        self.open_on_bytes.is_none() || now >= self.claimed + 5 * RENEWAL
+    }
+
+    /// Whether more cores may be asked for. A node that has just given less than was asked would only do so again.
+    pub fn may_ask_for_more(&self, now: Duration) -> bool {
+        self.may_claim(now) && (self.cores() >= self.claim.cores || now >= self.claimed + TICK)
+    }
+
+    /// The cores to ask for, if `wanted` could be used now.
+    pub fn cores_to_keep(&mut self, now: Duration, wanted: u32) -> u32 {
+        self.idle_since = (wanted < self.cores()).then(|| self.idle_since.unwrap_or(now));
+        if self.idle_since.is_some_and(|since| now < since + IDLE_CORE_KEPT) { self.cores() } else { wanted }
+    }
+
+    /// `further_bytes` are for processes that are yet to be sent there.
+    pub fn claim_for(&self, cores: u32, fair_cores: f32, further_bytes: u64) -> Claim {
+        let Usage { growth_bytes, sleepers_growth_bytes, processes, .. } = self.usage;
+        // A claim that is not empty keeps the job informed of its guests' host.
+        let bytes = [growth_bytes, sleepers_growth_bytes, further_bytes].into_iter().fold(0, u64::saturating_add);
+        Claim { cores, fair_cores: fair_cores.min(4.0 * cores as f32), bytes: bytes.max(processes.min(1).into()) }
+    }
+
+    /// Whether the node should hear this claim now. `period` is how often it should in any case.
+    pub fn is_news(&self, now: Duration, claim: Claim, period: Duration) -> bool {
+        let has_shifted = (claim.cores < self.claim.cores || (claim.fair_cores - self.claim.fair_cores).abs() > 0.3)
+            && now >= self.claimed + TICK;
+        let gives_up = claim.cores < self.cores() || has_shifted;
+        let lacks_memory = claim.bytes > self.grant.bytes && claim.bytes / 4 * 3 > self.claim.bytes;
+        self.is_prompted || gives_up || claim.cores > self.claim.cores || lacks_memory || now >= self.claimed + period
+    }
+
+    pub fn claim(&mut self, now: Duration, claim: Claim) {
+        (self.claim, self.claimed) = (claim, now);
+        (self.open_on_bytes, self.is_prompted) = (Some(self.usage.bytes), false);
+        self.grant.cores = self.grant.cores.min(claim.cores);
+    }
+
+    /// Without a grant, the processes there run on, but no others are sent.
+    pub fn answered(&mut self, now: Duration, grant: Option<Grant>) {
+        let grant = grant
+            .filter(|grant| now >= self.shunned_until || grant.pressure.is_some())
+            .unwrap_or(Grant { cores: self.cores().min(self.cores_needed()), ..Grant::default() });
+        if self.grant.pressure.is_none() {
+            self.pressed_since = now;
+        }
+        if grant.cores > self.cores() {
+            self.grew = now;
+        }
+        self.granted_on_bytes = self.open_on_bytes.take().unwrap_or(self.usage.bytes);
+        self.is_short = grant.most_bytes > 0 && grant.bytes < self.claim.bytes;
+        self.grant = grant;
+    }
+
+    /// Nothing is sent there for a while, and so its cores go back.
+    pub fn shun(&mut self, now: Duration) {
+        (self.grant.bytes, self.grant.most_bytes, self.shunned_until) = (0, 0, now + RENEWAL);
+    }
+
+    /// The answer to its claim has changed.
+    pub fn prompt(&mut self) {
+        self.is_prompted = true;
+    }
+
+    /// The daemon that had its claim has gone.
+    pub fn forget_claim(&mut self) {
+        (self.open_on_bytes, self.is_prompted) = (None, true);
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.usage.processes == 0 && self.claim == Claim::default() && self.open_on_bytes.is_none()
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeping held processes from deadlocking the job.
+//!
+//! A process that sleeps at a barrier frees its core, so those cause no trouble until memory runs out. One that spins there
+//! looks busy for ever. So a job in which nothing has started or ended for a while earns credit, with which it starts held
+//! processes beside the ones that it has. What that costs is memory and later moves, so credit is counted in bytes.
+
+use std::time::Duration;
+
+use super::process::{Process, Role, State};
+use super::table::Table;
+
+/// Bytes of credit a second for each of the job's cores, and how long a stall must last before it earns them: when
+/// its processes look as if they are polling, and when they seem to be computing.
+const POLLING: (f64, Duration) = (32e6, Duration::from_secs(1));
+const COMPUTING: (f64, Duration) = (0.5e6, Duration::from_secs(45));
+/// A job whose workers have all slept for the first of these may use a node's last memory. After the second it stops
+/// believing that its next process will grow as large as the others did.
+const ASLEEP: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
+const LEAST_COST_BYTES: u64 = 2 << 20;
+
+/// On what terms the next held process may start without a core.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(super) enum Urgency {
+    /// In memory that nobody else is short of.
+    Doubtful,
+    /// In a node's last memory.
+    Essential,
+    /// Wherever there is any memory at all.
+    Desperate,
+    /// At home in any case: the job has no other worker, and never does less than it would without roam.
+    Alone,
+}
+
+#[derive(Default)]
+pub(super) struct Stall {
+    since: Duration,
+    last_busy: Duration,
+    checked: Duration,
+    credit_bytes: f64,
+    /// As of the last check.
+    urgency: Option<Urgency>,
+}
+
+impl Stall {
+    /// A process has ended or got a core, or none is waiting for one.
+    pub fn end(&mut self, now: Duration) {
+        (self.since, self.credit_bytes) = (now, 0.0);
+    }
+
+    pub fn check(&mut self, now: Duration, table: &Table, cores: u32) {
+        let is_active = |process: &&Process| match process.state {
+            State::Running if process.is_stopped || process.meter.is_paused() => false,
+            State::Running => matches!(process.role, Role::Worker | Role::OnTrial),
+            State::Moving { .. } => true,
+            State::Held { .. } => process.uses_core(),
+        };
+        let active = || table.processes.values().filter(is_active);
+        let busy =
+            || active().filter(|process| process.is_busy() || process.role != Role::Worker || !process.is_running());
+        let (busy, polling) = (busy().count(), busy().filter(|process| process.meter.is_polling).count());
+        if busy > 0 {
+            self.last_busy = now;
+        }
+        let (interval, asleep_for) =
+            (now.saturating_sub(std::mem::replace(&mut self.checked, now)), now - self.last_busy);
+        let (urgency, (rate, delay)) = match 2 * polling > busy {
+            true => (Urgency::Essential, POLLING),
+            false => (Urgency::Doubtful, (COMPUTING.0, COMPUTING.1.max(3 * table.lengths().longest))),
+        };
+        if now >= self.since + delay {
+            self.credit_bytes += rate * f64::from(cores.max(1)) * interval.as_secs_f64();
+        }
+        self.urgency = match () {
+            () if active().next().is_none() => Some(Urgency::Alone),
+            () if asleep_for >= ASLEEP.1 => Some(Urgency::Desperate),
+            () if asleep_for >= ASLEEP.0 => Some(Urgency::Essential),
+            () => (busy > 0).then_some(urgency),
+        };
+    }
+
+    /// Whether a process that needs this much memory may start now, and on what terms.
+    pub fn allows(&self, bytes: u64) -> Option<Urgency> {
+        let is_asleep = self.last_busy < self.checked;
+        self.urgency.filter(|_| is_asleep || self.credit_bytes >= bytes.max(LEAST_COST_BYTES) as f64)
+    }
+
+    pub fn spend(&mut self, bytes: u64) {
+        self.credit_bytes = (self.credit_bytes - bytes.max(LEAST_COST_BYTES) as f64).max(0.0);
+        self.last_busy = self.checked;
+        self.urgency.take_if(|urgency| *urgency > Urgency::Essential);
+    }
+
+    /// Whether nothing has run for so long that the job's user should hear of it.
+    pub fn is_stuck(&self) -> bool {
+        self.checked >= self.last_busy + 2 * ASLEEP.1
+    }
+}

@@ -1,0 +1,320 @@
+//! A job's processes, and the telling of workers from helpers.
+//!
+//! The first few processes of a program run at once, *on trial*. If they end, sleep or fork within 30 ms of CPU time,
+//! more may. Once they have computed for that long, later ones are held from their start, and so leave before they have grown.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use roam_protocol::Pid;
+use roam_protocol::local::Destination;
+
+use super::kinds::{KindId, Kinds};
+use super::meter::{Meter, Sample};
+use super::process::{Process, Role, Work};
+use super::{Order, Reason};
+
+/// A process that computes for this long without forking is a worker. A move costs about a tenth of it.
+const WORK: Duration = Duration::from_millis(30);
+/// Home runs this many processes beyond its cores before any has to wait, which is enough for a pipeline.
+pub(super) const HOME_SLACK: u32 = 4;
+/// A launcher that has fallen silent may be waiting for its last child, so that one gets a trial whatever its kind:
+/// after [`WORK`], or after this long if no process of its program has ever been short.
+const LAST_CHILD_DELAY: Duration = Duration::from_secs(2);
+/// If that child was long after all, the launcher is more likely filling a queue, and no other gets a trial for so long.
+const WRONG_GUESS_PAUSE: Duration = Duration::from_secs(5);
+/// Sleepers are watched closely for so long after their birth, and left alone for so long after they were last held.
+const POOL_WATCH: Duration = Duration::from_secs(1);
+/// Growth below this is always allowed, or a full home could not even run `rm`.
+const TRIFLE_BYTES: u64 = 4 << 20;
+
+/// A process's place in the order of births.
+pub(super) type Birth = u64;
+
+pub(super) struct Table {
+    pub processes: BTreeMap<Birth, Process>,
+    pub kinds: Kinds,
+    births: HashMap<Pid, Birth>,
+    next_birth: Birth,
+    /// `None` if no process is ever held.
+    home: Option<HomeRoom>,
+    /// How many of each kind are on trial. Births add to this between two counts.
+    trials: BTreeMap<KindId, u32>,
+    /// The process that last got a trial because its parent might be waiting for it, and when the next may.
+    awaited: Option<(Pid, Duration)>,
+    /// No process that was born before that one gets such a trial, since its parent has gone on without it.
+    last_awaited: Birth,
+    lengths: Lengths,
+}
+
+/// What home has for trials, as of the last decision.
+#[derive(Clone, Copy)]
+pub(super) struct HomeRoom {
+    pub slots: u32,
+    pub load: f32,
+    pub bytes: u64,
+}
+
+/// The CPU times of the workers that have ended.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Lengths {
+    count: u32,
+    sum: Duration,
+    pub longest: Duration,
+    /// The CPU time that living processes are taken to end at.
+    pub horizon: Duration,
+}
+
+impl Lengths {
+    pub fn mean(self) -> Option<Duration> {
+        self.sum.checked_div(self.count)
+    }
+
+    /// A guess at the CPU time that a process has left. One that has outlived the others will go on for as long again.
+    pub fn left_to(self, process: &Process) -> Option<Duration> {
+        self.mean().map(|mean| mean.abs_diff(process.meter.cpu()))
+    }
+}
+
+impl Table {
+    pub fn new(now: Duration, root: Pid, home: Option<HomeRoom>) -> Table {
+        let first =
+            Process::new(now, root, None, KindId::UNKNOWN, Destination::Home, Meter::of_program(Duration::ZERO));
+        Table {
+            processes: BTreeMap::from([(0, first)]),
+            kinds: Kinds::new(),
+            births: HashMap::from([(root, 0)]),
+            next_birth: 0,
+            home,
+            trials: BTreeMap::new(),
+            awaited: None,
+            last_awaited: 0,
+            lengths: Lengths::default(),
+        }
+    }
+
+    pub fn get(&self, pid: Pid) -> Option<&Process> {
+        self.processes.get(self.births.get(&pid)?)
+    }
+
+    pub fn get_mut(&mut self, pid: Pid) -> Option<(&mut Process, &mut Kinds)> {
+        Some((self.processes.get_mut(self.births.get(&pid)?)?, &mut self.kinds))
+    }
+
+    pub fn lengths(&self) -> Lengths {
+        self.lengths
+    }
+
+    pub fn update_horizon(&mut self) {
+        let workers = self.processes.values().filter(|process| process.role == Role::Worker);
+        let (leader, longest) =
+            (workers.map(|process| process.meter.cpu()).max().unwrap_or_default(), self.lengths.longest);
+        self.lengths.horizon =
+            (if leader < longest { longest.mul_f32(1.05) } else { leader * 3 / 2 }).max(Duration::from_secs(1));
+    }
+
+    pub fn born(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, place: Destination) {
+        let (kind, bytes) = self.forked(now, parent);
+        self.admit(now, None, Process::new(now, pid, parent, kind.forked(), place, Meter::of_fork(bytes)));
+    }
+
+    /// A vfork child is new here.
+    pub fn exec(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, program: &str, cpu: Duration) {
+        let (birth, kind) = (self.births.get(&pid).copied(), self.kinds.of_program(program));
+        let mut process = Process::new(now, pid, parent, kind, Destination::Home, Meter::of_program(cpu));
+        match self.remove(pid, cpu) {
+            Some(before) => process.children = before.children,
+            None => _ = self.forked(now, parent),
+        }
+        if let Some((parent, kinds)) = parent.and_then(|pid| self.get_mut(pid))
+            && parent.kind == kind
+            && !std::mem::replace(&mut parent.starts_own_kind, true)
+        {
+            kinds[kind].bytes = 0;
+        }
+        self.admit(now, birth, process);
+    }
+
+    pub fn ended(&mut self, pid: Pid, cpu: Duration) -> Option<Process> {
+        let process = self.remove(pid, cpu)?;
+        if let Some((parent, _)) = process.parent.and_then(|pid| self.get_mut(pid)) {
+            parent.children = parent.children.saturating_sub(1);
+        }
+        if process.role == Role::Worker && cpu >= WORK && !process.starts_own_kind {
+            let Lengths { count, sum, longest, horizon } = self.lengths;
+            self.lengths = Lengths { count: count + 1, sum: sum + cpu, longest: longest.max(cpu), horizon };
+            // One giant must not count for ever. The living raise it again at their next sample.
+            let bytes = &mut self.kinds[process.kind].bytes;
+            *bytes = process.meter.own_bytes().max(*bytes / 20 * 19);
+        }
+        Some(process)
+    }
+
+    pub fn sampled(&mut self, pid: Pid, sample: Sample) {
+        let Some((process, kinds)) = self.get_mut(pid) else { return };
+        let (kind, cpu_before) = (&mut kinds[process.kind], process.meter.cpu());
+        if process.held_for().is_some() {
+            return;
+        }
+        process.meter.observe(sample);
+        if process.work == Work::Interrupted {
+            process.work = Work::Since(sample.cpu);
+        }
+        if matches!(process.work, Work::Since(began) if sample.cpu >= began + WORK) {
+            (process.role, process.work) = (Role::Worker, Work::Shown);
+            kind.record(!process.is_io_bound());
+        } else if process.role == Role::OnTrial && sample.runnable == 0 {
+            process.role = Role::Sleeper;
+            process.meter.restart(0.0);
+            kind.record(false);
+        } else if sample.cpu >= 10 * WORK && !process.has_many_children() {
+            // It computes, though it runs a command more often than every 30 ms.
+            process.role = Role::Worker;
+        }
+        if process.role == Role::Worker && !process.starts_own_kind {
+            kind.bytes = kind.bytes.max(process.meter.own_bytes());
+            if sample.cpu > cpu_before && process.is_busy() {
+                kind.record_threads(process.meter.demand());
+            }
+        }
+    }
+
+    /// Holds pools that are waking, and starts the trials for which there is room now.
+    pub fn classify(&mut self, now: Duration, room: HomeRoom, orders: &mut Vec<Order>) {
+        let Some(home) = &mut self.home else { return };
+        *home = room;
+        self.hold_waking_pools(now, room, orders);
+        self.trials.clear();
+        for process in self.processes.values().filter(|process| process.role == Role::OnTrial && process.is_running()) {
+            *self.trials.entry(process.kind).or_default() += 1;
+        }
+        let is_hopeful = |process: &Process| process.role == Role::Newborn && !self.kinds[process.kind].is_long();
+        let hopeful = self.processes.iter().filter(|(_, process)| is_hopeful(process) && process.held_for().is_some());
+        let awaited = self.awaited_child(now);
+        for birth in hopeful.map(|(birth, _)| *birth).chain(awaited).collect::<Vec<_>>() {
+            let is_let_in = self.may_try(&self.processes[&birth]);
+            let Some(process) = self.processes.get_mut(&birth).filter(|process| process.role == Role::Newborn) else {
+                continue;
+            };
+            if is_let_in || awaited == Some(birth) {
+                if !is_let_in {
+                    (self.awaited, self.last_awaited) = (Some((process.pid, now + WRONG_GUESS_PAUSE)), birth);
+                }
+                process.run(&self.kinds);
+                (process.role, process.since) = (Role::OnTrial, now);
+                *self.trials.entry(process.kind).or_default() += 1;
+                orders.push(Order::Release(process.pid));
+            }
+        }
+    }
+
+    /// A pool's workers are forked first, and get their tasks later. They have to leave between the two: they fill a GB in
+    /// a second, which would take the link eight. So when the first few wake, all are made newborns again, before the rest
+    /// have taken a task or a lock.
+    fn hold_waking_pools(&mut self, now: Duration, home: HomeRoom, orders: &mut Vec<Order>) {
+        let is_sleeper = |process: &Process| {
+            let is_free = !process.is_stopped && !process.is_pinned(now) && now >= process.awake_until;
+            process.role == Role::Sleeper && process.is_home() && process.is_running() && is_free
+        };
+        let mut counts: BTreeMap<KindId, (u32, u32)> = BTreeMap::new();
+        for process in self.processes.values().filter(|process| is_sleeper(process)) {
+            let (all, awake) = counts.entry(process.kind).or_default();
+            (*all, *awake) = (*all + 1, *awake + u32::from(process.meter.is_runnable()));
+        }
+        for (id, (all, awake)) in counts {
+            let kind = &mut self.kinds[id];
+            let is_waking = awake > if kind.is_long() { 0 } else { home.slots };
+            if is_waking && all > home.slots + HOME_SLACK && now >= kind.left_alone_until {
+                kind.forget_shorts();
+                kind.left_alone_until = now + POOL_WATCH;
+                for process in self.processes.values_mut().filter(|process| process.kind == id && is_sleeper(process)) {
+                    (process.role, process.since) = (Role::Newborn, now);
+                    process.hold(now, Reason::Newborn);
+                    orders.push(Order::Hold(process.pid));
+                }
+            }
+        }
+    }
+
+    /// Whether samples should come often: to end a trial, to catch a pool as it wakes, or to see a process grow.
+    pub fn needs_watching(&self, now: Duration) -> bool {
+        let is_of_interest = |process: &Process| match process.role {
+            Role::OnTrial => true,
+            Role::Sleeper => process.kind.is_forked() && now < process.since + POOL_WATCH,
+            _ => process.meter.is_growing,
+        };
+        self.processes.values().any(|process| process.is_home() && process.is_running() && is_of_interest(process))
+    }
+
+    /// Whether a held newborn is only waiting to hear what its kind is like.
+    pub fn awaits_verdict(&self, process: &Process) -> bool {
+        process.role == Role::Newborn && !self.kinds[process.kind].is_long() && self.trials.contains_key(&process.kind)
+    }
+
+    fn may_try(&self, process: &Process) -> bool {
+        let (Some(home), kind) = (self.home, &self.kinds[process.kind]) else { return true };
+        let growth_bytes = process.growth_bytes(&self.kinds);
+        let has_memory =
+            growth_bytes < home.bytes || !process.is_home() || (kind.is_helpers() && growth_bytes <= TRIFLE_BYTES);
+        // A job may have as many programs as processes, and any unknown one may be a worker.
+        let unproven = || self.trials.values().sum::<u32>() as f32 + home.load;
+        let has_cores = kind.is_helpers() || !process.is_home() || unproven() < (2 * (home.slots + HOME_SLACK)) as f32;
+        self.trials.get(&process.kind).copied().unwrap_or(0) < kind.trials_at_once() && has_memory && has_cores
+    }
+
+    /// Only the youngest of the whole job, for there may be a thousand wrappers that each wait for a long child.
+    fn awaited_child(&self, now: Duration) -> Option<Birth> {
+        let (birth, youngest) = self.processes.last_key_value()?;
+        let may_be_short = youngest.kind.is_forked() || self.kinds[youngest.kind].has_had_short();
+        let parent = youngest.parent.and_then(|pid| self.get(pid));
+        let is_awaited = youngest.held_for() == Some(Reason::Newborn)
+            && *birth >= self.last_awaited
+            && now >= youngest.since + if may_be_short { WORK } else { LAST_CHILD_DELAY }
+            && self.awaited.is_none_or(|(_, until)| now >= until)
+            // A fork of a large parent takes longer than the delay.
+            && !parent.is_some_and(|parent| parent.is_launcher(now) && parent.meter.is_runnable())
+            && youngest.growth_bytes(&self.kinds) <= self.home?.bytes.max(TRIFLE_BYTES);
+        is_awaited.then_some(*birth)
+    }
+
+    /// Notes that a process has had a child, and returns its kind and size.
+    fn forked(&mut self, now: Duration, parent: Option<Pid>) -> (KindId, u64) {
+        let Some((parent, kinds)) = parent.and_then(|pid| self.get_mut(pid)) else { return (KindId::UNKNOWN, 0) };
+        (parent.children, parent.last_fork) = (parent.children.saturating_add(1), Some(now));
+        parent.meter.forked();
+        parent.work = Work::Interrupted;
+        if parent.role == Role::OnTrial {
+            kinds[parent.kind].record(false);
+        }
+        if parent.role != Role::Worker || parent.has_many_children() {
+            parent.role = Role::Parent;
+        }
+        (parent.kind, parent.meter.resident_bytes())
+    }
+
+    fn admit(&mut self, now: Duration, birth: Option<Birth>, mut process: Process) {
+        if self.may_try(&process) {
+            process.role = Role::OnTrial;
+            *self.trials.entry(process.kind).or_default() += 1;
+        } else {
+            process.role = Role::Newborn;
+            process.hold(now, Reason::Newborn);
+        }
+        self.next_birth += 1;
+        self.births.insert(process.pid, birth.unwrap_or(self.next_birth));
+        self.processes.insert(birth.unwrap_or(self.next_birth), process);
+    }
+
+    /// A process has ended or exec'd, having used `cpu`.
+    fn remove(&mut self, pid: Pid, cpu: Duration) -> Option<Process> {
+        let process = self.processes.remove(&self.births.remove(&pid)?)?;
+        self.awaited.take_if(|(awaited, _)| *awaited == pid && process.role != Role::Worker);
+        if process.role == Role::OnTrial {
+            self.trials.entry(process.kind).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        if let (Work::Since(began), Role::OnTrial | Role::Worker) = (process.work, process.role) {
+            self.kinds[process.kind].record(cpu >= began + WORK && !process.is_io_bound());
+        }
+        Some(process)
+    }
+}

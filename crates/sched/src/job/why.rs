@@ -1,0 +1,78 @@
+//! Why a process is held or moved, in the words of `roam why` and `roam events`.
+
+use std::fmt;
+use std::time::Duration;
+
+use roam_protocol::Pid;
+use roam_protocol::local::Destination;
+use roam_protocol::placement::Shortfall;
+
+use super::{Scheduler, queue, refill};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// It has not run since its birth or exec.
+    Newborn,
+    /// Its job has more to run there than cores.
+    Load,
+    /// It was ahead of a sibling that was sharing a core.
+    Turn,
+    Memory,
+    Owner,
+    Drain,
+    Calls,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Reason::Newborn => "as a newborn it needed a core of its own",
+            Reason::Load => "its node had more to run than cores",
+            Reason::Turn => "it was a sibling's turn on its core",
+            Reason::Memory => "its node was short of memory",
+            Reason::Owner => "its host's owner was at work",
+            Reason::Drain => "its host was draining",
+            Reason::Calls => "its time went in reads and writes, which are faster at home",
+        })
+    }
+}
+
+impl Scheduler {
+    /// Why a process that would be better off elsewhere has not left, if it is one. Where an exemption from the promise of
+    /// 30 s applies, this has the words of docs/promises.md.
+    pub fn why_waiting(&self, now: Duration, pid: Pid) -> Option<String> {
+        let process = self.table.get(pid)?;
+        let site = self.sites.get(&process.place)?;
+        let is_held = process.held_for().is_some_and(|reason| reason != Reason::Turn);
+        let is_cramped = process.is_busy() && site.cramped_since().is_some();
+        if !is_held && !is_cramped && queue::eviction(self.mode, process, site).is_none() {
+            let stays = process.is_home() && process.is_io_bound();
+            return stays.then(|| "it mostly reads and writes, which home would have to do for it anyway".to_owned());
+        }
+        let is_slower_away = !is_held && process.speed_away(now) < queue::NO_SLOWER * site.speed();
+        let is_out_of_memory = self.outlook.shortfall == Some(Shortfall::Memory)
+            || process.held_for() == Some(Reason::Memory)
+            || process.meter.is_paused();
+        let obstacle = match () {
+            () if self.mode != super::Mode::Automatic && is_cramped && !is_out_of_memory => "its user pinned it",
+            () if self.table.awaits_verdict(process) => {
+                "the first of its kind have yet to show whether they compute for long"
+            }
+            () if process.is_pinned(now) => "it must be at home, which has no core for it yet",
+            () if process.place == Destination::Home && (is_slower_away || refill::is_saturated(now, &self.table)) => {
+                "its home is saturated by the job's calls, so that it would be slower elsewhere"
+            }
+            () if !site.usage.sent.has_room_for(process) => "its link is already full of moves",
+            () if self.has_warned && is_out_of_memory => {
+                "the job does not fit: no reachable idle node fits the process's CPU or memory"
+            }
+            () if is_out_of_memory => "no reachable idle node fits the process's CPU or memory: it lacks memory",
+            () if self.outlook.shortfall == Some(Shortfall::Cpu) => {
+                "no reachable idle node fits the process's CPU or memory; `roam move` says what its CPU lacks"
+            }
+            () if !process.may_move(now) => "a move is not yet worth its cost",
+            () => "no reachable node has an idle core",
+        };
+        Some(format!("{} {obstacle}", if is_held { "it is held, since" } else { "it would leave, but" }))
+    }
+}

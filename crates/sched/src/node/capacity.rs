@@ -1,0 +1,121 @@
+//! What the node's other programs leave over for jobs: cores, one for one, and memory, by its trend.
+
+use std::time::Duration;
+
+use crate::{LINK_BYTES_PER_SECOND, smooth};
+
+/// Long enough that a launcher's burst or a screen's flicker takes no core.
+const LOAD_SMOOTHING: Duration = Duration::from_secs(1);
+/// Other programs take a core once they use the first part of it, and return it below the second.
+const CORE_TAKEN: (f32, f32) = (0.6, 0.4);
+/// Guests are sent away when other programs have left them no core for this long. They yield the CPU at once in any case.
+const SWAMPED_AFTER: Duration = Duration::from_secs(1);
+/// The owner's memory has a trend if it has grown in each of two such periods, which one allocation does not do.
+const TREND_PERIOD: Duration = Duration::from_secs(1);
+/// Few programs go on growing for longer than this.
+const LONGEST_FORECAST_SECONDS: f32 = 20.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub slots: u32,
+    /// Kept from guests. The node's own jobs still have them.
+    pub reserve_cores: u32,
+    pub total_bytes: u64,
+    /// Kept free for the owner.
+    pub reserve_bytes: u64,
+}
+
+impl Limits {
+    pub fn guest_slots(self) -> u32 {
+        self.slots.saturating_sub(self.reserve_cores)
+    }
+
+    pub fn guest_bytes(self) -> u64 {
+        self.total_bytes.saturating_sub(self.reserve_bytes)
+    }
+}
+
+pub(super) struct Capacity {
+    limits: Limits,
+    available_bytes: u64,
+    guest_bytes: u64,
+    other_load: f32,
+    cores_taken: u32,
+    swamped_for: Duration,
+    /// The time since the present period of the trend began, and the memory that was not the owner's then.
+    period: (Duration, u64),
+    /// How fast the owner's memory grew in the last two periods, in bytes a second.
+    growth: [f32; 2],
+}
+
+impl Capacity {
+    pub fn new(limits: Limits) -> Capacity {
+        let (guest_bytes, other_load, cores_taken, swamped_for, period, growth) = Default::default();
+        let available_bytes = limits.total_bytes;
+        Capacity { limits, available_bytes, guest_bytes, other_load, cores_taken, swamped_for, period, growth }
+    }
+
+    pub fn set_memory(&mut self, available_bytes: u64, guest_bytes: u64) {
+        (self.available_bytes, self.guest_bytes) = (available_bytes, guest_bytes);
+    }
+
+    /// `workers_cpu` is the part of the node's own load that its jobs' workers made, which their grants cover.
+    pub fn tick(&mut self, interval: Duration, own_load: f32, workers_cpu: Duration) {
+        if interval.is_zero() {
+            return;
+        }
+        smooth(&mut self.other_load, own_load - workers_cpu.div_duration_f32(interval), interval, LOAD_SMOOTHING);
+        let [fewest, most] = [CORE_TAKEN.0, CORE_TAKEN.1].map(|part| (self.other_load - part).ceil() as u32);
+        self.cores_taken = self.cores_taken.clamp(fewest, most);
+        self.swamped_for = if self.cores() == 0 { self.swamped_for + interval } else { Duration::ZERO };
+
+        let (elapsed, unowned_bytes) = (self.period.0 + interval, self.available_bytes + self.guest_bytes);
+        self.period.0 = elapsed;
+        if elapsed >= TREND_PERIOD {
+            self.growth = [self.growth[1], self.period.1.saturating_sub(unowned_bytes) as f32 / elapsed.as_secs_f32()];
+            self.period = (Duration::ZERO, unowned_bytes);
+        }
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.limits
+    }
+
+    pub fn other_load(&self) -> f32 {
+        self.other_load.max(0.0)
+    }
+
+    /// For the node's own jobs and guests together.
+    pub fn cores(&self) -> u32 {
+        self.limits.slots.saturating_sub(self.cores_taken)
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.swamped_for >= SWAMPED_AFTER
+    }
+
+    /// Whether the owner's reserve will be in use by the time that the guests could have left, with half of the link.
+    pub fn owner_needs_memory(&self) -> bool {
+        let seconds = (2.0 * self.guest_bytes as f32 / LINK_BYTES_PER_SECOND).min(LONGEST_FORECAST_SECONDS);
+        let coming_bytes = (self.growth[0].min(self.growth[1]) * seconds) as u64;
+        self.available_bytes < self.limits.reserve_bytes.saturating_add(coming_bytes)
+    }
+
+    /// What guests may yet be granted. A tenth of their limit never is, which leaves time to pause one that grows.
+    pub fn guest_bytes(&self, promised_bytes: u64) -> u64 {
+        let unreserved = self.available_bytes.saturating_sub(self.limits.reserve_bytes);
+        let headroom = self.limits.guest_bytes().saturating_sub(self.guest_bytes).min(unreserved);
+        headroom.saturating_sub(self.limits.guest_bytes() / 10).saturating_sub(promised_bytes)
+    }
+
+    /// What the node's own jobs may yet be granted: as a rule, and if they cannot go on otherwise.
+    pub fn home_bytes(&self, promised_bytes: u64) -> (u64, u64) {
+        let above = |divisor: u64| self.available_bytes.saturating_sub(self.limits.total_bytes / divisor);
+        (above(5).saturating_sub(promised_bytes), above(16))
+    }
+
+    /// Whether the node's own jobs should stop growing.
+    pub fn home_is_short(&self) -> bool {
+        self.available_bytes < self.limits.total_bytes / 6
+    }
+}

@@ -1,0 +1,349 @@
+//! A node's grants: the cores and memory that each job has here. It decides nothing from what guests do with them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roam_protocol::listing::NodeState;
+use roam_protocol::local::Terms;
+use roam_protocol::placement::{Claim, Grant, Pressure, Refusal};
+use roam_protocol::{JobKey, NodeId};
+
+use super::capacity::{Capacity, Limits};
+use crate::RENEWAL;
+
+/// Long enough for a link to be made, after which the process that a reservation is for takes its place.
+const RESERVATION_LIFE: Duration = Duration::from_secs(10);
+const MOST_RESERVATIONS: usize = 4096;
+/// With less than this, a process that grows would only be paused again.
+const LEAST_GROWTH_BYTES: u64 = 4 << 20;
+const MOST_TENANTS: usize = 8192;
+
+/// What one job has of the node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Part {
+    pub cores: u32,
+    /// Its part of the CPU time, in cores. With more jobs than cores, one may have a right to a core and not get it.
+    pub weight: u32,
+    pub used_bytes: u64,
+}
+
+/// A job keeps a core against another whose right to it is less than this many times its own.
+const INCUMBENCY: f32 = 1.15;
+
+pub struct Ledger {
+    node: NodeId,
+    capacity: Capacity,
+    /// Root's or the settings' reason to send guests away.
+    drain: Option<Pressure>,
+    owner_is_present: bool,
+    tenants: BTreeMap<JobKey, Tenant>,
+    reservations: BTreeMap<u64, Reservation>,
+    next_reservation: u64,
+}
+
+/// A job that has a grant, a reservation or guests here. The node's own jobs are tenants too.
+struct Tenant {
+    home: NodeId,
+    claim: Claim,
+    cores: u32,
+    /// What it may use in all, and what it does use. For the node's own jobs only the difference is known.
+    limit_bytes: u64,
+    used_bytes: u64,
+    guests: u32,
+    renewed: Option<Duration>,
+    /// The cores and the pressure in the last answer that it got.
+    told: (u32, Option<Pressure>),
+}
+
+/// Memory for one process that a user has sent here, however busy the cores are.
+struct Reservation {
+    key: JobKey,
+    bytes: u64,
+    until: Duration,
+}
+
+impl Ledger {
+    /// Reservations are numbered from `first_reservation`, which must be above those of any earlier daemon.
+    pub(super) fn new(node: NodeId, limits: Limits, first_reservation: u64) -> Ledger {
+        Ledger {
+            node,
+            capacity: Capacity::new(limits),
+            drain: None,
+            owner_is_present: false,
+            tenants: BTreeMap::new(),
+            reservations: BTreeMap::new(),
+            next_reservation: first_reservation,
+        }
+    }
+
+    /// With [`Pressure::Drain`] or [`Pressure::Shutdown`], or `None` to take guests again.
+    pub fn set_drain(&mut self, drain: Option<Pressure>) {
+        self.drain = drain;
+        self.settle();
+    }
+
+    /// Whether a person has closed the desktop, by being there or by the hours that they have set.
+    pub fn set_owner_present(&mut self, is_present: bool) {
+        self.owner_is_present = is_present;
+        self.settle();
+    }
+
+    pub(super) fn tick(&mut self, now: Duration, interval: Duration, own_load: f32, workers_cpu: Duration) {
+        self.capacity.tick(interval, own_load, workers_cpu);
+        self.reservations.retain(|_, reservation| now < reservation.until);
+        self.tenants.retain(|key, tenant| {
+            if tenant.renewed.take_if(|renewed| now >= *renewed + 3 * RENEWAL).is_some() {
+                tenant.set_claim(Claim::default());
+            }
+            tenant.renewed.is_some() || tenant.guests > 0 || self.reservations.values().any(|one| one.key == *key)
+        });
+        self.settle();
+    }
+
+    /// How many guests a job has here, and their memory.
+    pub fn set_use(&mut self, key: JobKey, home: &NodeId, guests: u32, used_bytes: u64) {
+        if guests > 0 || self.tenants.contains_key(&key) {
+            let tenant = self.tenant(key, home);
+            (tenant.guests, tenant.used_bytes) = (guests, used_bytes);
+        }
+    }
+
+    /// The node's free memory, measured together with that of each job's guests.
+    pub fn set_available(&mut self, bytes: u64) {
+        self.capacity.set_memory(bytes, self.tenants.values().map(|tenant| tenant.used_bytes).sum());
+        self.settle();
+    }
+
+    /// A job whose guests an earlier daemon let in keeps a core for each, until it says what it wants.
+    pub fn inherit(&mut self, now: Duration, key: JobKey, home: &NodeId, guests: u32) {
+        if guests > 0 && self.home_of(key).is_none() {
+            let _ = self.claim(now, key, home, Claim { cores: guests, fair_cores: guests as f32, bytes: 0 });
+            self.tenant(key, home).told.0 = u32::MAX;
+        }
+    }
+
+    pub fn claim(&mut self, now: Duration, key: JobKey, home: &NodeId, claim: Claim) -> Result<Grant, Refusal> {
+        self.admit(key, home)?;
+        // This also turns NaN into zero.
+        let claim = Claim { fair_cores: claim.fair_cores.max(0.0).min(4.0 * claim.cores as f32), ..claim };
+        let tenant = self.tenant(key, home);
+        tenant.set_claim(claim);
+        tenant.renewed = (claim != Claim::default()).then_some(now);
+        self.settle();
+        let (cores, pressure) = (self.tenants[&key].cores, self.pressure_on(home));
+        let (bytes, most_bytes) = self.memory_for(home, claim.bytes, cores);
+        let tenant = self.tenant(key, home);
+        tenant.told = (cores, pressure);
+        if bytes > 0 {
+            tenant.limit_bytes = tenant.used_bytes + bytes;
+        }
+        let has_guests = self.guest_jobs().any(|(_, _, cores)| cores > 0);
+        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests })
+    }
+
+    /// What the job asked for if that is free, and its cores' part of what is plentiful. Also all that is free.
+    fn memory_for(&self, home: &NodeId, asked_bytes: u64, cores: u32) -> (u64, u64) {
+        let (free, most) = match self.pressure_on(home) {
+            _ if *home == self.node => self.capacity.home_bytes(self.promised_bytes()),
+            Some(_) => (0, 0),
+            None => (self.free_memory_bytes(), self.free_memory_bytes()),
+        };
+        let Limits { slots, total_bytes, .. } = self.capacity.limits();
+        let asked = asked_bytes.min(free);
+        // Newborns at home start before their job has claimed a core for them.
+        let cores = if *home == self.node { cores.max(1) } else { cores };
+        let plentiful = (free - asked).saturating_sub(if *home == self.node { 0 } else { total_bytes / 3 });
+        (asked + plentiful / u64::from(slots.max(1) + 1) * u64::from(cores), most)
+    }
+
+    /// A job's guests have outgrown its grant, and are paused. It gets half of what is free.
+    pub fn grow(&mut self, key: JobKey) {
+        let more = self.free_memory_bytes() / 2;
+        if let Some(tenant) = self.tenants.get_mut(&key).filter(|_| more >= LEAST_GROWTH_BYTES) {
+            tenant.limit_bytes = tenant.limit_bytes.max(tenant.used_bytes + more);
+        }
+    }
+
+    /// What a job's runner must keep to.
+    pub fn terms(&self, key: JobKey) -> Terms {
+        let reserved = self.reservations.values().filter(|one| one.key == key).map(|one| one.bytes);
+        let granted = self.tenants.get(&key).map_or(0, |tenant| tenant.limit_bytes);
+        Terms { limit_bytes: reserved.fold(granted, u64::saturating_add), is_gentle: self.owner_needs_every_core() }
+    }
+
+    pub fn part(&self, key: JobKey) -> Part {
+        self.tenants
+            .get(&key)
+            .map(|tenant| Part {
+                cores: tenant.cores,
+                weight: tenant.cores.max((tenant.claim.fair_cores >= 1.0).into()),
+                used_bytes: tenant.used_bytes,
+            })
+            .unwrap_or_default()
+    }
+
+    pub fn reserve(&mut self, now: Duration, key: JobKey, home: &NodeId, bytes: u64) -> Result<u64, Refusal> {
+        self.admit(key, home)?;
+        let own_promise_bytes = self.tenants.get(&key).map_or(0, Tenant::promised_bytes);
+        let free_bytes = self.capacity.guest_bytes(self.promised_bytes() - own_promise_bytes);
+        if self.drain.is_some() {
+            return Err(Refusal::Draining);
+        } else if self.reservations.len() >= MOST_RESERVATIONS {
+            return Err(Refusal::Failed("it has too many processes on their way".into()));
+        } else if free_bytes < bytes.max(1) {
+            return Err(Refusal::NoMemory { free_bytes, needed_bytes: bytes });
+        }
+        self.tenant(key, home);
+        self.next_reservation += 1;
+        self.reservations.insert(self.next_reservation, Reservation { key, bytes, until: now + RESERVATION_LIFE });
+        Ok(self.next_reservation)
+    }
+
+    /// The process has come, and its memory is now part of its job's.
+    pub fn redeem(&mut self, key: JobKey, reservation: u64) {
+        if self.reservations.get(&reservation).is_some_and(|found| found.key == key)
+            && let (Some(found), Some(tenant)) = (self.reservations.remove(&reservation), self.tenants.get_mut(&key))
+        {
+            tenant.limit_bytes = tenant.limit_bytes.max(tenant.used_bytes).saturating_add(found.bytes);
+        }
+    }
+
+    /// The jobs whose grants have changed since they last asked, with their homes.
+    pub(super) fn misinformed(&self) -> impl Iterator<Item = (JobKey, &NodeId)> {
+        let is_wrong = |tenant: &Tenant| tenant.told != (tenant.cores, self.pressure_on(&tenant.home));
+        let present = self.tenants.iter().filter(|(_, tenant)| tenant.renewed.is_some() || tenant.guests > 0);
+        present.filter(move |(_, tenant)| is_wrong(tenant)).map(|(key, tenant)| (*key, &tenant.home))
+    }
+
+    pub fn home_of(&self, key: JobKey) -> Option<&NodeId> {
+        self.tenants.get(&key).map(|tenant| &tenant.home)
+    }
+
+    /// The jobs of other homes, each with its home and its cores here.
+    pub fn guest_jobs(&self) -> impl Iterator<Item = (JobKey, &NodeId, u32)> {
+        let guests = self.tenants.iter().filter(|(_, tenant)| tenant.home != self.node);
+        guests.map(|(key, tenant)| (*key, &tenant.home, tenant.cores))
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.capacity.limits()
+    }
+
+    pub fn state(&self) -> NodeState {
+        match self.pressure() {
+            Some(Pressure::Drain | Pressure::Shutdown) => NodeState::Draining,
+            Some(_) => NodeState::OwnerActive,
+            None => NodeState::Up,
+        }
+    }
+
+    /// Whether even sending guests away should take little CPU time. The owner's memory is more urgent than that.
+    pub(super) fn owner_needs_every_core(&self) -> bool {
+        self.capacity.is_swamped() && !self.capacity.owner_needs_memory()
+    }
+
+    pub fn guest_count(&self) -> u32 {
+        self.tenants.values().map(|tenant| tenant.guests).sum()
+    }
+
+    pub(super) fn load(&self) -> f32 {
+        self.capacity.other_load() + self.tenants.values().map(|tenant| tenant.cores as f32).sum::<f32>()
+    }
+
+    pub fn spare_cores(&self) -> u32 {
+        let all = self.capacity.cores().saturating_sub(self.tenants.values().map(|tenant| tenant.cores).sum());
+        let for_guests = self.limits().guest_slots().saturating_sub(self.guest_jobs().map(|(_, _, cores)| cores).sum());
+        if self.pressure().is_none() { all.min(for_guests) } else { 0 }
+    }
+
+    pub(super) fn borrowed_cores(&self) -> u32 {
+        self.tenants.values().filter(|tenant| tenant.home != self.node).map(Tenant::borrowed).sum()
+    }
+
+    pub fn free_memory_bytes(&self) -> u64 {
+        self.capacity.guest_bytes(self.promised_bytes())
+    }
+
+    /// What one of the node's own jobs could be granted now.
+    pub fn free_home_bytes(&self) -> u64 {
+        self.capacity.home_bytes(self.promised_bytes()).0
+    }
+
+    /// Divides the cores anew. One changes hands only if the new holder's right to it is clearly the better.
+    fn settle(&mut self) {
+        let (node, cores) = (&self.node, self.capacity.cores());
+        let guest_cores = if self.pressure().is_none() { self.limits().guest_slots() } else { 0 };
+        let mut all: Vec<(bool, u32, &mut Tenant)> = self
+            .tenants
+            .values_mut()
+            .map(|tenant| (tenant.home == *node, std::mem::take(&mut tenant.cores), tenant))
+            .collect();
+        let right = |(is_own, held, tenant): &(bool, u32, &mut Tenant)| {
+            let (next, fair) = (tenant.cores as f32 + 0.5, tenant.claim.fair_cores);
+            // What the node's own jobs must run here comes first, as it does in the kernel.
+            let right = if *is_own { if next < fair { 1e6 / next } else { 0.0 } } else { fair / next };
+            (right + 1e-3 / next) * if tenant.cores < *held { INCUMBENCY } else { 1.0 }
+        };
+        let mut to_guests = 0;
+        for _ in 0..cores {
+            let unmet = all.iter_mut().filter(|(is_own, _, tenant)| {
+                tenant.cores < tenant.claim.cores && (*is_own || to_guests < guest_cores)
+            });
+            let Some((is_own, _, tenant)) = unmet.max_by(|one, other| right(one).total_cmp(&right(other))) else {
+                break;
+            };
+            (tenant.cores, to_guests) = (tenant.cores + 1, to_guests + u32::from(!*is_own));
+        }
+    }
+
+    fn pressure(&self) -> Option<Pressure> {
+        // On a node that is home to a job, the load may be that job's keeper's, which is no reason to close.
+        let is_home = self.tenants.values().any(|tenant| tenant.home == self.node);
+        let is_in_use = self.owner_is_present || (self.capacity.is_swamped() && !is_home);
+        let memory = self.capacity.owner_needs_memory().then_some(Pressure::Memory);
+        self.drain.or(memory).or(is_in_use.then_some(Pressure::Owner))
+    }
+
+    fn pressure_on(&self, home: &NodeId) -> Option<Pressure> {
+        if *home == self.node { self.capacity.home_is_short().then_some(Pressure::Memory) } else { self.pressure() }
+    }
+
+    /// What has been granted and is not in use yet.
+    fn promised_bytes(&self) -> u64 {
+        let reserved = self.reservations.values().map(|reservation| reservation.bytes);
+        self.tenants.values().map(Tenant::promised_bytes).chain(reserved).fold(0, u64::saturating_add)
+    }
+
+    fn admit(&self, key: JobKey, home: &NodeId) -> Result<(), Refusal> {
+        match self.home_of(key) {
+            Some(known) if known != home => Err(Refusal::Failed("the job has another home".into())),
+            None if self.tenants.len() >= MOST_TENANTS && *home != self.node => {
+                Err(Refusal::Failed("it hosts too many jobs".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn tenant(&mut self, key: JobKey, home: &NodeId) -> &mut Tenant {
+        self.tenants.entry(key).or_insert_with(|| {
+            let (claim, cores, limit_bytes, used_bytes, guests, renewed, told) = Default::default();
+            Tenant { home: home.clone(), claim, cores, limit_bytes, used_bytes, guests, renewed, told }
+        })
+    }
+}
+
+impl Tenant {
+    /// Takes back what it does not use. What it has taken beyond its limit is not made good, or it could creep up claim by claim.
+    fn set_claim(&mut self, claim: Claim) {
+        (self.claim, self.cores) = (claim, self.cores.min(claim.cores));
+        self.limit_bytes = self.limit_bytes.min(self.used_bytes);
+    }
+
+    fn borrowed(&self) -> u32 {
+        self.cores.saturating_sub(self.claim.fair_cores.round() as u32)
+    }
+
+    fn promised_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(self.used_bytes)
+    }
+}

@@ -1,0 +1,49 @@
+//! Max-min fair shares of the cores that are granted. Every node works them out for itself, from the demands that it has heard.
+
+use std::collections::BTreeMap;
+
+use roam_protocol::NodeId;
+use roam_protocol::placement::{Demand, Report};
+
+use crate::divide;
+
+/// Each demand with its home, and the cores that it should have.
+#[derive(Debug, Default)]
+pub(super) struct Shares(Vec<(NodeId, Demand, f32)>);
+
+impl Shares {
+    /// Divides the cores among researchers, and each researcher's part among their homes.
+    pub fn of<'a>(homes: impl Iterator<Item = &'a Report>) -> Shares {
+        let mut by_user: BTreeMap<u32, Vec<(&NodeId, Demand)>> = BTreeMap::new();
+        for report in homes {
+            report
+                .demands
+                .iter()
+                .for_each(|demand| by_user.entry(demand.user).or_default().push((&report.node, *demand)));
+        }
+        let appetite = |(_, demand): &(&NodeId, Demand)| demand.cores as f32 + demand.waiting as f32;
+        let granted = by_user.values().flatten().map(|(_, demand)| demand.cores as f32).sum();
+        let parts = divide(granted, by_user.values().map(|homes| (homes.iter().map(appetite).sum(), 1.0)));
+        let mut shares = Vec::new();
+        for (homes, part) in by_user.values().zip(parts) {
+            let parts = divide(part, homes.iter().map(|home| (appetite(home), 1.0)));
+            shares.extend(homes.iter().zip(parts).map(|((home, demand), part)| ((*home).clone(), *demand, part)));
+        }
+        Shares(shares)
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// `None` for a researcher whose demand has not been heard.
+    pub fn of_user(&self, home: &NodeId, user: u32) -> Option<f32> {
+        self.0.iter().find(|(node, demand, _)| node == home && demand.user == user).map(|(.., share)| *share)
+    }
+
+    /// The homes that have processes waiting, each with the cores that it lacks of its share.
+    pub fn hungry(&self) -> impl Iterator<Item = (&NodeId, f32)> + Clone {
+        let hungry = self.0.iter().filter(|(_, demand, _)| demand.waiting > 0);
+        hungry.map(|(home, demand, share)| (home, (share - demand.cores as f32).max(0.0)))
+    }
+}

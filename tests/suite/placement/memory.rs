@@ -1,0 +1,132 @@
+//! Growth pauses or moves a process, and kills nobody.
+
+use roam_tests::{Job, Lab, Node, PATIENCE, program, seconds, wait_until};
+
+use super::{PROMISED, text, total};
+
+/// `late.py MB COUNT`: that many processes compute until there is a file `go`, and then take that much memory at once.
+const LATE: &str = "
+import os, sys
+megabytes, count = map(int, sys.argv[1:])
+for _ in range(count):
+    if os.fork() == 0:
+        while not os.path.exists('go'):
+            sum(range(1_000_000))
+        memory = b'x' * (megabytes << 20)
+        os._exit(memory.count(b'x') != megabytes << 20)
+print(*(os.wait()[1] for _ in range(count)))
+";
+
+fn start_late(home: Node, options: &str, arguments: &str) -> Job {
+    home.write("late.py", LATE);
+    home.run(options, &format!("/usr/bin/python3 late.py {arguments}"))
+}
+
+fn count_on(home: Node, node: &str) -> usize {
+    home.ps().iter().filter(|row| text(&row["node"]) == node).count()
+}
+
+#[track_caller]
+fn assert_no_kills(lab: &Lab) {
+    assert!(lab.nodes().all(|node| node.status()["out_of_memory_kills"] == 0));
+}
+
+#[test]
+fn a_guest_that_outgrows_its_host_ends_at_home() {
+    let lab = Lab::builder(2).memory("1G").node_memory(0, "4G").automatic().up();
+    let home = lab.node(0);
+    let job = start_late(home, "", "1200 2");
+    wait_until("one to move", PROMISED, || count_on(home, "n1") == 1);
+    home.write("go", "");
+    assert_eq!(job.wait().ok(), "0 0");
+    assert_no_kills(&lab);
+}
+
+#[test]
+fn a_steady_guest_does_not_pay_for_the_growth_of_another_job() {
+    let lab = Lab::builder(3).memory("3G").node_memory(1, "1G").up();
+    let (home, other) = (lab.node(0), lab.node(2));
+    home.install(&program("hold_memory"));
+    let steady = home.run_on(1, "hold_memory 400");
+    let pid = steady.ready();
+    let growers = start_late(other, "--on n1", "150 6");
+    wait_until("the others to arrive", PATIENCE, || count_on(other, "n1") == 7);
+    other.write("go", "");
+    assert_eq!(growers.wait().ok(), "0 0 0 0 0 0");
+    steady.assert_intact();
+    assert_eq!(home.place_of(pid).as_deref(), Some("n1"));
+    assert_no_kills(&lab);
+}
+
+#[test]
+fn a_large_guest_leaves_in_time_for_an_owner_whose_program_grows() {
+    const OWNER: &str = "
+import time
+memory = []
+while len(memory) < 150:
+    memory.append(b'x' * 10_000_000)
+    until = time.monotonic() + 0.12
+    while time.monotonic() < until:
+        pass
+";
+    let lab = Lab::builder(3).memory("2G").link("1gbit").automatic().up();
+    let (home, desktop) = (lab.node(0), lab.node(1));
+    home.install(&program("hold_memory"));
+    let guest = home.run("", "hold_memory 700");
+    home.move_to(guest.ready(), "n1");
+    desktop.command(&["python3", "-c", OWNER]).finish().ok();
+    guest.assert_intact();
+    assert_no_kills(&lab);
+}
+
+#[test]
+fn processes_that_grow_after_a_long_set_up_do_not_overfill_a_node() {
+    const SIMULATION: &str = "
+import time
+while time.process_time() < 1.5:
+    scratch = b'x' * 4_000_000
+state = b'x' * 600_000_000
+print(state.count(b'y'))
+";
+    let lab = Lab::builder(3).memory("1G").link("1gbit").automatic().up();
+    let home = lab.node(0);
+    home.write("simulation.py", SIMULATION);
+    let job = home.run("", "bash -c 'for i in {1..12}; do /usr/bin/python3 simulation.py & done; wait'");
+    assert_eq!(job.wait_at_most(seconds(300)).ok(), ["0"; 12].join("\n"));
+    assert_no_kills(&lab);
+    assert!(total(home, "cpu_seconds_away") > total(home, "cpu_seconds") / 3.0, "{:?}", home.jobs());
+}
+
+#[test]
+fn a_pool_with_far_more_workers_than_cores_does_not_fill_its_home() {
+    const POOL: &str = "
+import multiprocessing
+def task(number):
+    memory = bytes([number % 256]) * 25_000_000
+    return sum(memory[::16]) == number % 256 * len(memory) // 16
+with multiprocessing.Pool(200) as pool:
+    print(sum(pool.map(task, range(400), chunksize=1)))
+";
+    let lab = Lab::builder(4).memory("4G").node_memory(0, "1G").automatic().up();
+    let home = lab.node(0);
+    home.write("pool.py", POOL);
+    assert_eq!(home.run("", "/usr/bin/python3 pool.py").wait_at_most(seconds(300)).ok(), "400");
+    assert_no_kills(&lab);
+}
+
+#[test]
+fn a_process_that_fits_nowhere_says_so_and_goes_on_once_it_does() {
+    let lab = Lab::builder(2).memory("1G").automatic().up();
+    let home = lab.node(0);
+    home.install(&program("hold_memory"));
+    let other = home.spawn("exec hold_memory 700");
+    other.ready();
+    let job = start_late(home, "--on n1", "850 1");
+    wait_until("both to arrive", PATIENCE, || count_on(home, "n1") == 2);
+    home.write("go", "");
+    let why = |row: &roam_tests::Value| home.exec(&["roam", "why", &row["pid"].to_string()]).ok();
+    wait_until("the reason", PATIENCE, || home.ps().iter().any(|row| why(row).contains("the job does not fit")));
+    other.close_input();
+    assert_eq!(job.wait().ok(), "0");
+    assert_no_kills(&lab);
+}
