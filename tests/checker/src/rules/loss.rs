@@ -1,7 +1,7 @@
 //! A process whose host dies ends by SIGPWR within 10 s. No other process does, and none hangs.
 
 use super::{Rule, Verdict};
-use crate::entry::OVERSEER;
+use crate::entry::{Entry, OVERSEER};
 use crate::history::{History, Instance, Process};
 use crate::record::{Blow, Fault, Part, Time};
 
@@ -82,8 +82,8 @@ pub fn was_disturbed(history: &History, process: &Process, from: Time, to: Time)
 /// and then those that may have struck a body unseen.
 fn causes_of_loss<'r>(history: &History<'r>, process: &Process) -> Vec<&'r Blow> {
     let end = process.waited_at().unwrap_or(Time::INFINITY);
-    let earlier =
-        || history.blows().filter(|blow| blow.begun < end + LAG_SECONDS && !was_survived(history, process, blow));
+    let is_cleared = |blow: &Blow| was_survived(history, process, blow) || was_elsewhere(process, blow);
+    let earlier = || history.blows().filter(|blow| blow.begun < end + LAG_SECONDS && !is_cleared(blow));
     let worst = |body| {
         let mut blows = earlier().filter(|blow| strikes(history, process, body, blow));
         blows.clone().find(|blow| is_final(history, process, blow)).or(blows.next_back())
@@ -91,8 +91,9 @@ fn causes_of_loss<'r>(history: &History<'r>, process: &Process) -> Vec<&'r Blow>
     let mut causes: Vec<&Blow> = process.bodies().chain(&process.shadows).filter_map(worst).collect();
     causes.sort_by(|one, other| other.begun.total_cmp(&one.begun));
     let doomed = causes.iter().find(|blow| is_final(history, process, blow)).map_or(Time::INFINITY, |blow| blow.begun);
-    let unseen =
-        earlier().rev().filter(|blow| blow.begun < doomed + HARMLESS_SECONDS && may_strike_unseen(process, blow));
+    let unseen = earlier()
+        .rev()
+        .filter(|blow| blow.begun < doomed + HARMLESS_SECONDS && may_strike_unseen(history, process, blow));
     causes.into_iter().chain(unseen).collect()
 }
 
@@ -105,6 +106,17 @@ fn over(blow: &Blow) -> Time {
 fn was_survived(history: &History, process: &Process, blow: &Blow) -> bool {
     let safe = over(blow) + if is_final(history, process, blow) { 0.0 } else { HARMLESS_SECONDS };
     process.entries.last().is_some_and(|(_, entry)| process.time_of(entry) > safe)
+}
+
+/// A process that ran at home during a pause or a cut, or got an answer from there and wrote, was not on a host that
+/// the fault struck, and could not move to one. Any copy there was the destination of a move that failed.
+fn was_elsewhere(process: &Process, blow: &Blow) -> bool {
+    let mut during = process.listings(blow.struck, blow.mending);
+    let written =
+        process.listings(blow.struck, blow.mending).last().and_then(|(scan, _)| scan.logs.get(&process.lane.name));
+    let mut entries = process.entries.iter().take_while(|(position, _)| Some(position) < written);
+    during.any(|(_, listed)| listed.is_some_and(|listed| listed.native))
+        || entries.any(|(_, entry)| process.time_of(&Entry { clocks: entry.told, ..**entry }) > blow.struck)
 }
 
 fn can_end(blow: &Blow) -> bool {
@@ -131,18 +143,22 @@ fn strikes(history: &History, process: &Process, body: &Instance, blow: &Blow) -
 /// Scans can miss a body that arrives just before its host dies, and one that has not yet put up its card after a
 /// fork or an exec. Either way the process was last seen at about the time of the fault: by its card, or else as an
 /// ordinary process at home, since a newborn that is held there has no card for as long as that lasts.
-fn may_strike_unseen(process: &Process, blow: &Blow) -> bool {
-    let home = process.lane.home.node;
-    let reaches = match &blow.fault {
-        Fault::Partition { from, to, .. } => from.contains(&home) || to.contains(&home),
-        fault => fault.node() != Some(home),
+fn may_strike_unseen(history: &History, process: &Process, blow: &Blow) -> bool {
+    let was_scanned = |node| {
+        let mut scans = history.record.scans.iter().filter(|(boot, _)| boot.node == node).flat_map(|(_, scans)| scans);
+        scans.any(|scan| blow.struck < scan.from && scan.to < blow.mending)
+    };
+    // A body stays on a host that is paused or cut off, where the scans find it unless they are paused too.
+    let reaches = match blow.fault {
+        Fault::Partition { .. } => false,
+        Fault::Pause(node) if was_scanned(node) => false,
+        _ => blow.fault.node() != Some(process.lane.home.node),
     };
     let times = process.copies.iter().chain(&process.shadows).map(|copy| copy.gone).filter(|gone| gone.is_finite());
     let vanished = times.fold(process.began(), Time::max);
     let ran_later = process.copies.iter().flat_map(Instance::runs).any(|run| run.from > over(blow));
     let listings = process.listings(process.began(), process.waited_at().unwrap_or(Time::INFINITY));
     let at_home = listings.filter(|(_, listed)| listed.is_some_and(|listed| listed.native)).last();
-    // One that was still at home when the fault had set in cannot have gone to a host that it struck.
     let left_home = at_home.map(|(scan, _)| scan.from).filter(|time| *time < blow.struck);
     can_end(blow)
         && reaches

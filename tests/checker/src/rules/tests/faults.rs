@@ -1,6 +1,6 @@
 //! The rules that weigh a record against the faults of its run.
 
-use super::sample::{KEEPER, PID, Sample, TOKEN, by_overseer, by_process};
+use super::sample::{KEEPER, PID, Sample, TOKEN, by_overseer, by_process, card};
 use crate::entry::{Entry, Kind};
 use crate::record::{Fault, Listed, Node, Part};
 use crate::rules::Rule::*;
@@ -136,10 +136,27 @@ fn a_held_newborn_may_be_lost_unseen_only_by_a_fault_just_after_it_left_home() {
     held_and_lost(20).breaks(&[NoFalseDeath]);
     held_and_lost(16).strike(crash(2), 20.0, 40.0).breaks(&[NoFalseDeath]);
     held_and_lost(22).strike(crash(2), 20.0, 40.0).breaks(&[NoFalseDeath]);
+}
+
+#[test]
+fn a_pause_or_a_cut_excuses_no_loss_on_another_host() {
     for fault in [Fault::Pause(2), cut(2, 0)] {
-        held_and_lost(20).strike(fault.clone(), 20.0, 40.0).breaks(&[]);
+        lost_at(21.0).strike(fault.clone(), 19.0, 40.0).breaks(&[NoFalseDeath]);
+        held_and_lost(20).strike(fault.clone(), 20.0, 40.0).breaks(&[NoFalseDeath]);
         held_and_lost(27).strike(fault, 20.0, 40.0).breaks(&[NoFalseDeath]);
     }
+}
+
+#[test]
+fn nor_does_one_of_a_destination_excuse_the_loss_of_a_process_that_ran_on() {
+    let with_draft = |from| {
+        let mut sample = lost_at(27.0).strike(Fault::Pause(2), from, 40.0);
+        let draft = crate::record::Card { ticks: 0, ..card(10.5, 31) };
+        sample.scans(2)[10..28].iter_mut().for_each(|scan| scan.cards.push(draft.clone()));
+        sample
+    };
+    with_draft(20.6).breaks(&[]);
+    with_draft(17.5).breaks(&[NoFalseDeath]);
 }
 
 /// The sample's process, which is on n1, has a child on n2. That is over at home at 27 s, and waited for at `waited`.
