@@ -8,7 +8,7 @@ use crate::{LINK_BYTES_PER_SECOND, smooth};
 const SMOOTHING: Duration = Duration::from_millis(400);
 /// A process that wanted less of a core than this between two samples is asleep.
 const ASLEEP: f32 = 0.05;
-/// Its calls and its time in the kernel are judged over this much CPU time.
+/// Its calls and its time in the kernel are judged over this much CPU time, its runner's included.
 const WINDOW: Duration = Duration::from_millis(25);
 /// What a read or a write, and the start of a child, cost a process that is away, on a good network.
 const CALL_SECONDS: f32 = 100e-6;
@@ -131,10 +131,10 @@ impl Meter {
 
     fn observe_habits(&mut self, sample: Sample) {
         let (before, cpu) = (self.window, sample.cpu.saturating_sub(self.window.cpu));
-        if cpu < WINDOW {
+        let served = sample.served.saturating_sub(before.served);
+        if cpu + served < WINDOW || cpu.is_zero() {
             return;
         }
-        let served = sample.served.saturating_sub(before.served);
         let in_calls = (sample.system.saturating_sub(before.system) + served).div_duration_f32(cpu + served);
         self.is_polling = in_calls >= POLLING && sample.faults <= before.faults;
         let seconds = sample.io_calls.saturating_sub(before.io_calls) as f32 * CALL_SECONDS
