@@ -59,3 +59,26 @@ The fuzzers cannot reach the state machines of keepers and runners, which need t
 have to follow every change of the protocol, so instead the real ones garble their own messages, in the build for fault tests.
 With 600 seeds each way, 383 jobs were spoilt by their home and 375 by their host; nothing panicked, every one could be killed,
 and an honest job between the same two nodes was unharmed.
+
+## A second attack
+After [the split of privileges](privileges.md), someone who had written none of roam attacked a lab as a user at home, as a user on a host and
+as a guest. No way was found to read or change what is another user's. Every success but one was a way to make roam *work* for the attacker
+at another's cost: the limits had counted things, and not what each thing costs.
+
+| attack | what happened | now |
+|---|---|---|
+| Eight loops of `roam ps`, beside another user's job of 600 processes | that job's forwarded calls fell from 5,212 to 21 a second | the keeper answers such questions in rounds, and rests nine times as long |
+| 640 processes each map a sparse 2 GB file, which their keepers hash as root at nice -10 | `roam ps` hung, and another user's job of 45 s had not ended two minutes later | a CPU cgroup for each user's keepers |
+| 5,600 processes with command lines that are not UTF-8 | the answer passed 64 MB, and the running job was listed as ended | command lines share 4 MB |
+| 6,000 refused moves, each naming a file with a long path | 23 MB of history; three times as many would break root's `roam events` | reasons are cut at 1 kB |
+| 100 commands of another protocol that never read the program that they are lent | a root process without capabilities, with a limit of 64 descriptors, could pass none (`ETOOMANYREFS`) | eight for each user, each counted until it is read |
+| A sandboxed process makes a call that its filter refers to a tracer | it was made, where natively it fails with `ENOSYS` | roam's filters mark their own stops |
+| Spinning on `bind` while the daemon reloads | the node stayed down | [known](../docs/known-issues.md) |
+| Silent connections to a host from home's own address | moves were slow, and none was refused | known |
+
+Lowering the hashing threads' priority would not have done, since a user may have 2,048 keepers. Putting a keeper in its job's cgroup would let the
+user freeze it. A keeper also used to wait at its exit for such threads, when it no longer counted as a job.
+
+Read for and not found, and so not run: a path by which the keeper's effective uid, which is root's, opens a file under `/proc/sys`; a
+reused mount ID in lending; a terminal of another `devpts` in the word of a loss; a program that cannot be read, reached through `mem` across an exec;
+a private file passing as public through a link.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, Stream, StreamExt};
 use roam_net::local::{Reader, Writer};
-use roam_protocol::listing::{Event, JobRow};
+use roam_protocol::listing::{Event, JobRow, ProcessRow};
 use roam_protocol::local::{Answer, Destination, KeeperSpec, Question, Reply, Request, RunOptions};
 use roam_protocol::{JobKey, Pid};
 use tokio::time::timeout;
@@ -124,6 +124,7 @@ impl Daemon {
             answers.filter_map(|(_, answer)| if let Answer::Processes(rows) = answer { Some(rows) } else { None });
         let mut rows: Vec<_> = lists.flatten().collect();
         rows.sort_by_key(|row| (row.job, row.pid));
+        ProcessRow::shorten_commands(&mut rows);
         Reply::Processes(rows)
     }
 

@@ -8,6 +8,8 @@ use crate::fair_log::FairLog;
 use crate::metrics::Totals;
 
 const EVENT_LIMIT: usize = 20_000;
+/// A reason may hold the name of a user's file. With this, all events together still fit in one reply.
+const REASON_LIMIT_BYTES: usize = 1024;
 /// Losses are also kept apart, so that a night of moves does not push them out.
 const LOSS_LIMIT: usize = 4_096;
 /// For the timelines of jobs that have ended. One of 2,000 processes takes about half a megabyte.
@@ -40,7 +42,8 @@ impl Default for History {
 }
 
 impl History {
-    pub fn record(&mut self, uid: u32, event: Event) {
+    pub fn record(&mut self, uid: u32, mut event: Event) {
+        event.reason = event.reason[..event.reason.floor_char_boundary(REASON_LIMIT_BYTES)].to_owned();
         self.totals.count(&event);
         if let Event { kind: EventKind::Lost, job, pid, from: Some(host), reason, .. } = &event {
             tracing::warn!(job, %pid, %host, reason, "a process was lost");

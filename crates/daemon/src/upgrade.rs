@@ -24,6 +24,7 @@ use tokio::time::sleep;
 
 use crate::Daemon;
 use crate::commands::Caller;
+use crate::quotas::Resource;
 
 const FOREIGNER_LIMIT: usize = 4096;
 const IDLE_CHECK: Duration = Duration::from_secs(1);
@@ -144,7 +145,12 @@ impl Daemon {
         mut writer: Writer,
     ) -> io::Result<()> {
         if is_command {
-            return writer.send(&(), Some(File::open("/proc/self/exe")?.as_fd())).await;
+            // Until it is read, a descriptor counts against root, whose other programs may then be refused to pass any.
+            let claim = self.quotas.claim(caller.uid, Resource::Command).map_err(io::Error::other)?;
+            let _turn = claim.listing_turn().await;
+            writer.send(&(), Some(File::open("/proc/self/exe")?.as_fd())).await?;
+            writer.wait_until_read().await;
+            return Ok(());
         }
         tracing::warn!(pid = caller.pid, %protocol, "a job of another protocol goes on, but can spread no further");
         self.versions.orphans.update(|count| count + 1);

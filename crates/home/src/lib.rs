@@ -46,6 +46,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use roam_net::local::{Line, keeper_line};
+use roam_os::cgroup::Cgroup;
+use roam_os::credentials::as_node;
 use roam_protocol::local::{FromKeeper, KeeperSpec};
 
 use crate::job::Job;
@@ -56,7 +58,7 @@ const FAREWELL: Duration = Duration::from_secs(5);
 /// Keeps the job until its last process has ended.
 pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_start(hurry).build()?;
-    tokio::task::LocalSet::new().block_on(&runtime, async {
+    let outcome = tokio::task::LocalSet::new().block_on(&runtime, async {
         let Line { sender, receiver } = keeper_line(&spec);
         let started = Job::new(spec, sender.clone()).and_then(|job| process::seize_root(&job).map(|()| job));
         sender.send(FromKeeper::Seized(started.as_ref().map(drop).map_err(|error| format!("{error:#}"))));
@@ -66,7 +68,18 @@ pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
         };
         let _ = tokio::time::timeout(FAREWELL, sender.flush()).await;
         outcome
-    })
+    });
+    // A thread may be waiting for a file server, and a keeper without a job would count against nobody's share.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// A job can give its keeper any amount of work at no cost to itself, as by mapping large sparse files. So the keepers of one
+/// user share one part of the CPU, beside the daemon and those of other users.
+fn join_users_cgroup(uid: u32) {
+    if let Err(error) = Cgroup::own().and_then(|own| as_node(|| own.join_cpu_group(&format!("keepers-{uid}")))) {
+        tracing::debug!(%error, "this keeper competes with those of other users");
+    }
 }
 
 /// For the threads that read a job's memory and files before they can leave. Every idle host is waiting for them.
@@ -75,6 +88,8 @@ fn hurry() {
 }
 
 async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> {
+    let uid = job.spec.uid;
+    std::thread::Builder::new().spawn(move || join_users_cgroup(uid))?;
     tokio::task::spawn_local(questions::answer(job.clone(), daemon));
     tokio::task::spawn_local(balancing::balance(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));

@@ -1,11 +1,16 @@
 //! Answers what users ask through the daemon.
+//!
+//! Some questions reach this keeper whoever has asked them, and the answers take the thread that serves the job's calls.
+//! So those are answered in rounds, with rests between them.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use roam_net::local::{Incoming, LineReceiver};
-use roam_protocol::listing::MoveRow;
+use roam_os::clock::now_ns;
+use roam_protocol::listing::{MoveRow, ProcessRow};
 use roam_protocol::local::{Answer, Destination, FromKeeper, Question, ToKeeper};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::job::Job;
 use crate::record::{Mail, MoveOrder, Record};
@@ -13,7 +18,13 @@ use crate::why;
 
 pub type Receiver = LineReceiver<ToKeeper>;
 
+/// A rest is this many times as long as the round's CPU time, so the rounds take a tenth of the keeper's thread at most.
+const REST_FACTOR: u64 = 9;
+
 pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
+    // The daemon limits the listings that each user has under way.
+    let (public, queue) = mpsc::unbounded_channel();
+    tokio::task::spawn_local(answer_in_rounds(job.clone(), queue));
     loop {
         match daemon.recv().await {
             Incoming::Connected => job.balancer.tell(|policy, _| policy.reconnected()),
@@ -22,6 +33,9 @@ pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
                 job.balancer.advise(advice);
             }
             Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
+            Incoming::Message(ToKeeper::Ask { id, question }, _) if is_public(&question) => {
+                let _ = public.send((id, question));
+            }
             Incoming::Message(ToKeeper::Ask { id, question }, _) => {
                 let job = job.clone();
                 tokio::task::spawn_local(async move {
@@ -33,12 +47,34 @@ pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
     }
 }
 
+/// Whether another user than the job's can have it asked.
+fn is_public(question: &Question) -> bool {
+    matches!(question, Question::Job | Question::Processes | Question::Why(_))
+}
+
+/// Equal questions of a round share one answer, which is made after all of them were asked.
+async fn answer_in_rounds(job: Rc<Job>, mut queue: mpsc::UnboundedReceiver<(u64, Question)>) {
+    let (mut round, cpu_ns) = (Vec::new(), || now_ns(libc::CLOCK_THREAD_CPUTIME_ID));
+    while queue.recv_many(&mut round, usize::MAX).await > 0 {
+        let began_ns = cpu_ns();
+        while let Some((_, question)) = round.first().cloned() {
+            let answer = consider(&job, question.clone()).await.unwrap_or(Answer::Unknown);
+            for (id, _) in round.extract_if(.., |(_, other)| *other == question) {
+                job.daemon.send(FromKeeper::Answer { id, answer: answer.clone() });
+            }
+        }
+        tokio::time::sleep(Duration::from_nanos((cpu_ns() - began_ns) * REST_FACTOR)).await;
+    }
+}
+
 async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
     Some(match question {
         Question::Job => Answer::Job(job.row()),
         Question::Processes => {
             let row = |record: &Rc<Record>| record.row(job, job.tracer.is_job_stopped(record.pid.0));
-            Answer::Processes(job.processes.borrow().values().map(row).collect())
+            let mut rows: Vec<_> = job.processes.borrow().values().map(row).collect();
+            ProcessRow::shorten_commands(&mut rows);
+            Answer::Processes(rows)
         }
         Question::Why(pid) => Answer::Why(why::place(job, &*job.record(pid)?)),
         Question::Pace(pid) => Answer::Pace(why::pace(job, &*job.record(pid)?).await),

@@ -24,6 +24,13 @@ pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
     if_known(set(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0))
 }
 
+/// Whether a unix socket's peer is yet to read something that it was sent.
+pub fn has_unread(socket: BorrowedFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one `int`.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) == 0 && bytes > 0 }
+}
+
 fn if_known(outcome: io::Result<()>) -> io::Result<()> {
     match outcome {
         Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => Ok(()),

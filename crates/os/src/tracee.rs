@@ -342,6 +342,11 @@ impl Tracee {
         unsafe { self.get::<u64>(libc::PTRACE_GETEVENTMSG, 0) }.map(|tid| tid as i32)
     }
 
+    /// At a `Seccomp` stop: the number that the filter gave with its verdict.
+    pub fn filter_data(&self) -> io::Result<u16> {
+        self.event_tid().map(|message| message as u16)
+    }
+
     /// The address, length and signature of the thread's restartable-sequence area.
     pub fn rseq(&self) -> io::Result<Option<[u64; 3]>> {
         // SAFETY: the kernel writes at most as many bytes as it is told: those of the array.

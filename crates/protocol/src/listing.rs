@@ -20,6 +20,15 @@ pub struct ProcessRow {
     pub moves: u64,
 }
 
+impl ProcessRow {
+    /// Gives each command line an equal part of the room in a listing, so that nobody's can make it too long to send.
+    pub fn shorten_commands(rows: &mut [Self]) {
+        const ROOM_BYTES: usize = 4 << 20;
+        let most = ROOM_BYTES / rows.len().max(1);
+        rows.iter_mut().for_each(|row| row.command.truncate(row.command.floor_char_boundary(most)));
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ProcessState {

@@ -185,7 +185,7 @@ pub enum Advice {
     Prompt(Destination),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Question {
     Job,
     Processes,

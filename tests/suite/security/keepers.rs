@@ -120,3 +120,18 @@ fn tracing_stays_hidden_from_a_process_that_is_not_dumpable() {
     home.shell("chmod 711 ignored_signals").ok();
     assert!(home.command_as(USER, &["roam", "run", "ignored_signals"]).finish().ok().ends_with("passed"));
 }
+
+/// Without a tracer such a call fails, and a sandbox may rely on that.
+#[test]
+fn a_call_that_a_process_refers_to_a_tracer_is_not_let_through() {
+    const CONFINED: &str = "import ctypes, struct
+load_number, skip_unless_mkdir, trace, allow = (0x20, 0, 0, 0), (0x15, 0, 1, 83), (6, 0, 0, 0x7ff00000), (6, 0, 0, 0x7fff0000)
+code = ctypes.create_string_buffer(b''.join(struct.pack('HBBI', *it) for it in [load_number, skip_unless_mkdir, trace, allow]))
+libc = ctypes.CDLL(None, use_errno=True); libc.prctl(38, 1, 0, 0, 0)
+print(libc.prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(code))), libc.mkdir(b'/tmp/escaped', 0), ctypes.get_errno())";
+    let lab = Lab::with_nodes(2);
+    for launcher in [&[][..], &["roam", "run"], &["roam", "run", "--on", "n1"]] {
+        let words = [launcher, &["python3", "-c", CONFINED]].concat();
+        assert_eq!(lab.node(0).command_as(USER, &words).finish().ok(), "0 -1 38");
+    }
+}

@@ -5,6 +5,7 @@ mod daemon;
 mod guests;
 mod keepers;
 mod mailboxes;
+mod neighbours;
 mod strangers;
 mod users;
 

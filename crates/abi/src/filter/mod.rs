@@ -38,8 +38,11 @@ pub struct Sites {
     pub halt: u64,
 }
 
+/// What the kernel reports with a stop that one of these programs has asked for, unlike one of a process's own.
+pub const OWN_STOP: u16 = 0x726d;
+
 const ALLOW: Decision = Decision::Verdict(SECCOMP_RET_ALLOW);
-const TRACE: Decision = Decision::Verdict(SECCOMP_RET_TRACE);
+const TRACE: Decision = Decision::Verdict(SECCOMP_RET_TRACE | OWN_STOP as u32);
 const NOTIFY: Decision = Decision::Verdict(SECCOMP_RET_USER_NOTIF);
 
 /// What the stub may call besides. A hostile guest can jump to the gate, so each of these must be harmless in a sandbox

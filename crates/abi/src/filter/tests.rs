@@ -1,7 +1,7 @@
 //! Runs both programs in a small interpreter, and compares their verdicts with the table's.
 
 use fastrand::Rng;
-use libc::{SECCOMP_RET_ALLOW as ALLOW, SECCOMP_RET_TRACE as TRACE, SECCOMP_RET_USER_NOTIF as NOTIFY};
+use libc::{SECCOMP_RET_ALLOW as ALLOW, SECCOMP_RET_USER_NOTIF as NOTIFY};
 use syscalls::Sysno::{self, *};
 
 use super::compile::{AUDIT_ARCH_X86_64, X32_BIT};
@@ -10,6 +10,7 @@ use crate::rule::{Kind, Rule};
 use crate::table::{self, LIMIT, Route};
 use crate::waits::{self, Form};
 
+const TRACE: u32 = libc::SECCOMP_RET_TRACE | super::OWN_STOP as u32;
 const AUDIT_ARCH_I386: u32 = 0x4000_0003;
 const VSYSCALL: u64 = 0xffff_ffff_ff60_0400;
 /// The gate lies across a multiple of 4 GiB, where comparing by halves could go wrong.

@@ -38,7 +38,7 @@ pub fn watch(ranges: &[Range<u64>], stub: u64) -> Vec<Instruction> {
     let branch = |code: u32, k, jt, jf| Instruction { code: code as u16, jt, jf, k };
     let plain = |code, k| branch(code, k, 0, 0);
     let (load, allow) = (|offset| plain(BPF_LD | BPF_W | BPF_ABS, offset), plain(BPF_RET, SECCOMP_RET_ALLOW));
-    let stop = plain(BPF_RET, SECCOMP_RET_TRACE);
+    let stop = plain(BPF_RET, SECCOMP_RET_TRACE | u32::from(super::OWN_STOP));
     let one_of = |calls: &'static [u32]| {
         (1..=calls.len() as u8).rev().zip(calls).map(move |(skipped, nr)| branch(BPF_JMP | BPF_JEQ, *nr, skipped, 0))
     };

@@ -47,6 +47,7 @@ impl Process {
             Status::Signal(signal) if thread.desk.is_some() => self.on_deputy_signal(tid, signal).await,
             Status::Signal(libc::SIGSEGV) if self.is_at_cpuid(tid) => self.on_cpuid(tid).await,
             Status::Signal(signal) => self.on_signal(tid, signal),
+            Status::Seccomp if thread.tracee.filter_data()? != filter::OWN_STOP => self.deny_call(tid),
             Status::Seccomp => self.on_watched_call(tid).await,
             Status::Syscall if thread.tracee.is_entering_call()? => {
                 self.allowance.spent_calls += u64::from(self.is_followed());
@@ -85,6 +86,15 @@ impl Process {
             self.end_hold();
         }
         self.proceed(tid, signal)
+    }
+
+    /// The process's own filter refers this call to a tracer. Natively it has none, and then the call fails.
+    fn deny_call(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = &self.thread(tid)?.tracee;
+        let mut registers = tracee.registers()?.outside_call();
+        registers.rax = -i64::from(libc::ENOSYS) as u64;
+        tracee.set_registers(registers)?;
+        self.proceed(tid, 0)
     }
 
     /// The thread is entering one of the few calls that the job's filter shows.

@@ -4,6 +4,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
@@ -83,6 +84,15 @@ impl Writer {
     /// Sends a message. If this is cancelled, the socket is left in the middle of it.
     pub async fn send<T: Serialize>(&mut self, message: &T, descriptor: Option<BorrowedFd<'_>>) -> io::Result<()> {
         self.send_frame(&frame::encode(message)?, descriptor).await
+    }
+
+    /// Returns when the peer has read all that was sent, or has closed its socket. A mere shutdown does not count.
+    pub async fn wait_until_read(&self) {
+        let mut pause = Duration::from_millis(1);
+        while roam_os::sockets::has_unread(self.socket.as_fd()) {
+            tokio::time::sleep(pause).await;
+            pause = (2 * pause).min(Duration::from_secs(1));
+        }
     }
 
     pub(super) async fn send_frame(

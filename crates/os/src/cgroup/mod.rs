@@ -148,6 +148,15 @@ impl Cgroup {
         self.join_files().iter().try_for_each(|file| write(file, "0"))
     }
 
+    /// Moves all the caller's threads into a child that it makes if need be, and that has as much CPU time as any one of
+    /// its siblings however many threads it holds. That waits some milliseconds for the kernel.
+    pub fn join_cpu_group(&self, name: &str) -> io::Result<()> {
+        let child = self.child(name);
+        let folder = child.folder(Controller::Cpu)?;
+        folder.create()?;
+        folder.write("cgroup.procs", 0)
+    }
+
     /// The processes in it and its descendants, in order.
     pub fn processes(&self) -> Vec<i32> {
         // A process that is joining is in some hierarchies before others.

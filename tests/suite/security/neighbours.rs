@@ -1,0 +1,116 @@
+//! One user's jobs and commands neither starve another's, nor spoil what the others are shown.
+
+use std::fs;
+use std::time::Instant;
+
+use roam_tests::{Job, Lab, Node, PATIENCE, Process, program, seconds, wait_until};
+
+const MALLORY: u32 = 1001;
+const ALICE: u32 = 1002;
+
+/// Has so many sleeping children, and at each line of input makes 300 calls.
+const CALLER: &str = "import os, subprocess, sys
+children = [subprocess.Popen(['sleep', '1000']) for _ in range(int(sys.argv[1]))]
+print('ready', os.getpid(), flush=True)
+for _ in sys.stdin: [os.umask(0) for _ in range(300)]; print('called', flush=True)";
+
+fn start_caller_away(home: Node, children: u32) -> Job {
+    let job = home.command_as(ALICE, &["roam", "run", "python3", "-c", CALLER, &children.to_string()]).spawn();
+    home.move_to(job.ready(), "n1");
+    job
+}
+
+#[track_caller]
+fn assert_calls_are_served(caller: &Job) {
+    caller.send("\n");
+    wait_until("300 calls", seconds(20), || caller.stdout().contains("called"));
+}
+
+fn keepers(home: Node) -> Vec<Process> {
+    home.processes().into_iter().filter(|process| process.command_line == "roam keeper").collect()
+}
+
+fn cpu_seconds(process: &Process) -> f64 {
+    let text = fs::read_to_string(format!("/proc/{}/schedstat", process.machine_pid)).expect("its schedstat");
+    text.split(' ').next().and_then(|ns| ns.parse::<f64>().ok()).expect("a number") / 1e9
+}
+
+#[test]
+fn a_flood_of_listings_leaves_a_keeper_to_its_job() {
+    const FLOOD: &str = "for _ in {1..8}; do while roam ps --json >/dev/null; do echo listed; done & done; wait";
+    let lab = Lab::builder(2).node_cpus(0, 2).up();
+    let home = lab.node(0);
+    let caller = start_caller_away(home, 600);
+    let keeper = keepers(home).pop().expect("a keeper");
+    let flood = home.command_as(MALLORY, &["bash", "-c", FLOOD]).spawn();
+    let (began, before) = (Instant::now(), cpu_seconds(&keeper));
+    wait_until("many listings", PATIENCE, || flood.stdout().lines().count() >= 80);
+    let share = (cpu_seconds(&keeper) - before) / began.elapsed().as_secs_f64();
+    assert!(share < 0.4, "the keeper computed for {share:.2} of the time");
+    assert_calls_are_served(&caller);
+}
+
+#[test]
+fn keepers_that_hash_large_files_do_not_starve_another_users() {
+    const MAP: &str = "import mmap, os
+[os.fork() for _ in range(4)]; file = os.memfd_create('sparse'); os.ftruncate(file, 2 << 30)
+os.write(1, b'ready\\n'); os.read(0, 1); mmap.mmap(file, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)";
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let caller = start_caller_away(home, 0);
+    let hogs = [(); 8].map(|()| home.command_as(MALLORY, &["roam", "run", "--on", "n1", "python3", "-c", MAP]).spawn());
+    wait_until("all to be ready", PATIENCE, || hogs.iter().all(|hog| hog.stdout().lines().count() == 16));
+    wait_until("all to be away", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n1"));
+    let keepers = keepers(home);
+    let threads = || keepers.iter().map(|keeper| super::status(keeper, "Threads:")).sum::<u64>();
+    let before = threads();
+    hogs.iter().for_each(Job::close_input);
+    wait_until("the hashing to begin", PATIENCE, || threads() > before + 40);
+    assert_calls_are_served(&caller);
+}
+
+/// Each such byte takes three in a listing, whose limit 5,500 processes would pass.
+#[test]
+fn long_command_lines_get_only_their_part_of_a_listing() {
+    const CROWD: &str = "import os; os.execvp('bash', [b'bash', b'-c',
+    b'mkfifo /tmp/never; for _ in {1..400}; do : </tmp/never & done; echo ready $$; wait', b'\\xff' * 4096])";
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    let _jobs = [(); 2].map(|()| {
+        let job = node.command_as(MALLORY, &["roam", "run", "python3", "-c", CROWD]).spawn();
+        job.ready();
+        job
+    });
+    let rows = node.ps();
+    let bytes: usize = rows.iter().map(|row| row["command"].as_str().expect("a command").len()).sum();
+    assert!(rows.len() == 802 && bytes <= 4 << 20, "{} rows have {bytes} bytes", rows.len());
+}
+
+#[test]
+fn a_long_file_name_is_cut_short_in_the_history() {
+    const MAP: &str = "import mmap, os
+os.chdir('/tmp')
+for _ in range(15): os.mkdir('x' * 255); os.chdir('x' * 255)
+file = os.open('file', os.O_CREAT | os.O_RDWR, 0); os.ftruncate(file, 1)
+memory = mmap.mmap(file, 0, mmap.MAP_PRIVATE); print('ready', os.getpid(), flush=True); input()";
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let job = home.command_as(MALLORY, &["roam", "run", "python3", "-c", MAP]).spawn();
+    assert!(home.mover(job.ready(), "n1").finish().failure().contains("Permission denied"));
+    let events = home.events();
+    let reason = events.last().and_then(|event| event["reason"].as_str()).expect("a reason");
+    assert!(reason.contains("xxx") && reason.len() <= 1024, "{reason}");
+}
+
+/// The daemon lends its program to commands of another version. Linux counts unread descriptors against their sender's user.
+#[test]
+fn unread_descriptors_do_not_keep_roots_programs_from_passing_any() {
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    node.install(&program("hoard_descriptors.py"));
+    let hoarder = node.command_as(MALLORY, &["python3", "hoard_descriptors.py"]).spawn();
+    hoarder.line_starting("asked");
+    node.command_as(ALICE, &["roam", "run", "true"]).finish().ok();
+    hoarder.send("\n");
+    assert_eq!(hoarder.next_line(), "holds 8");
+}
