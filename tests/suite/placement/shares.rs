@@ -39,6 +39,20 @@ fn a_job_that_arrives_at_a_full_cluster_gets_half_of_it_and_gives_it_back() {
     late.kill(SIGKILL);
     second.shell("kill -KILL $(ps -C spin -o pid=,uid= | awk '$2 == 1002 { print $1 }')").ok();
     wait_until("the first job to have every core again", PROMISED, || cores_of(first) == 8);
+    let before: Vec<_> = lab.nodes().map(|node| (node, node.cpu_seconds())).collect();
+    wait_until("it to compute on each", PROMISED, || before.iter().all(|(node, old)| node.cpu_seconds() > old + 2.0));
+}
+
+#[test]
+fn five_siblings_all_compute_on_four_nodes() {
+    let lab = Lab::builder(4).automatic().up();
+    let home = lab.node(0);
+    home.install(&program("spin"));
+    // The first ends after two seconds of work. Then there are five for four cores, and none would ever make room.
+    let script = "(ulimit -t 2; exec spin); for i in 1 2 3 4 5; do spin & done; wait";
+    let _job = home.command(&["roam", "run", "bash", "-c", script]).spawn();
+    let has_run = |row: &Value| row["command"] == "spin" && row["cpu_seconds"].as_f64() > Some(2.0);
+    wait_until("all five to have computed", PATIENCE, || home.ps().into_iter().filter(has_run).count() == 5);
 }
 
 #[test]
