@@ -62,8 +62,8 @@ and an honest job between the same two nodes was unharmed.
 
 ## A second attack
 After [the split of privileges](privileges.md), someone who had written none of roam attacked a lab as a user at home, as a user on a host and
-as a guest. No way was found to read or change what is another user's. Every success but one was a way to make roam *work* for the attacker
-at another's cost: the limits had counted things, and not what each thing costs.
+as a guest. No way was found to read or change what is another user's. All but one of the successes denied service to others, mostly
+because a limit counted things and not what each costs, or counted for each job and not for each user.
 
 | attack | what happened | now |
 |---|---|---|
@@ -73,11 +73,18 @@ at another's cost: the limits had counted things, and not what each thing costs.
 | 6,000 refused moves, each naming a file with a long path | 23 MB of history; three times as many would break root's `roam events` | reasons are cut at 1 kB |
 | 100 commands of another protocol that never read the program that they are lent | a root process without capabilities, with a limit of 64 descriptors, could pass none (`ETOOMANYREFS`) | eight for each user, each counted until it is read |
 | A sandboxed process makes a call that its filter refers to a tracer | it was made, where natively it fails with `ENOSYS` | roam's filters mark their own stops |
+| Three jobs on a host of 1 GB each fill memory with `MAP_POPULATE`, which no pause interrupts | each job's limit was all that was free, so they reached the limit of all guests, and the kernel killed the largest: another user's | the jobs that have passed their grants divide what is free |
+| 60 spinning jobs sent to one host | another user's guest fell from 99% of a core to 1.4% | a user's jobs without a core share one weight |
+| 150 idle jobs on a host, and 12 that fork without end | its daemon used 0.6 of a core, and still answered in 0.07 s | no harm found |
+| Mapping sparse files until a host's cache disk is at its reserve | another user's move was refused | known |
 | Spinning on `bind` while the daemon reloads | the node stayed down | [known](../docs/known-issues.md) |
 | Silent connections to a host from home's own address | moves were slow, and none was refused | known |
 
 Lowering the hashing threads' priority would not have done, since a user may have 2,048 keepers. Putting a keeper in its job's cgroup would let the
 user freeze it. A keeper also used to wait at its exit for such threads, when it no longer counted as a job.
+
+Dividing a host's free memory among all its jobs in advance would leave no race, but a user's idle jobs would then take the room in which another's
+honest job has to be paused.
 
 Read for and not found, and so not run: a path by which the keeper's effective uid, which is root's, opens a file under `/proc/sys`; a
 reused mount ID in lending; a terminal of another `devpts` in the word of a loss; a program that cannot be read, reached through `mem` across an exec;

@@ -9,11 +9,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use roam_os::cgroup::Cgroup;
+use roam_os::cgroup::{Cgroup, MOST_WEIGHT};
+use roam_protocol::NodeId;
 use roam_sched::node::{Limits, Part};
 
-/// A job that has been granted no core weighs as much as this part of one, so that its processes are slow and not stopped.
-const WEIGHT_PER_CORE: u32 = 16;
+/// A job that has no right to a core weighs as much as this part of one, so that its processes are slow and not stopped.
+const LEAST_CORES: f32 = 1.0 / 16.0;
+/// This part of the guests' memory is left for the jobs that are within their grants when others have taken all the rest.
+const MARGIN_DIVISOR: u64 = 64;
 
 pub struct Guests {
     all: Cgroup,
@@ -28,6 +31,15 @@ pub struct Guests {
 
 /// The name of one job's cgroup, as [`Cgroup::child`] of the daemon's own.
 pub type JobCgroup = PathBuf;
+
+/// A job that has guests here.
+pub struct GuestJob<'a> {
+    pub cgroup: &'a JobCgroup,
+    /// Its home, and its user's ID there.
+    pub user: (&'a NodeId, u32),
+    pub part: Part,
+    pub granted_bytes: u64,
+}
 
 #[derive(Default, PartialEq)]
 struct Setting {
@@ -100,26 +112,19 @@ impl Guests {
     }
 
     /// Gives each of the jobs that have guests its part.
-    pub fn divide<'a>(&mut self, jobs: impl Iterator<Item = (&'a JobCgroup, Part)>) {
+    pub fn divide<'a>(&mut self, jobs: impl Iterator<Item = GuestJob<'a>>) {
         let mut jobs: Vec<_> = jobs.collect();
-        jobs.sort_by_key(|(name, _)| *name);
-        let granted: usize = jobs.iter().map(|(_, part)| part.cores as usize).sum();
-        let used_bytes: u64 = jobs.iter().map(|(_, part)| part.used_bytes).sum();
-        let (mut next, is_shared) = (0, jobs.len() > 1);
-        for (name, Part { cores, weight, used_bytes: own_bytes }) in jobs {
-            let own = next..next + cores as usize;
+        jobs.sort_by_key(|job| job.cgroup);
+        let granted: usize = jobs.iter().map(|job| job.part.cores as usize).sum();
+        let mut next = 0;
+        for ((job, weight), limit_bytes) in jobs.iter().zip(weights(&jobs)).zip(memory_limits(&jobs, self.limit_bytes))
+        {
+            let own = next..next + job.part.cores as usize;
             next = own.end;
             let is_its =
                 |index: &usize| own.is_empty() || granted > self.cpus.len() || own.contains(index) || *index >= granted;
-            // Its runner pauses a job long before this. If that fails, the kernel must kill in this job and not in another.
-            let step = (self.limit_bytes / 64).max(1);
-            let left_bytes = self.limit_bytes.saturating_sub(used_bytes - own_bytes + step).max(own_bytes + 4 * step);
-            let setting = Setting {
-                weight: (weight * WEIGHT_PER_CORE).max(1),
-                cpus: (0..self.cpus.len()).filter(is_its).map(|index| self.cpus[index]).collect(),
-                limit_bytes: if is_shared { left_bytes / step * step } else { self.limit_bytes },
-            };
-            self.apply(name, setting);
+            let cpus = (0..self.cpus.len()).filter(is_its).map(|index| self.cpus[index]).collect();
+            self.apply(job.cgroup, Setting { weight, cpus, limit_bytes });
         }
     }
 
@@ -142,6 +147,41 @@ impl Guests {
     fn cgroup(&self, job: &JobCgroup) -> Cgroup {
         self.all.child(job.file_name().unwrap_or_default())
     }
+}
+
+/// A user's jobs that have been granted no core share the weight of one job. The heaviest job gets the most that a cgroup
+/// can have, which leaves room to divide by hundreds.
+fn weights(jobs: &[GuestJob]) -> Vec<u32> {
+    let mut without_cores = HashMap::<_, f32>::new();
+    jobs.iter().filter(|job| job.part.cores == 0).for_each(|job| *without_cores.entry(job.user).or_default() += 1.0);
+    let cores = |job: &GuestJob| match job.part {
+        Part { cores: 0, weight, .. } => LEAST_CORES.max(weight as f32) / without_cores[&job.user],
+        Part { weight, .. } => weight as f32,
+    };
+    let most = jobs.iter().map(cores).fold(0.0, f32::max);
+    jobs.iter().map(|job| (cores(job) / most * MOST_WEIGHT as f32) as u32).collect()
+}
+
+/// A runner pauses its job soon after that has passed its grant, but cannot stop a call that fills memory, nor a hostile guest.
+/// The kernel must then kill in this job. At the limit of all guests, it would kill the largest of any job. So the jobs that
+/// have passed their grants divide what is free, instead of each counting on all of it.
+fn memory_limits(jobs: &[GuestJob], limit_bytes: u64) -> Vec<u64> {
+    if jobs.len() <= 1 {
+        return vec![limit_bytes];
+    }
+    let held_bytes = |job: &GuestJob| job.part.used_bytes.max(job.granted_bytes);
+    let is_over = |job: &GuestJob| job.part.used_bytes > job.granted_bytes;
+    let margin_bytes = limit_bytes / MARGIN_DIVISOR;
+    let free_bytes = jobs.iter().map(held_bytes).fold(limit_bytes - margin_bytes, u64::saturating_sub);
+    let over = jobs.iter().filter(|job| is_over(job)).count() as u64;
+    let limit = |job: &GuestJob| {
+        let room_bytes = free_bytes / (over + u64::from(!is_over(job)));
+        // Rounded, so that the cgroup is not written to for every page.
+        let step = (room_bytes / 8).next_power_of_two();
+        let least_bytes = job.granted_bytes.saturating_add(margin_bytes / jobs.len() as u64);
+        (held_bytes(job).saturating_add(room_bytes) / step * step).max(least_bytes)
+    };
+    jobs.iter().map(limit).collect()
 }
 
 /// Guests may have half of the machine's PIDs.

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until};
 
+use crate::guests::GuestJob;
 use crate::machine::Machine;
 use crate::{Daemon, Settings};
 
@@ -84,12 +85,13 @@ impl Daemon {
     fn enforce_grants(&self) {
         let (node, runners) = (self.placing.node.borrow(), self.runners.borrow());
         runners.iter().for_each(|runner| runner.set_terms(node.ledger.terms(runner.key)));
-        let jobs = runners.iter().filter(|runner| runner.guests > 0);
-        self.placing
-            .machine
-            .borrow_mut()
-            .guests
-            .divide(jobs.map(|runner| (&runner.cgroup, node.ledger.part(runner.key))));
+        let jobs = runners.iter().filter(|runner| runner.guests > 0).map(|runner| GuestJob {
+            cgroup: &runner.cgroup,
+            user: (&runner.home, runner.key.uid()),
+            part: node.ledger.part(runner.key),
+            granted_bytes: node.ledger.terms(runner.key).limit_bytes,
+        });
+        self.placing.machine.borrow_mut().guests.divide(jobs);
     }
 
     pub fn own_report(&self) -> Report {

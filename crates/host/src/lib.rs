@@ -35,7 +35,7 @@ use roam_net::local::{Incoming, Line, LineSender, runner_line};
 use roam_net::pages::Carrier;
 use roam_net::stock::Shelf;
 use roam_net::{frame, link};
-use roam_os::cgroup::Cgroup;
+use roam_os::cgroup::{Cgroup, MOST_WEIGHT};
 use roam_os::tracer::Tracer;
 use roam_protocol::link::Purpose;
 use roam_protocol::local::{FromRunner, RunnerSpec, Terms, ToRunner};
@@ -75,12 +75,15 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let tracer = Tracer::new().context("preparing to trace")?;
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
         let own = Cgroup::own().context("finding the runner's cgroup")?;
+        let cgroup = own.child(&spec.cgroup);
+        // The daemon gives it its true weight once it has guests. A failure is reported when the sandbox is made.
+        let _ = cgroup.create().and_then(|()| cgroup.set_weight(MOST_WEIGHT));
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
         let (carrier, ports, session) = (Carrier::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
         let runner = Rc::new(Runner {
             watchdog: Watchdog::start(own.child(spec.cgroup.parent().context("a cgroup without a parent")?)),
             terms: watch::Sender::default(),
-            cgroup: own.child(&spec.cgroup),
+            cgroup,
             spec,
             daemon,
             tracer,

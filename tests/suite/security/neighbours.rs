@@ -114,3 +114,49 @@ fn unread_descriptors_do_not_keep_roots_programs_from_passing_any() {
     hoarder.send("\n");
     assert_eq!(hoarder.next_line(), "holds 8");
 }
+
+/// No stop interrupts such a call, so pausing the guests does not help.
+#[test]
+fn jobs_that_fill_a_host_in_one_call_lose_only_their_own_guests() {
+    const FILL: &str = "import mmap, os
+os.fork(); os.fork(); os.write(1, b'ready\\n'); os.read(0, 1)
+memory = mmap.mmap(-1, 250 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); os.read(os.pipe()[0], 1)";
+    let lab = Lab::builder(2).node_memory(1, "1G").up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    home.install(&program("hold_memory"));
+    let steady = home.command_as(ALICE, &["roam", "run", "hold_memory", "400"]).spawn();
+    home.move_to(steady.ready(), "n1");
+    let fillers =
+        [(); 3].map(|()| home.command_as(MALLORY, &["roam", "run", "--on", "n1", "python3", "-c", FILL]).spawn());
+    wait_until("all to be ready", PATIENCE, || fillers.iter().all(|job| job.stdout().lines().count() == 4));
+    wait_until("all to be away", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n1"));
+    fillers.iter().for_each(Job::close_input);
+    let is_filling = |row: &serde_json::Value| row["node"] == "n1" && row["user"] == MALLORY.to_string().as_str();
+    wait_until("nearly all to end or leave", PATIENCE, || home.ps().iter().filter(|row| is_filling(row)).count() <= 2);
+    assert!(host.status()["out_of_memory_kills"] != 0);
+    steady.assert_intact();
+}
+
+#[test]
+fn many_jobs_of_one_user_do_not_crowd_out_anothers_guest() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let spin = |uid| {
+        let job =
+            home.command_as(uid, &["roam", "run", "bash", "-c", "echo ready $$; read; while :; do :; done"]).spawn();
+        let pid = job.ready();
+        home.move_to(pid, "n1");
+        (job, pid)
+    };
+    let jobs: Vec<_> = [ALICE].into_iter().chain([MALLORY; 6]).map(spin).collect();
+    jobs.iter().for_each(|(job, _)| job.send("\n"));
+    let used = |uid: u32| -> f64 {
+        let rows = home.ps().into_iter().filter(|row| row["user"] == uid.to_string().as_str());
+        rows.map(|row| row["cpu_seconds"].as_f64().expect("CPU time")).sum()
+    };
+    wait_until("the many to begin", PATIENCE, || used(MALLORY) > 1.0);
+    let (alice, mallory) = (used(ALICE), used(MALLORY));
+    wait_until("the many to compute", PATIENCE, || used(MALLORY) > mallory + 3.0);
+    // One of them may hold the node's core, and then they get twice as much. With a weight for each, it would be six times.
+    assert!(used(ALICE) - alice > 1.0, "{} s", used(ALICE) - alice);
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Cgroup, Controller, Folder, Version, failed, read};
 
+pub const MOST_WEIGHT: u32 = 10_000;
 const PERIOD_US: f64 = 100_000.0;
 /// The kernel refuses a shorter quota.
 const LEAST_QUOTA_US: f64 = 1_000.0;
@@ -44,9 +45,9 @@ impl Cgroup {
         Some(numbers.next()?? / numbers.next()??)
     }
 
-    /// Its part of a core that it shares with siblings, from 1 to 10,000.
+    /// Its part of a core that it shares with siblings, from 1 to [`MOST_WEIGHT`].
     pub fn set_weight(&self, weight: u32) -> io::Result<()> {
-        let (folder, weight) = (self.folder(Controller::Cpu)?, weight.clamp(1, 10_000));
+        let (folder, weight) = (self.folder(Controller::Cpu)?, weight.clamp(1, MOST_WEIGHT));
         match folder.version {
             Version::V1 => folder.write("cpu.shares", weight * 1024 / 100),
             Version::V2 => folder.write("cpu.weight", weight),

@@ -11,7 +11,7 @@ use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-pub use limits::{format_cores, parse_cores};
+pub use limits::{MOST_WEIGHT, format_cores, parse_cores};
 use serde::{Deserialize, Serialize};
 
 /// On v2 a cgroup cannot have both processes and children with limits, so its processes move to a child of this name.
