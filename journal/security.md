@@ -76,6 +76,8 @@ because a limit counted things and not what each costs, or counted for each job 
 | Three jobs on a host of 1 GB each fill memory with `MAP_POPULATE`, which no pause interrupts | each job's limit was all that was free, so they reached the limit of all guests, and the kernel killed the largest: another user's | the jobs that have passed their grants divide what is free |
 | 60 spinning jobs sent to one host | another user's guest fell from 99% of a core to 1.4% | a user's jobs without a core share one weight |
 | 150 idle jobs on a host, and 12 that fork without end | its daemon used 0.6 of a core, and still answered in 0.07 s | no harm found |
+| Ten jobs whose guests do nothing but call `getrusage` | their runners left another user's guest 6% of the core, and the owner 92% | known |
+| A host's user tries `environ`, `maps`, `mem`, `fd`, `root` and signals on runners and guests, and looks for roam's files and cgroups | only certificates, settings, counters and the roster could be read | no harm found |
 | Mapping sparse files until a host's cache disk is at its reserve | another user's move was refused | known |
 | Spinning on `bind` while the daemon reloads | the node stayed down | [known](../docs/known-issues.md) |
 | Silent connections to a host from home's own address | moves were slow, and none was refused | known |
