@@ -202,8 +202,7 @@ impl Refill<'_> {
     fn least_crowded(&self, process: &Process, is_open: impl Fn(&Destination, &Site) -> bool) -> Option<Destination> {
         let work = work_left(process, self.table.lengths());
         let end = |(place, site): &(&Destination, &Site)| {
-            (site.usage.work + work) / (site.cores() as f32).max(0.5)
-                * if **place == process.place { 0.98 } else { 1.0 }
+            (site.usage.work + work) / site.real_cores().max(0.1) * if **place == process.place { 0.98 } else { 1.0 }
         };
         let open = self.sites.iter().filter(|(place, site)| is_open(place, site));
         open.min_by(|one, other| end(one).total_cmp(&end(other))).map(|(place, _)| place.clone())

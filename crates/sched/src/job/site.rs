@@ -21,6 +21,8 @@ const IDLE_CORE_KEPT: Duration = Duration::from_millis(300);
 /// A node sends, and receives, this much at a time: in small images, and again in large ones, of which one may be any size.
 const LINK_BYTES: u64 = 32 << 20;
 const SMALL_IMAGE_BYTES: u64 = 4 << 20;
+/// A grant is not believed once the processes there have had less than this part of it for this long.
+const STARVED: (f32, Duration) = (0.6, Duration::from_secs(1));
 
 #[derive(Default)]
 pub(super) struct Site {
@@ -42,6 +44,8 @@ pub(super) struct Site {
     pub usage: Usage,
     idle_since: Option<Duration>,
     cramped_since: Option<Duration>,
+    /// Since when its processes have had far less than was granted, and whether that is long enough to be believed.
+    starved: Option<(Duration, bool)>,
     pub next_turn: Duration,
 }
 
@@ -160,6 +164,10 @@ impl Site {
     /// Notes how long its cores have been too many or too few. To be called once the usage has been counted.
     pub fn observe(&mut self, now: Duration) {
         self.usage.sending = self.usage.sent;
+        let Usage { rate, load, .. } = self.usage;
+        let is_starved = rate < STARVED.0 * load.min(self.cores() as f32) && load - rate >= SPARE;
+        let since = self.starved.map_or(now, |(since, _)| since);
+        self.starved = is_starved.then_some((since, now >= since + STARVED.1));
         let is_cramped = self.excess() >= OVERLOAD && self.usage.load - self.usage.rate >= SPARE;
         self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(now));
     }
@@ -180,7 +188,12 @@ impl Site {
     }
 
     fn excess(&self) -> f32 {
-        self.usage.load - self.cores() as f32
+        self.usage.load - self.real_cores()
+    }
+
+    /// A grant is worth less while the node's own programs, which come first, take more than it has allowed for.
+    pub fn real_cores(&self) -> f32 {
+        if self.starved.is_some_and(|(_, has_lasted)| has_lasted) { self.usage.rate } else { self.cores() as f32 }
     }
 
     /// The part of their speed that its processes keep. Cores that others leave unused may make that more than is granted.
@@ -190,24 +203,24 @@ impl Site {
 
     /// The same with this many more threads, as far as that is granted.
     pub fn speed_with(&self, threads: f32) -> f32 {
-        (self.cores() as f32 / (self.usage.load + threads).max(f32::MIN_POSITIVE)).min(1.0)
+        (self.real_cores() / (self.usage.load + threads).max(f32::MIN_POSITIVE)).min(1.0)
     }
 
     /// Whether its cores would be idle without another process. With `ahead`, some are started before others end.
     pub fn has_idle_time(&self, threads: f32, ahead: bool) -> bool {
-        let cores = self.cores() + if ahead { self.cores().div_ceil(4) } else { 0 };
-        cores as f32 - self.usage.load >= SPARE * threads
+        let cores = self.real_cores() + if ahead { self.cores().div_ceil(4) as f32 } else { 0.0 };
+        cores - self.usage.load >= SPARE * threads
     }
 
     /// Whether it has whole cores for a process, even if the others there should stop waiting for home.
     pub fn has_idle_cores(&self, threads: f32) -> bool {
-        self.cores() as f32 - self.usage.demand >= threads - SPARE
+        self.real_cores() - self.usage.demand >= threads - SPARE
     }
 
-    /// The cores that its processes there can use. Callers wait for home part of the time, but should rarely wait for a core too.
+    /// The cores that its processes there can use. Callers wait for home part of the time, and others can have that time.
     pub fn cores_needed(&self) -> u32 {
         let Usage { load, demand, held, .. } = self.usage;
-        (demand.min((2.0 * load).max(1.0)) + held - (1.0 - OVERLOAD)).ceil() as u32
+        (demand.min((1.1 * load).max(1.0)) + held - (1.0 - OVERLOAD)).ceil() as u32
     }
 
     /// The memory left for further processes. `is_essential` takes the node's last, and what sleepers might need.
