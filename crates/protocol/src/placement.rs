@@ -43,8 +43,6 @@ pub struct Demand {
     pub user: u32,
     pub cores: u32,
     pub waiting: u32,
-    /// Roughly how many processes are left, if all these jobs are coming to their end.
-    pub left: Option<u32>,
 }
 
 /// All that a job wants of one node. Each claim replaces the last, so it does no harm to lose or repeat one.
@@ -98,8 +96,6 @@ pub struct Need {
     pub cores: u32,
     /// The further cores that it could use.
     pub waiting: u32,
-    /// How many processes it has left, if it is coming to its end.
-    pub left: Option<u32>,
     /// The memory that the smallest of its waiting processes needs.
     pub least_bytes: u64,
     /// All the CPU time that its workers have used at home. The daemon takes the rest of the node's load for other programs'.

@@ -8,7 +8,6 @@ mod holds;
 mod kinds;
 mod meter;
 mod process;
-mod progress;
 mod queue;
 mod refill;
 mod site;
@@ -94,7 +93,6 @@ pub struct Scheduler {
     sites: Sites,
     outlook: Outlook,
     stall: Stall,
-    progress: progress::Progress,
     home_cpu: Duration,
     tick_period: Duration,
     told: Option<(Need, Duration)>,
@@ -113,7 +111,6 @@ impl Scheduler {
             sites: Sites::from([(Destination::Home, home)]),
             outlook: Outlook::default(),
             stall: Stall::default(),
-            progress: progress::Progress::default(),
             home_cpu: Duration::ZERO,
             tick_period: TICK,
             told: None,
@@ -365,15 +362,7 @@ impl Scheduler {
         let hosts = self.sites.iter().filter(|(place, _)| **place != Destination::Home);
         let in_place = hosts.map(|(_, site)| site.cores_needed().saturating_sub(site.cores())).sum();
         let least_bytes = lack.least.map_or(0, |least| least.bytes);
-        let is_unfinished = |process: &&Process| !process.is_running() || process.is_busy();
-        self.progress.observe(now, self.table.processes.values().filter(is_unfinished).count() as u32);
-        let need = Need {
-            left: self.progress.left(now),
-            cores,
-            waiting: lack.cores_away.max(in_place),
-            least_bytes,
-            home_cpu: self.home_cpu,
-        };
+        let need = Need { cores, waiting: lack.cores_away.max(in_place), least_bytes, home_cpu: self.home_cpu };
         let is_due = |(told, at): &(Need, Duration)| {
             (told.waiting == 0 && need.waiting > 0) || (*told != need && now >= *at + TICK / 2)
         };

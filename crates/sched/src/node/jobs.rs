@@ -85,8 +85,7 @@ impl Jobs {
     pub fn demands(&self) -> Vec<Demand> {
         let mut by_user: BTreeMap<u32, Demand> = BTreeMap::new();
         for Job { user, need, .. } in self.jobs.values().filter(|job| job.need.cores > 0 || job.need.waiting > 0) {
-            let sum = by_user.entry(*user).or_insert(Demand { user: *user, left: Some(0), ..Demand::default() });
-            sum.left = sum.left.zip(need.left).map(|(sum, left)| sum + coarse(left.into()) as u32);
+            let sum = by_user.entry(*user).or_insert(Demand { user: *user, ..Demand::default() });
             (sum.cores, sum.waiting) = (sum.cores + need.cores, sum.waiting + need.waiting);
         }
         let mut demands: Vec<Demand> = by_user.into_values().collect();

@@ -7,8 +7,6 @@ use roam_protocol::placement::{Demand, Report};
 
 use crate::divide;
 
-const MOST_LENT: f32 = 0.5;
-
 /// Each demand with its home, and the cores that it should have.
 #[derive(Debug, Default)]
 pub(super) struct Shares(Vec<(NodeId, Demand, f32)>);
@@ -31,7 +29,6 @@ impl Shares {
             let parts = divide(part, homes.iter().map(|home| (appetite(home), 1.0)));
             shares.extend(homes.iter().zip(parts).map(|((home, demand), part)| ((*home).clone(), *demand, part)));
         }
-        lend(&mut shares);
         Shares(shares)
     }
 
@@ -48,21 +45,5 @@ impl Shares {
     pub fn hungry(&self) -> impl Iterator<Item = (&NodeId, f32)> + Clone {
         let hungry = self.0.iter().filter(|(_, demand, _)| demand.waiting > 0);
         hungry.map(|(home, demand, share)| (home, (share - demand.cores as f32).max(0.0)))
-    }
-}
-
-/// Lets the jobs that are ending borrow from those that will outlast them, who get it back as those end the sooner.
-fn lend(shares: &mut [(NodeId, Demand, f32)]) {
-    shares.sort_by_key(|(_, demand, _)| demand.left.unwrap_or(u32::MAX));
-    // Each lender has lent the same part of its fair share.
-    let (mut lenders, mut lent) = (shares.iter().map(|(.., share)| share).sum::<f32>(), 0.0);
-    for (_, demand, share) in shares {
-        lenders -= *share;
-        let appetite = demand.cores as f32 + demand.waiting as f32;
-        *share *= 1.0 - lent;
-        if demand.left.is_some() && lenders > 0.5 {
-            let loan = (appetite - *share).min((MOST_LENT - lent) * lenders).max(0.0);
-            (*share, lent) = (*share + loan, lent + loan / lenders);
-        }
     }
 }
