@@ -66,6 +66,8 @@ pub struct Grant {
     pub pressure: Option<Pressure>,
     /// The node has granted cores to guests. At home, processes beyond a job's grant would take those.
     pub has_guests: bool,
+    /// Some of them have fewer cores than they have asked for.
+    pub guests_lack_cores: bool,
 }
 
 /// Why a host wants its guests gone. Memory is also the word for a home that is running short.

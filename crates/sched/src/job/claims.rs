@@ -23,6 +23,8 @@ pub(super) struct Lack {
     pub cores: u32,
     pub cores_away: u32,
     pub cores_at_once: u32,
+    /// The cores that they could fill at home now.
+    pub cores_at_home: u32,
     /// The least that one of those that may leave needs on a host.
     pub least: Option<Size>,
     /// What the first in line would add to home's memory.
@@ -95,7 +97,7 @@ impl Claims<'_> {
         let (needed, wanted) = (home.cores_needed(), home.cores_needed().saturating_add(lack.cores));
         // A large job would only leave other jobs' processes stranded here, and can have its share elsewhere.
         let essential = if wanted + elsewhere <= slots { wanted } else { wanted - lack.cores_away };
-        let cores = home.cores_to_keep(now, wanted.min(slots));
+        let cores = home.cores_to_keep(now, needed.saturating_add(lack.cores_at_home).min(slots));
         let claim = home.claim_for(
             cores,
             essential as f32,

@@ -120,6 +120,8 @@ impl Meter {
         let by_count = sample.runnable.min(last.runnable).min(1024) as f32;
         let by_time = (rate + per_second(sample.queued, last.queued) + waiting).min(1.0);
         let load = rate.max(by_count.max(by_time) - waiting);
+        // One that mostly waits for home is not short of a core. It queues only for the time that an idle core takes to wake.
+        let load = if waiting > load { rate } else { load };
         // Falling asleep frees a core at once, and waking takes it again.
         let is_sudden = (load + waiting < ASLEEP && sample.runnable == 0) || self.demand() < ASLEEP;
         let over = if is_sudden { Duration::ZERO } else { SMOOTHING };

@@ -227,12 +227,7 @@ impl Scheduler {
     pub fn advised(&mut self, outlook: Outlook) {
         // The daemon leaves out what it knows of hosts while the job needs none.
         let host_cores = if outlook.host_cores == 0 { self.outlook.host_cores } else { outlook.host_cores };
-        let share = match self.mode {
-            Mode::Automatic => outlook.share,
-            Mode::AtBirth => 0,
-            // It cannot take its share elsewhere.
-            Mode::Manual | Mode::Directed => outlook.share.max(1),
-        };
+        let share = if self.mode == Mode::AtBirth { 0 } else { outlook.share };
         self.outlook = Outlook { host_cores, share, ..outlook };
     }
 

@@ -59,7 +59,7 @@ impl Refill<'_> {
     pub fn run(mut self, queue: &[Waiting]) -> Lack {
         let (phase, mut lack) = (self.phase(queue), Lack::default());
         // Newborns of a kind are alike, so thousands are passed over once one has found no place.
-        let (mut unplaced_kinds, mut link_is_full) = (BTreeSet::new(), false);
+        let (mut unplaced_kinds, mut link_is_full, mut is_one_returning) = (BTreeSet::new(), false, false);
         for &waiting in queue {
             let process = &self.table.processes[&waiting.birth];
             let is_plain = process.role == Role::Newborn && process.is_home() && process.may_move(self.now);
@@ -73,6 +73,10 @@ impl Refill<'_> {
             unplaced_kinds.extend(is_plain.then_some(process.kind));
             let (size, is_first) = (self.size(process), lack.cores == 0);
             lack.cores += size.cores;
+            // Home takes in one process at a time.
+            if process.is_home() || !std::mem::replace(&mut is_one_returning, true) {
+                lack.cores_at_home += size.cores;
+            }
             if is_first {
                 lack.bytes_at_home = bytes_needed(process, &Destination::Home, &self.table.kinds);
             }
@@ -138,12 +142,21 @@ impl Refill<'_> {
     /// Where a core would otherwise be idle: where it is if possible, or else where most is idle.
     fn idle_place(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
         let threads = self.size(process).cores as f32;
+        let has_hosts = self.sites.values().map(Site::cores).sum::<u32>() > self.sites[&Destination::Home].cores();
         let is_idle = |(place, site): &(&Destination, &Site)| match process.role {
             // A launcher or a helper was stopped only to save memory.
             Role::Parent | Role::OnTrial | Role::Sleeper
                 if process.held_for().is_some() && **place == process.place =>
             {
                 true
+            }
+            // Guests yield to everything at home, so a core that is refilled there is never theirs again.
+            _ if **place == Destination::Home
+                && site.guests_lack_cores()
+                && has_hosts
+                && self.may_leave(process, reason, phase) =>
+            {
+                false
             }
             _ if process.held_for().is_some() => {
                 site.has_idle_time(threads, phase.runs_ahead && **place != Destination::Home)
@@ -168,23 +181,23 @@ impl Refill<'_> {
     fn shared_place(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
         let site = &self.sites[&process.place];
         let evicted_since = site.pressure().map_or(process.since, |(_, since)| since);
+        let is_gain = |place: &Destination, site: &Site| {
+            self.gain(process, reason, place, site) >= WORTH_SHARING
+                && !(*place == Destination::Home && site.has_guests())
+        };
         let may_share = match reason {
             // It mostly waits for home, where it would at least get part of a core.
-            Reason::Calls if process.is_io_bound() => {
-                let home = &self.sites[&Destination::Home];
+            Reason::Calls => {
+                let (place, home) = (Destination::Home, &self.sites[&Destination::Home]);
+                let gains = process.is_io_bound() || (phase.is_last_wave && is_gain(&place, home));
                 let has_room = home.usage.load < (home.cores() + HOME_SLACK) as f32;
-                let may_go = self.may_go(process, reason, phase, &Destination::Home, home, None);
-                return (has_room && may_go).then_some(Destination::Home);
+                return (gains && has_room && self.may_go(process, reason, phase, &place, home, None)).then_some(place);
             }
             Reason::Owner | Reason::Memory if !process.is_home() && process.role != Role::Newborn => {
                 self.now >= evicted_since + EVICTION_PATIENCE
             }
             Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => phase.is_last_wave,
-            Reason::Drain | Reason::Calls | Reason::Turn => false,
-        };
-        let is_gain = |place: &Destination, site: &Site| {
-            self.gain(process, reason, place, site) >= WORTH_SHARING
-                && !(*place == Destination::Home && site.has_guests())
+            Reason::Drain | Reason::Turn => false,
         };
         let is_open = |place: &Destination, site: &Site| {
             self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)

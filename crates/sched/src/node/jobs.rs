@@ -121,14 +121,14 @@ impl Jobs {
         }
     }
 
-    /// Divides each researcher's share among their jobs here, in whole cores.
+    /// Divides each researcher's share among their jobs here, in whole cores. Nobody's share is less than one.
     fn divide_shares(&self, shares: &Shares) -> Vec<(JobKey, u32)> {
         let mut by_user: BTreeMap<u32, Vec<(JobKey, Need)>> = BTreeMap::new();
         self.jobs.iter().for_each(|(key, job)| by_user.entry(job.user).or_default().push((*key, job.need)));
         let mut whole = Vec::new();
         for (user, jobs) in by_user {
             let appetites = jobs.iter().map(|(_, need)| (need.cores as f32 + need.waiting as f32, 1.0));
-            let parts = divide(shares.of_user(&self.node, user).unwrap_or(0.0), appetites);
+            let parts = divide(shares.of_user(&self.node, user).unwrap_or(0.0).max(1.0), appetites);
             let mut parts: Vec<_> =
                 jobs.iter().zip(parts).map(|((key, need), part)| (*key, need.cores, part + 1e-3)).collect();
             // The fractions make whole cores too, or many small jobs would together have a right to nothing. Those go

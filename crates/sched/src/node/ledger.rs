@@ -138,7 +138,9 @@ impl Ledger {
             tenant.limit_bytes = tenant.used_bytes + bytes;
         }
         let has_guests = self.guest_jobs().any(|(_, _, cores)| cores > 0);
-        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests })
+        let guests_lack_cores =
+            self.tenants.values().any(|tenant| tenant.guests > 0 && tenant.cores < tenant.claim.cores);
+        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests, guests_lack_cores })
     }
 
     /// What the job asked for if that is free, and its cores' part of what is plentiful. Also all that is free.
@@ -156,11 +158,12 @@ impl Ledger {
         (asked + plentiful / u64::from(slots.max(1) + 1) * u64::from(cores), most)
     }
 
-    /// A job's guests have outgrown its grant, and are paused. It gets half of what is free.
+    /// A job's guests have outgrown its grant, and are paused. It may double, within half of what is free.
     pub fn grow(&mut self, key: JobKey) {
         let more = self.free_memory_bytes() / 2;
         if let Some(tenant) = self.tenants.get_mut(&key).filter(|_| more >= LEAST_GROWTH_BYTES) {
-            tenant.limit_bytes = tenant.limit_bytes.max(tenant.used_bytes + more);
+            tenant.limit_bytes =
+                tenant.limit_bytes.max(tenant.used_bytes + more.min(tenant.used_bytes + 16 * LEAST_GROWTH_BYTES));
         }
     }
 
