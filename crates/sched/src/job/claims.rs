@@ -97,7 +97,8 @@ impl Claims<'_> {
         let (needed, wanted) = (home.cores_needed(), home.cores_needed().saturating_add(lack.cores));
         // A large job would only leave other jobs' processes stranded here, and can have its share elsewhere.
         let essential = if wanted + elsewhere <= slots { wanted } else { wanted - lack.cores_away };
-        let cores = home.cores_to_keep(now, needed.saturating_add(lack.cores_at_home).min(slots));
+        let further = if home.guests_lack_cores() && elsewhere > 0 { lack.cores - lack.cores_away } else { lack.cores };
+        let cores = home.cores_to_keep(now, needed.saturating_add(further.min(lack.cores_at_home)).min(slots));
         let claim = home.claim_for(
             cores,
             essential as f32,

@@ -10,6 +10,8 @@ use super::kinds::{KindId, Kinds};
 use super::meter::Meter;
 use crate::LINK_BYTES_PER_SECOND;
 
+/// Such an image takes about as long to send as to set up, and does not queue behind larger ones.
+const SMALL_IMAGE_BYTES: u64 = 4 << 20;
 /// A process with this many living children is in charge of them: others wait for it to hand out work.
 const MANY_CHILDREN: u32 = 4;
 /// Such a process is still starting them if it has forked within this time.
@@ -192,6 +194,10 @@ impl Process {
     /// What its move has to send, besides what its family has in common.
     pub fn image_bytes(&self) -> u64 {
         self.meter.own_bytes().max(128 << 10)
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.image_bytes() <= SMALL_IMAGE_BYTES
     }
 
     pub fn move_time(&self) -> Duration {

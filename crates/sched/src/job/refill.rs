@@ -247,7 +247,9 @@ impl Refill<'_> {
             false if is_home => process.may_move(self.now),
             false => self.may_leave(process, reason, phase),
         };
-        let has_link = is_here || self.sites[&process.place].usage.sending.has_room_for(process);
+        // A core is kept for a small image until its link is free. For a large one, it would be idle for seconds.
+        let can_receive = process.is_small() || site.usage.receiving.has_room_for(process);
+        let has_link = is_here || (can_receive && self.sites[&process.place].usage.sending.has_room_for(process));
         let needs_no_cores = is_home
             && (urgency >= Some(Urgency::Essential)
                 || (is_here && !matches!(process.role, Role::Worker | Role::Newborn)));

@@ -20,7 +20,6 @@ pub(super) const MOST_PER_CORE: f32 = 8.0;
 const IDLE_CORE_KEPT: Duration = Duration::from_millis(300);
 /// A node sends, and receives, this much at a time: in small images, and again in large ones, of which one may be any size.
 const LINK_BYTES: u64 = 32 << 20;
-const SMALL_IMAGE_BYTES: u64 = 4 << 20;
 /// A grant is not believed once the processes there have had less than this part of it for this long.
 const STARVED: (f32, Duration) = (0.6, Duration::from_secs(1));
 
@@ -71,17 +70,17 @@ pub(super) struct Usage {
     pub receiving: Link,
 }
 
-/// The bytes of the small and of the large images that are on a link. Images that share one all arrive late.
+/// The bytes of the large and of the small images that are on a link. Images that share one all arrive late.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Link([u64; 2]);
 
 impl Link {
     pub fn has_room_for(self, process: &Process) -> bool {
-        self.0[usize::from(process.image_bytes() > SMALL_IMAGE_BYTES)] < LINK_BYTES
+        self.0[usize::from(process.is_small())] < LINK_BYTES
     }
 
     pub fn add(&mut self, process: &Process) {
-        let bytes = &mut self.0[usize::from(process.image_bytes() > SMALL_IMAGE_BYTES)];
+        let bytes = &mut self.0[usize::from(process.is_small())];
         *bytes = bytes.saturating_add(process.image_bytes());
     }
 }
