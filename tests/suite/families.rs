@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use roam_tests::{Job, Lab, Node, PATIENCE, wait_until};
+use roam_tests::{Job, Lab, Node, PATIENCE, program, wait_until};
 
 const MB: u64 = 1 << 20;
 
@@ -190,4 +190,18 @@ fn the_program_can_be_overwritten_as_soon_as_its_family_has_ended() {
     assert!(bytes_sent(&home, children[0], "n1") < MB);
     job.close_input();
     assert!(job.wait().ok().ends_with("overwritten"));
+}
+
+/// A child whose birth was never reported must neither stay stopped with its descriptors open, nor run on in the stub.
+#[test]
+fn a_process_that_is_killed_in_a_fork_leaves_nothing_behind() {
+    let lab = Lab::builder(3).cpus(2).up();
+    let home = lab.node(0);
+    home.install(&program("kill_forkers"));
+    for options in ["", "--on n1", "--shuffle 10"] {
+        for command in ["kill_forkers 40", "kill_forkers 25 adopt"] {
+            assert_eq!(home.run(options, command).wait().ok(), "passed");
+        }
+    }
+    assert!(!home.log().contains("ran into the stub's end"));
 }

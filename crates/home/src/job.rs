@@ -120,6 +120,10 @@ impl Job {
         if processes.get(&record.pid).is_some_and(|listed| Rc::ptr_eq(listed, record)) {
             processes.remove(&record.pid);
         }
+        self.check_if_over();
+    }
+
+    pub fn check_if_over(&self) {
         self.emptied.notify_one();
     }
 

@@ -93,6 +93,7 @@ async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> 
     tokio::task::spawn_local(questions::answer(job.clone(), daemon));
     tokio::task::spawn_local(balancing::balance(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
+    tokio::task::spawn_local(process::end_own_strays(job.clone()));
     tokio::task::spawn_local(watches::listen(job.clone()));
     tokio::select! {
         outcome = job.tracer.run_with(async || roam_faults::job_point("collecting").await) => outcome.context("waiting for the job's processes")?,

@@ -49,6 +49,8 @@ pub enum Mail {
     Limited,
     /// The job's policy has changed its mind on whether the process is held.
     Holding,
+    /// Nobody has reported the birth of this child of its own.
+    Stray(Pid),
 }
 
 pub struct MoveOrder {

@@ -67,8 +67,9 @@ impl Script {
             let bytes = bytes_of(calls.as_flattened());
             thread.write(SCRIPT.start, &bytes)?;
             borrow(thread, async |own| {
-                let (rbx, r12, rsp) = (SCRIPT.start, calls.len() as u64, SCRIPT.end);
-                thread.set_registers(Registers { rbx, r12, rsp, ..own.at(code::script()) })?;
+                // A child inherits r13, which is for `maker_of`.
+                let (rbx, r12, r13, rsp) = (SCRIPT.start, calls.len() as u64, thread.tid() as u64, SCRIPT.end);
+                thread.set_registers(Registers { rbx, r12, r13, rsp, ..own.at(code::script()) })?;
                 run_to_halt(thread, &mut done.born).await
             })
             .await?;
@@ -100,6 +101,12 @@ impl Results {
     pub fn words<const N: usize>(&self, address: u64) -> [u64; N] {
         std::array::from_fn(|at| self.data[(address - SCRIPT_DATA) as usize / 8 + at])
     }
+}
+
+/// The thread whose script made this newborn, if a script did.
+pub fn maker_of(newborn: &Tracee) -> Option<i32> {
+    let registers = newborn.registers().ok()?;
+    (code::script()..code::call()).contains(&registers.rip).then_some(registers.r13 as i32)
 }
 
 /// Runs one call from the `syscall` instruction at `site`: for a process that has no stub yet, or is to lose it.

@@ -164,6 +164,10 @@ impl Tracee {
         !self.0.statuses.borrow().is_empty()
     }
 
+    pub(crate) fn is_at_birth(&self) -> bool {
+        self.0.statuses.borrow().back() == Some(&Status::Birth)
+    }
+
     pub fn has_final_status(&self) -> bool {
         self.0.reaped.get() || self.0.statuses.borrow().iter().any(|status| status.is_final())
     }

@@ -7,6 +7,7 @@ use std::os::fd::{FromRawFd, OwnedFd};
 use std::time::Duration;
 
 use tokio::io::unix::AsyncFd;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::clock;
@@ -33,6 +34,7 @@ pub struct Tracer {
     /// Those that stopped or were born last.
     lively: Cell<[i32; 8]>,
     sigchld: AsyncFd<OwnedFd>,
+    birth_or_death: Notify,
 }
 
 impl Tracer {
@@ -47,7 +49,8 @@ impl Tracer {
             let flags = libc::SFD_CLOEXEC | libc::SFD_NONBLOCK;
             OwnedFd::from_raw_fd(crate::check(libc::signalfd(-1, &set, flags).into())? as i32)
         };
-        Ok(Self { tracees: RefCell::default(), lively: Cell::default(), sigchld: crate::watch(signals)? })
+        let (tracees, lively, birth_or_death) = Default::default();
+        Ok(Self { tracees, lively, sigchld: crate::watch(signals)?, birth_or_death })
     }
 
     pub fn seize(&self, tid: i32, bell: &Bell) -> io::Result<Tracee> {
@@ -81,8 +84,29 @@ impl Tracer {
     }
 
     /// Newborns that nobody has claimed. They stay so when their parent is killed before it can report them.
-    pub fn strays(&self) -> Vec<i32> {
-        self.tracees.borrow().values().filter(|tracee| !tracee.is_claimed()).map(Tracee::tid).collect()
+    pub fn strays(&self) -> Vec<Tracee> {
+        self.tracees.borrow().values().filter(|tracee| !tracee.is_claimed()).cloned().collect()
+    }
+
+    /// Returns when a stray has stopped, or any tracee has died.
+    pub async fn birth_or_death(&self) {
+        self.birth_or_death.notified().await;
+    }
+
+    /// For a thread that was claimed once.
+    pub fn has_died(&self, tid: i32) -> bool {
+        self.tracees.borrow().get(&tid).is_none_or(Tracee::has_final_status)
+    }
+
+    /// Whether some thread has stopped to report this child, and that is yet to be dealt with.
+    pub fn is_birth_queued(&self, child: i32) -> bool {
+        let reports = |parent: &Tracee| parent.is_at_birth() && parent.event_tid().is_ok_and(|tid| tid == child);
+        self.tracees.borrow().values().any(reports)
+    }
+
+    /// Collects what this one tracee has to report, without waiting for its SIGCHLD to be read.
+    pub fn collect(&self, tid: i32) {
+        self.collect_one(Some(tid));
     }
 
     pub fn is_job_stopped(&self, tid: i32) -> bool {
@@ -154,6 +178,9 @@ impl Tracer {
                 return true;
             } else if matches!(status, Status::Ended { .. }) && tracee.is_claimed() {
                 self.forget(tid);
+            }
+            if status.is_final() || !tracee.is_claimed() {
+                self.birth_or_death.notify_one();
             }
             tracee.push(status);
         }

@@ -1,13 +1,12 @@
 //! New threads, new processes and new programs, made natively at home or for a body.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use anyhow::Context;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
 use roam_os::credentials::FileCredentials;
-use roam_os::procfs::{self, Fields};
+use roam_os::procfs;
 use roam_os::tracee::Tracee;
 use roam_os::tracer;
 use roam_protocol::Pid;
@@ -34,7 +33,6 @@ const DEPUTY_FLAGS: u64 = VM
     | CLEAR_SIGHAND
     | EXIT_SIGNAL
     | (libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_SYSVSEM) as u64;
-const STRAY_PATIENCE: Duration = Duration::from_secs(1);
 
 pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     let (pid, mut process) = (job.spec.root, Process::new(job, job.spec.root, None));
@@ -49,27 +47,6 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     job.totals.borrow_mut().processes += 1;
     process.spawn();
     Ok(())
-}
-
-/// A parent that is killed in the middle of a fork never reports its child, which would stay stopped for ever.
-pub async fn adopt_strays(job: Rc<Job>) {
-    loop {
-        let earlier = job.tracer.strays();
-        tokio::time::sleep(STRAY_PATIENCE).await;
-        job.processes.borrow().keys().for_each(|pid| job.tracer.check_leader(pid.0));
-        for tid in job.tracer.strays().into_iter().filter(|tid| earlier.contains(tid)) {
-            let status = Fields::of(tid, "status").ok();
-            let number = |key| status.as_ref().map(|status| Pid(status.number(key, 10) as i32));
-            let parent = if number("Tgid") == Some(Pid(tid)) { number("PPid") } else { number("Tgid") };
-            // A parent that is still there is only busy, and will get to it.
-            if parent.is_none_or(|parent| job.record(parent).is_none()) {
-                let mut process = Process::new(&job, Pid(tid), None);
-                process.threads.insert(Pid(tid), Thread::new(job.tracer.claim(tid, &process.record.bell), Pid(tid)));
-                job.totals.borrow_mut().processes += 1;
-                process.spawn();
-            }
-        }
-    }
 }
 
 impl Process {

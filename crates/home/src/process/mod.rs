@@ -23,6 +23,7 @@ mod resting;
 mod sharing;
 mod signals;
 mod stops;
+mod strays;
 mod urgency;
 mod wakeups;
 mod writes;
@@ -41,13 +42,14 @@ use tokio::time::Instant;
 
 use self::alarms::CpuWatch;
 use self::baseline::Faulting;
-pub use self::births::{adopt_strays, seize_root};
+pub use self::births::seize_root;
 use self::deaths::Doom;
 use self::deputy::Deputy;
 use self::kills::Kill;
 use self::looking::Allowance;
 use self::moving::Recall;
 use self::resting::Rest;
+pub use self::strays::{adopt_strays, end_own_strays};
 use self::urgency::Urgency;
 use self::wakeups::{IgnoredSignals, Shield};
 use crate::desk::Desk;
@@ -215,6 +217,7 @@ impl Process {
                 Mail::News(epoch, news) => self.on_news(epoch, news).await,
                 Mail::Move(order) if self.placing.is_stale(&order) => Ok(()),
                 Mail::Move(order) => Box::pin(self.obey(order)).await,
+                Mail::Stray(child) => Box::pin(self.disown(child)).await,
                 Mail::Limited => self.heed_limits(),
                 Mail::Holding => self.hold_or_release().await,
             }
