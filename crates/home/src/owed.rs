@@ -6,12 +6,11 @@
 
 use std::io;
 
-use roam_abi::cpu::Registers;
+use roam_abi::cpu::{Registers, words_of};
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::waits::{self, Form};
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::monotonic_ns;
-use roam_os::maps::Index;
 use roam_os::tracee::Tracee;
 
 use crate::transfer::Transfer;
@@ -19,6 +18,7 @@ use crate::transfer::Transfer;
 const NS_PER_S: u64 = 1_000_000_000;
 const NS_PER_MS: u64 = 1_000_000;
 const NS_PER_US: u64 = 1_000;
+const TIMESPEC_LEN: usize = size_of::<libc::timespec>();
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Owed {
@@ -37,7 +37,7 @@ pub struct Entry {
     /// Of the present call. For one made natively, this is only when it was first interrupted.
     pub began_ns: Option<u64>,
     /// What the latest sleep found where it is to put the time left.
-    time_left: [u8; 16],
+    time_left: Option<[u8; TIMESPEC_LEN]>,
 }
 
 impl Entry {
@@ -48,7 +48,7 @@ impl Entry {
         let timeout = waits::timeout(nr, &args).filter(|timeout| timeout.form != Form::Millis);
         let addresses = timeout.map(|timeout| args[timeout.arg]).into_iter().chain(waits::time_left(nr, &args));
         for address in addresses.filter(|address| address.wrapping_sub(registers.rsp) > NEAR_STACK_BYTES) {
-            thread.fault_in(address, size_of::<libc::timespec>() as u64).await;
+            thread.fault_in(address, TIMESPEC_LEN as u64).await;
         }
     }
 
@@ -56,14 +56,14 @@ impl Entry {
     pub fn note(&mut self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
         self.deadline_ns = deadline_ns(thread, nr, args);
         if let Some(address) = waits::time_left(nr, args) {
-            thread.read_some(address, &mut self.time_left);
+            self.time_left = thread.peek(address, TIMESPEC_LEN).ok().and_then(|bytes| bytes.try_into().ok());
         }
     }
 
     /// A sleep that runs its course writes nothing, and programs that pass one structure twice rely on it.
     pub fn unwrite_time_left(&self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
-        if let Some(address) = waits::time_left(nr, args) {
-            thread.write_some(address, &self.time_left);
+        if let Some((address, before)) = waits::time_left(nr, args).zip(self.time_left) {
+            thread.write_some(address, &before);
         }
     }
 }
@@ -83,7 +83,9 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
     let span_ns = match (timeout.form, args[timeout.arg]) {
         (Form::Millis, ms) => u64::from(ms as u32) * NS_PER_MS,
         (form, address) => {
-            let [seconds, fraction] = thread.read_words(address).ok()?;
+            let bytes = thread.peek(address, TIMESPEC_LEN).ok()?;
+            let mut words = words_of(&bytes);
+            let (seconds, fraction) = words.next().zip(words.next())?;
             let unit_ns = if form == Form::UpdatedTimeval { NS_PER_US } else { 1 };
             seconds.saturating_mul(NS_PER_S).saturating_add(fraction.saturating_mul(unit_ns))
         }
@@ -91,12 +93,8 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
     Some(monotonic_ns().saturating_add(span_ns))
 }
 
-/// Whether the call itself could. The keeper reads through /proc, which does not stop at `PROT_NONE`.
 fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
-    let Some(address) = waits::timeout(nr, args).map(|timeout| args[timeout.arg]) else { return false };
-    let span = address..address.saturating_add(size_of::<libc::timespec>() as u64);
-    let is_open = |index: Index| index.overlapping(span).all(|region| region.protection != libc::PROT_NONE);
-    deadline_ns(thread, nr, args).is_some() && Index::open(thread.tid()).is_ok_and(is_open)
+    waits::timeout(nr, args).is_some_and(|timeout| thread.read(args[timeout.arg], TIMESPEC_LEN).is_ok())
 }
 
 impl Owed {

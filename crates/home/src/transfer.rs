@@ -116,7 +116,7 @@ impl<'a> Transfer<'a> {
             let mut bytes = Vec::new();
             for (start, len) in buffers {
                 let len = len.min(filled - bytes.len() as u64) as usize;
-                bytes.extend(if len == 0 { Vec::new() } else { self.thread.read(start, len)? });
+                bytes.extend(if len == 0 { Vec::new() } else { self.thread.peek(start, len)? });
             }
             Ok(bytes)
         };

@@ -2,7 +2,7 @@
 //!
 //! `process_vm_readv` and `process_vm_writev` take a PID, and look at their caller's real uid. A runner may use them, since
 //! its guests cannot give their PIDs away. The kernel refuses them to a keeper, which goes through /proc/PID/mem instead:
-//! that is tied to the memory for which it was opened. It can read, but not write, past a protection.
+//! that is tied to the memory for which it was opened. That file ignores protections, so the mappings are looked up first.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -18,7 +18,7 @@ use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit};
 
 use crate::credentials::{Privilege, is_acting_for_user};
-use crate::maps::{self, Index};
+use crate::maps::{self, Index, Region};
 use crate::tracee::Tracee;
 
 /// Beyond this many, a tracee's memory is opened for each use.
@@ -43,22 +43,41 @@ impl Drop for OpenMemory {
     }
 }
 
+/// The processor cannot forbid reading a page that may be written.
+const READABLE: i32 = libc::PROT_READ | libc::PROT_WRITE;
+
 type Transfer = unsafe extern "C" fn(i32, *const libc::iovec, u64, *const libc::iovec, u64, u64) -> isize;
 
 impl Tracee {
     /// Returns how many bytes were read before the first fault.
     pub fn read_some(&self, address: u64, into: &mut [u8]) -> usize {
-        if is_acting_for_user() {
-            return self.through_file(|memory| memory.read_at(into, address));
+        let mut done = 0;
+        if !is_acting_for_user() {
+            // SAFETY: the kernel writes within `into`.
+            done = unsafe { self.transfer(libc::process_vm_readv, address, into.as_mut_ptr(), into.len()) };
+            // Unlike the thread's own calls, that one stops at a mapping that is only writable.
+            let region_at = |at| Index::open(self.live_tid().ok()?).ok()?.at(at);
+            let is_write_only = |region: Region| region.protection & READABLE == libc::PROT_WRITE;
+            if done == into.len() || !region_at(address + done as u64).is_some_and(is_write_only) {
+                return done;
+            }
         }
-        // SAFETY: the kernel writes within `into`.
-        unsafe { self.transfer(libc::process_vm_readv, address, into.as_mut_ptr(), into.len()) }
+        let (address, rest) = (address + done as u64, &mut into[done..]);
+        let len = self.accessible_len(address, rest.len(), READABLE);
+        done + self.through_file(|memory| memory.read_at(&mut rest[..len], address))
+    }
+
+    /// Reads whatever the protection is: for instructions, and for bytes that matter only if a call turns out to have used them.
+    pub fn peek(&self, address: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        self.whole(self.through_file(|memory| memory.read_at(&mut bytes, address)), len)?;
+        Ok(bytes)
     }
 
     /// Returns how many bytes were written before the first fault.
     pub fn write_some(&self, address: u64, bytes: &[u8]) -> usize {
         if is_acting_for_user() {
-            let writable = &bytes[..self.unprotected_len(address, bytes.len())];
+            let writable = &bytes[..self.accessible_len(address, bytes.len(), libc::PROT_WRITE)];
             return self.through_file(|memory| memory.write_at(writable, address));
         }
         // SAFETY: the kernel only reads `bytes`.
@@ -132,14 +151,14 @@ impl Tracee {
         }
     }
 
-    /// How many of these bytes come before the first mapping that may not be written. All of roam's own may.
-    fn unprotected_len(&self, address: u64, len: usize) -> usize {
+    /// How many of these bytes come before the first mapping with none of the `PROT_*` bits in `access`. Roam's own are open.
+    fn accessible_len(&self, address: u64, len: usize, access: i32) -> usize {
         let range = address..address.saturating_add(len as u64);
         if ZONE.start <= range.start && range.end <= ZONE.end {
             return len;
         }
         let Ok(index) = Index::open(self.tid()) else { return 0 };
-        let protected = index.overlapping(range).find(|region| region.protection & libc::PROT_WRITE == 0);
+        let protected = index.overlapping(range).find(|region| region.protection & access == 0);
         protected.map_or(len, |region| region.range.start.saturating_sub(address) as usize)
     }
 

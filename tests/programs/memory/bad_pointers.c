@@ -16,10 +16,23 @@ int main(void) {
     FAILS(syscall(SYS_write, fd, none, 1), EFAULT);
     FAILS(syscall(SYS_clock_gettime, CLOCK_MONOTONIC, none), EFAULT);
     FAILS(syscall(SYS_nanosleep, none, NULL), EFAULT);
+    FAILS(syscall(SYS_nanosleep, none, good), EFAULT);
+    FAILS(syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, none, good), EFAULT);
+    FAILS(syscall(SYS_getrusage, RUSAGE_SELF, read_only), EFAULT);
+    FAILS(syscall(SYS_times, read_only), EFAULT);
+    FAILS(syscall(SYS_clock_gettime, CLOCK_PROCESS_CPUTIME_ID, read_only), EFAULT);
+    CHECK(is_zero(read_only, PAGE));
+    FAILS(syscall(SYS_rt_sigaction, SIGSEGV, none, NULL, 8), EFAULT);
     FAILS(syscall(SYS_rt_sigaction, SIGUSR1, none, NULL, 8), EFAULT);
     FAILS(syscall(SYS_rt_sigprocmask, SIG_BLOCK, none, NULL, 8), EFAULT);
     FAILS(syscall(SYS_execve, "/bin/true", none, NULL), EFAULT);
     EQ(syscall(SYS_write, fd, NULL, 0), 0);
+
+    // The processor cannot forbid reading a page that may be written.
+    char *write_only = OK(mmap(NULL, PAGE, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    strcpy(write_only, "data");
+    EQ(pwrite(fd, write_only, 5, 0), 5);
+    OK(access(write_only, R_OK));
 
     int next = OK(dup(0));
     OK(close(next));

@@ -84,7 +84,7 @@ impl Process {
         let is_at = |thread: &Tracee| {
             io::Result::Ok(
                 thread.signal_info()?.code() == libc::SI_KERNEL
-                    && thread.read(thread.registers()?.rip, CPUID.len())? == CPUID,
+                    && thread.peek(thread.registers()?.rip, CPUID.len())? == CPUID,
             )
         };
         self.faulting.is_some() && is_at(&self.threads[&tid].tracee).unwrap_or(false)

@@ -102,7 +102,7 @@ impl Process {
                     thread
                         .tracee
                         .registers()
-                        .and_then(|at| thread.tracee.read(at.rip, 2))
+                        .and_then(|at| thread.tracee.peek(at.rip, 2))
                         .is_ok_and(|code| code == b"\x0f\x05" || code == b"\xcd\x80")
                 };
                 if let Some(thread) = errand.and_then(|tid| self.threads.get_mut(&tid)).filter(is_next) {
