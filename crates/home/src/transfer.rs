@@ -9,7 +9,7 @@ use std::io;
 use std::mem::offset_of;
 use std::os::fd::OwnedFd;
 
-use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile};
+use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS_splice};
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
 use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
 use roam_abi::cpu::{PAGE, words_of};
@@ -63,6 +63,10 @@ impl<'a> Transfer<'a> {
             // The kernel has moved the offsets on by itself.
             SYS_sendfile => args[3] = left(args[3], MOST_BYTES)?,
             SYS_copy_file_range => args[4] = left(args[4], MOST_BYTES)?,
+            // Once it has moved something, it no longer waits for its pipe.
+            SYS_splice => {
+                (args[4], args[5]) = (left(args[4], MOST_BYTES)?, args[5] | u64::from(libc::SPLICE_F_NONBLOCK))
+            }
             SYS_sendmmsg | SYS_recvmmsg => {
                 args[2] = left(u64::from(args[2] as u32), MOST_VECTORS)?;
                 args[1] = args[1].wrapping_add(done * MESSAGE_LEN);
@@ -137,7 +141,8 @@ impl<'a> Transfer<'a> {
         let direction = match self.nr {
             SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg => Timeout::Recv,
             SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg | SYS_sendmmsg => Timeout::Send,
-            libc::SYS_accept | libc::SYS_accept4 | libc::SYS_splice => Timeout::Recv,
+            SYS_splice if self.socket().is_none() => return self.as_write_to(self.args[2]).socket_timeout_ns(),
+            libc::SYS_accept | libc::SYS_accept4 | SYS_splice => Timeout::Recv,
             libc::SYS_connect | SYS_sendfile => Timeout::Send,
             _ => return None,
         };
@@ -172,7 +177,7 @@ impl<'a> Transfer<'a> {
             _ if done == 0 => Vec::new(),
             SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg => Vec::new(),
             SYS_sendfile => vec![offset(2)],
-            SYS_copy_file_range => vec![offset(1), offset(3)],
+            SYS_copy_file_range | SYS_splice => vec![offset(1), offset(3)],
             SYS_sendmmsg | SYS_recvmmsg => {
                 (0..done).flat_map(|index| self.outputs_of_message(self.args[1] + index * MESSAGE_LEN)).collect()
             }
@@ -221,6 +226,11 @@ impl<'a> Transfer<'a> {
             SYS_copy_file_range if self.is_same_file(self.args[2]) => false,
             SYS_sendfile if self.is_same_file(self.args[1]) => false,
             SYS_getrandom | SYS_getdents64 | SYS_copy_file_range => true,
+            // Out of a pipe, it goes on until that is empty. Into one, it takes only what is at hand.
+            SYS_splice => match self.as_write_to(self.args[2]) {
+                target if target.socket().is_some() => target.waits_for_all(done),
+                target => target.file().is_ok_and(|file| kind_of(file).is_file()),
+            },
             SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => {
                 let is_memory = |file: Statx| kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES;
                 let is_one_buffer = matches!(self.nr, SYS_read | SYS_pread64);
@@ -245,7 +255,12 @@ impl<'a> Transfer<'a> {
 
     fn is_same_file(self, other: u64) -> bool {
         let identity = |call: Self| call.file().ok().map(|file| (file.stx_dev_major, file.stx_dev_minor, file.stx_ino));
-        identity(self) == identity(Self { args: [other, 0, 0, 0, 0, 0], ..self })
+        identity(self) == identity(self.as_write_to(other))
+    }
+
+    /// For asking about a call's second descriptor.
+    fn as_write_to(self, descriptor: u64) -> Self {
+        Self { nr: SYS_write, args: [descriptor, 0, 0, 0, 0, 0], ..self }
     }
 
     fn file(self) -> io::Result<Statx> {

@@ -29,6 +29,20 @@ int main(void) {
     EQ(sendfile(ends[0], file, NULL, SIZE), SIZE);
     reap(receiver);
 
+    // It ends when the pipe is empty, although more was asked for and more could come.
+    int stock[2];
+    OK(pipe(stock));
+    OK(fcntl(stock[1], F_SETPIPE_SZ, SIZE / 2));
+    fill(bytes, SIZE, 1);
+    receiver = IN_CHILD(receive_slowly(ends[1]));
+    pid_t nuisance = pester(SIGWINCH, 10 * MS);
+    for (int half = 0; half < 2; half++) {
+        EQ(write(stock[1], bytes + half * SIZE / 2, SIZE / 2), SIZE / 2);
+        EQ(splice(stock[0], NULL, ends[0], NULL, SIZE, 0), SIZE / 2);
+    }
+    end_child(nuisance);
+    reap(receiver);
+
     for (int i = 1; i < FILES; i++) OK(link("f", (sprintf(bytes, "%d", i), bytes)));
     int directory = OK(open(".", O_RDONLY));
     for (long end = now(CLOCK_MONOTONIC) + 300 * MS; now(CLOCK_MONOTONIC) < end;) {
