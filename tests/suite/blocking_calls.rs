@@ -94,7 +94,8 @@ fn a_blocked_pipe_write_stays_whole_through_moves_and_ignored_signals() {
 fn tracing_alone_does_not_show_when_signals_arrive() {
     // Threads race for a signal only on several cores.
     let lab = Lab::builder(1).cpus(2).up();
-    for name in ["ignored_signals", "ignored_wakeups", "ignored_flood", "killing_threads", "internet_sockets"] {
+    let of_ignored_signals = ["ignored_signals", "ignored_wakeups", "ignored_flood"];
+    for name in of_ignored_signals.into_iter().chain(["killing_threads", "internet_sockets", "polled_children"]) {
         lab.node(0).install(&program(name));
         assert_eq!(lab.node(0).run("", name).wait().ok(), "passed");
     }

@@ -63,7 +63,7 @@ programs! {
         short_sleeps, sleeps, time_stamp_counter, vsyscall, wall_timers;
     processes: executing, forking, identity, negative_calls, orphans,
         other_processes ["process_vm_", "by another process"],
-        proc_reading ["copying /proc"], proc_self,
+        polled_children, proc_reading ["copying /proc"], proc_self,
         rare_calls ["unknown system call", "called mlock", "called munlock", "io_"], resource_limits, small_state ["prctl", "personality"],
         spawning, static_binary, vforking, waiting;
     threads: blocked_threads, condition_variables, ignored_wakeups, mutexes, robust_and_inheriting_locks,

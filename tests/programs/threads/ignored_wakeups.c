@@ -2,11 +2,12 @@
 #include "check.h"
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/timerfd.h>
 
-#define CHILDREN 60
+#define CHILDREN 72
 #define LENGTH (256 * 1024)
 
-enum { EPOLL, SIGNAL, SLEEP, SOCKET, WRITE, KINDS };
+enum { EPOLL, ENDLESS_EPOLL, SIGNAL, SLEEP, SOCKET, WRITE, KINDS };
 
 static int ends[2], sockets[2];
 static atomic_bool is_over;
@@ -30,6 +31,15 @@ static void wait_in(int kind, int epoll) {
     sigset_t never = set_of(SIGUSR2);
     switch (kind) {
     case EPOLL: EQ(epoll_wait(epoll, &event, 1, 2), 0); break;
+    case ENDLESS_EPOLL: {
+        int timer = OK(timerfd_create(CLOCK_MONOTONIC, 0));
+        OK(epoll_ctl(epoll, EPOLL_CTL_ADD, timer, &(struct epoll_event){.events = EPOLLIN}));
+        OK(timerfd_settime(timer, 0, &(struct itimerspec){.it_value = timeout}, NULL));
+        EQ(epoll_wait(epoll, &event, 1, -1), 1);
+        OK(epoll_ctl(epoll, EPOLL_CTL_DEL, timer, NULL));
+        OK(close(timer));
+        break;
+    }
     case SIGNAL: FAILS(sigtimedwait(&never, NULL, &timeout), EAGAIN); break;
     case SLEEP: OK(nanosleep(&timeout, &left)), EQ(left.tv_sec, 7); break;
     case SOCKET: FAILS(read(sockets[0], bytes, 1), EAGAIN); break;
@@ -51,14 +61,14 @@ int main(void) {
         reap(child);
     }
     // So it is when a child ends after the parent has made many calls.
-    for (int round = 0; round < 8; round++) {
+    for (int round = 0; round < 16; round++) {
         int go[2];
         OK(pipe(go));
         pid_t child = IN_CHILD(expect(go[0], "go"), sleep_for(MS));
         for (int call = 0; call < 300; call++) getpid();
         sleep_for(30 * MS);
         put(go[1], "go");
-        while (OK(waitpid(child, NULL, WNOHANG)) == 0) wait_in(WRITE, epoll);
+        while (OK(waitpid(child, NULL, WNOHANG)) == 0) wait_in(round % 2 ? WRITE : ENDLESS_EPOLL, epoll);
     }
     is_over = true;
     OK(close(ends[1]));

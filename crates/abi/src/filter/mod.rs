@@ -94,14 +94,15 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report CPU time, reach into or kill another process or bear on the lending of files, and the waits that the kernel
-/// cannot restart exactly: see [`waits::is_watched`].
+/// that pin, report CPU time, reach into or kill another process, reap by a pidfd or bear on the lending of files, and the
+/// waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
         let exposing = Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW });
         let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
             Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => TRACE,
-            _ => Decision::of(waits::eintr_rule(nr.into()), &|fails| if *fails { TRACE } else { exposing.clone() }),
+            _ if waits::is_always_watched(nr.into()) => TRACE,
+            _ => exposing.clone(),
         });
         let by_row = Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
             Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,
@@ -117,7 +118,9 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 Decision::when(is!(1: 0, SIGKILL, SIGSTOP, SIGCONT, SIGCHLD, SIGURG, SIGWINCH), ALLOW, TRACE)
             }
             _ if nr == __NR_wait4 => Decision::when(null(3, "no usage"), ALLOW, TRACE),
-            _ if nr == __NR_waitid => Decision::when(null(4, "no usage"), ALLOW, TRACE),
+            _ if nr == __NR_waitid => {
+                Decision::when(is!(0: P_PIDFD), TRACE, Decision::when(null(4, "no usage"), ALLOW, TRACE))
+            }
             _ => by_row,
         };
         halting(nr, halt, decision)

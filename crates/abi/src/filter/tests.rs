@@ -129,8 +129,8 @@ fn home_stops_only_what_the_keeper_must_see() {
         let timeout = waits::timeout(call.nr.into(), &call.args);
         let stops = match Sysno::new(call.nr as usize) {
             _ if (call.nr as i32) < 0 => false,
-            Some(epoll_wait | epoll_pwait) => call.args[3] as i32 != 0,
-            Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
+            Some(epoll_wait | epoll_pwait) => call.args[3] as i32 > 0,
+            Some(rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
             Some(getppid) => call.ip == HALT,
             Some(getrusage | times | process_vm_readv | process_vm_writev | process_madvise) => true,
             Some(get_robust_list | prlimit64) => call.args[0] as i32 != 0,
@@ -144,7 +144,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             }
             Some(kill) => ![0, 9, 17, 18, 19, 23, 28].contains(&(call.args[1] as i32)),
             Some(wait4) => call.args[3] != 0,
-            Some(waitid) => call.args[4] != 0,
+            Some(waitid) => call.args[4] != 0 || call.args[0] as u32 == libc::P_PIDFD,
             _ if matches!(table::route(call.nr.into(), &call.args), Route::Pin(_)) => true,
             _ => timeout.is_some_and(|timeout| matches!(timeout.form, Form::Millis | Form::Timespec)),
         };

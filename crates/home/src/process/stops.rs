@@ -128,10 +128,20 @@ impl Process {
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         }
+        if is_native && nr == libc::SYS_waitid as u64 && args[0] as u32 == libc::P_PIDFD {
+            self.collect_child(tid, args[1] as i32);
+        }
         self.note_for_baseline(tid, nr, &args);
         self.heed_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
         self.proceed(tid, 0)
+    }
+
+    /// A pidfd is readable as soon as its process has died, but the parent can reap that only after the tracer has.
+    fn collect_child(&self, tid: Pid, pidfd: i32) {
+        if let Ok(child @ 1..) = Fields::of(tid.0, &format!("fdinfo/{pidfd}")).map(|info| info.number("Pid", 10)) {
+            self.job.tracer.collect(child as i32);
+        }
     }
 
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
