@@ -44,11 +44,15 @@ was no signal, and the call goes on with what is left. At any other stop it gets
 
 The price is in waits at home. On a busy machine, an `epoll_wait` that returns at once took these times:
 
-| timeout | native | before | now, one thread | now, several |
+| timeout | native | before | then, one thread | then, several |
 |---|---|---|---|---|
 | zero | 0.3 µs | 0.3 µs | 0.3 µs | 0.3 µs |
 | some | 0.3 µs | 85 µs | 90 µs | 130 µs |
 | none | 0.3 µs | 0.3 µs | 90 µs | 160 µs |
+
+**The last row was too dear**, since it is every event loop's path, so `epoll_wait` with no timeout has moved from the first way to the third. It is back from
+58 and 135 µs to 0.3 µs. With one thread that loses nothing, since the woken thread itself stops for the signal. With several, the wait is now exposed as a transfer is.
+The exact alternative was a second filter from a process's first thread on. That would have left Node, Go and Java as slow as before, and all their descendants too.
 
 ## The other leaks
 - **A flood.** The kernel rearms a periodic timer when its signal is taken, so a fast one with an ignored signal had fired again before the keeper
@@ -65,6 +69,14 @@ The price is in waits at home. On a busy machine, an `epoll_wait` that returns a
 - **Call number -1** is how the kernel marks a thread that is in no call, so it never restarts one. Both filters now let negative numbers through to their ENOSYS.
 - **The kernel's own restart** steps a thread back but leaves the call's number in `orig_rax`. A stop just then would take a restarted `write`, with 1 in `rax`, for one
   that had written a byte. We found this by reading, and have not seen it happen.
+- **A pidfd is readable before the child can be reaped**, since a traced zombie goes to its tracer first. A `waitid` on a pidfd now stops, and the keeper collects
+  that child before it goes on. Stopping `waitpid` with `WNOHANG` too would cure the rest, but costs some 60 µs a call. Python's `multiprocessing` polls every
+  child at each start, which for 1,000 workers would come to half a minute.
+- **A birth that is never reported.** The log's "a thread ran into the stub's end" was a child that roam had made, for a deputy or a snapshot, just as the program killed
+  the parent. A second later it was adopted as the program's, and ran on in the stub. No answer was wrong, but it held the dead process's pipes and locks until then.
+  Such a child now finds its maker's ID in a register, and is killed as soon as that thread has died. The program written to show this, `kill_forkers`, found a worse
+  case: a child that had passed to a subreaper in the job stayed stopped for ever, since we took a parent that still existed to be busy. That parent is now parked once, after
+  which it has no birth left to report (`home/src/process/strays.rs`).
 
 ## What we took from it
 Each leak was in a case that the tests had with one thread only. `random_threads` now has up to five, with children, under a rain of ignored and handled signals. Its

@@ -27,8 +27,11 @@ are an enum that is private to `os`, so the keeper's own crate cannot raise a ca
 
 **What made this affordable.** `process_vm_readv` checks the caller's *real* uid, so it would need the capability around every forwarded
 call. `/proc/PID/mem` checks the file-system uid, once, at the open. It also closes a race that no check could: `process_vm_writev` takes a PID,
-which can change hands between the check and the call, while the open file is tied to one address space. Its price is that it writes through
-protections, so outside roam's own pages the keeper looks the mapping up first.
+which can change hands between the check and the call, while the open file is tied to one address space. Its price is that it ignores
+protections, so outside roam's own pages the keeper looks the mapping up first. At first it did so only for writes, and a `nanosleep` from a `PROT_NONE` page hung.
+Now reads do too, and the few that need not have a name of their own, `peek`: instructions, and the timeout of every timed wait, for which a kernel before 6.11
+would have to list all mappings. The search for such places found the opposite fault in the runner: `process_vm_readv` refuses a mapping that is only writable, which
+a call can read, so a `write` from one failed with EFAULT.
 
 In the lab, on a busy machine, as a user whose process is away (two runs each, before and after): a forwarded read of 64 bytes took 110 and 218 µs, then 108 and 113;
 one of 1 MB 1.8 and 2.4 ms, then 1.7 and 1.9; a `posix_spawn` 19 and 35 ms, then 19 and 20. The noise is larger than any cost.
