@@ -50,9 +50,10 @@ The price is in waits at home. On a busy machine, an `epoll_wait` that returns a
 | some | 0.3 µs | 85 µs | 90 µs | 130 µs |
 | none | 0.3 µs | 0.3 µs | 90 µs | 160 µs |
 
-**The last row was too dear**, since it is every event loop's path, so `epoll_wait` with no timeout has moved from the first way to the third. It is back from
-58 and 135 µs to 0.3 µs. With one thread that loses nothing, since the woken thread itself stops for the signal. With several, the wait is now exposed as a transfer is.
-The exact alternative was a second filter from a process's first thread on. That would have left Node, Go and Java as slow as before, and all their descendants too.
+**The last row is dear**, since it is every event loop's path. 3ff3547 moved `epoll_wait` with no timeout from the first way to the third, which took it from
+58 and 135 µs back to 0.3 µs. With one thread that loses nothing, since the woken thread itself stops for the signal. With several, the first ignored signal after a
+quiet spell could give EINTR again. That is a wrong answer for the sake of speed, so the stop is back. A second filter from a process's first thread on would
+be exact and spare programs with one thread, though not Node, Go and Java. It has not been built.
 
 ## The other leaks
 - **A flood.** The kernel rearms a periodic timer when its signal is taken, so a fast one with an ignored signal had fired again before the keeper

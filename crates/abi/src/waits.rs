@@ -80,19 +80,23 @@ pub fn timeout(nr: u64, args: &[u64; 6]) -> Option<Timeout> {
 }
 
 /// Whether the call fails with EINTR whenever it is woken, even if no handler runs.
-pub fn fails_when_woken(nr: u64) -> bool {
-    [__NR_epoll_wait, __NR_epoll_pwait, __NR_epoll_pwait2].contains(&(nr as u32)) || is_always_watched(nr)
-}
-
-/// An `epoll_wait` with no timeout is not among these, since every event loop would pay for a stop in each turn.
-pub(crate) fn is_always_watched(nr: u64) -> bool {
-    [__NR_rt_sigtimedwait, __NR_semop, __NR_semtimedop, __NR_io_getevents].contains(&(nr as u32))
+pub(crate) fn eintr_rule(nr: u64) -> &'static Rule<bool> {
+    const UNLESS_INSTANT: Rule<bool> = cases! { is!(3: 0) => Rule::Always(false), else Rule::Always(true) };
+    match nr as u32 {
+        nr if [__NR_epoll_wait, __NR_epoll_pwait].contains(&nr) => &UNLESS_INSTANT,
+        nr if [__NR_epoll_pwait2, __NR_rt_sigtimedwait, __NR_semop, __NR_semtimedop, __NR_io_getevents]
+            .contains(&nr) =>
+        {
+            &Rule::Always(true)
+        }
+        _ => &Rule::Always(false),
+    }
 }
 
 /// Whether the job's filter shows this wait to the keeper: it fails when it is woken, or the kernel does not count its
 /// timeout down in the caller's memory.
 pub fn is_watched(nr: u64, args: &[u64; 6]) -> bool {
-    is_always_watched(nr) || timeout(nr, args).is_some_and(|it| matches!(it.form, Form::Millis | Form::Timespec))
+    *eintr_rule(nr).decide(args) || timeout(nr, args).is_some_and(|it| matches!(it.form, Form::Millis | Form::Timespec))
 }
 
 /// The argument that leads to the signal mask under which the call waits, if it has one of its own.

@@ -128,8 +128,7 @@ impl Owed {
 
     /// False for an EINTR that no wake-up is known to cause. A file system or a filter might give it at every try.
     pub fn explains(&self, leaving: &Registers) -> bool {
-        let is_known = |nr| waits::fails_when_woken(nr) || waits::is_watched(nr, &leaving.args());
-        leaving.result() != EINTR || self.expiry_ns.is_some() || is_known(leaving.orig_rax)
+        leaving.result() != EINTR || self.expiry_ns.is_some() || waits::is_watched(leaving.orig_rax, &leaving.args())
     }
 
     /// The result of call `nr`, if its socket's timeout has ended.

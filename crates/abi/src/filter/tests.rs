@@ -129,8 +129,8 @@ fn home_stops_only_what_the_keeper_must_see() {
         let timeout = waits::timeout(call.nr.into(), &call.args);
         let stops = match Sysno::new(call.nr as usize) {
             _ if (call.nr as i32) < 0 => false,
-            Some(epoll_wait | epoll_pwait) => call.args[3] as i32 > 0,
-            Some(rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
+            Some(epoll_wait | epoll_pwait) => call.args[3] as i32 != 0,
+            Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
             Some(getppid) => call.ip == HALT,
             Some(getrusage | times | process_vm_readv | process_vm_writev | process_madvise) => true,
             Some(get_robust_list | prlimit64) => call.args[0] as i32 != 0,
