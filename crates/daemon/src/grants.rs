@@ -112,6 +112,7 @@ impl Daemon {
 
     fn grant(&self, home: &NodeId, key: JobKey, claim: Claim) -> Result<Grant, Refusal> {
         self.measure_memory();
-        self.placing.tell(|placer| placer.ledger.claim(self.now(), key, home, claim))
+        let grant = self.placing.tell(|placer| placer.ledger.claim(self.now(), key, home, claim))?;
+        Ok(Grant { is_throttled: self.placing.machine.borrow().is_throttled(), ..grant })
     }
 }

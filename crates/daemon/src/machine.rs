@@ -72,6 +72,11 @@ impl Machine {
         self.servants.iter().map(since).sum()
     }
 
+    /// Whether a slot is less than a core.
+    pub fn is_throttled(&self) -> bool {
+        self.confinement.is_some()
+    }
+
     /// CPU time as a slot's time, in which the node's load is measured.
     pub fn in_slots(&self, cpu: Duration) -> Duration {
         self.confinement.as_ref().map_or(cpu, |(_, share)| cpu.div_f64(*share))

@@ -68,6 +68,8 @@ pub struct Grant {
     pub has_guests: bool,
     /// Some of them have fewer cores than they have asked for.
     pub guests_lack_cores: bool,
+    /// Its cores are only parts of real ones, as in a large lab, so processes are slow on them in any case.
+    pub is_throttled: bool,
 }
 
 /// Why a host wants its guests gone. Memory is also the word for a home that is running short.

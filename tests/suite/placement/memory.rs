@@ -130,3 +130,26 @@ fn a_process_that_fits_nowhere_says_so_and_goes_on_once_it_does() {
     assert_eq!(job.wait().ok(), "0");
     assert_no_kills(&lab);
 }
+
+#[test]
+fn the_growth_of_one_sibling_does_not_keep_the_others_from_small_hosts() {
+    const FAMILY: &str = "
+import os
+inherited = b'x' * 500_000_000
+if os.fork() == 0:
+    own = b'y' * 500_000_000
+    os._exit(sum(range(30_000_000)) == 0)
+os.wait()
+for _ in range(3):
+    if os.fork() == 0:
+        while True:
+            pass
+os.wait()
+";
+    let lab = Lab::builder(2).node_memory(1, "1G").automatic().up();
+    let home = lab.node(0);
+    home.write("family.py", FAMILY);
+    let _job = home.run("", "/usr/bin/python3 family.py");
+    wait_until("the three to start", PATIENCE, || home.ps().len() == 4);
+    wait_until("one to leave", PROMISED, || count_on(home, "n1") > 0);
+}

@@ -15,6 +15,8 @@ const CALL_SECONDS: f32 = 100e-6;
 const FORK_SECONDS: f32 = 3e-3;
 /// A process that spends this part of its time in calls, and touches no new memory, looks as if it is polling.
 const POLLING: f32 = 0.25;
+/// One that has computed for this long without growing is not expected to, whatever its siblings did.
+const FULL_GROWN: Duration = Duration::from_secs(10);
 const PAGE_BYTES: u64 = 4096;
 
 /// A process's counters since its birth, wherever it ran.
@@ -54,6 +56,9 @@ pub(super) struct Meter {
     /// What it used between the last two samples.
     pub latest_rate: f32,
     pub is_growing: bool,
+    /// For how long it has been busy without growing much beyond this size.
+    steady_for: Duration,
+    steady_bytes: u64,
     pub is_polling: bool,
     /// For how long it would wait for home in each second of CPU time, if it were away.
     pub cost_of_calls: f32,
@@ -81,6 +86,8 @@ impl Meter {
             waiting: 0.0,
             latest_rate: 1.0,
             is_growing: false,
+            steady_for: Duration::ZERO,
+            steady_bytes: 0,
             is_polling: false,
             cost_of_calls: 0.0,
             window: last,
@@ -129,6 +136,11 @@ impl Meter {
             smooth(average, value, interval, over);
         }
         self.latest_rate = rate;
+        if self.own_bytes() > self.steady_bytes + self.steady_bytes / 8 {
+            (self.steady_for, self.steady_bytes) = (Duration::ZERO, self.own_bytes());
+        } else if self.demand() >= ASLEEP {
+            self.steady_for = self.steady_for.saturating_add(interval);
+        }
     }
 
     fn observe_habits(&mut self, sample: Sample) {
@@ -157,6 +169,10 @@ impl Meter {
 
     pub fn cpu(&self) -> Duration {
         self.last.cpu
+    }
+
+    pub fn is_full_grown(&self) -> bool {
+        self.steady_for >= FULL_GROWN && !self.is_paused()
     }
 
     pub fn is_runnable(&self) -> bool {

@@ -191,6 +191,11 @@ impl Process {
         expected.saturating_sub(self.meter.own_bytes()).max(least)
     }
 
+    /// The same, as far as it should keep the process from a place. A wrong guess there costs a pause and another move.
+    pub fn likely_growth_bytes(&self, kinds: &Kinds) -> u64 {
+        if self.meter.is_full_grown() { 0 } else { self.growth_bytes(kinds) }
+    }
+
     /// What its move has to send, besides what its family has in common.
     pub fn image_bytes(&self) -> u64 {
         self.meter.own_bytes().max(128 << 10)

@@ -256,7 +256,7 @@ impl Refill<'_> {
         // Home has what the process would have had without roam.
         let has_cores = needs_no_cores || site.cores() >= if is_home { 1 } else { self.size(process).cores };
         let bytes = bytes_needed(process, place, &self.table.kinds);
-        let fits_as_it_is = || site.spare_bytes(true) > bytes - process.growth_bytes(&self.table.kinds);
+        let fits_as_it_is = || site.spare_bytes(true) > bytes - process.likely_growth_bytes(&self.table.kinds);
         let has_memory = match urgency {
             None | Some(Urgency::Doubtful) => site.pressure().is_none() && site.spare_bytes(false) > bytes,
             Some(Urgency::Essential) => site.spare_bytes(true) > bytes,
@@ -276,7 +276,7 @@ impl Refill<'_> {
         let (kinds, widest) = (&self.table.kinds, self.outlook.host_cores.max(1));
         Size {
             cores: (process.threads(kinds) as u32).min(widest),
-            bytes: process.meter.resident_bytes().saturating_add(process.growth_bytes(kinds)),
+            bytes: process.meter.resident_bytes().saturating_add(process.likely_growth_bytes(kinds)),
         }
     }
 

@@ -134,7 +134,7 @@ pub(super) fn work_left(process: &Process, lengths: Lengths) -> f32 {
 
 /// The memory that a process would add to a place, now and as it grows.
 pub(super) fn bytes_needed(process: &Process, place: &Destination, kinds: &Kinds) -> u64 {
-    process.growth_bytes(kinds).saturating_add(if process.place == *place { 0 } else { process.bytes_at(place) })
+    process.likely_growth_bytes(kinds).saturating_add(if process.place == *place { 0 } else { process.bytes_at(place) })
 }
 
 impl Site {
@@ -168,7 +168,8 @@ impl Site {
     pub fn observe(&mut self, now: Duration) {
         self.usage.sending = self.usage.sent;
         let Usage { rate, load, .. } = self.usage;
-        let is_starved = rate < STARVED.0 * load.min(self.cores() as f32) && load - rate >= SPARE;
+        let is_starved =
+            !self.grant.is_throttled && rate < STARVED.0 * load.min(self.cores() as f32) && load - rate >= SPARE;
         let since = self.starved.map_or(now, |(since, _)| since);
         self.starved = is_starved.then_some((since, now >= since + STARVED.1));
         let is_cramped = self.excess() >= OVERLOAD && self.usage.load - self.usage.rate >= SPARE;

@@ -109,8 +109,9 @@ impl Table {
         let workers = self.processes.values().filter(|process| process.role == Role::Worker);
         let (leader, longest) =
             (workers.map(|process| process.meter.cpu()).max().unwrap_or_default(), self.lengths.longest);
-        self.lengths.horizon =
-            (if leader < longest { longest.mul_f32(1.05) } else { leader * 3 / 2 }).max(Duration::from_secs(1));
+        // Until one has ended, a head start of a second says nothing of which will end first.
+        let least = Duration::from_secs(if self.lengths.count == 0 { 10 } else { 1 });
+        self.lengths.horizon = (if leader < longest { longest.mul_f32(1.05) } else { leader * 3 / 2 }).max(least);
     }
 
     pub fn born(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, place: Destination) {

@@ -140,7 +140,7 @@ impl Ledger {
         let has_guests = self.guest_jobs().any(|(_, _, cores)| cores > 0);
         let guests_lack_cores =
             self.tenants.values().any(|tenant| tenant.guests > 0 && tenant.cores < tenant.claim.cores);
-        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests, guests_lack_cores })
+        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests, guests_lack_cores, is_throttled: false })
     }
 
     /// What the job asked for if that is free, and its cores' part of what is plentiful. Also all that is free.
