@@ -258,7 +258,7 @@ impl Refill<'_> {
         let bytes = bytes_needed(process, place, &self.table.kinds);
         let fits_as_it_is = || site.spare_bytes(true) > bytes - process.likely_growth_bytes(&self.table.kinds);
         let has_memory = match urgency {
-            None | Some(Urgency::Doubtful) => site.pressure().is_none() && site.spare_bytes(false) > bytes,
+            None | Some(Urgency::Doubtful) => site.pressure().is_none() && site.spare_bytes(false) >= bytes.max(1),
             Some(Urgency::Essential) => site.spare_bytes(true) > bytes,
             Some(Urgency::Desperate) => fits_as_it_is(),
             Some(Urgency::Alone) => is_home && (is_here || fits_as_it_is()),
