@@ -1,5 +1,7 @@
 # Holding
 
+This tells of the first placement, which was [replaced](grants.md). Its code and its simulator are in b2a965d.
+
 A job may start 2,000 processes on a home with room for ten. They must wait somewhere, cheaply, without deadlocking those that run.
 Simulated figures come from `cargo run --release -p roam-sim memory barrier`.
 

@@ -1,5 +1,7 @@
 # The night
 
+This tells of the first placement, which was [replaced](grants.md). Its code and its simulator are in b2a965d.
+
 Forty researchers share 4,800 cores. `sim/src/night.rs` deals the jobs and `score.rs` judges them, for the simulator, the lab and separate machines alike.
 The figures of record are in [docs/benchmarks.md](../docs/benchmarks.md#the-night); this is how the policy got there.
 
@@ -16,7 +18,7 @@ The guess had been that the time went in moves. It does not: goodput is the same
 | with turns | 0.89, 0.90, 0.88 | 0.77, 0.63, 0.70 | 919, 1,043, 1,035 |
 | **with both, as built** | 0.93, 0.95, 0.96 | 0.82, 0.74, 0.79 | 932, 759, 932 |
 
-`cargo run --release -p roam-sim evening` prints this. Every loser is the real code with one sense taken away, and is still there.
+`cargo run --release -p roam-sim evening` prints this. Every loser is the real code with one sense taken away.
 
 **Loans** (`job/closing.rs`, `Shares::lend`). A job whose work left for each core is under 1.5 times its longest process says that it is *closing*. The others then lend
 it up to a quarter of their shares, so that its last processes start at once. They have it back, with the borrower's own cores, a process length later. A job in which nothing has

@@ -1,5 +1,7 @@
 # The placement policy
 
+This tells of the first placement, which was [replaced](grants.md). Its code and its simulator are in b2a965d.
+
 Simulated figures come from `cargo run --release -p roam-sim`, which runs the real policy. It assumes that a move costs 10 ms plus
 its bytes at 118 MB/s, that a process is frozen throughout, and that calls are free. Each variant is the real code with one sense
 taken away. Efficiency is the median of five seeds, against one machine that starts all processes at once.

@@ -1,5 +1,7 @@
 # A saturated home
 
+The signs below belonged to the first placement, which was [replaced](grants.md). Now no more processes leave while most of those away get under an eighth of their speed.
+
 ## When is it saturated?
 | sign | why it is not enough |
 |---|---|

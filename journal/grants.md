@@ -1,0 +1,107 @@
+# Grants: the second placement
+
+[The first placement](placement.md) scored over 0.9 in its simulator and in labs of one-core nodes. This is why it was replaced, what was tried
+in its place, and what the new one still loses. The rules are in [docs/placement.md](../docs/placement.md), and the figures of record in
+[docs/benchmarks.md](../docs/benchmarks.md#placement-on-separate-machines).
+
+## Why the first one failed
+It was played on twenty separate machines with eight cores, with six researchers and six kinds of job. Its median job scored 0.25, and a fifth of
+all core-seconds were idle beside waiting work. There were 839 evictions, and no owner.
+
+- **A host guessed whether it had room, from what its guests were doing.** A guest that waits for home, loads a library or has a sleeping main thread looks
+  idle. Every wrong guess had been mended with one more rule, until there were 111 constants.
+- **Any load was an owner.** The network's own CPU time closed most machines, whose guests then made more traffic by leaving.
+- **All guests shared one cgroup**, so the kernel killed the largest for the growth of another.
+- **Its simulator had none of this**: no calls, no pools and no cold starts. It had been tuned against that simulator.
+
+Now a node only counts what it has granted, and the job, which knows its processes, fills its own cores.
+
+## The three side by side
+One seed, the same twenty machines, processes of 15 s. The columns after goodput are parts of all core-seconds.
+
+| | median | slowest | goodput | work | roam, kernel, tunnels | waiting for home | moves | idle beside work | start, last wave |
+|---|---|---|---|---|---|---|---|---|---|
+| the first placement, b2a965d | 0.25 | 0.20 | 0.47 | 43% | 10% | 9% | 4% | 20% | 15% |
+| grants, at birth only | 0.52 | 0.29 | 0.70 | 66% | 6% | 7% | 0% | 8% | 13% |
+| grants, 79afbe6 | 0.56 | 0.29 | 0.66 | 63% | 11% | 10% | 1% | 1% | 14% |
+
+Nearly all the gain comes from counting grants. With processes this short, moving running ones gains little more. It gives a job that comes
+second its share (the pool went from 0.30 to 0.51), and pays for that with the CPU time of large moves.
+
+## Sharing a host between jobs
+The plan was a cgroup weight for each job. Four seconds on four cores showed that this is not enough.
+
+| | cores got |
+|---|---|
+| five equal processes | 1, 1, 1, 0.5, 0.5 |
+| two jobs of equal weight, with four and two processes | 3.2 and 0.8 |
+| a job with a sixteenth of a core's weight, beside one with four cores' | 0.04, against 0.99 for each of the other's processes |
+
+So each job also gets CPUs of its own, and a job whose processes share cores stops the one that is ahead for 8 ms, which makes the kernel deal
+them out anew. A job that loses its cores is slowed and not stopped, because the first placement stopped holders of locks for minutes.
+
+## Cores follow processes
+In the first version a job's share was a number of whole cores, and any beyond it were marked as borrowed. When a second job came, the first lost cores
+wherever the second happened to ask, and its processes there crawled until each had been moved. A grant moves in a millisecond and a process in seconds, so now
+a job spreads its share over its hosts by the work that it has left on each. A host divides its cores by those claims.
+
+| simulated night of six: mean of the medians | 15 s | 60 s |
+|---|---|---|
+| whole cores, marked as borrowed | 0.65 | 0.82 |
+| shares spread by work left; no sharing of a home that has guests | 0.78 | 0.875 |
+
+The simulator is 0.2 above the real night, so it was used only to rank designs, and these rankings have not been checked on real machines.
+
+## The last wave
+A job of 130 processes on 50 cores has under three waves, so most of what it loses is at its end.
+
+| simulated night of six, 15 s: 15 seeds | median |
+|---|---|
+| **all waiting processes start once they are no more than the job's cores** | 0.772 |
+| once they are half as many; twice as many | 0.770; 0.750 |
+| all start at once | 0.664 |
+| a job in its last wave weighs double | 0.736 |
+
+**Loans** had gained 0.1 in the first simulator, so they were built again (fe13d80, removed in 5180525). A job whose number of unfinished processes was falling
+borrowed from the others, the one with the fewest first. In a fluid, that order makes every job end sooner. Here it made none.
+
+| 12 seeds: median, slowest | 15 s | 60 s |
+|---|---|---|
+| **no loans** | 0.764, 0.543 | 0.874, 0.616 |
+| up to half of the others' shares | 0.753, 0.524 | 0.882, 0.579 |
+| up to nine tenths | 0.757, 0.529 | |
+
+The likely reason is that all six jobs are in their last waves at once. Loans were not tried on the full-size night, whose jobs have more waves, and may still pay there.
+
+## What real machines showed
+Each row is one night on the twenty machines, with `roam ps` sampled every second on each home.
+
+| change, and what had been seen | median |
+|---|---|
+| as first landed, twice | 0.555, 0.577 |
+| Guests on another job's home ran at a seventh of their speed for 50 s, and were not moved since they had been granted cores. Measured speed now overrides a grant. | 0.546 |
+| Callers claimed twice what they used, since the time that an idle core takes to wake counted as a wait for one. A home refilled its own cores while guests starved. | 0.591 |
+| A home kept five cores idle all night, for processes that could only come one at a time in 10 s each. | 0.558 |
+
+Each change removed what it was aimed at, and idle cores beside waiting work fell to 1%. **None moved the median beyond the noise.** The guess had been that
+idle cores were the loss. But while all jobs run, the machines are over 90% busy, and only about 125 of the 160 cores do the jobs' work. The rest goes to calls
+and moves through the tunnels, and the work itself takes a tenth more CPU time than natively. The appender gets 18 cores' worth however many it has,
+because each of its calls waits about 5 ms for its home. So it stays three times as long as the fluid says, and keeps a share that the fluid has given to the others.
+What is left to gain in this night is in the cost of calls, not in placement.
+
+## Memory
+A process at a cgroup's limit cannot be stopped for a move, so the runner polls its job's cgroup and pauses the bodies that are growing. The first version
+still let one job get another's guest killed, in three ways. All three were found by one case, run again and again.
+
+- Each claim set the limit to what was in use plus what was free, so a job that had overrun crept up claim by claim.
+- Several reservations were each checked against the same unused part of the job's grant.
+- Running bodies used up the memory that had been granted for one that was arriving, whose pages cannot be paused.
+
+At home a job reused memory that one of its processes had freed, which the node had also counted as free, and so started two where one fitted.
+
+A storm found the opposite mistake. One sibling had doubled its memory, so all were expected to, and fitted no host for ever. That guess now lapses after 10 s of work
+without growth. Behind it was another: a full host grants exactly what was asked, and the job wanted one byte more.
+
+## Size
+The aim was a third of the old 3,765 lines and 111 constants. It is about 3,700 lines and 70 constants, so **that is missed**. The node's side no longer guesses. But the job's side
+now has threads, callers, pools and growth to deal with, and telling workers from helpers and breaking stalls are as large as they were.
