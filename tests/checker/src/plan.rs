@@ -108,8 +108,11 @@ impl Options {
         for home in 0..homes {
             let mut add = |options: &str, workers, pages, kind| {
                 let options = options.split_whitespace().map(String::from).collect();
-                // A signal changes how a move goes, and a large process needs time to be moved at all.
-                let (megabytes, signal_ms) = if self.large && kind != "chatty" { (800, 1000) } else { (0, 100) };
+                let megabytes = if self.large && kind != "chatty" { 800 } else { 0 };
+                // A signal changes how a move goes, and a large process needs time to be moved at all. And over a flooded
+                // link a handler takes over 100 ms, so a process that is to fill a core would run nothing else.
+                let is_crowd = self.scenario == Scenario::Crowding && kind == "steady";
+                let signal_ms = if megabytes > 0 || is_crowd { 1000 } else { 100 };
                 jobs.push(JobPlan { home, options, workers, pages, megabytes, signal_ms, kind });
             };
             let on = format!("--on n{}", nodes - 1 - home % (nodes - 1));
