@@ -39,3 +39,20 @@ can only sample. The checker was written from the documents, without reading roa
 3. A process killed while it made its first thread away stayed a zombie for ever, with the new thread in a ptrace stop.
 4. A held process was released without two of its three threads, and hung.
 5. Bytes that a paused host's kernel delivered when a cut healed renewed the lease: the loss came 10.8 s after the pause.
+
+## Large clients
+Clients of a few megabytes move in one piece and never fill a link or a host, so storms of them missed defects that real programs found at once.
+With `--large` a witness has 100 to 800 MB in which each page's bytes follow from a version number, so any stale page shows. A bug planted by hand, which left one
+range of written pages out of each pass, was caught twice in 40 s.
+
+- **Cores.** 2,000 faults in half an hour need 18 nodes, or every node is always broken. They cannot all have cores of their own, so in storms the clients rest between
+  steps, and the run is sized to keep seven cores about 75% busy. Promise 5 needs clients that never sleep, and has its own runs on fewer nodes.
+- **Aiming.** The conductor could start a move and then strike, but would miss the moves that roam decides on. It reads the nodes' byte counters instead, which needs nothing from roam.
+  Only half of the faults are aimed, so that moves also end.
+- **The rule for false deaths was nearly blind in a storm.** On hosts of 1,500 MB the old placement had 30 guests killed for memory, and the rule caught 4. It let a pause or a cut of
+  *any* node account for a loss, in case the scans had missed a body there, and in a storm one is nearly always going on. But such a body stays where the scans find it.
+  Now only a crash or a killed runner can strike unseen, and a fault is also cleared if the process talked with home during it. The same record then gave 28 of the 30,
+  and 1,059 faults of four other records gave no false alarm. Comparing the rule's count with roam's own log is what showed this.
+- **A parent that was away was never timed**, only home's kernel, so a parent slowed by a move could be late unnoticed. It is timed now, unless a fault struck it too.
+- **The crowding run did not crowd.** Its hosts were two thirds idle, since the guests that were to fill them got ten signals a second, and a handler took 110 ms over the flooded link.
+  They now get one a second.
