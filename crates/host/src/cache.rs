@@ -17,9 +17,11 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use roam_net::stock::{Place, Stock};
 use roam_protocol::image::{Audience, FileId};
+use roam_protocol::local::RunnerSpec;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
+use crate::holdings::Holdings;
 use crate::supply::{Supply, is_relayed};
 
 const LIMIT_BYTES: u64 = 8 << 30;
@@ -34,19 +36,28 @@ pub struct Cache {
     folder: PathBuf,
     /// The latest files first, for the job's later processes and its other hosts.
     kept: RefCell<VecDeque<Arc<Stock>>>,
+    holdings: Holdings,
 }
 
 impl Cache {
     /// The administrator's folder may be open to all, so the files go in one below it.
-    pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.join("files"), kept: RefCell::default() }
+    pub fn new(spec: &RunnerSpec) -> Self {
+        Self { folder: spec.cache.join("files"), kept: RefCell::default(), holdings: Holdings::new(spec) }
     }
 
     /// Opens the file for reading, fetching it if need be. One caller at a time for each file.
     pub async fn open(&self, supply: &Supply, id: FileId) -> anyhow::Result<File> {
         let stock = match self.take_kept(id) {
             Some(stock) => stock,
-            None => self.obtain(supply, id).await.context("fetching a file that it maps")?,
+            None => {
+                // Counted first, so that fetches which run side by side do not count on the same share.
+                let is_new = self.holdings.add(id).context("counting its user's files")?;
+                let obtained = self.obtain(supply, id).await;
+                if is_new && obtained.is_err() {
+                    self.holdings.remove(id)?;
+                }
+                obtained.context("fetching a file that it maps")?
+            }
         };
         let read_only = File::open(format!("/proc/self/fd/{}", stock.file().as_raw_fd()))?;
         if is_relayed(&stock) || id.audience != Audience::Everyone {
@@ -87,7 +98,7 @@ impl Cache {
         id: FileId,
         create: impl FnOnce() -> io::Result<File>,
     ) -> anyhow::Result<Arc<Stock>> {
-        make_room(&self.folder, id.len)?;
+        make_room(&self.folder, id.len, self.holdings.users_bytes()?)?;
         let file = create()?;
         // Taken at once, so that fetches which run side by side do not count on the same room.
         match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, id.len.max(1)) {
@@ -131,12 +142,14 @@ fn open_if_intact(path: &Path, id: FileId) -> io::Result<Stock> {
 }
 
 /// Removes the files that were used longest ago. A body that maps one keeps it, so only the disk can say what is free.
-fn make_room(folder: &Path, bytes: u64) -> anyhow::Result<()> {
+///
+/// As much must stay free as the user will then hold. So one user gets half at most, and the next half of the rest.
+fn make_room(folder: &Path, bytes: u64, users_bytes: u64) -> anyhow::Result<()> {
     ensure!(bytes <= LIMIT_BYTES, "it is larger than a host's cache");
-    let fits = || {
+    let fits = |spare_bytes: u64| {
         let disk = rustix::fs::statvfs(folder)?;
         let reserve_bytes = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR);
-        io::Result::Ok(disk.f_bavail * disk.f_frsize >= reserve_bytes + bytes)
+        io::Result::Ok(disk.f_bavail * disk.f_frsize >= spare_bytes.saturating_add(reserve_bytes + bytes))
     };
     let describe =
         |entry: fs::DirEntry| entry.metadata().ok().map(|status| (status.mtime(), status.len(), entry.path()));
@@ -147,12 +160,13 @@ fn make_room(folder: &Path, bytes: u64) -> anyhow::Result<()> {
     let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs() as i64);
     files.retain(|(written_s, _, path)| path.extension().is_none() || now_s - written_s > 600);
     for (_, len, path) in files {
-        if total <= LIMIT_BYTES && fits()? {
+        if total <= LIMIT_BYTES && fits(users_bytes)? {
             break;
         } else if fs::remove_file(path).is_ok() {
             total -= len;
         }
     }
-    ensure!(fits()?, "the disk with {} is nearly full", folder.display());
+    ensure!(fits(0)?, "the disk with {} is nearly full", folder.display());
+    ensure!(fits(users_bytes)?, "its user's files would take more than half of the room for {}", folder.display());
     Ok(())
 }

@@ -12,6 +12,7 @@ mod cache;
 mod clock;
 mod depot;
 mod growth;
+mod holdings;
 pub mod instruction;
 mod intake;
 mod limits;

@@ -100,7 +100,7 @@ impl Session {
         let outbox = Outbox::default();
         Ok(Rc::new(Self {
             supply: Supply::new(runner.clone(), outbox.clone()),
-            cache: Cache::new(&runner.spec.cache),
+            cache: Cache::new(&runner.spec),
             templates: Templates::default(),
             runner: runner.clone(),
             outbox,

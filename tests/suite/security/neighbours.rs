@@ -160,3 +160,30 @@ fn many_jobs_of_one_user_do_not_crowd_out_anothers_guest() {
     // One of them may hold the node's core, and then they get twice as much. With a weight for each, it would be six times.
     assert!(used(ALICE) - alice > 1.0, "{} s", used(ALICE) - alice);
 }
+
+/// Neither kind of copy can be evicted while it is mapped.
+#[test]
+fn one_users_files_leave_room_for_anothers_on_a_hosts_disk() {
+    const MAP: &str = "import mmap, os, sys
+def mapped(name):
+    file = os.open(name, os.O_CREAT | os.O_RDWR, int(sys.argv[1], 8)); os.write(file, name.encode())
+    os.ftruncate(file, int(sys.argv[2]) << 20); os.close(file)
+    return mmap.mmap(os.open(name, os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+memory = mapped(f'/tmp/{os.getpid()}'); print('ready', os.getpid(), flush=True); input()";
+    for mode in ["600", "644"] {
+        let lab = Lab::with_nodes(2);
+        let home = lab.node(0);
+        lab.node(1).shell("mount -t tmpfs -o size=300M small /var/cache/roam").ok();
+        let send = |uid, megabytes| {
+            let job = home.command_as(uid, &["roam", "run", "python3", "-c", MAP, mode, megabytes]).spawn();
+            let pid = job.ready();
+            home.mover(pid, "n1").finish();
+            (home.place_of(pid).as_deref() == Some("n1")).then_some(job)
+        };
+        let hoard: Vec<_> = std::iter::from_fn(|| send(MALLORY, "30")).collect();
+        assert!(hoard.len() >= 3, "only {} files were taken", hoard.len());
+        assert!(send(ALICE, "40").is_some(), "{:?}", home.events().last());
+        drop(hoard);
+        wait_until("the share to be given back", PATIENCE, || send(MALLORY, "30").is_some());
+    }
+}
