@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -23,7 +23,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::seeds;
-use crate::{Daemon, Settings, trouble};
+use crate::{Daemon, Settings};
 
 /// What fits in a packet of 1,500 bytes after the headers of IPv6 and UDP, and the seal.
 const DATAGRAM_BYTES: usize = 1452 - seal::OVERHEAD_BYTES;
@@ -79,10 +79,7 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub async fn bind(settings: &Settings, identity: &Identity, generation: u64) -> Result<Gossip> {
-        let any = settings.listening_address();
-        let socket =
-            UdpSocket::bind(any).await.map_err(|error| anyhow!(trouble::listening("UDP", any, "port", &error)))?;
+    pub async fn new(settings: &Settings, socket: UdpSocket, identity: &Identity, generation: u64) -> Result<Gossip> {
         socket.writable().await?;
         let routed = || settings.peers.iter().filter_map(|seed| seeds::resolve(seed)).find_map(seeds::source_towards);
         let ip = settings.address.or_else(routed).unwrap_or(Ipv4Addr::LOCALHOST.into());

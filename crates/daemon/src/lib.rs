@@ -22,6 +22,7 @@ mod nodes;
 mod owner;
 mod peers;
 mod placing;
+mod ports;
 mod quotas;
 mod roster;
 mod runners;
@@ -119,7 +120,8 @@ async fn serve(settings: Settings) -> Result<()> {
     }
     let state = state::State::open(&settings.state())?;
     cache::prepare(&settings.cache())?;
-    let listeners = server::Listeners::bind(&settings).await?;
+    let ports = ports::Ports::open(&settings, roam_os::inherit::take_descriptors()?)?;
+    let listeners = server::Listeners::bind(&settings, ports.peers()?)?;
     let generation = state.next_generation()?;
     let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));
     let (cpu, shown) = settings.cpus();
@@ -134,7 +136,7 @@ async fn serve(settings: Settings) -> Result<()> {
             shown,
         },
         started: Instant::now(),
-        gossip: gossip::Gossip::bind(&settings, &identity, generation).await?,
+        gossip: gossip::Gossip::new(&settings, ports.gossip()?, &identity, generation).await?,
         trust: trust::Trust::new(&identity),
         versions: upgrade::Versions::new()?,
         identity,
@@ -161,7 +163,9 @@ async fn serve(settings: Settings) -> Result<()> {
     daemon.measure();
     spawn_local(daemon.clone().keep_certificate());
     spawn_local(daemon.clone().watch_owner());
-    spawn_local(daemon.clone().serve_metrics());
+    if let Some(listener) = ports.metrics()? {
+        spawn_local(daemon.clone().serve_metrics(listener));
+    }
     spawn_local(daemon.clone().place());
     spawn_local(daemon.clone().gossip());
     spawn_local(daemon.clone().keep_roster());
@@ -172,6 +176,7 @@ async fn serve(settings: Settings) -> Result<()> {
         _ = interrupt.recv() => {}
         () = daemon.successor_is_due(hangups) => {
             daemon.leave_cluster();
+            ports.pass_on()?;
             return Err(daemon.versions.become_installed());
         }
     }

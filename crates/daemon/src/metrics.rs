@@ -52,18 +52,7 @@ impl Totals {
 }
 
 impl Daemon {
-    /// A node that cannot be watched is still of use, so the daemon goes on without.
-    pub async fn serve_metrics(self: Rc<Self>) {
-        let Some(address) = self.settings.metrics() else { return };
-        let listener = match TcpListener::bind(address).await {
-            Ok(listener) => listener,
-            Err(error) => {
-                return tracing::error!(
-                    "there are no metrics: {}",
-                    trouble::listening("TCP", address, "metrics", &error)
-                );
-            }
-        };
+    pub async fn serve_metrics(self: Rc<Self>, listener: TcpListener) {
         let accept = async || listener.accept().await.map(|(socket, from)| (Source::address(from.ip()), socket));
         let disk = Arc::new(Mutex::new(self.settings.cache()));
         accept_all(accept, |socket, place| {

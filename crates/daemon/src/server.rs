@@ -7,7 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use roam_net::link::{self, Knock, Tag};
 use roam_net::local::{self, Greeting};
 use roam_net::version::Protocol;
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::commands::{Caller, resource_for, send_reply};
 use crate::lobby::{Lobby, Place, Source};
-use crate::{Daemon, Settings, trouble};
+use crate::{Daemon, Settings};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
 const HELLO_LIMIT_BYTES: usize = 64 << 10;
@@ -32,11 +32,7 @@ pub struct Listeners {
 }
 
 impl Listeners {
-    pub async fn bind(settings: &Settings) -> Result<Listeners> {
-        let address = settings.listening_address();
-        let remote = TcpListener::bind(address)
-            .await
-            .map_err(|error| anyhow!(trouble::listening("TCP", address, "port", &error)))?;
+    pub fn bind(settings: &Settings, remote: TcpListener) -> Result<Listeners> {
         let path = settings.socket();
         // In one step, so that a command never finds the socket missing, or closed to it.
         let (restarted, draft) = (path.exists(), path.with_extension("new"));

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem::MaybeUninit;
+use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::ptr;
@@ -74,16 +75,19 @@ pub fn shed_inheritance() -> io::Result<()> {
         set_ignored(signal, false);
     }
     set_mask(&signal_set(libc::sigemptyset));
+    take_descriptors().map(drop)
+}
+
+/// The descriptors that this program was started with, but for the standard three. Its children will not get them.
+pub fn take_descriptors() -> io::Result<Vec<OwnedFd>> {
     let entries = std::fs::read_dir("/proc/self/fd")?.flatten();
-    for descriptor in entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok()).filter(|&fd| fd > 2) {
-        // SAFETY: whatever this program opens is close-on-exec, so a descriptor that is not has no owner in it.
-        unsafe {
-            if libc::fcntl(descriptor, libc::F_GETFD) == 0 {
-                libc::close(descriptor);
-            }
-        }
-    }
-    Ok(())
+    let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok()).filter(|&fd| fd > 2);
+    // SAFETY: whatever this program opens is close-on-exec, so a descriptor that is not has no owner in it.
+    let take = |number| unsafe {
+        (libc::fcntl(number, libc::F_GETFD) == 0 && libc::fcntl(number, libc::F_SETFD, libc::FD_CLOEXEC) == 0)
+            .then(|| OwnedFd::from_raw_fd(number))
+    };
+    Ok(numbers.filter_map(take).collect())
 }
 
 /// While this is held no signal is delivered; each is fetched with [`HeldSignals::next`].

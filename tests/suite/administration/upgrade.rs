@@ -56,6 +56,26 @@ fn no_job_fails_to_start_because_of_a_reload() {
 }
 
 #[test]
+fn no_user_can_take_a_port_during_a_reload() {
+    const SQUAT: &str = "import socket
+print('ready 0', flush=True)
+while True:
+    for kind, port in (socket.SOCK_STREAM, 7626), (socket.SOCK_DGRAM, 7626), (socket.SOCK_STREAM, 7627):
+        try: held = socket.socket(type=kind); held.bind(('', port)); print('took', port, flush=True); input()
+        except OSError: pass";
+    let lab = Lab::builder(1).node_cpus(0, 2).up();
+    let node = lab.node(0);
+    let squatter = node.command_as(1001, &["python3", "-c", SQUAT]).spawn();
+    squatter.ready();
+    for number in 2..8 {
+        signal_daemon(node, "HUP");
+        wait_until("the next start", PATIENCE, || starts(node) == number || squatter.stdout().contains("took"));
+        assert!(!squatter.stdout().contains("took"), "{}", squatter.stdout());
+    }
+    node.run("", "true").wait().ok();
+}
+
+#[test]
 fn a_reload_with_a_bad_setting_leaves_the_daemon_as_it_was() {
     let lab = Lab::with_nodes(1);
     let node = lab.node(0);

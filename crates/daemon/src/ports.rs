@@ -1,0 +1,99 @@
+//! The node's TCP and UDP ports, which are never left free for a user to take.
+//!
+//! A reload passes the sockets on across its `exec`. For a restart or a crash, systemd keeps copies of them.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+
+use anyhow::{Result, anyhow};
+use rustix::io::{FdFlags, fcntl_setfd, ioctl_fionbio};
+use rustix::net::{SocketType, getsockname, listen, sockopt};
+
+use crate::{Settings, systemd, trouble};
+
+pub struct Ports {
+    peers: OwnedFd,
+    gossip: OwnedFd,
+    metrics: Option<OwnedFd>,
+}
+
+type Port = (SocketType, SocketAddr);
+
+impl Ports {
+    /// Binds those that are not among the `inherited` descriptors, and closes the rest of these.
+    pub fn open(settings: &Settings, inherited: Vec<OwnedFd>) -> Result<Ports> {
+        let address = settings.listening_address();
+        let (peers, gossip) = ((SocketType::STREAM, address), (SocketType::DGRAM, address));
+        let metrics = settings.metrics().map(|address| (SocketType::STREAM, address));
+        let mut kept = Vec::new();
+        for socket in inherited {
+            match port_of(&socket) {
+                Some(port) if [Some(peers), Some(gossip), metrics].contains(&Some(port)) => kept.push((port, socket)),
+                Some(port) => systemd::forget_socket(&name(port)),
+                None => {}
+            }
+        }
+        let mut open = |port: Port, key| {
+            let inherited = kept.extract_if(.., |(other, _)| *other == port).next();
+            let socket = inherited.map_or_else(|| bind(port), |(_, socket)| Ok(socket));
+            let socket = socket.and_then(|socket| Ok(ioctl_fionbio(&socket, true).map(|()| socket)?));
+            let socket = socket.map_err(|error| anyhow!(trouble::listening(transport(port), port.1, key, &error)))?;
+            systemd::store_socket(&name(port), socket.as_fd());
+            anyhow::Ok(socket)
+        };
+        Ok(Ports {
+            peers: open(peers, "port")?,
+            gossip: open(gossip, "port")?,
+            // A node that cannot be watched is still of use, so the daemon goes on without.
+            metrics: metrics.and_then(|port| {
+                open(port, "metrics").inspect_err(|error| tracing::error!("there are no metrics: {error}")).ok()
+            }),
+        })
+    }
+
+    pub fn peers(&self) -> io::Result<tokio::net::TcpListener> {
+        listener(&self.peers)
+    }
+
+    pub fn gossip(&self) -> io::Result<tokio::net::UdpSocket> {
+        tokio::net::UdpSocket::from_std(self.gossip.try_clone()?.into())
+    }
+
+    pub fn metrics(&self) -> io::Result<Option<tokio::net::TcpListener>> {
+        self.metrics.as_ref().map(listener).transpose()
+    }
+
+    /// To be called just before the `exec`, since any child would inherit them too.
+    pub fn pass_on(&self) -> io::Result<()> {
+        let sockets = [&self.peers, &self.gossip].into_iter().chain(&self.metrics).map(AsFd::as_fd);
+        sockets.into_iter().try_for_each(|socket: BorrowedFd| Ok(fcntl_setfd(socket, FdFlags::empty())?))
+    }
+}
+
+fn bind((kind, address): Port) -> io::Result<OwnedFd> {
+    if kind == SocketType::DGRAM {
+        return Ok(UdpSocket::bind(address)?.into());
+    }
+    let listener = TcpListener::bind(address)?;
+    // The longest queue that the kernel allows: a connection that finds it full tries again only after a second.
+    listen(&listener, i32::MAX)?;
+    Ok(listener.into())
+}
+
+fn listener(socket: &OwnedFd) -> io::Result<tokio::net::TcpListener> {
+    tokio::net::TcpListener::from_std(socket.try_clone()?.into())
+}
+
+fn port_of(socket: &OwnedFd) -> Option<Port> {
+    Some((sockopt::socket_type(socket).ok()?, getsockname(socket).ok()?.try_into().ok()?))
+}
+
+fn transport((kind, _): Port) -> &'static str {
+    if kind == SocketType::DGRAM { "UDP" } else { "TCP" }
+}
+
+/// systemd allows no colon in it.
+fn name(port: Port) -> String {
+    format!("{}-{}", transport(port), port.1).replace(':', "-")
+}
