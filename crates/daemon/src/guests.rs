@@ -3,13 +3,14 @@
 //! Weights alone do not share several cores fairly: jobs of equal weight with four and two processes got 3.2 and 0.8 of four
 //! cores. So jobs that share a node are each given cores of their own, besides those that are granted to nobody.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roam_os::cgroup::{Cgroup, MOST_WEIGHT};
+use roam_os::clock::{Cpu, process_cpu_ns};
 use roam_protocol::NodeId;
 use roam_sched::node::{Limits, Part};
 
@@ -17,6 +18,12 @@ use roam_sched::node::{Limits, Part};
 const LEAST_CORES: f32 = 1.0 / 16.0;
 /// This part of the guests' memory is left for the jobs that are within their grants when others have taken all the rest.
 const MARGIN_DIVISOR: u64 = 64;
+
+/// A job may want this many times the CPU time that it has had lately, since others may have been keeping it from more.
+const GROWTH: f32 = 4.0;
+/// A job's use of the CPU is remembered for about this long, and is taken for none below this part of a core.
+const USE_MEMORY: Duration = Duration::from_millis(500);
+const LEAST_USE_CORES: f32 = 0.001;
 
 pub struct Guests {
     all: Cgroup,
@@ -27,6 +34,7 @@ pub struct Guests {
     limit_bytes: u64,
     /// What each job's cgroup was last set to.
     applied: HashMap<JobCgroup, Setting>,
+    uses: HashMap<JobCgroup, CpuUse>,
 }
 
 /// The name of one job's cgroup, as [`Cgroup::child`] of the daemon's own.
@@ -48,6 +56,13 @@ struct Setting {
     limit_bytes: u64,
 }
 
+/// Of a job's guests and its runner together.
+struct CpuUse {
+    total: Duration,
+    /// Rises at once, and falls slowly.
+    recent_cores: f32,
+}
+
 impl Guests {
     /// Makes the cgroup, or takes over an earlier daemon's.
     pub fn new(own: &Cgroup, path: PathBuf, limits: Limits) -> Result<Guests> {
@@ -55,7 +70,14 @@ impl Guests {
         all.create().context("making the guests' cgroup; `roam doctor` may say what to do")?;
         let cpus = parent.cores().unwrap_or_default();
         let cpus = cpus[(limits.reserve_cores as usize).min(cpus.len().saturating_sub(1))..].to_vec();
-        let guests = Guests { all, path, cpus, limit_bytes: limits.guest_bytes(), applied: HashMap::new() };
+        let guests = Guests {
+            all,
+            path,
+            cpus,
+            limit_bytes: limits.guest_bytes(),
+            applied: HashMap::new(),
+            uses: HashMap::new(),
+        };
         let all = &guests.all;
         for limited in [
             all.set_idle(true),
@@ -111,9 +133,48 @@ impl Guests {
         self.cgroup(job).remove()
     }
 
+    /// Takes each job with the PID of its runner, and forgets all others.
+    pub fn measure_cpu<'a>(&mut self, interval: Duration, jobs: impl Iterator<Item = (&'a JobCgroup, i32)>) {
+        let measure = |(job, runner): (&JobCgroup, i32)| {
+            let runners_time = Duration::from_nanos(process_cpu_ns(runner, Cpu::Total).unwrap_or(0));
+            let total = self.cgroup(job).cpu_time().unwrap_or_default() + runners_time;
+            let recent_cores = self.uses.get(job).map_or(0.0, |before| {
+                let remembered = before.recent_cores * (-interval.div_duration_f32(USE_MEMORY)).exp();
+                remembered.max(total.saturating_sub(before.total).div_duration_f32(interval)).min(self.cores())
+            });
+            (job.clone(), CpuUse { total, recent_cores })
+        };
+        self.uses = jobs.map(measure).collect();
+    }
+
+    /// What each job's runner may use, if that is less than a core and another user's job is computing: the job's part
+    /// by weight, and its part of what the others leave unused.
+    pub fn runner_cores<'a>(&self, jobs: &[GuestJob<'a>]) -> HashMap<&'a JobCgroup, f32> {
+        let weights: Vec<f32> = weights(jobs).into_iter().map(|weight| weight.max(1) as f32).collect();
+        let cores_per_weight = self.cores() / weights.iter().sum::<f32>();
+        let demand = |(job, weight): (&GuestJob<'a>, &f32)| {
+            let used = self.uses.get(job.cgroup).map(|used| used.recent_cores).filter(|&used| used >= LEAST_USE_CORES);
+            (weight * cores_per_weight, (GROWTH * used.unwrap_or(0.0)).min(weight * cores_per_weight))
+        };
+        let demands: Vec<_> = jobs.iter().zip(&weights).map(demand).collect();
+        let all_wanted: f32 = demands.iter().map(|(_, wanted)| wanted).sum();
+        let busy_users: HashSet<_> =
+            jobs.iter().zip(&demands).filter(|(_, (_, wanted))| *wanted > 0.0).map(|(job, _)| job.user).collect();
+        let limit = |(job, (due, wanted)): (&GuestJob<'a>, &(f32, f32))| {
+            let cores = self.cores() * due / (due + (all_wanted - wanted).max(0.0));
+            // Rounded, so that the runner is not told of every flicker.
+            let cores = ((cores.log2() * 4.0).round() / 4.0).exp2();
+            (cores < 1.0 && busy_users.iter().any(|user| *user != job.user)).then_some((job.cgroup, cores))
+        };
+        jobs.iter().zip(&demands).filter_map(limit).collect()
+    }
+
+    fn cores(&self) -> f32 {
+        self.cpus.len().max(1) as f32
+    }
+
     /// Gives each of the jobs that have guests its part.
-    pub fn divide<'a>(&mut self, jobs: impl Iterator<Item = GuestJob<'a>>) {
-        let mut jobs: Vec<_> = jobs.collect();
+    pub fn divide(&mut self, mut jobs: Vec<GuestJob>) {
         jobs.sort_by_key(|job| job.cgroup);
         let granted: usize = jobs.iter().map(|job| job.part.cores as usize).sum();
         let mut next = 0;

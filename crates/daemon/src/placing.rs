@@ -1,12 +1,13 @@
 //! The daemon's side of placement: it feeds measurements and messages to its [`Node`], and carries out its steps.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
 use roam_protocol::NodeId;
-use roam_protocol::local::{Advice, Destination};
+use roam_protocol::local::{Advice, Destination, Terms};
 use roam_protocol::placement::{Claim, Pressure, Report};
 use roam_sched::node::{Node, Step};
 use tokio::sync::Notify;
@@ -69,6 +70,11 @@ impl Daemon {
         let (now, runners) = (self.now(), self.runners.borrow());
         let (interval, own_load) =
             self.placing.machine.borrow_mut().own_load(now, runners.iter().map(|runner| runner.pid));
+        // Only where users compete, since it takes a file and a clock for each job.
+        let hosted = || runners.iter().filter(|runner| runner.guests > 0);
+        let users: HashSet<_> = hosted().map(|runner| (&runner.home, runner.key.uid())).collect();
+        let rivals = hosted().filter(|_| users.len() > 1).map(|runner| (&runner.cgroup, runner.pid));
+        self.placing.machine.borrow_mut().guests.measure_cpu(interval, rivals);
         self.placing.node.borrow_mut().tick(now, interval, own_load);
     }
 
@@ -81,17 +87,22 @@ impl Daemon {
         node.ledger.set_available(machine.available_bytes());
     }
 
-    /// Holds each job's guests to its grant: their cores by their cgroup, and their memory by their runner.
+    /// Holds each job's guests to its grant: their cores by their cgroup, and their memory and calls by their runner.
     fn enforce_grants(&self) {
         let (node, runners) = (self.placing.node.borrow(), self.runners.borrow());
-        runners.iter().for_each(|runner| runner.set_terms(node.ledger.terms(runner.key)));
         let jobs = runners.iter().filter(|runner| runner.guests > 0).map(|runner| GuestJob {
             cgroup: &runner.cgroup,
             user: (&runner.home, runner.key.uid()),
             part: node.ledger.part(runner.key),
             granted_bytes: node.ledger.terms(runner.key).limit_bytes,
         });
-        self.placing.machine.borrow_mut().guests.divide(jobs);
+        let (jobs, guests): (Vec<_>, _) = (jobs.collect(), &mut self.placing.machine.borrow_mut().guests);
+        let runner_cores = guests.runner_cores(&jobs);
+        for runner in runners.iter() {
+            let runner_cores = runner_cores.get(&runner.cgroup).copied();
+            runner.set_terms(Terms { runner_cores, ..node.ledger.terms(runner.key) });
+        }
+        guests.divide(jobs);
     }
 
     pub fn own_report(&self) -> Report {

@@ -17,6 +17,7 @@ pub mod instruction;
 mod intake;
 mod limits;
 mod meter;
+mod pace;
 mod sandbox;
 mod session;
 mod supply;

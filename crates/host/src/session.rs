@@ -27,6 +27,7 @@ use crate::cache::Cache;
 use crate::clock::Clock;
 use crate::limits::Backlog;
 use crate::meter::Meter;
+use crate::pace::Pace;
 use crate::sandbox::{Lent, Sandbox};
 use crate::supply::Supply;
 use crate::templates::Templates;
@@ -46,6 +47,7 @@ pub struct Session {
     pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
     pub backlog: Backlog,
+    pub pace: Pace,
     lease: Cell<Lease>,
     /// From the latest renewal, to be echoed.
     token: Cell<u64>,
@@ -83,6 +85,7 @@ impl Session {
             outcome = session.alarms.run() => outcome.context("timing sleeps"),
             outcome = session.keep_lease() => outcome,
             outcome = session.relieve() => outcome,
+            outcome = session.pace.keep(runner.terms.subscribe(), || session.wake_bodies()) => outcome,
             outcome = growth::guard(&session) => outcome,
             () = session.replaced.notified() => Ok(()),
         };
@@ -111,6 +114,7 @@ impl Session {
             cpu,
             slots: RefCell::default(),
             backlog: Backlog::default(),
+            pace: Pace::default(),
             lease: Cell::new(Lease::new(lease_now_ns())),
             token: Cell::new(0),
             lapsed: Cell::new(false),
@@ -166,8 +170,12 @@ impl Session {
             self.backlog.filled.notified().await;
             self.outbox.passed().await;
             self.backlog.clear();
-            self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
+            self.wake_bodies();
         }
+    }
+
+    fn wake_bodies(&self) {
+        self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
     }
 
     async fn keep_lease(&self) -> anyhow::Result<()> {

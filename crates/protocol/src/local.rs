@@ -230,4 +230,6 @@ pub struct Terms {
     pub limit_bytes: u64,
     /// The node's owner is using every core, so that even sending guests away must take little.
     pub is_gentle: bool,
+    /// The part of a core that the runner itself may use for calls, while other users' guests want to run. Never zero.
+    pub runner_cores: Option<f32>,
 }

@@ -187,3 +187,86 @@ memory = mapped(f'/tmp/{os.getpid()}'); print('ready', os.getpid(), flush=True);
         wait_until("the share to be given back", PATIENCE, || send(MALLORY, "30").is_some());
     }
 }
+
+/// Such a call is answered by the runner, which comes before all guests.
+#[test]
+fn runners_that_answer_calls_do_not_crowd_out_anothers_guest() {
+    const WORK: &str = "import os, resource, sys
+print('ready', os.getpid(), flush=True); input()
+while sys.argv[1] == 'call': resource.getrusage(resource.RUSAGE_SELF)
+while True: pass";
+    let lab = Lab::with_nodes(2);
+    let (home, host) = (lab.node(0), lab.node(1));
+    let start = |(uid, work)| {
+        let job = home.command_as(uid, &["roam", "run", "python3", "-c", WORK, work]).spawn();
+        home.move_to(job.ready(), "n1");
+        job
+    };
+    let jobs: Vec<_> = [(ALICE, "spin")].into_iter().chain([(MALLORY, "call"); 10]).map(start).collect();
+    jobs.iter().for_each(|job| job.send("\n"));
+    let alice = || {
+        let row = home.ps().into_iter().find(|row| row["user"] == ALICE.to_string().as_str());
+        row.and_then(|row| row["cpu_seconds"].as_f64()).expect("CPU time")
+    };
+    let all = || host.status()["cpu_seconds"].as_f64().expect("CPU time");
+    let measure = |seconds| {
+        let (alice_before, all_before) = (alice(), all());
+        wait_until("the host to compute", PATIENCE, || all() > all_before + seconds);
+        (alice() - alice_before) / (all() - all_before)
+    };
+    measure(2.0);
+    let share = measure(4.0);
+    println!("the guest had {share:.2} of the host");
+    assert!(share > 0.25);
+    assert!(home.ps().iter().filter(|row| row["node"] == "n1").count() == jobs.len());
+}
+
+#[test]
+fn a_flood_of_connections_from_home_does_not_delay_its_moves() {
+    const FLOOD: &str = "import collections, itertools, socket, struct, sys
+held = collections.deque(maxlen=900)
+for count in itertools.count():
+    line = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    line.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0))
+    line.connect_ex((sys.argv[1], 7626)); held.append(line)
+    if count == 10000: print('flooding', flush=True)";
+    let lab = Lab::builder(2).node_cpus(0, 3).up();
+    let home = lab.node(0);
+    let row = home.nodes().into_iter().find(|row| row["name"] == "n1").expect("the host");
+    let address = row["address"].as_str().and_then(|address| address.split(':').next()).expect("its address");
+    let floods = [(); 3].map(|()| home.command_as(MALLORY, &["python3", "-W", "ignore", "-c", FLOOD, address]).spawn());
+    floods.iter().for_each(|flood| drop(flood.line_starting("flooding")));
+    let first_move = |_| {
+        let job = home.command_as(ALICE, &["roam", "run", "bash", "-c", "echo ready $$; read"]).spawn();
+        let (pid, began) = (job.ready(), Instant::now());
+        home.move_to(pid, "n1");
+        began.elapsed()
+    };
+    let times: Vec<_> = (0..15).map(first_move).collect();
+    println!("{times:.0?}");
+    // A connection whose first packet is dropped takes a second.
+    assert!(times.iter().all(|time| *time < seconds(1)));
+}
+
+/// A daemon that is stopped stands for one that is too slow.
+#[test]
+fn jobs_that_fill_a_host_before_the_daemon_sees_it_lose_only_their_own_guests() {
+    const FILL: &str = "import mmap, os
+os.fork(); os.fork(); os.write(1, b'ready\\n'); os.read(0, 1)
+memory = mmap.mmap(-1, 100 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); os.write(1, b'full\\n'); os.read(os.pipe()[0], 1)";
+    let lab = Lab::builder(2).node_memory(1, "1G").up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    home.install(&program("hold_memory"));
+    let steady = home.command_as(ALICE, &["roam", "run", "hold_memory", "400"]).spawn();
+    home.move_to(steady.ready(), "n1");
+    let fillers =
+        [(); 3].map(|()| home.command_as(MALLORY, &["roam", "run", "--on", "n1", "python3", "-c", FILL]).spawn());
+    wait_until("all to be ready", PATIENCE, || fillers.iter().all(|job| job.stdout().lines().count() == 4));
+    wait_until("all to be away", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n1"));
+    let daemon = host.daemon().pid;
+    host.shell(&format!("kill -STOP {daemon}")).ok();
+    fillers.iter().for_each(Job::close_input);
+    wait_until("the kernel to step in", PATIENCE, || host.status()["out_of_memory_kills"] != 0);
+    host.shell(&format!("kill -CONT {daemon}")).ok();
+    steady.assert_intact();
+}

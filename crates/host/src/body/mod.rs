@@ -207,10 +207,13 @@ impl Body {
         } else if let Some((order, child)) = self.berth.next_order() {
             self.obey(order, child).await
         } else if let Some((tid, status)) = self.next_status() {
-            self.on_stop(tid, status).await
+            self.on_stop(tid, status).await?;
+            self.session.pace.pay_for_stop().await;
+            Ok(())
         } else if let Some(tid) = self.next_waking() {
             self.wake(tid).await
         } else if let Some((tid, notice)) = self.next_stalled().or_else(|| self.next_notice()) {
+            self.session.pace.note_call();
             self.on_call(tid, notice).await
         } else if self.departure.is_some() {
             self.keep_pace().await
@@ -280,7 +283,7 @@ impl Body {
     }
 
     fn next_notice(&self) -> Option<(Pid, Notice)> {
-        (!self.session.backlog.is_full()).then_some(())?;
+        (!self.session.backlog.is_full() && !self.session.pace.is_resting()).then_some(())?;
         let mut free = self.threads.iter().filter(|(_, thread)| thread.call.is_none());
         free.find_map(|(tid, thread)| Some((*tid, thread.caller.notice.take()?)))
     }

@@ -171,7 +171,11 @@ impl Ledger {
     pub fn terms(&self, key: JobKey) -> Terms {
         let reserved = self.reservations.values().filter(|one| one.key == key).map(|one| one.bytes);
         let granted = self.tenants.get(&key).map_or(0, |tenant| tenant.limit_bytes);
-        Terms { limit_bytes: reserved.fold(granted, u64::saturating_add), is_gentle: self.owner_needs_every_core() }
+        Terms {
+            limit_bytes: reserved.fold(granted, u64::saturating_add),
+            is_gentle: self.owner_needs_every_core(),
+            runner_cores: None,
+        }
     }
 
     pub fn part(&self, key: JobKey) -> Part {
