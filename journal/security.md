@@ -76,11 +76,11 @@ because a limit counted things and not what each costs, or counted for each job 
 | Three jobs on a host of 1 GB each fill memory with `MAP_POPULATE`, which no pause interrupts | each job's limit was all that was free, so they reached the limit of all guests, and the kernel killed the largest: another user's | the jobs that have passed their grants divide what is free |
 | 60 spinning jobs sent to one host | another user's guest fell from 99% of a core to 1.4% | a user's jobs without a core share one weight |
 | 150 idle jobs on a host, and 12 that fork without end | its daemon used 0.6 of a core, and still answered in 0.07 s | no harm found |
-| Ten jobs whose guests do nothing but call `getrusage` | their runners left another user's guest 6% of the core, and the owner 92% | known |
+| Ten jobs whose guests do nothing but call `getrusage` | their runners left another user's guest 6% of the core, and the owner 92% | calls are paced |
 | A host's user tries `environ`, `maps`, `mem`, `fd`, `root` and signals on runners and guests, and looks for roam's files and cgroups | only certificates, settings, counters and the roster could be read | no harm found |
-| Mapping sparse files until a host's cache disk is at its reserve | another user's move was refused | known |
-| Spinning on `bind` while the daemon reloads | the node stayed down | [known](../docs/known-issues.md) |
-| Silent connections to a host from home's own address | moves were slow, and none was refused | known |
+| Mapping sparse files until a host's cache disk is at its reserve | another user's move was refused | a share for each user |
+| Spinning on `bind` while the daemon reloads | the node stayed down | the sockets are passed on |
+| Silent connections to a host from home's own address | moves were slow, and none was refused | see below |
 
 Lowering the hashing threads' priority would not have done, since a user may have 2,048 keepers. Putting a keeper in its job's cgroup would let the
 user freeze it. A keeper also used to wait at its exit for such threads, when it no longer counted as a job.
@@ -91,3 +91,24 @@ honest job has to be paused.
 Read for and not found, and so not run: a path by which the keeper's effective uid, which is root's, opens a file under `/proc/sys`; a
 reused mount ID in lending; a terminal of another `devpts` in the word of a loss; a program that cannot be read, reached through `mem` across an exec;
 a private file passing as public through a link.
+
+## Closing what the second attack left open
+**The cache's disk.** Public copies can be pinned just as private ones can, so both count. The daemon could have kept the accounts, but a runner
+must work while no daemon is there. So each link keeps a locked list beside the daemon's socket, and a crash frees the lock. Adding up one
+number for each job would count Python once for each of a user's hundred jobs, which is why the lists have names.
+
+**The port.** A socket unit would have put the port in two places, and `roam.toml` could no longer change it. The descriptor store needs one line
+in the unit. The first try failed its test, because the daemon already closed all that it inherited.
+
+**A runner's CPU time.** A cgroup for each user's runners would not help: the guests' cgroup is idle, and yields to any sibling whatever its weight. Putting runners
+below it, or under a quota, would let the kernel starve a lease. So a runner paces itself, and only by leaving new calls waiting, as it does when its link is full.
+A fixed part would slow a job beside a guest that sleeps, so each other job is left four times what it has lately used, up to its own part.
+Beside ten jobs that call `getrusage`, the guest now has 29% of the core. It is not half, since their guests and their runners each get a part.
+
+**The flood.** The kernel's queue held 128 connections, and a first packet that it drops is repeated after a second. With three flooding processes, the first
+move failed after 8 s. A queue of 4,096 alone gave 0.56 s, and once 2 s. The daemon now also turns out silent connections 32 at a time, without counting all
+places anew, and a node that dials begins another connection every 50 ms until one is made. That gave 0.5 to 0.93 s, against 80 ms with the flood aimed at a closed port.
+The guess that the rest is spent in the queue was wrong: one of 512 gave the same.
+
+**Memory.** With the daemon stopped, three jobs of one user had another user's guest killed at the first try. Dividing what is free among jobs in advance
+was rejected above. A cgroup for each user, with the same rule one level up, takes no room from an honest job.

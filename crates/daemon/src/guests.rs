@@ -1,9 +1,9 @@
-//! The guests' cgroup, and one below it for each job, which holds that job to its grant.
+//! The guests' cgroup, one below it for each user, and one below that for each job, which holds that job to its grant.
 //!
 //! Weights alone do not share several cores fairly: jobs of equal weight with four and two processes got 3.2 and 0.8 of four
 //! cores. So jobs that share a node are each given cores of their own, besides those that are granted to nobody.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -26,13 +26,15 @@ const USE_MEMORY: Duration = Duration::from_millis(500);
 const LEAST_USE_CORES: f32 = 0.001;
 
 pub struct Guests {
+    /// The daemon's, from which the others are named.
+    own: Cgroup,
     all: Cgroup,
     /// As the settings name it.
     path: PathBuf,
     /// The CPUs that guests may use.
     cpus: Vec<usize>,
     limit_bytes: u64,
-    /// What each job's cgroup was last set to.
+    /// What each job's and user's cgroup was last set to.
     applied: HashMap<JobCgroup, Setting>,
     uses: HashMap<JobCgroup, CpuUse>,
 }
@@ -71,6 +73,7 @@ impl Guests {
         let cpus = parent.cores().unwrap_or_default();
         let cpus = cpus[(limits.reserve_cores as usize).min(cpus.len().saturating_sub(1))..].to_vec();
         let guests = Guests {
+            own: own.clone(),
             all,
             path,
             cpus,
@@ -90,11 +93,9 @@ impl Guests {
             }
         }
         // Those of runners that ended while no daemon was there. One that has guests stays.
-        all.children()
-            .iter()
-            .map(|name| all.child(name))
-            .filter(|job| job.processes().is_empty())
-            .for_each(|job| _ = job.remove());
+        for cgroup in guests.descendants().iter().filter(|cgroup| cgroup.processes().is_empty()) {
+            let _ = cgroup.remove();
+        }
         Ok(guests)
     }
 
@@ -103,10 +104,17 @@ impl Guests {
         if self.cpus.is_empty() || self.all.cores().is_ok_and(|cores| cores == self.cpus) {
             return Ok(());
         }
-        let confine_jobs =
-            || self.all.children().iter().for_each(|name| _ = self.all.child(name).set_cores(&self.cpus));
-        confine_jobs();
-        self.all.set_cores(&self.cpus).inspect(|()| confine_jobs())
+        let descendants = self.descendants();
+        descendants.iter().for_each(|cgroup| _ = cgroup.set_cores(&self.cpus));
+        self.all.set_cores(&self.cpus)?;
+        descendants.iter().rev().for_each(|cgroup| _ = cgroup.set_cores(&self.cpus));
+        Ok(())
+    }
+
+    /// Each user's cgroup comes after those of its jobs.
+    fn descendants(&self) -> Vec<Cgroup> {
+        let children = |parent: &Cgroup| parent.children().iter().map(|name| parent.child(name)).collect::<Vec<_>>();
+        children(&self.all).into_iter().flat_map(|user| children(&user).into_iter().chain([user])).collect()
     }
 
     /// The CPU time that guests have had, and the memory that they have.
@@ -122,15 +130,25 @@ impl Guests {
         self.cgroup(job).memory_used().unwrap_or(0)
     }
 
-    /// A name for a new job's cgroup, which its runner makes. It tells nothing of the job.
-    pub fn new_name(&self) -> JobCgroup {
-        self.path.join(format!("job-{:x}", u64::from_le_bytes(roam_net::random_bytes())))
+    /// A name for a new job's cgroup, which its runner makes, with the user's above it. It tells nothing of either.
+    /// `sibling` is that of another job of the same user.
+    pub fn new_name(&self, sibling: Option<&JobCgroup>) -> JobCgroup {
+        let name = |kind| format!("{kind}-{:x}", u64::from_le_bytes(roam_net::random_bytes()));
+        sibling.map_or_else(|| self.path.join(name("user")), |job| users_cgroup(job).to_owned()).join(name("job"))
     }
 
     /// The job's runner has gone. Its last processes may take a moment more.
     pub fn remove(&mut self, job: &JobCgroup) -> std::io::Result<()> {
         self.applied.remove(job);
         self.cgroup(job).remove()
+    }
+
+    /// Only when none of the user's jobs has a runner, since that may be about to make its cgroup.
+    pub fn remove_user_of(&mut self, job: &JobCgroup) {
+        let user = self.cgroup(users_cgroup(job));
+        if user.children().is_empty() && user.remove().is_ok() {
+            self.applied.remove(users_cgroup(job));
+        }
     }
 
     /// Takes each job with the PID of its runner, and forgets all others.
@@ -178,8 +196,14 @@ impl Guests {
         jobs.sort_by_key(|job| job.cgroup);
         let granted: usize = jobs.iter().map(|job| job.part.cores as usize).sum();
         let mut next = 0;
-        for ((job, weight), limit_bytes) in jobs.iter().zip(weights(&jobs)).zip(memory_limits(&jobs, self.limit_bytes))
+        let mut users = BTreeMap::<&Path, (f32, Memory)>::new();
+        let (weights, memories) = (weights(&jobs), jobs.iter().map(Memory::of).collect::<Vec<_>>());
+        for (((job, weight), memory), limit_bytes) in
+            jobs.iter().zip(&weights).zip(&memories).zip(memory_limits(&memories, self.limit_bytes))
         {
+            let user = users.entry(users_cgroup(job.cgroup)).or_default();
+            *user = (user.0 + *weight as f32, user.1.plus(*memory));
+            let weight = *weight;
             let own = next..next + job.part.cores as usize;
             next = own.end;
             let is_its =
@@ -187,9 +211,15 @@ impl Guests {
             let cpus = (0..self.cpus.len()).filter(is_its).map(|index| self.cpus[index]).collect();
             self.apply(job.cgroup, Setting { weight, cpus, limit_bytes });
         }
+        let most = users.values().map(|(weight, _)| *weight).fold(1.0, f32::max);
+        let memories: Vec<_> = users.values().map(|(_, memory)| *memory).collect();
+        for ((user, (weight, _)), limit_bytes) in users.into_iter().zip(memory_limits(&memories, self.limit_bytes)) {
+            let weight = (weight / most * MOST_WEIGHT as f32) as u32;
+            self.apply(user, Setting { weight, cpus: Vec::new(), limit_bytes });
+        }
     }
 
-    fn apply(&mut self, name: &JobCgroup, new: Setting) {
+    fn apply(&mut self, name: &Path, new: Setting) {
         if self.applied.get(name) == Some(&new) {
             return;
         }
@@ -202,12 +232,16 @@ impl Guests {
         for error in outcomes.into_iter().flatten().filter_map(Result::err) {
             tracing::debug!(%error, "a job is not held to its grant");
         }
-        self.applied.insert(name.clone(), new);
+        self.applied.insert(name.to_owned(), new);
     }
 
-    fn cgroup(&self, job: &JobCgroup) -> Cgroup {
-        self.all.child(job.file_name().unwrap_or_default())
+    fn cgroup(&self, name: &Path) -> Cgroup {
+        self.own.child(name)
     }
+}
+
+fn users_cgroup(job: &JobCgroup) -> &Path {
+    job.parent().unwrap_or(job)
 }
 
 /// A user's jobs that have been granted no core share the weight of one job. The heaviest job gets the most that a cgroup
@@ -226,23 +260,46 @@ fn weights(jobs: &[GuestJob]) -> Vec<u32> {
 /// A runner pauses its job soon after that has passed its grant, but cannot stop a call that fills memory, nor a hostile guest.
 /// The kernel must then kill in this job. At the limit of all guests, it would kill the largest of any job. So the jobs that
 /// have passed their grants divide what is free, instead of each counting on all of it.
-fn memory_limits(jobs: &[GuestJob], limit_bytes: u64) -> Vec<u64> {
+///
+/// Until the daemon has seen that, their limits overlap. So the same rule is applied to each user's jobs together.
+fn memory_limits(jobs: &[Memory], limit_bytes: u64) -> Vec<u64> {
     if jobs.len() <= 1 {
         return vec![limit_bytes];
     }
-    let held_bytes = |job: &GuestJob| job.part.used_bytes.max(job.granted_bytes);
-    let is_over = |job: &GuestJob| job.part.used_bytes > job.granted_bytes;
     let margin_bytes = limit_bytes / MARGIN_DIVISOR;
-    let free_bytes = jobs.iter().map(held_bytes).fold(limit_bytes - margin_bytes, u64::saturating_sub);
-    let over = jobs.iter().filter(|job| is_over(job)).count() as u64;
-    let limit = |job: &GuestJob| {
-        let room_bytes = free_bytes / (over + u64::from(!is_over(job)));
+    let free_bytes = jobs.iter().map(|job| job.held_bytes).fold(limit_bytes - margin_bytes, u64::saturating_sub);
+    let over = jobs.iter().filter(|job| job.is_over()).count() as u64;
+    let limit = |job: &Memory| {
+        let room_bytes = free_bytes / (over + u64::from(!job.is_over()));
         // Rounded, so that the cgroup is not written to for every page.
         let step = (room_bytes / 8).next_power_of_two();
         let least_bytes = job.granted_bytes.saturating_add(margin_bytes / jobs.len() as u64);
-        (held_bytes(job).saturating_add(room_bytes) / step * step).max(least_bytes)
+        (job.held_bytes.saturating_add(room_bytes) / step * step).max(least_bytes)
     };
     jobs.iter().map(limit).collect()
+}
+
+/// That of one job, or of all of a user's.
+#[derive(Clone, Copy, Default)]
+struct Memory {
+    granted_bytes: u64,
+    /// Granted or used, whichever is more.
+    held_bytes: u64,
+}
+
+impl Memory {
+    fn of(job: &GuestJob) -> Self {
+        Self { granted_bytes: job.granted_bytes, held_bytes: job.part.used_bytes.max(job.granted_bytes) }
+    }
+
+    fn plus(self, other: Self) -> Self {
+        let granted_bytes = self.granted_bytes.saturating_add(other.granted_bytes);
+        Self { granted_bytes, held_bytes: self.held_bytes.saturating_add(other.held_bytes) }
+    }
+
+    fn is_over(self) -> bool {
+        self.held_bytes > self.granted_bytes
+    }
 }
 
 /// Guests may have half of the machine's PIDs.

@@ -39,6 +39,7 @@ mod watching;
 mod written;
 
 use std::cell::RefCell;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -91,7 +92,8 @@ impl Daemon {
 }
 
 /// Serves until SIGTERM or SIGINT, and on SIGHUP starts anew. `flags` take precedence over the settings file.
-pub fn run(flags: Settings) -> Result<()> {
+/// The sockets of the daemon before may be among the `inherited` descriptors.
+pub fn run(flags: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let settings = flags.with_file()?;
     if settings.check {
         println!("The settings are good. This program speaks protocol {}", Protocol::own());
@@ -103,13 +105,13 @@ pub fn run(flags: Settings) -> Result<()> {
     }
     raise_descriptor_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = LocalSet::new().block_on(&runtime, serve(settings));
+    let outcome = LocalSet::new().block_on(&runtime, serve(settings, inherited));
     // A thread may be waiting for a name server or a disk.
     runtime.shutdown_background();
     outcome
 }
 
-async fn serve(settings: Settings) -> Result<()> {
+async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let hangups = signal(SignalKind::hangup())?;
     upgrade::reap_inherited_children();
     let identity = Identity::load(&settings.identity())
@@ -120,7 +122,7 @@ async fn serve(settings: Settings) -> Result<()> {
     }
     let state = state::State::open(&settings.state())?;
     cache::prepare(&settings.cache())?;
-    let ports = ports::Ports::open(&settings, roam_os::inherit::take_descriptors()?)?;
+    let ports = ports::Ports::open(&settings, inherited)?;
     let listeners = server::Listeners::bind(&settings, ports.peers()?)?;
     let generation = state.next_generation()?;
     let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
+use std::sync::LazyLock;
 
 use tokio::sync::{Notify, oneshot};
 
@@ -11,13 +12,16 @@ use crate::quotas;
 
 /// More wait in the kernel's queue.
 fn limit() -> usize {
-    quotas::within_descriptors(512, 16)
+    static LIMIT: LazyLock<usize> = LazyLock::new(|| quotas::within_descriptors(512, 16));
+    *LIMIT
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Source {
     User(u32),
     Address(IpAddr),
+    /// Has knocked with the cluster's tag, which other users of the machine at that address cannot make.
+    Member(IpAddr),
 }
 
 impl Source {
@@ -32,7 +36,7 @@ impl Source {
         match self {
             Self::User(0) => limit() / 2,
             Self::User(_) => 0,
-            Self::Address(_) => limit() / 8,
+            Self::Address(_) | Self::Member(_) => limit() / 8,
         }
     }
 }
@@ -42,22 +46,28 @@ pub struct Lobby(Rc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    /// In order of arrival.
-    places: RefCell<BTreeMap<u64, (Source, oneshot::Sender<()>)>>,
+    /// In order of arrival. No source has none.
+    places: RefCell<HashMap<Source, BTreeMap<u64, oneshot::Sender<()>>>>,
     arrivals: Cell<u64>,
     freed: Notify,
 }
 
 /// Dropped once the connection has said who it is.
-pub struct Place(Lobby, u64);
+pub struct Place {
+    lobby: Lobby,
+    source: Source,
+    number: u64,
+}
 
 impl Lobby {
     pub async fn make_room(&self) {
-        if self.0.places.borrow().len() >= limit() {
+        if self.is_full() {
             // Those that were let in last may have spoken already.
             tokio::task::yield_now().await;
+            // Several at a time, or a flood would be accepted at one connection for each turn of the runtime.
+            let _ = self.is_full() && (0..limit() / 16).all(|_| self.turn_one_out());
         }
-        while self.0.places.borrow().len() >= limit() && !self.turn_one_out() {
+        while self.is_full() && !self.turn_one_out() {
             self.0.freed.notified().await;
         }
     }
@@ -65,23 +75,47 @@ impl Lobby {
     /// The receiver yields if the connection is turned out, and fails if it leaves by itself.
     pub fn enter(&self, source: Source) -> (Place, oneshot::Receiver<()>) {
         let (number, (sender, turned_out)) = (self.0.arrivals.replace(self.0.arrivals.get() + 1), oneshot::channel());
-        self.0.places.borrow_mut().insert(number, (source, sender));
-        (Place(self.clone(), number), turned_out)
+        self.0.places.borrow_mut().entry(source).or_default().insert(number, sender);
+        (Place { lobby: self.clone(), source, number }, turned_out)
+    }
+
+    fn is_full(&self) -> bool {
+        self.0.places.borrow().values().map(BTreeMap::len).sum::<usize>() >= limit()
     }
 
     fn turn_one_out(&self) -> bool {
-        let (mut places, mut counts) = (self.0.places.borrow_mut(), HashMap::<Source, usize>::new());
-        places.values().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);
-        let greediest =
-            counts.into_iter().filter(|(source, count)| *count > source.safe_places()).max_by_key(|(_, count)| *count);
-        let oldest = greediest.and_then(|(greedy, _)| places.extract_if(.., |_, (source, _)| *source == greedy).next());
-        oldest.map(|(_, (_, sender))| sender.send(())).is_some()
+        let places = self.0.places.borrow();
+        let greedy = places.iter().filter(|(source, held)| held.len() > source.safe_places());
+        let greediest = greedy.max_by_key(|(_, held)| held.len());
+        let oldest = greediest.and_then(|(source, held)| Some((*source, *held.keys().next()?)));
+        drop(places);
+        oldest.and_then(|(source, number)| self.vacate(source, number)).map(|sender| sender.send(())).is_some()
+    }
+
+    fn vacate(&self, source: Source, number: u64) -> Option<oneshot::Sender<()>> {
+        let mut places = self.0.places.borrow_mut();
+        let held = places.get_mut(&source)?;
+        let sender = held.remove(&number);
+        held.is_empty().then(|| places.remove(&source));
+        sender
+    }
+}
+
+impl Place {
+    /// From now on it does not compete with the silent connections from its address.
+    pub fn count_as_member(&mut self) {
+        if let Source::Address(address) = self.source
+            && let Some(sender) = self.lobby.vacate(self.source, self.number)
+        {
+            self.source = Source::Member(address);
+            self.lobby.0.places.borrow_mut().entry(self.source).or_default().insert(self.number, sender);
+        }
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.0.0.places.borrow_mut().remove(&self.1);
-        self.0.0.freed.notify_one();
+        self.lobby.vacate(self.source, self.number);
+        self.lobby.0.freed.notify_one();
     }
 }

@@ -34,6 +34,7 @@ pub struct Runners {
 struct Start {
     key: JobKey,
     home: NodeId,
+    cgroup: JobCgroup,
     waiters: watch::Sender<()>,
 }
 
@@ -62,12 +63,16 @@ impl Runners {
         self.connected.values()
     }
 
+    /// Those of the jobs that this job's user has here.
+    fn users_cgroups(&self, key: JobKey, home: &NodeId) -> impl Iterator<Item = &JobCgroup> {
+        let starting = self.starting.values().map(|start| (start.key, &start.home, &start.cgroup));
+        let jobs = self.iter().map(|runner| (runner.key, &runner.home, &runner.cgroup)).chain(starting);
+        jobs.filter(move |job| (job.0.uid(), job.1) == (key.uid(), home)).map(|(_, _, cgroup)| cgroup)
+    }
+
     /// Whether the job's user may have another runner here, by the rule of `quotas`.
     fn check_share(&self, key: JobKey, home: &NodeId) -> Result<(), String> {
-        let starting = self.starting.values().map(|start| (start.key.uid(), &start.home));
-        let users = self.iter().map(|runner| (runner.key.uid(), &runner.home)).chain(starting);
-        let (held, all) =
-            (users.filter(|user| *user == (key.uid(), home)).count(), self.connected.len() + self.starting.len());
+        let (held, all) = (self.users_cgroups(key, home).count(), self.connected.len() + self.starting.len());
         match quotas::may_take(held, all, quotas::within_descriptors(RUNNER_LIMIT, 8)) {
             true => Ok(()),
             false => Err(format!("it hosts {all} jobs already, and this user's share of them is {held}")),
@@ -96,12 +101,12 @@ impl Daemon {
             return Ok(start.waiters.subscribe());
         }
         runners.check_share(key, home)?;
-        let (node, cache, cgroup) =
-            (self.spec.clone(), self.settings.cache(), self.placing.machine.borrow().guests.new_name());
-        let spec = RunnerSpec { node, key, home: home.clone(), cache, cgroup };
+        let cgroup = self.placing.machine.borrow().guests.new_name(runners.users_cgroups(key, home).next());
+        let spec =
+            RunnerSpec { node: self.spec.clone(), key, home: home.clone(), cache: self.settings.cache(), cgroup };
         let mut child = spawn::start("runner", &spec).map_err(|error| format!("{error:#}"))?;
         let (waiters, started) = watch::channel(());
-        runners.starting.insert(tag, Start { key, home: home.clone(), waiters });
+        runners.starting.insert(tag, Start { key, home: home.clone(), cgroup: spec.cgroup, waiters });
         let (daemon, own_start) = (self.clone(), started.clone());
         spawn_local(async move {
             let _ = child.wait().await;
@@ -184,6 +189,9 @@ impl Daemon {
                 break;
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        if self.runners.borrow().users_cgroups(key, &spec.home).next().is_none() {
+            self.placing.machine.borrow_mut().guests.remove_user_of(&spec.cgroup);
         }
         ended
     }

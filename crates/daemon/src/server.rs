@@ -97,15 +97,20 @@ impl Daemon {
         }
     }
 
-    async fn greet_remote(self: Rc<Self>, socket: TcpStream, place: Place) -> io::Result<()> {
+    async fn greet_remote(self: Rc<Self>, socket: TcpStream, mut place: Place) -> io::Result<()> {
         match link::read_knock(socket).await? {
-            (Knock::Runner(tag), socket) => self.hand_to_runner(tag, socket).await,
+            (Knock::Runner(tag), socket) => {
+                // An unknown tag is refused at once.
+                place.count_as_member();
+                self.hand_to_runner(tag, socket).await
+            }
             (Knock::Invitation(tag), socket) => self.admit(tag, socket).await,
             (Knock::Charter(tag), socket) if tag == Tag::of_cluster(&self.identity) => self.give_charter(socket).await,
             (Knock::Renewal(tag), socket) if tag == Tag::of_cluster(&self.identity) => {
                 roam_net::enrolment::grant_renewal(&self.identity, socket).await.map_err(io::Error::other)
             }
             (Knock::Daemon(tag), socket) if tag == Tag::of_daemons(&self.identity) => {
+                place.count_as_member();
                 let (stream, node) = link::accept(&self.identity, socket).await?;
                 drop(place);
                 self.serve_peer(node, stream).await

@@ -59,6 +59,7 @@ struct Runner {
     terms: watch::Sender<Terms>,
     /// That of its bodies.
     cgroup: Cgroup,
+    users_cgroup: Cgroup,
     tracer: Tracer,
     identity: Identity,
     carrier: Carrier,
@@ -77,15 +78,16 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let tracer = Tracer::new().context("preparing to trace")?;
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
         let own = Cgroup::own().context("finding the runner's cgroup")?;
-        let cgroup = own.child(&spec.cgroup);
-        // The daemon gives it its true weight once it has guests. A failure is reported when the sandbox is made.
-        let _ = cgroup.create().and_then(|()| cgroup.set_weight(MOST_WEIGHT));
+        let (cgroup, users) = (own.child(&spec.cgroup), spec.cgroup.parent().context("a cgroup without a parent")?);
+        let (users_cgroup, guests) =
+            (own.child(users), own.child(users.parent().context("a cgroup without a parent")?));
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
         let (carrier, ports, session) = (Carrier::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
         let runner = Rc::new(Runner {
-            watchdog: Watchdog::start(own.child(spec.cgroup.parent().context("a cgroup without a parent")?)),
+            watchdog: Watchdog::start(guests),
             terms: watch::Sender::default(),
             cgroup,
+            users_cgroup,
             spec,
             daemon,
             tracer,
@@ -96,6 +98,8 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
             session,
             newest_link: Cell::new(0),
         });
+        // A failure is reported when the sandbox is made.
+        let _ = runner.make_cgroups();
         let serve = async {
             let mut needed = Instant::now();
             while needed.elapsed() < LINGER {
@@ -126,6 +130,17 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
 }
 
 impl Runner {
+    /// Again for each link, since a daemon that starts removes those that are empty.
+    fn make_cgroups(&self) -> std::io::Result<()> {
+        for cgroup in [&self.users_cgroup, &self.cgroup] {
+            let is_new = cgroup.is_idle().is_none();
+            cgroup.create()?;
+            // The daemon gives it its true weight once it has guests.
+            let _ = is_new.then(|| cgroup.set_weight(MOST_WEIGHT));
+        }
+        Ok(())
+    }
+
     async fn greet(self: Rc<Self>, socket: OwnedFd) {
         let serve = async {
             let (mut stream, peer) = link::accept(&self.identity, socket).await?;

@@ -86,7 +86,7 @@ impl Sandbox {
     pub async fn start(runner: &Rc<Runner>, clock_page: OwnedFd, shown: &Cpu) -> anyhow::Result<Self> {
         // The pair belongs to the host's network, so it must be of a kind that can never be given another address.
         let (socket, inner) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        runner.cgroup.create().context("making the job's cgroup")?;
+        runner.make_cgroups().context("making the job's cgroup")?;
         let descriptors = [inner.as_fd(), clock_page.as_fd()];
         let nursery = roam_os::sandbox::start(
             &runner.tracer,

@@ -2,6 +2,7 @@
 //! daemon or of a job's runner. The daemon passes the latter on before TLS begins, and such links outlive it.
 //! Each knock has a tag that only those with business there can make. Anyone else is not even shown a certificate.
 
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 use std::{fmt, io};
@@ -9,6 +10,7 @@ use std::{fmt, io};
 use roam_protocol::{JobKey, NodeId, Peer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::charter::Fingerprint;
@@ -32,6 +34,8 @@ const UNSENT_LIMIT_BYTES: u32 = 128 * 1024;
 const RETRANSMIT_CAP: Duration = Duration::from_secs(1);
 /// A runner that is retiring drops the connection that it was just handed. The next one starts its successor.
 const PAUSES_BEFORE_RETRY: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
+const MOST_ATTEMPTS: usize = 10;
 
 /// Whom on a node a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,11 +111,7 @@ pub async fn dial(identity: &Identity, peer: &Peer, door: Door) -> io::Result<St
 
 async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<Stream> {
     let name = identity::server_name(&peer.node)?;
-    // A firewall may treat a socket by its owner.
-    let socket =
-        roam_os::credentials::as_node(if peer.address.is_ipv4() { TcpSocket::new_v4 } else { TcpSocket::new_v6 })?;
-    tune(&socket)?;
-    let mut tcp = socket.connect(peer.address).await?;
+    let mut tcp = connect(peer.address).await?;
     let asked = match door {
         Door::Daemon => Knock::Daemon(Tag::of_daemons(identity)),
         Door::Charter => Knock::Charter(Tag::of_cluster(identity)),
@@ -121,6 +121,25 @@ async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<S
     knock(&mut tcp, asked).await?;
     let socket = Guarded::new(tcp, identity.register.clone());
     Ok(identify(TlsConnector::from(identity.tls().client).connect(name, socket).await?.into())?.0)
+}
+
+/// TCP repeats a first packet only after a second, and a node that is flooded drops many. So further connections are
+/// begun meanwhile, and the first to be made is used.
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let mut attempts = JoinSet::new();
+    loop {
+        // A firewall may treat a socket by its owner.
+        let socket =
+            roam_os::credentials::as_node(if address.is_ipv4() { TcpSocket::new_v4 } else { TcpSocket::new_v6 })?;
+        tune(&socket)?;
+        attempts.spawn(socket.connect(address));
+        let may_add = attempts.len() < MOST_ATTEMPTS;
+        tokio::select! {
+            biased;
+            Some(outcome) = attempts.join_next() => return outcome?,
+            () = tokio::time::sleep(BETWEEN_ATTEMPTS), if may_add => {}
+        }
+    }
 }
 
 pub(crate) async fn knock(tcp: &mut TcpStream, knock: Knock) -> io::Result<()> {

@@ -69,17 +69,13 @@ impl OneThread {
     }
 }
 
-/// Starts afresh, as a service does: no signal ignored or blocked, and no inherited descriptor but the standard three.
-pub fn shed_inheritance() -> io::Result<()> {
+/// Starts afresh, as a service does: no signal ignored or blocked, and no descriptor for children to inherit but the standard
+/// three. Returns the others that this program was started with.
+pub fn shed_inheritance() -> io::Result<Vec<OwnedFd>> {
     for signal in (1..=libc::SIGRTMAX()).filter(|&signal| signal != libc::SIGPIPE) {
         set_ignored(signal, false);
     }
     set_mask(&signal_set(libc::sigemptyset));
-    take_descriptors().map(drop)
-}
-
-/// The descriptors that this program was started with, but for the standard three. Its children will not get them.
-pub fn take_descriptors() -> io::Result<Vec<OwnedFd>> {
     let entries = std::fs::read_dir("/proc/self/fd")?.flatten();
     let numbers = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok()).filter(|&fd| fd > 2);
     // SAFETY: whatever this program opens is close-on-exec, so a descriptor that is not has no owner in it.

@@ -75,6 +75,31 @@ while True:
     node.run("", "true").wait().ok();
 }
 
+/// With a stand-in for systemd, which keeps what it is given as `FileDescriptorStoreMax` has it do.
+#[test]
+fn the_ports_stay_taken_between_a_crash_and_the_next_daemon() {
+    const SUPERVISOR: &str = "import os, socket, subprocess
+notices = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); notices.bind('/run/notices'); store = {}
+def run(port):
+    words = ['roam', 'daemon', '--port', str(port), '--state', '/run/second', '--socket', '/run/second/daemon.sock']
+    words += ['--metrics', 'off']
+    daemon = subprocess.Popen(words, pass_fds=store.values(), env=os.environ | {'NOTIFY_SOCKET': '/run/notices'})
+    while (notice := socket.recv_fds(notices, 1000, 1))[0] != b'READY=1':
+        text, passed = notice[:2]; name = text.partition(b'FDNAME=')[2]
+        if b'FDSTOREREMOVE=1' in text: os.close(store.pop(name))
+        elif b'FDSTORE=1' in text and name not in store: store[name] = passed[0]
+        else: os.close(passed[0])
+    daemon.kill(); daemon.wait()
+def is_free(port, kind):
+    try: socket.socket(type=kind).bind(('', port)); return 'free'
+    except OSError: return 'taken'
+for port in 8000, 8000, 8001:
+    run(port); print(is_free(8000, socket.SOCK_STREAM), is_free(8000, socket.SOCK_DGRAM), len(store))";
+    let lab = Lab::with_nodes(1);
+    let seen = lab.node(0).command(&["python3", "-c", SUPERVISOR]).finish().ok();
+    assert_eq!(seen, "taken taken 2\ntaken taken 2\nfree free 2");
+}
+
 #[test]
 fn a_reload_with_a_bad_setting_leaves_the_daemon_as_it_was() {
     let lab = Lab::with_nodes(1);
