@@ -196,3 +196,12 @@ while True:
     others.iter().for_each(|other| other.kill(roam_tests::SIGKILL));
     wait_until("one to return", PROMISED, || places().iter().filter(|node| *node == "n0").count() == 1);
 }
+
+#[test]
+fn short_tasks_with_one_more_at_a_time_than_home_has_cores_use_a_host() {
+    let lab = Lab::builder(2).automatic().up();
+    let home = lab.node(0);
+    home.write("task.py", "import time\nwhile time.process_time() < 0.15: sum(range(100_000))");
+    let _job = home.run("", "bash -c 'seq 100000 | xargs -P 2 -n 1 /usr/bin/python3 task.py'");
+    wait_until("work on the host", PROMISED, || total(home, "cpu_seconds_away") > 2.0);
+}

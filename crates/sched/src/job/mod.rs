@@ -296,10 +296,12 @@ impl Scheduler {
         if !orders.is_empty() {
             self.count_usage(now);
         }
-        let queue = queue::queue(now, self.mode, &self.table, &self.sites);
+        let queue = queue::queue(now, self.mode, &self.table, &self.sites, self.home_slots);
         let is_any_held = queue.iter().any(|waiting| self.table.processes[&waiting.birth].lacks_room());
-        if !is_any_held {
-            self.stall.end(now);
+        if is_any_held {
+            self.stall.note_crowding(now)
+        } else {
+            self.stall.end(now)
         }
         self.stall.check(now, &self.table, self.sites.values().map(Site::cores).sum());
         let Scheduler { table, sites, stall, outlook, .. } = self;

@@ -123,6 +123,10 @@ impl Process {
         self.state == State::Running
     }
 
+    pub fn is_moving(&self) -> bool {
+        matches!(self.state, State::Moving { .. })
+    }
+
     pub fn held_for(&self) -> Option<Reason> {
         if let State::Held { reason, .. } = self.state { Some(reason) } else { None }
     }

@@ -15,6 +15,8 @@ use super::{Mode, Reason};
 /// A process waits this long, and as long again as its move would take, before it leaves a crowded place. It may get a core
 /// there, and waiting as long as the move takes is never twice as bad as the best choice.
 const HESITATION: (Duration, Duration) = (Duration::from_millis(300), Duration::from_secs(10));
+/// Processes that would fit their home put up with other programs there for this long.
+const PASSING_LOAD: Duration = Duration::from_secs(5);
 /// A process that keeps less of its speed than this away would be better off on an idle core at home.
 const SLOWED_BY_CALLS: f32 = 0.8;
 /// One that would keep this much of its present speed leaves a crowded home, since those that stay gain.
@@ -27,9 +29,13 @@ pub(super) struct Waiting {
 }
 
 /// First those that a host wants gone; then the held, begun ones first; then those that share a core or wait for home.
-pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites) -> Vec<Waiting> {
+pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, home_slots: u32) -> Vec<Waiting> {
     let [mut evicted, mut begun, mut newborn, mut slowed] = [const { Vec::new() }; 4];
     let mut cramped: BTreeMap<&Destination, Vec<(Birth, &Process)>> = BTreeMap::new();
+    let is_passing = |home: &Site| {
+        let is_recent = home.cramped_since().is_some_and(|since| now < since + PASSING_LOAD);
+        is_recent && home.usage.load < home_slots as f32 + 0.5
+    };
     for (&birth, process) in &table.processes {
         let (site, waiting) = (&sites[&process.place], |reason| Waiting { birth, reason });
         match (&process.state, eviction(mode, process, site)) {
@@ -42,6 +48,7 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites) -> 
             _ if mode == Mode::AtBirth => {}
             _ if !process.is_busy() || !process.may_move(now) || !is_worth_moving(now, process, site, table) => {}
             _ if !process.is_home() && process.is_io_bound() => slowed.push(waiting(Reason::Calls)),
+            _ if process.is_home() && is_passing(site) => {}
             _ if site.cramped_since().is_some() => cramped.entry(&process.place).or_default().push((birth, process)),
             _ if !process.is_home() && process.speed_away(now) < SLOWED_BY_CALLS => slowed.push(waiting(Reason::Calls)),
             _ => {}

@@ -45,6 +45,9 @@ struct Phase {
     /// them end together, where they would otherwise make a wave that leaves cores idle.
     is_last_wave: bool,
     is_saturated: bool,
+    /// All of the job is at home, and only a few of its processes have just begun to wait. A job that fits its home is
+    /// often over by one for a moment, and its processes may share memory, which is slow away.
+    may_fit_home: bool,
 }
 
 /// Whether home is so slow to answer that more processes away would only queue for it.
@@ -115,6 +118,9 @@ impl Refill<'_> {
                 && table.lengths().mean().map_or_else(has_callers, |mean| mean < SHORT || has_callers()),
             is_last_wave: !is_deep && is_complete() && !has_grown() && !expects_cores(),
             is_saturated: is_saturated(now, table),
+            may_fit_home: held().count() <= HOME_SLACK as usize
+                && now < self.stall.crowded_since() + SETTLED
+                && table.processes.values().all(|process| process.is_home() && !process.is_moving()),
         }
     }
 
@@ -268,7 +274,8 @@ impl Refill<'_> {
 
     /// Whether it may go to a host.
     fn may_leave(&self, process: &Process, reason: Reason, phase: Phase) -> bool {
-        process.may_move(self.now) && reason != Reason::Calls && !(phase.is_saturated && process.is_home())
+        let lingers = phase.may_fit_home && reason == Reason::Newborn;
+        process.may_move(self.now) && reason != Reason::Calls && !lingers && !(phase.is_saturated && process.is_home())
     }
 
     /// What the process needs on a host. One with more threads than a host has cores takes a whole host.

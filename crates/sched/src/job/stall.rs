@@ -36,6 +36,8 @@ pub(super) struct Stall {
     since: Duration,
     last_busy: Duration,
     checked: Duration,
+    /// When processes began to be held, and when one last was.
+    crowded: Option<(Duration, Duration)>,
     credit_bytes: f64,
     /// As of the last check.
     urgency: Option<Urgency>,
@@ -45,6 +47,16 @@ impl Stall {
     /// A process has ended or got a core, or none is waiting for one.
     pub fn end(&mut self, now: Duration) {
         (self.since, self.credit_bytes) = (now, 0.0);
+    }
+
+    /// Some process is held. A queue that is empty for a moment now and then is still the same queue.
+    pub fn note_crowding(&mut self, now: Duration) {
+        let since = self.crowded.filter(|(_, last)| now < *last + ASLEEP.0).map_or(now, |(since, _)| since);
+        self.crowded = Some((since, now));
+    }
+
+    pub fn crowded_since(&self) -> Duration {
+        self.crowded.unwrap_or_default().0
     }
 
     pub fn check(&mut self, now: Duration, table: &Table, cores: u32) {
