@@ -80,7 +80,7 @@ Each row is one night on the twenty machines, with `roam ps` sampled every secon
 |---|---|
 | as first landed, twice | 0.555, 0.577 |
 | Guests on another job's home ran at a seventh of their speed for 50 s, and were not moved since they had been granted cores. Measured speed now overrides a grant. | 0.546 |
-| Callers claimed twice what they used, since the time that an idle core takes to wake counted as a wait for one. A home refilled its own cores while guests starved. | 0.591 |
+| Callers claimed twice what they used, since the time that an idle core takes to wake counted as a wait for one. A home refilled its own cores while guests starved; the cure for that was taken out again, since a job whose share was on its home then never got it. | 0.591 |
 | A home kept five cores idle all night, for processes that could only come one at a time in 10 s each. | 0.558 |
 
 Each change removed what it was aimed at, and idle cores beside waiting work fell to 1%. **None moved the median beyond the noise.** The guess had been that

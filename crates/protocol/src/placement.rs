@@ -66,8 +66,6 @@ pub struct Grant {
     pub pressure: Option<Pressure>,
     /// The node has granted cores to guests. At home, processes beyond a job's grant would take those.
     pub has_guests: bool,
-    /// Some of them have fewer cores than they have asked for.
-    pub guests_lack_cores: bool,
     /// Its cores are only parts of real ones, as in a large lab, so processes are slow on them in any case.
     pub is_throttled: bool,
 }

@@ -78,10 +78,14 @@ impl Claims<'_> {
         let on_hosts = self.outlook.share.min(cores).saturating_sub(self.sites[&Destination::Home].cores());
         let mut hosts: Vec<&mut Site> =
             self.sites.iter_mut().filter(|(place, _)| **place != Destination::Home).map(|(_, site)| site).collect();
-        let parts = divide(
-            on_hosts.max(1).min(self.outlook.share) as f32,
-            hosts.iter().map(|site| (site.cores_needed() as f32, site.usage.work.max(1e-3))),
-        );
+        let on_hosts = on_hosts.max(1).min(self.outlook.share) as usize;
+        // Small fractions would win no core anywhere.
+        if hosts.len() > 2 * on_hosts {
+            hosts.sort_by_key(|site| std::cmp::Reverse((site.cores(), site.cores_needed())));
+            hosts.drain(on_hosts..).for_each(|site| site.fair_cores = 0.0);
+        }
+        let takers = hosts.iter().map(|site| (site.cores_needed() as f32, site.usage.work.max(1e-3)));
+        let parts = divide(on_hosts as f32, takers);
         hosts.iter_mut().zip(parts).for_each(|(site, part)| site.fair_cores = part);
     }
 
@@ -97,8 +101,7 @@ impl Claims<'_> {
         let (needed, wanted) = (home.cores_needed(), home.cores_needed().saturating_add(lack.cores));
         // A large job would only leave other jobs' processes stranded here, and can have its share elsewhere.
         let essential = if wanted + elsewhere <= slots { wanted } else { wanted - lack.cores_away };
-        let further = if home.guests_lack_cores() && elsewhere > 0 { lack.cores - lack.cores_away } else { lack.cores };
-        let cores = home.cores_to_keep(now, needed.saturating_add(further.min(lack.cores_at_home)).min(slots));
+        let cores = home.cores_to_keep(now, needed.saturating_add(lack.cores_at_home).min(slots));
         let claim = home.claim_for(
             cores,
             essential as f32,

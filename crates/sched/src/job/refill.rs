@@ -148,21 +148,12 @@ impl Refill<'_> {
     /// Where a core would otherwise be idle: where it is if possible, or else where most is idle.
     fn idle_place(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
         let threads = self.size(process).cores as f32;
-        let has_hosts = self.sites.values().map(Site::cores).sum::<u32>() > self.sites[&Destination::Home].cores();
         let is_idle = |(place, site): &(&Destination, &Site)| match process.role {
             // A launcher or a helper was stopped only to save memory.
             Role::Parent | Role::OnTrial | Role::Sleeper
                 if process.held_for().is_some() && **place == process.place =>
             {
                 true
-            }
-            // Guests yield to everything at home, so a core that is refilled there is never theirs again.
-            _ if **place == Destination::Home
-                && site.guests_lack_cores()
-                && has_hosts
-                && self.may_leave(process, reason, phase) =>
-            {
-                false
             }
             _ if process.held_for().is_some() => {
                 site.has_idle_time(threads, phase.runs_ahead && **place != Destination::Home)

@@ -150,10 +150,6 @@ impl Site {
         self.grant.has_guests
     }
 
-    pub fn guests_lack_cores(&self) -> bool {
-        self.grant.guests_lack_cores
-    }
-
     /// When it last got more cores.
     pub fn grew(&self) -> Duration {
         self.grew

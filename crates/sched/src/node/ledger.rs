@@ -138,9 +138,7 @@ impl Ledger {
             tenant.limit_bytes = tenant.used_bytes + bytes;
         }
         let has_guests = self.guest_jobs().any(|(_, _, cores)| cores > 0);
-        let guests_lack_cores =
-            self.tenants.values().any(|tenant| tenant.guests > 0 && tenant.cores < tenant.claim.cores);
-        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests, guests_lack_cores, is_throttled: false })
+        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests, is_throttled: false })
     }
 
     /// What the job asked for if that is free, and its cores' part of what is plentiful. Also all that is free.
