@@ -20,6 +20,8 @@ pub(super) const MOST_PER_CORE: f32 = 8.0;
 const IDLE_CORE_KEPT: Duration = Duration::from_millis(300);
 /// A node sends, and receives, this much at a time: in small images, and again in large ones, of which one may be any size.
 const LINK_BYTES: u64 = 32 << 20;
+/// A job always asks for this much more than it has, or a guest would be paused for every page that it touches.
+const SLACK_BYTES: u64 = 4 << 20;
 /// A grant is not believed once the processes there have had less than this part of it for this long.
 const STARVED: (f32, Duration) = (0.6, Duration::from_secs(1));
 
@@ -269,7 +271,11 @@ impl Site {
         let Usage { growth_bytes, sleepers_growth_bytes, processes, .. } = self.usage;
         // A claim that is not empty keeps the job informed of its guests' host.
         let bytes = [growth_bytes, sleepers_growth_bytes, further_bytes].into_iter().fold(0, u64::saturating_add);
-        Claim { cores, fair_cores: fair_cores.min(4.0 * cores as f32), bytes: bytes.max(processes.min(1).into()) }
+        Claim {
+            cores,
+            fair_cores: fair_cores.min(4.0 * cores as f32),
+            bytes: bytes.max(if processes > 0 { SLACK_BYTES } else { 0 }),
+        }
     }
 
     /// Whether the node should hear this claim now. `period` is how often it should in any case.

@@ -161,7 +161,7 @@ impl Ledger {
         let more = self.free_memory_bytes() / 2;
         if let Some(tenant) = self.tenants.get_mut(&key).filter(|_| more >= LEAST_GROWTH_BYTES) {
             tenant.limit_bytes =
-                tenant.limit_bytes.max(tenant.used_bytes + more.min(tenant.used_bytes + 16 * LEAST_GROWTH_BYTES));
+                tenant.limit_bytes.max(tenant.used_bytes + more.min(tenant.used_bytes + LEAST_GROWTH_BYTES));
         }
     }
 
