@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use roam_protocol::local::FromRunner;
+use roam_protocol::local::{FromRunner, Terms};
 
 use crate::session::Session;
 
@@ -21,7 +21,8 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
     let mut terms = runner.terms.subscribe();
     loop {
         let to_come = session.slots.borrow().values().map(|slot| slot.bytes_to_come()).fold(0, u64::saturating_add);
-        let limit_bytes = terms.borrow_and_update().limit_bytes.saturating_sub(to_come);
+        let Terms { limit_bytes, harmless_bytes, .. } = *terms.borrow_and_update();
+        let limit_bytes = limit_bytes.saturating_sub(to_come);
         let used_bytes = runner.cgroup.memory_used_if_above(limit_bytes).unwrap_or(0);
         if used_bytes <= limit_bytes {
             session.slots.borrow().values().for_each(|slot| slot.set_paused(false));
@@ -33,7 +34,8 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
                 asked_for = Some(tokio::time::Instant::now());
             }
         }
-        let pause = Duration::from_secs_f64(limit_bytes.saturating_sub(used_bytes) as f64 / FASTEST_BYTES_PER_SECOND);
+        let room_bytes = limit_bytes.saturating_add(harmless_bytes).saturating_sub(used_bytes);
+        let pause = Duration::from_secs_f64(room_bytes as f64 / FASTEST_BYTES_PER_SECOND);
         let is_overrunning = used_bytes > limit_bytes.max(std::mem::replace(&mut before_bytes, used_bytes));
         let pause = match session.slots.borrow().is_empty() {
             true => PAUSES.1,

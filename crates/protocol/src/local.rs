@@ -228,6 +228,8 @@ pub enum ToRunner {
 pub struct Terms {
     /// The memory of all its bodies.
     pub limit_bytes: u64,
+    /// Roughly by how much they could pass that before it harms anyone.
+    pub harmless_bytes: u64,
     /// The node's owner is using every core, so that even sending guests away must take little.
     pub is_gentle: bool,
     /// The part of a core that the runner itself may use for calls, while other users' guests want to run. Never zero.

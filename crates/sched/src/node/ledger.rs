@@ -171,6 +171,7 @@ impl Ledger {
         let granted = self.tenants.get(&key).map_or(0, |tenant| tenant.limit_bytes);
         Terms {
             limit_bytes: reserved.fold(granted, u64::saturating_add),
+            harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
             is_gentle: self.owner_needs_every_core(),
             runner_cores: None,
         }
