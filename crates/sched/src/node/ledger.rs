@@ -345,8 +345,9 @@ impl Tenant {
         self.limit_bytes = self.limit_bytes.min(self.used_bytes);
     }
 
+    /// The cores that it would lose to a job with a right to a whole one.
     fn borrowed(&self) -> u32 {
-        self.cores.saturating_sub(self.claim.fair_cores.round() as u32)
+        self.cores.saturating_sub((self.claim.fair_cores + (INCUMBENCY - 1.0)) as u32)
     }
 
     fn promised_bytes(&self) -> u64 {
