@@ -77,7 +77,14 @@ fn a_node_that_is_off_is_still_known_after_the_daemon_restarts() {
     let (job, pid) = home.start_program("--on n1", "hold_memory 1");
     assert!(home.mover(pid, "n1").finish().failure().contains("down"));
     lab.node(1).restart();
-    home.move_to(pid, "n1");
+    // The job may have got there by itself, since it was started with `--on`.
+    let moved = home.mover(pid, "n1").finish();
+    if moved.code == 0 {
+        serde_json::from_str::<serde_json::Value>(&moved.stdout).expect("JSON");
+    } else {
+        assert!(moved.stderr.contains("it is on n1 already"), "{moved:?}");
+    }
+    assert_eq!(home.place_of(pid).as_deref(), Some("n1"));
     job.assert_intact();
 }
 
