@@ -102,6 +102,9 @@ At home a job reused memory that one of its processes had freed, which the node 
 A storm found the opposite mistake. One sibling had doubled its memory, so all were expected to, and fitted no host for ever. That guess now lapses after 10 s of work
 without growth. Behind it was another: a full host grants exactly what was asked, and the job wanted one byte more.
 
+Watching had its own price. A runner looked at its cgroup more often the nearer it was to its grant, and a small job is always near. Fifty idle runners then took a whole core,
+and two fault tests timed out. It now goes by how near the host is to being full.
+
 ## Size
 The aim was a third of the old 3,765 lines and 111 constants. It is about 3,700 lines and 70 constants, so **that is missed**. The node's side no longer guesses. But the job's side
 now has threads, callers, pools and growth to deal with, and telling workers from helpers and breaking stalls are as large as they were.
