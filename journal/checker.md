@@ -55,4 +55,4 @@ range of written pages out of each pass, was caught twice in 40 s.
   and 1,059 faults of four other records gave no false alarm. Comparing the rule's count with roam's own log is what showed this.
 - **A parent that was away was never timed**, only home's kernel, so a parent slowed by a move could be late unnoticed. It is timed now, unless a fault struck it too.
 - **The crowding run did not crowd.** Its hosts were two thirds idle, since the guests that were to fill them got ten signals a second, and a handler took 110 ms over the flooded link.
-  They now get one a second.
+  A second set of them now gets one a second. The first is kept, for its backlog of signals and its kills.

@@ -109,10 +109,8 @@ impl Options {
             let mut add = |options: &str, workers, pages, kind| {
                 let options = options.split_whitespace().map(String::from).collect();
                 let megabytes = if self.large && kind != "chatty" { 800 } else { 0 };
-                // A signal changes how a move goes, and a large process needs time to be moved at all. And over a flooded
-                // link a handler takes over 100 ms, so a process that is to fill a core would run nothing else.
-                let is_crowd = self.scenario == Scenario::Crowding && kind == "steady";
-                let signal_ms = if megabytes > 0 || is_crowd { 1000 } else { 100 };
+                // A signal changes how a move goes, and a large process needs time to be moved at all.
+                let signal_ms = if megabytes > 0 { 1000 } else { 100 };
                 jobs.push(JobPlan { home, options, workers, pages, megabytes, signal_ms, kind });
             };
             let on = format!("--on n{}", nodes - 1 - home % (nodes - 1));
@@ -153,6 +151,21 @@ impl Options {
             add(&on, self.workers, 32, "mixed");
             // This one's parent stays at home, and `roam move` sends its children around.
             add("", self.workers, 1024, "mixed");
+        }
+        if self.scenario == Scenario::Crowding {
+            // Over a flooded link a handler takes over 100 ms, so the guests above run little else. These fill the cores.
+            for node in 0..nodes {
+                let options = vec!["--on".to_owned(), format!("n{node}")];
+                jobs.push(JobPlan {
+                    home: 0,
+                    options,
+                    workers: 2,
+                    pages: 32,
+                    megabytes: 0,
+                    signal_ms: 1000,
+                    kind: "steady",
+                });
+            }
         }
         jobs
     }
