@@ -48,7 +48,7 @@ fn lines_for_the_journal_have_a_priority_and_fields_and_no_time() {
     let lab = Lab::with_nodes(1);
     let script = "touch log; export JOURNAL_STREAM=$(stat -c %d:%i log)
         roam daemon --state /tmp/state --socket /tmp/socket --port 7000 2>>log &
-        until grep -q 'no metrics' log; do sleep 0.02; done; kill $!; cat log";
+        until grep -q 'no metrics' log && grep -q 'is up' log; do sleep 0.02; done; kill $!; cat log";
     let log = lab.node(0).shell(script).ok();
     let has = |start: &str| log.lines().any(|line| line.starts_with(start) && line.ends_with(" part=daemon"));
     assert!(has("<6>the daemon is up node=n0 ") && has("<3>there are no metrics"), "{log}");
