@@ -10,7 +10,7 @@ pub const DESTINATION: usize = 2;
 pub enum Operation {
     Move,
     /// A move of a process that runs while it is copied.
-    Draft,
+    Precopy,
     Fork,
     Exec,
 }
@@ -48,22 +48,22 @@ impl Case {
             add(Operation::Move, way, HOME, Early, &["seated", "halted", "frozen", "built"]);
             add(Operation::Move, way, HOME, Ready, &["ready"]);
             add(Operation::Move, way, HOME, Committed, &["committed", "moved"]);
-            add(Operation::Draft, way, HOME, Early, &["thawed", "built", "drafted", "frozen-again"]);
-            add(Operation::Draft, way, HOME, Ready, &["ready"]);
+            add(Operation::Precopy, way, HOME, Early, &["thawed", "built", "drafted", "frozen-again"]);
+            add(Operation::Precopy, way, HOME, Ready, &["ready"]);
             if from != HOME {
-                add(Operation::Draft, way, from, Early, &["thawing"]);
+                add(Operation::Precopy, way, from, Early, &["thawing"]);
                 add(Operation::Move, way, from, Early, &["freezing", "captured"]);
                 add(Operation::Move, way, from, Committed, &["ending"]);
             }
             if to != HOME {
-                add(Operation::Draft, way, to, Early, &["filled", "revising"]);
+                add(Operation::Precopy, way, to, Early, &["filled", "revising"]);
                 add(Operation::Move, way, to, Early, &["building", "furnished"]);
                 add(Operation::Move, way, to, Unconfirmed, &["filled"]);
                 add(Operation::Move, way, to, Committed, &["starting"]);
             }
         }
         add(Operation::Move, (SOURCE, DESTINATION), SOURCE, Early, &["sending"]);
-        add(Operation::Draft, (SOURCE, DESTINATION), SOURCE, Early, &["sending"]);
+        add(Operation::Precopy, (SOURCE, DESTINATION), SOURCE, Early, &["sending"]);
         add(Operation::Fork, (SOURCE, SOURCE), HOME, Early, &["fork-asked", "deputy-forked"]);
         add(Operation::Fork, (SOURCE, SOURCE), SOURCE, Early, &["forking", "body-forked"]);
         add(Operation::Exec, (SOURCE, HOME), SOURCE, Unconfirmed, &["exec-called"]);

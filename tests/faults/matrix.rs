@@ -33,7 +33,7 @@ impl<'lab> Subject<'lab> {
         if case.from != HOME {
             home.move_to(pid, &lab.node(case.from).name());
         }
-        if case.operation == Operation::Draft {
+        if case.operation == Operation::Precopy {
             job.send("g");
             job.line_starting("grown");
         }
@@ -42,7 +42,7 @@ impl<'lab> Subject<'lab> {
 
     fn set_off(&mut self, lab: &Lab) {
         match self.case.operation {
-            Operation::Move | Operation::Draft => {
+            Operation::Move | Operation::Precopy => {
                 self.mover = Some(lab.node(HOME).mover(self.pid, &lab.node(self.case.to).name()).spawn())
             }
             Operation::Fork => self.job.send("f"),

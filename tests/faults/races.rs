@@ -144,11 +144,11 @@ fn a_file_that_is_replaced_while_it_is_fetched_is_not_mapped() {
     // The padding gives the program a size by which its fetch can be held.
     home.shell("truncate --size 20M hold_memory").ok();
     let (job, pid) = home.start_program("", "hold_memory 1");
-    let stocked = Hold::arm(host, "stocked", 20);
+    let stored = Hold::arm(host, "stocked", 20);
     let mover = home.mover(pid, "n1").spawn();
-    stocked.wait();
+    stored.wait();
     host.shell("draft=$(find /var/cache/roam -size 20M) && rm $draft && truncate --size 20M $draft").ok();
-    stocked.release();
+    stored.release();
 
     mover.wait();
     job.assert_intact();

@@ -1,4 +1,4 @@
-//! A member that has turned hostile harms only the jobs that it has a part in. See `treason` in the crate `roam-faults`.
+//! A member that has turned hostile harms only the jobs that it has a part in. See `byzantine` in the crate `roam-faults`.
 
 use std::time::Instant;
 

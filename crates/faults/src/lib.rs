@@ -2,7 +2,7 @@
 //!
 //! Both exist only with the feature `armed`, which `make faulty` turns on. Without it they compile to nothing.
 
-pub mod treason;
+pub mod byzantine;
 
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -38,7 +38,7 @@ pub async fn job_point(name: &str) {
 }
 
 /// A point in the passing on of a file or a template, whose size to the nearest megabyte stands for the PID.
-pub async fn stock_point(name: &str, len: u64) {
+pub async fn blob_point(name: &str, len: u64) {
     point(name, Pid((len >> 19).div_ceil(2) as i32)).await;
 }
 

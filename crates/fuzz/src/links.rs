@@ -7,17 +7,17 @@ use std::os::unix::fs::FileExt;
 use roam_abi::table;
 use roam_image::script::Script;
 use roam_image::{family, memory, process};
+use roam_net::blob::{Blob, Place};
 use roam_net::channel::{self, Recipient};
-use roam_net::stock::{Place, Stock};
 use roam_net::{frame, pages};
 use roam_protocol::clock::{CLOCKS, HomeClock, Stamp};
 use roam_protocol::cpu::{Class, Cpu, xsave};
-use roam_protocol::handoff::Turnstile;
+use roam_protocol::handoff::SequenceCheck;
 use roam_protocol::image::{Audience, FileId, Image, ThreadImage};
 use roam_protocol::link::{News, Order, Outcome, Preface, Purpose, Request, Step, ToHome, ToHost, Transfer};
 use roam_protocol::marshal::{self, Outputs, Packet};
 use roam_protocol::usage::Usage;
-use roam_protocol::views::{Amendment, Counts, Sight, View};
+use roam_protocol::views::{Amendment, Counts, ProcSample, View};
 use roam_stub::layout::{SCRATCH, ZONE};
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::de::DeserializeOwned;
@@ -76,7 +76,7 @@ pub fn to_host(input: &[u8]) -> Option<()> {
 pub fn to_home(input: &[u8]) -> Option<()> {
     let message = |message| match message {
         ToHome::News(_, News::Call(call)) => {
-            Turnstile::default().admit(call.sequence, call.withdrawals);
+            SequenceCheck::default().admit(call.sequence, call.withdrawals);
             match call.request {
                 Request::Packet(packet) => drop(carry_out(&packet, call.sequence as i64, &[])),
                 Request::Access(access) => drop(carry_out(&Packet::of_access(&access, call.tid), 8, &[])),
@@ -126,14 +126,14 @@ pub fn relay(mut input: &[u8]) -> Option<()> {
     let (ranges, offset) = (vec![1..3, 5..6, 9..13], take(&mut input)?);
     let file = File::from(memfd_create("template", MemfdFlags::CLOEXEC).expect("a file in memory"));
     let place = Place::pages(file.try_clone().expect("a duplicate"), &ranges);
-    let stock = Stock::empty(FileId { hash: [0; 32], len: 7, audience: Audience::Everyone }, place).expect("a stock");
-    let _ = block_on(roam_net::relay::draw(input, &stock));
-    let _ = (stock.append(offset, input), stock.piece(offset));
+    let blob = Blob::empty(FileId { hash: [0; 32], len: 7, audience: Audience::Everyone }, place).expect("a stock");
+    let _ = block_on(roam_net::relay::draw(input, &blob));
+    let _ = (blob.append(offset, input), blob.piece(offset));
     let mut bytes = [0; 16];
     file.read_at(&mut bytes, 0).expect("read the file");
     assert!((0..).zip(bytes).all(|(at, byte)| byte == 0 || ranges.iter().any(|range| range.contains(&at))));
-    assert!(!stock.is_true());
-    (stock.filled() > 0).then_some(())
+    assert!(!blob.is_true());
+    (blob.filled() > 0).then_some(())
 }
 
 fn use_image(image: &Image) {
@@ -149,8 +149,8 @@ fn use_image(image: &Image) {
     memory::unmap_all_but(&mut script, image.mappings.iter().map(|mapping| mapping.range.clone()));
     family::carve(&mut script, image);
     if let Some(revision) = &image.revision {
-        roam_image::draft::extend(&mut script, &revision.kept, &image.mappings);
-        roam_image::draft::drop_pages(&mut script, revision);
+        roam_image::precopy::extend(&mut script, &revision.kept, &image.mappings);
+        roam_image::precopy::drop_pages(&mut script, revision);
     }
     process::restore(&mut script, &image.state);
     for thread in &image.threads {
@@ -195,12 +195,12 @@ pub fn pages(input: &[u8]) -> Option<()> {
 pub fn views(mut input: &[u8]) -> Option<()> {
     const HOME: &[u8] = b"1000-4000 r--p 00002000 08:01 77 /lib/a\n9000-a000 rw-s 00000000 00:01 5 /b\n\
         State:\tt (tracing stop)\nVmSize:\t 8 kB\nVmHWM:\t 4 kB\nVmPeak:\t 9 kB\n7 (a) t 1 7 7 0 -1 0 1 2 0 0 3 1 5 0 20 0 1 0 9 4096 1\n";
-    let (view, is_reading, sight): (View, bool, Sight) = take(&mut input)?;
-    let (own, thread) = (Counts::Told(sight.process), Counts::Added { away: sight.thread, at_least: sight.process });
-    let amendment = Amendment { own, thread, children_away: sight.thread, is_reading, is_job_stopped: false };
-    for sight in [Some(&sight), Some(&Sight { text: input.to_vec(), ..sight }), None] {
-        view.compose(HOME.to_vec(), sight, &amendment, &ZONE);
-        view.compose([input, b"\n", HOME].concat(), sight, &amendment, &ZONE);
+    let (view, is_reading, sample): (View, bool, ProcSample) = take(&mut input)?;
+    let (own, thread) = (Counts::Told(sample.process), Counts::Added { away: sample.thread, at_least: sample.process });
+    let amendment = Amendment { own, thread, children_away: sample.thread, is_reading, is_job_stopped: false };
+    for sample in [Some(&sample), Some(&ProcSample { text: input.to_vec(), ..sample }), None] {
+        view.compose(HOME.to_vec(), sample, &amendment, &ZONE);
+        view.compose([input, b"\n", HOME].concat(), sample, &amendment, &ZONE);
     }
     Some(())
 }

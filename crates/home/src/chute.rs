@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use roam_protocol::handoff::Turnstile;
+use roam_protocol::handoff::SequenceCheck;
 use roam_protocol::link::{Call, News, Order, Outcome, Request};
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, Pid};
@@ -35,7 +35,7 @@ pub struct Writers(pub RefCell<HashMap<(Epoch, Pid), Writer>>);
 /// A thread that has no call in hand.
 pub struct Writer {
     pub record: Rc<Record>,
-    pub turnstile: Turnstile,
+    pub sequence_check: SequenceCheck,
     /// Those that have an outlet.
     pub habits: SmallVec<[Habit; 1]>,
     /// How many changes the watches had seen when its chute was opened. `None` once that is shut.
@@ -80,7 +80,7 @@ pub fn offer(host: &Rc<Host>, epoch: Epoch, call: Call) -> Option<Call> {
         let (Request::Packet(packet), mut writers) = (&call.request, host.writers.0.borrow_mut()) else { return None };
         let writer =
             writers.get_mut(&(epoch, call.tid)).filter(|writer| writer.opened.is_some() && !writer.is_writing)?;
-        writer.turnstile.clone().admit(call.sequence, call.withdrawals).then_some(())?;
+        writer.sequence_check.clone().admit(call.sequence, call.withdrawals).then_some(())?;
         let habit = writer.habits.iter_mut().find(|habit| habit.descriptor == packet.args()[0] as i32)?;
         let taken = (habit.clerk.clone()?, habit.outlet.take_if(|outlet| outlet.takes(packet))?);
         writer.is_writing = true;
@@ -103,15 +103,15 @@ pub fn finish(job: &Job, host: &Host, Slip { outlet, epoch, call, result }: Slip
     let Some(result) = result else {
         (habit.clerk, writer.opened) = (None, None);
         writer.record.inbox.borrow_mut().push_front(Mail::News(epoch, News::Call(call)));
-        return writer.record.bell.notify_one();
+        return writer.record.wakeup.notify_one();
     };
     habit.outlet = Some(outlet);
-    writer.turnstile.admit(call.sequence, call.withdrawals);
+    writer.sequence_check.admit(call.sequence, call.withdrawals);
     (writer.writes, writer.written_bytes) = (writer.writes + 1, writer.written_bytes + result.max(0) as u64);
     job.totals.borrow_mut().calls_forwarded += 1;
     if writer.opened != Some(job.watches.changes()) {
         (writer.unanswered, writer.opened) = (Some((call.sequence, result)), None);
-        return writer.record.bell.notify_one();
+        return writer.record.wakeup.notify_one();
     }
     let outcome = Outcome::Done { result, outputs: Default::default() };
     host.order(epoch, Order::Reply { tid: call.tid, sequence: call.sequence, outcome, signals: Vec::new() });

@@ -7,7 +7,7 @@ use roam_abi::cpu::Registers;
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_image::script::Script;
 use roam_os::tracee::Tracee;
-use roam_protocol::handoff::Turnstile;
+use roam_protocol::handoff::SequenceCheck;
 use roam_protocol::link::Call;
 use roam_protocol::marshal::Packet;
 use roam_protocol::usage::Usage;
@@ -31,7 +31,7 @@ pub struct Desk {
     /// Which of the process's scratch areas this is.
     pub number: u64,
     pub buffer_bytes: u64,
-    pub turnstile: Turnstile,
+    pub sequence_check: SequenceCheck,
     pub in_hand: Option<InHand>,
     /// A call that waits for the thread to be parked.
     pub waiting: Option<Call>,
@@ -78,7 +78,7 @@ impl Desk {
             mailbox,
             number,
             buffer_bytes: USUAL_BUFFER_BYTES,
-            turnstile: Turnstile::default(),
+            sequence_check: SequenceCheck::default(),
             in_hand: None,
             waiting: None,
             remainder: None,

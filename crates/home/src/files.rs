@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use roam_net::stock::{Place, Shelf, Stock};
+use roam_net::blob::{Blob, BlobRegistry, Place};
 use roam_os::task::reopen;
 use roam_protocol::image::FileId;
 use rustix::fs::OFlags;
@@ -28,10 +28,10 @@ const MOST_KEPT_OPEN: usize = 4096;
 #[derive(Default)]
 pub struct Files {
     known: RefCell<HashMap<Version, Rc<Known>>>,
-    open: RefCell<HashMap<FileId, Arc<Remote<Stock>>>>,
-    invented: RefCell<HashMap<FileId, Arc<Stock>>>,
+    open: RefCell<HashMap<FileId, Arc<Remote<Blob>>>>,
+    invented: RefCell<HashMap<FileId, Arc<Blob>>>,
     /// What is in memory: the invented files, and the snapshots, which their families keep.
-    shelf: Shelf,
+    registry: BlobRegistry,
     pub audiences: Audiences,
 }
 
@@ -82,10 +82,10 @@ impl Files {
         if !self.invented.borrow().contains_key(&id) {
             let mut file = File::from(rustix::fs::memfd_create("roam", rustix::fs::MemfdFlags::CLOEXEC)?);
             file.write_all(bytes)?;
-            let stock = Arc::new(Stock::whole(id, Place::file(file, id.len)));
+            let blob = Arc::new(Blob::whole(id, Place::file(file, id.len)));
             self.make_room();
-            self.serve(&stock);
-            self.invented.borrow_mut().insert(id, stock);
+            self.serve(&blob);
+            self.invented.borrow_mut().insert(id, blob);
         }
         Ok(id)
     }
@@ -94,14 +94,14 @@ impl Files {
     pub async fn piece(&self, id: FileId, offset: u64) -> Result<ByteBuf, String> {
         let file = self.open.borrow().get(&id).cloned();
         let piece = match file {
-            Some(file) => file.with(move |stock| stock.piece(offset)).await,
-            None => self.shelf.get(id).ok_or("home no longer has it")?.piece(offset),
+            Some(file) => file.with(move |blob| blob.piece(offset)).await,
+            None => self.registry.get(id).ok_or("home no longer has it")?.piece(offset),
         };
         piece.map(ByteBuf::from).map_err(|error| format!("reading it at home: {error}"))
     }
 
-    pub fn serve(&self, in_memory: &Arc<Stock>) {
-        self.shelf.put(in_memory);
+    pub fn serve(&self, in_memory: &Arc<Blob>) {
+        self.registry.put(in_memory);
     }
 
     fn unchanged(&self, version: &Version) -> Option<Rc<Known>> {
@@ -125,14 +125,14 @@ impl Files {
         let (place, audience) = (file.place.clone(), self.audiences.of(file).await);
         let open = move || {
             // Without `O_NONBLOCK`, a lease on the file would keep this waiting for its holder.
-            let stock = Stock::of(Place::file(reopen(place, OFlags::RDONLY | OFlags::NONBLOCK)?, len), audience)?;
-            Ok((stock.id, stock))
+            let blob = Blob::of(Place::file(reopen(place, OFlags::RDONLY | OFlags::NONBLOCK)?, len), audience)?;
+            Ok((blob.id, blob))
         };
-        let (id, stock) = file.server.open(open).await?;
+        let (id, blob) = file.server.open(open).await?;
         // Of two files with the same bytes, serve the one that cannot hang.
         let mut open = self.open.borrow_mut();
-        if stock.is_local() || !open.get(&id).is_some_and(|other| other.is_local()) {
-            open.insert(id, stock);
+        if blob.is_local() || !open.get(&id).is_some_and(|other| other.is_local()) {
+            open.insert(id, blob);
         }
         Ok(id)
     }

@@ -13,19 +13,19 @@ use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
 use roam_os::clock::monotonic_ns;
 use roam_protocol::cpu::Class;
+use roam_protocol::fscache::ToCache;
 use roam_protocol::handoff;
 use roam_protocol::image::FileId;
-use roam_protocol::lease::{Echo, LOST_AFTER_NS, RENEWAL_NS, Vigil};
-use roam_protocol::lending::Lending;
+use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, RoundTripTimer, SilenceTimer};
 use roam_protocol::link::{Delivery, Holding, News, Order, Preface, Purpose, Step, ToHome, ToHost};
 use roam_protocol::local::FromKeeper;
 use roam_protocol::relay::Relay;
-use roam_protocol::views::{Sight, View};
+use roam_protocol::views::{ProcSample, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::{Notify, oneshot, watch};
 
+use crate::fscache::Account;
 use crate::job::Job;
-use crate::lending::Account;
 use crate::record::{Mail, Record};
 use crate::{balancing, chute};
 
@@ -54,10 +54,10 @@ pub struct Host {
     pub outbox: Outbox<ToHost>,
     pub writers: chute::Writers,
     state: watch::Sender<State>,
-    vigil: RefCell<Vigil>,
+    silence: RefCell<SilenceTimer>,
     tenants: RefCell<HashMap<Epoch, Rc<Record>>>,
     /// Those who wait for a sight of a body, by the number of their question.
-    lookers: RefCell<HashMap<u64, (Epoch, oneshot::Sender<Sight>)>>,
+    lookers: RefCell<HashMap<u64, (Epoch, oneshot::Sender<ProcSample>)>>,
     looks: Cell<u64>,
 }
 
@@ -91,25 +91,25 @@ impl Hosts {
         }
     }
 
-    pub async fn look(&self, node: &NodeId, epoch: Epoch, tid: Pid, view: View) -> Option<Sight> {
-        let (host, (looker, sight)) = (self.linked.borrow().get(node)?.clone(), oneshot::channel());
+    pub async fn look(&self, node: &NodeId, epoch: Epoch, tid: Pid, view: View) -> Option<ProcSample> {
+        let (host, (looker, sample)) = (self.linked.borrow().get(node)?.clone(), oneshot::channel());
         host.tenants.borrow().get(&epoch)?;
         let id = host.looks.replace(host.looks.get() + 1);
         host.lookers.borrow_mut().insert(id, (epoch, looker));
         host.outbox.send(ToHost::Order(epoch, Order::Look { id, tid, view }));
-        let sight = tokio::time::timeout(LOOK_PATIENCE, sight).await;
+        let sample = tokio::time::timeout(LOOK_PATIENCE, sample).await;
         host.lookers.borrow_mut().remove(&id);
-        sight.ok()?.ok()
+        sample.ok()?.ok()
     }
 }
 
 impl Host {
     fn link(job: &Rc<Job>, peer: Peer) -> Rc<Self> {
-        let (state, vigil) = (watch::Sender::new(State::Dialling), RefCell::new(Vigil::new(monotonic_ns())));
+        let (state, silence) = (watch::Sender::new(State::Dialling), RefCell::new(SilenceTimer::new(monotonic_ns())));
         let (is_weaker, account, outbox, writers, tenants, lookers, looks) = Default::default();
-        let host = Rc::new(Self { peer, is_weaker, account, outbox, writers, state, vigil, tenants, lookers, looks });
+        let host = Rc::new(Self { peer, is_weaker, account, outbox, writers, state, silence, tenants, lookers, looks });
         let link = Link {
-            echo: RefCell::new(Echo::new(monotonic_ns())),
+            round_trips: RefCell::new(RoundTripTimer::new(monotonic_ns())),
             job: job.clone(),
             host: host.clone(),
             fetches: RefCell::default(),
@@ -129,8 +129,8 @@ impl Host {
         self.outbox.send(ToHost::Order(epoch, order));
     }
 
-    pub fn lend(&self, message: Lending) {
-        self.outbox.send(ToHost::Lending(message));
+    pub fn lend(&self, message: ToCache) {
+        self.outbox.send(ToHost::ToCache(message));
     }
 
     /// The messages that wait to be sent to it, or to be answered.
@@ -177,7 +177,7 @@ impl Drop for Tenancy {
 
 /// The task behind a `Host`.
 struct Link {
-    echo: RefCell<Echo>,
+    round_trips: RefCell<RoundTripTimer>,
     job: Rc<Job>,
     host: Rc<Host>,
     /// The pieces that the host has asked for.
@@ -230,8 +230,8 @@ impl Link {
             return anyhow!("{node} did not get ready for guests within {WELCOME_PATIENCE:?}");
         }
         let mut used_ns = monotonic_ns();
-        self.host.vigil.replace(Vigil::new(used_ns));
-        self.echo.replace(Echo::new(used_ns));
+        self.host.silence.replace(SilenceTimer::new(used_ns));
+        self.round_trips.replace(RoundTripTimer::new(used_ns));
         loop {
             tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
             let now_ns = monotonic_ns();
@@ -240,7 +240,8 @@ impl Link {
                 used_ns = now_ns;
             }
             let backlog = self.host.tenants.borrow().values().map(|record| record.inbox.borrow().len()).max();
-            let is_lost = self.host.vigil.borrow_mut().is_lost(now_ns) | self.echo.borrow_mut().is_lost(now_ns);
+            let is_lost =
+                self.host.silence.borrow_mut().is_lost(now_ns) | self.round_trips.borrow_mut().is_lost(now_ns);
             if is_lost && !Bug::NeverLost.is_planted() {
                 return anyhow!(
                     "{node} has been silent for {:?}, so it is down or cut off",
@@ -250,7 +251,7 @@ impl Link {
                 return anyhow!("{node} flooded its link");
             } else if now_ns - used_ns > IDLE_NS {
                 return anyhow!("the link to {node} was idle");
-            } else if self.host.vigil.borrow().is_doubted() {
+            } else if self.host.silence.borrow().is_doubted() {
                 self.fail_arrivals(format!("{node} does not answer"));
             }
         }
@@ -322,28 +323,28 @@ impl Recipient for Link {
     type Message = ToHome;
 
     fn heard(&self) {
-        self.host.vigil.borrow_mut().heard();
+        self.host.silence.borrow_mut().heard();
     }
 
     fn message(&self, message: ToHome) {
         let (outbox, tenants) = (&self.host.outbox, self.host.tenants.borrow());
         match message {
             ToHome::Renew { asked_ns, token } => {
-                let mut echo = self.echo.borrow_mut();
-                let asked_ns = echo.hear(token).then_some(asked_ns);
-                outbox.send_urgently(ToHost::Renewed { asked_ns, token: echo.token() })
+                let mut round_trips = self.round_trips.borrow_mut();
+                let asked_ns = round_trips.hear(token).then_some(asked_ns);
+                outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
             }
             ToHome::Fetch { file, offset } => {
                 self.fetches.borrow_mut().push_back((file, offset));
                 self.fetched.notify_one();
             }
             ToHome::Holding(file, holding) => self.on_holding(file, holding),
-            ToHome::Borrowing(epoch, message) => {
+            ToHome::FromCache(epoch, message) => {
                 self.job.lender.hear(&self.job, &self.host, epoch, tenants.get(&epoch).map(Rc::as_ref), message)
             }
-            ToHome::Seen { id, sight } => {
-                if let (Some((_, looker)), Some(sight)) = (self.host.lookers.borrow_mut().remove(&id), sight) {
-                    let _ = looker.send(*sight);
+            ToHome::Seen { id, sample } => {
+                if let (Some((_, looker)), Some(sample)) = (self.host.lookers.borrow_mut().remove(&id), sample) {
+                    let _ = looker.send(*sample);
                 }
             }
             // A host is heard only about the bodies that it has been given.

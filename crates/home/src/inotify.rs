@@ -28,7 +28,7 @@ const ENDINGS: ReadFlags = ReadFlags::IGNORED.union(ReadFlags::UNMOUNT);
 
 #[derive(Clone, Copy)]
 pub enum Client {
-    Lending,
+    ToCache,
     MappedFiles,
 }
 

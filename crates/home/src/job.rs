@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use roam_net::identity::Identity;
 use roam_net::local::LineSender;
-use roam_net::pages::Carrier;
+use roam_net::pages::PageTransport;
 use roam_os::tracer::Tracer;
 use roam_protocol::listing::{Event, EventKind, JobRow};
 use roam_protocol::local::{FromKeeper, KeeperSpec, Reservation};
@@ -23,9 +23,9 @@ use crate::condolence::Condolences;
 use crate::evacuation::Evacuation;
 use crate::file_server::FileServers;
 use crate::files::Files;
+use crate::fscache::CacheServer;
 use crate::hosts::{Hosts, Seat};
 use crate::inotify::Inotify;
-use crate::lending::Lender;
 use crate::mailbox::PostOffice;
 use crate::outlet::Outlets;
 use crate::placing::JobPlacing;
@@ -42,7 +42,7 @@ pub struct Job {
     pub daemon: LineSender<FromKeeper>,
     pub tracer: Tracer,
     pub identity: Identity,
-    pub carrier: Carrier,
+    pub transport: PageTransport,
     pub hosts: Hosts,
     pub file_servers: FileServers,
     pub inotify: Rc<Inotify>,
@@ -52,7 +52,7 @@ pub struct Job {
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
     pub shares_descriptors: Cell<bool>,
     pub watches: Watches,
-    pub lender: Lender,
+    pub lender: CacheServer,
     pub post: PostOffice,
     pub clerks: Clerks,
     pub outlets: Outlets,
@@ -77,7 +77,7 @@ impl Job {
         let (job, user, command) = (spec.job, spec.user.clone(), spec.command.clone());
         Ok(Rc::new(Self {
             tracer: Tracer::new().context("preparing to trace")?,
-            carrier: Carrier::new(identity.clone(), spec.key),
+            transport: PageTransport::new(identity.clone(), spec.key),
             hosts: Hosts::default(),
             file_servers: FileServers::default(),
             inotify: Rc::default(),
@@ -85,7 +85,7 @@ impl Job {
             has_subreaper: Cell::new(false),
             shares_descriptors: Cell::new(false),
             watches: Watches::default(),
-            lender: Lender::default(),
+            lender: CacheServer::default(),
             post: PostOffice::default(),
             clerks: Clerks::default(),
             outlets: Outlets::default(),

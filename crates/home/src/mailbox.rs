@@ -12,7 +12,7 @@ use std::sync::{Arc, mpsc};
 use roam_abi::cpu::{Registers, words_of};
 use roam_image::script;
 use roam_os::shared::{SharedWords, WaitSet};
-use roam_os::tracee::{Bell, Tracee};
+use roam_os::tracee::{Tracee, Wakeup};
 use roam_stub::code;
 use roam_stub::layout::{CODE, mailbox, segment};
 use tokio::sync::Notify;
@@ -33,8 +33,8 @@ pub struct PostOffice {
 /// One deputy's copy of the stub, its doorbell, and a mailbox for each of its threads.
 pub struct Segment {
     words: Arc<SharedWords>,
-    bell: Bell,
-    /// The doorbell's count when the bell was last rung.
+    wakeup: Wakeup,
+    /// The doorbell's count when the wake-up was last rung.
     answered: Cell<u32>,
     group: Rc<Group>,
     waker: Rc<Waker>,
@@ -60,26 +60,26 @@ struct Waker {
 
 impl PostOffice {
     /// Gives a parked process a new segment, in the place of any that it has inherited. `site` is a `syscall`
-    /// instruction outside the stub, and `bell` is rung when one of its calls has finished.
-    pub async fn install(&self, thread: &Tracee, site: u64, bell: &Bell) -> io::Result<Rc<Segment>> {
+    /// instruction outside the stub, and `wakeup` is rung when one of its calls has finished.
+    pub async fn install(&self, thread: &Tracee, site: u64, wakeup: &Wakeup) -> io::Result<Rc<Segment>> {
         let protection = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
         let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED;
         let args = [CODE, segment::LEN, protection as u64, flags as u64, u64::MAX, 0];
         script::call_at(thread, site, libc::SYS_mmap, args).await?;
-        let segment = self.join(thread, bell);
+        let segment = self.join(thread, wakeup);
         if segment.is_err() {
             script::call_at(thread, site, libc::SYS_munmap, [CODE, segment::LEN, 0, 0, 0, 0]).await?;
         }
         segment
     }
 
-    fn join(&self, thread: &Tracee, bell: &Bell) -> io::Result<Rc<Segment>> {
+    fn join(&self, thread: &Tracee, wakeup: &Wakeup) -> io::Result<Rc<Segment>> {
         let words = Arc::new(SharedWords::of_tracee(thread, CODE..CODE + segment::LEN)?);
         for (offset, word) in (0..).step_by(8).zip(words_of(&[code::bytes(), &[0; 7]].concat())) {
             words.word(offset).store(word, Relaxed);
         }
         let (group, waker) = (self.group_with_room()?, self.waker.get_or_init(Waker::start).clone());
-        let segment = Rc::new(Segment { words, bell: bell.clone(), answered: Cell::new(0), group, waker });
+        let segment = Rc::new(Segment { words, wakeup: wakeup.clone(), answered: Cell::new(0), group, waker });
         segment.group.members.borrow_mut().push(Rc::downgrade(&segment));
         segment.group.doorbells.insert(segment.words.clone());
         Ok(segment)
@@ -111,7 +111,7 @@ impl Group {
             for segment in self.members.borrow().iter().filter_map(Weak::upgrade) {
                 let count = segment.words.futex(segment::DOORBELL).load(Acquire);
                 if segment.answered.replace(count) != count {
-                    segment.bell.notify_one();
+                    segment.wakeup.notify_one();
                 }
             }
         }

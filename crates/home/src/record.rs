@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roam_os::clock::{self, Cpu};
 use roam_os::procfs::{self, Fields, Stat};
-use roam_os::tracee::Bell;
+use roam_os::tracee::Wakeup;
 use roam_protocol::link::{News, Report};
 use roam_protocol::listing::{JobRow, MoveRow, ProcessRow, ProcessState};
 use roam_protocol::timeline::Doing;
@@ -17,9 +17,9 @@ use tokio::sync::oneshot;
 
 use crate::chronicle::Story;
 use crate::chute::Chute;
+use crate::fscache::Reading;
 use crate::hosts::Seat;
 use crate::job::Job;
-use crate::lending::Reading;
 use crate::why::CallTally;
 
 const NS_PER_S: f64 = 1e9;
@@ -29,7 +29,7 @@ const UNREAPED_BATCH: usize = 256;
 pub struct Record {
     pub pid: Pid,
     pub parent: Option<Pid>,
-    pub bell: Bell,
+    pub wakeup: Wakeup,
     pub inbox: RefCell<VecDeque<Mail>>,
     pub chute: RefCell<Option<Chute>>,
     pub facts: RefCell<Facts>,
@@ -163,15 +163,15 @@ impl Facts {
 
 impl Record {
     pub fn new(pid: Pid, parent: Option<Pid>) -> Self {
-        let (bell, inbox, chute, facts, story, calls, kernel_io, reading, last_sample) = Default::default();
-        Self { pid, parent, bell, inbox, chute, facts, story, calls, kernel_io, reading, last_sample }
+        let (wakeup, inbox, chute, facts, story, calls, kernel_io, reading, last_sample) = Default::default();
+        Self { pid, parent, wakeup, inbox, chute, facts, story, calls, kernel_io, reading, last_sample }
     }
 
     pub fn post(&self, mail: Mail) {
         // No later write may overtake it.
         self.chute.borrow().as_ref().map(Chute::shut);
         self.inbox.borrow_mut().push_back(mail);
-        self.bell.notify_one();
+        self.wakeup.notify_one();
     }
 
     pub fn host(&self) -> Option<NodeId> {

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use roam_image::script::Script;
 use roam_image::{family, memory, process};
-use roam_net::stock::{Place, Stock};
+use roam_net::blob::{Blob, Place};
 use roam_os::procfs::Stat;
-use roam_os::tracee::{Bell, Frozen, Tracee};
+use roam_os::tracee::{Frozen, Tracee, Wakeup};
 use roam_protocol::Pid;
 use roam_protocol::image::{Image, Inheritance, Template};
 use roam_protocol::ranges::{self, Ranges};
@@ -37,7 +37,7 @@ struct Holder {
     /// That of the member of the family from which it was forked.
     birth: u32,
     /// Hosts can fetch it for as long as this is held.
-    _stock: Arc<Stock>,
+    _blob: Arc<Blob>,
 }
 
 /// A parked process that is about to leave home.
@@ -56,9 +56,9 @@ impl Snapshot {
         let place = Place::pages(memory_of(&process.0)?, &ranges);
         estrange(&process.0, heir.image, &ranges).await?;
         let audience = heir.job.files.audiences.job();
-        let stock = spawn_blocking(move || Stock::of(place, audience)).await??;
-        let template = Template { pid: Pid(process.0.tid()), contents: stock.id, ranges };
-        Ok(Self { template, holder: Holder::new(heir, process, stock).into() })
+        let blob = spawn_blocking(move || Blob::of(place, audience)).await??;
+        let template = Template { pid: Pid(process.0.tid()), contents: blob.id, ranges };
+        Ok(Self { template, holder: Holder::new(heir, process, blob).into() })
     }
 
     /// Those of `candidates` that the heir has in common with it.
@@ -92,15 +92,15 @@ impl Snapshot {
         let (from, memory) = (memory_of(&old.process.0)?, memory_of(&process.0)?);
         estrange(&process.0, heir.image, ranges).await?;
         let memory = spawn_blocking(move || family::copy_pages(&from, &memory, &missing).map(|()| memory)).await??;
-        Ok(Holder::new(heir, process, Stock::whole(*contents, Place::pages(memory, ranges))))
+        Ok(Holder::new(heir, process, Blob::whole(*contents, Place::pages(memory, ranges))))
     }
 }
 
 impl Holder {
-    fn new(heir: Heir, process: Frozen, stock: Stock) -> Rc<Self> {
-        let stock = Arc::new(stock);
-        heir.job.files.serve(&stock);
-        Rc::new(Self { process, birth: heir.birth, _stock: stock })
+    fn new(heir: Heir, process: Frozen, blob: Blob) -> Rc<Self> {
+        let blob = Arc::new(blob);
+        heir.job.files.serve(&blob);
+        Rc::new(Self { process, birth: heir.birth, _blob: blob })
     }
 
     async fn compare(&self, leader: &Tracee, ranges: Ranges) -> io::Result<Ranges> {
@@ -125,7 +125,7 @@ async fn fork_orphan(job: &Job, leader: &Tracee) -> anyhow::Result<Frozen> {
     let fork = async |parent: &Tracee, flags: i32| {
         let mut script = Script::default();
         script.call(libc::SYS_clone, &[flags as u64]);
-        let child = Frozen(job.tracer.claim(script.run(parent).await?.born.context("no child")?, &Bell::default()));
+        let child = Frozen(job.tracer.claim(script.run(parent).await?.born.context("no child")?, &Wakeup::default()));
         child.0.stop().await?;
         child.0.set_options(roam_os::tracer::OPTIONS)?;
         anyhow::Ok(child)

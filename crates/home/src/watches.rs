@@ -148,7 +148,7 @@ impl Watches {
         }
         if changed.iter().filter_map(Weak::upgrade).map(|watch| watch.changed.set(true)).count() > 0 {
             self.changes.update(|changes| changes + 1);
-            job.processes.borrow().values().for_each(|record| record.bell.notify_one());
+            job.processes.borrow().values().for_each(|record| record.wakeup.notify_one());
         }
     }
 }

@@ -7,13 +7,13 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use roam_os::clock::monotonic_ns;
-use roam_os::tracee::Bell;
+use roam_os::tracee::Wakeup;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime};
 use tokio::io::unix::AsyncFd;
 
 pub struct Alarms {
     timer: AsyncFd<OwnedFd>,
-    due: RefCell<BTreeMap<u64, Vec<Bell>>>,
+    due: RefCell<BTreeMap<u64, Vec<Wakeup>>>,
 }
 
 impl Alarms {
@@ -23,10 +23,10 @@ impl Alarms {
     }
 
     /// `at_ns` is on the host's monotonic clock.
-    pub fn set(&self, at_ns: u64, bell: &Bell) -> io::Result<()> {
+    pub fn set(&self, at_ns: u64, wakeup: &Wakeup) -> io::Result<()> {
         let mut due = self.due.borrow_mut();
         let is_first = due.first_key_value().is_none_or(|(first_ns, _)| at_ns < *first_ns);
-        due.entry(at_ns).or_default().push(bell.clone());
+        due.entry(at_ns).or_default().push(wakeup.clone());
         if is_first { self.arm(at_ns) } else { Ok(()) }
     }
 
@@ -36,7 +36,7 @@ impl Alarms {
             self.timer.readable().await?.clear_ready();
             let (mut due, now_ns) = (self.due.borrow_mut(), monotonic_ns());
             while let Some(first) = due.first_entry().filter(|first| *first.key() <= now_ns) {
-                first.remove().iter().for_each(|bell| bell.notify_one());
+                first.remove().iter().for_each(|wakeup| wakeup.notify_one());
             }
             due.first_key_value().map_or(Ok(()), |(at_ns, _)| self.arm(*at_ns))?;
         }

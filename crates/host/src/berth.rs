@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use roam_os::procfs::CoreTimes;
-use roam_os::tracee::Bell;
+use roam_os::tracee::Wakeup;
 use roam_protocol::Epoch;
 use roam_protocol::link::{News, Order, Report};
 
@@ -19,7 +19,7 @@ const LONG_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Slot {
     pub epoch: Epoch,
-    pub bell: Bell,
+    pub wakeup: Wakeup,
     pub meter: RefCell<Option<Meter>>,
     /// Until the body first runs.
     pub arrival: Cell<Option<Arrival>>,
@@ -37,7 +37,7 @@ pub struct Arrival {
 impl Slot {
     pub fn post(&self, order: Order, child: Option<Berth>) {
         self.orders.borrow_mut().push_back((order, child));
-        self.bell.notify_one();
+        self.wakeup.notify_one();
     }
 
     pub fn next_order(&self) -> Option<(Order, Option<Berth>)> {
@@ -67,7 +67,7 @@ impl Slot {
     pub fn set_paused(&self, is_paused: bool) {
         if is_paused != self.is_paused() {
             self.paused_since.set(is_paused.then(Instant::now));
-            self.bell.notify_one();
+            self.wakeup.notify_one();
         }
     }
 
@@ -87,8 +87,8 @@ pub struct Berth {
 
 impl Berth {
     pub fn open(session: &Rc<Session>, epoch: Epoch) -> Self {
-        let (bell, meter, arrival, paused_since, orders) = Default::default();
-        let slot = Rc::new(Slot { epoch, bell, meter, arrival, paused_since, orders });
+        let (wakeup, meter, arrival, paused_since, orders) = Default::default();
+        let slot = Rc::new(Slot { epoch, wakeup, meter, arrival, paused_since, orders });
         let displaced = session.slots.borrow_mut().insert(epoch, slot.clone());
         drop(displaced);
         Self { session: session.clone(), last_word: None, slot }

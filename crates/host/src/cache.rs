@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
-use roam_net::stock::{Place, Stock};
+use roam_net::blob::{Blob, Place};
 use roam_protocol::image::{Audience, FileId};
 use roam_protocol::local::RunnerSpec;
 use rustix::fs::FallocateFlags;
@@ -35,7 +35,7 @@ const MOST_KEPT_OPEN: usize = 1024;
 pub struct Cache {
     folder: PathBuf,
     /// The latest files first, for the job's later processes and its other hosts.
-    kept: RefCell<VecDeque<Arc<Stock>>>,
+    kept: RefCell<VecDeque<Arc<Blob>>>,
     holdings: Holdings,
 }
 
@@ -47,8 +47,8 @@ impl Cache {
 
     /// Opens the file for reading, fetching it if need be. One caller at a time for each file.
     pub async fn open(&self, supply: &Supply, id: FileId) -> anyhow::Result<File> {
-        let stock = match self.take_kept(id) {
-            Some(stock) => stock,
+        let blob = match self.take_kept(id) {
+            Some(blob) => blob,
             None => {
                 // Counted first, so that fetches which run side by side do not count on the same share.
                 let is_new = self.holdings.add(id).context("counting its user's files")?;
@@ -59,37 +59,37 @@ impl Cache {
                 obtained.context("fetching a file that it maps")?
             }
         };
-        let read_only = File::open(format!("/proc/self/fd/{}", stock.file().as_raw_fd()))?;
-        if is_relayed(&stock) || id.audience != Audience::Everyone {
+        let read_only = File::open(format!("/proc/self/fd/{}", blob.file().as_raw_fd()))?;
+        if is_relayed(&blob) || id.audience != Audience::Everyone {
             let mut kept = self.kept.borrow_mut();
-            supply.offer(&stock);
-            kept.push_front(stock);
+            supply.offer(&blob);
+            kept.push_front(blob);
             (kept.len() > MOST_KEPT_OPEN).then(|| kept.pop_back().inspect(|oldest| supply.withdraw(oldest)));
         }
         Ok(read_only)
     }
 
-    fn take_kept(&self, id: FileId) -> Option<Arc<Stock>> {
+    fn take_kept(&self, id: FileId) -> Option<Arc<Blob>> {
         let mut kept = self.kept.borrow_mut();
-        kept.iter().position(|stock| stock.id == id).and_then(|at| kept.remove(at))
+        kept.iter().position(|blob| blob.id == id).and_then(|at| kept.remove(at))
     }
 
-    async fn obtain(&self, supply: &Supply, id: FileId) -> anyhow::Result<Arc<Stock>> {
+    async fn obtain(&self, supply: &Supply, id: FileId) -> anyhow::Result<Arc<Blob>> {
         self.make_folder()?;
         if id.audience != Audience::Everyone {
             return self.fetch(supply, id, || tempfile::tempfile_in(&self.folder)).await;
         }
         let path = self.folder.join(id.to_string());
-        if let Ok(stock) = check(&path, id).await {
-            return Ok(Arc::new(stock));
+        if let Ok(blob) = check(&path, id).await {
+            return Ok(Arc::new(blob));
         }
-        let draft = path.with_extension(std::process::id().to_string());
-        let create = || File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&draft);
-        let stock = self.fetch(supply, id, create).await.inspect_err(|_| drop(fs::remove_file(&draft)))?;
-        fs::rename(&draft, &path)?;
+        let precopy = path.with_extension(std::process::id().to_string());
+        let create = || File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&precopy);
+        let blob = self.fetch(supply, id, create).await.inspect_err(|_| drop(fs::remove_file(&precopy)))?;
+        fs::rename(&precopy, &path)?;
         // Only the file that was written has been checked, and the name may lead to another by now.
-        let is_same = identity(fs::metadata(&path)?) == identity(stock.file().metadata()?);
-        Ok(if is_same { stock } else { Arc::new(check(&path, id).await?) })
+        let is_same = identity(fs::metadata(&path)?) == identity(blob.file().metadata()?);
+        Ok(if is_same { blob } else { Arc::new(check(&path, id).await?) })
     }
 
     async fn fetch(
@@ -97,7 +97,7 @@ impl Cache {
         supply: &Supply,
         id: FileId,
         create: impl FnOnce() -> io::Result<File>,
-    ) -> anyhow::Result<Arc<Stock>> {
+    ) -> anyhow::Result<Arc<Blob>> {
         make_room(&self.folder, id.len, self.holdings.users_bytes()?)?;
         let file = create()?;
         // Taken at once, so that fetches which run side by side do not count on the same room.
@@ -105,9 +105,9 @@ impl Cache {
             Ok(()) | Err(Errno::OPNOTSUPP) => file.set_len(id.len)?,
             Err(error) => return Err(error.into()),
         }
-        let stock = Arc::new(Stock::empty(id, Place::file(file, id.len))?);
-        supply.fill(&stock).await?;
-        Ok(stock)
+        let blob = Arc::new(Blob::empty(id, Place::file(file, id.len))?);
+        supply.fill(&blob).await?;
+        Ok(blob)
     }
 
     /// The names in it would tell the host's users what others run.
@@ -124,21 +124,21 @@ fn identity(status: fs::Metadata) -> (u64, u64) {
     (status.dev(), status.ino())
 }
 
-async fn check(path: &Path, id: FileId) -> io::Result<Stock> {
+async fn check(path: &Path, id: FileId) -> io::Result<Blob> {
     let path = path.to_owned();
     let open = move || open_if_intact(&path, id);
     if id.len <= SMALL_BYTES { open() } else { tokio::task::spawn_blocking(open).await? }
 }
 
-fn open_if_intact(path: &Path, id: FileId) -> io::Result<Stock> {
+fn open_if_intact(path: &Path, id: FileId) -> io::Result<Blob> {
     let file = File::open(path)?;
     let len = file.metadata()?.len();
-    let stock = Stock::of(Place::file(file, len), Audience::Everyone)?;
-    if stock.id != id {
+    let blob = Blob::of(Place::file(file, len), Audience::Everyone)?;
+    if blob.id != id {
         return Err(io::ErrorKind::InvalidData.into());
     }
-    stock.file().set_modified(SystemTime::now())?;
-    Ok(stock)
+    blob.file().set_modified(SystemTime::now())?;
+    Ok(blob)
 }
 
 /// Removes the files that were used longest ago. A body that maps one keeps it, so only the disk can say what is free.
@@ -156,7 +156,7 @@ fn make_room(folder: &Path, bytes: u64, users_bytes: u64) -> anyhow::Result<()> 
     let mut files: Vec<_> = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(describe).collect();
     files.sort_unstable();
     let mut total = bytes + files.iter().map(|(_, len, _)| len).sum::<u64>();
-    // A draft that was written to lately belongs to a fetch that is under way.
+    // A pre-copy that was written to lately belongs to a fetch that is under way.
     let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs() as i64);
     files.retain(|(written_s, _, path)| path.extension().is_none() || now_s - written_s > 600);
     for (_, len, path) in files {

@@ -32,10 +32,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use roam_net::blob::BlobRegistry;
 use roam_net::identity::Identity;
 use roam_net::local::{Incoming, Line, LineSender, runner_line};
-use roam_net::pages::Carrier;
-use roam_net::stock::Shelf;
+use roam_net::pages::PageTransport;
 use roam_net::{frame, link};
 use roam_os::cgroup::{Cgroup, MOST_WEIGHT};
 use roam_os::tracer::Tracer;
@@ -62,9 +62,9 @@ struct Runner {
     users_cgroup: Cgroup,
     tracer: Tracer,
     identity: Identity,
-    carrier: Carrier,
+    carrier: PageTransport,
     ports: Arc<Ports>,
-    shelf: Shelf,
+    registry: BlobRegistry,
     session: RefCell<Weak<Session>>,
     newest_link: Cell<u64>,
     watchdog: Watchdog,
@@ -82,7 +82,8 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let (users_cgroup, guests) =
             (own.child(users), own.child(users.parent().context("a cgroup without a parent")?));
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
-        let (carrier, ports, session) = (Carrier::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
+        let (carrier, ports, session) =
+            (PageTransport::new(identity.clone(), spec.key), Arc::default(), RefCell::default());
         let runner = Rc::new(Runner {
             watchdog: Watchdog::start(guests),
             terms: watch::Sender::default(),
@@ -94,7 +95,7 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
             identity,
             carrier,
             ports,
-            shelf: Shelf::default(),
+            registry: BlobRegistry::default(),
             session,
             newest_link: Cell::new(0),
         });
@@ -147,8 +148,12 @@ impl Runner {
             match tokio::time::timeout(GREETING_PATIENCE, frame::read(&mut stream, GREETING_LIMIT_BYTES)).await?? {
                 Purpose::Pages => self.carrier.serve(stream, peer, self.ports.clone()),
                 Purpose::Relay(id, offset) => {
-                    roam_faults::stock_point("feeding", id.len).await;
-                    self.carrier.feed(stream, self.shelf.get(id).context("a host asked for what is not here")?, offset)
+                    roam_faults::blob_point("feeding", id.len).await;
+                    self.carrier.feed(
+                        stream,
+                        self.registry.get(id).context("a host asked for what is not here")?,
+                        offset,
+                    )
                 }
                 Purpose::Link { number, cpu } => {
                     ensure!(peer == self.spec.home, "{peer} is not the job's home");

@@ -73,8 +73,8 @@ impl Meter {
     }
 
     pub fn count_lent_read(&mut self, bytes: u64) {
-        self.tally.here.lent_reads += 1;
-        self.tally.here.lent_bytes += bytes;
+        self.tally.here.cached_reads += 1;
+        self.tally.here.cached_bytes += bytes;
     }
 
     /// Brings only the CPU time up to date, which is cheap.

@@ -20,7 +20,7 @@ use roam_image::memory;
 use roam_image::script::{self, Script};
 use roam_os::maps::Region;
 use roam_os::seccomp::{Listener, Notice};
-use roam_os::tracee::{Bell, Status, Tracee};
+use roam_os::tracee::{Status, Tracee, Wakeup};
 use roam_protocol::Pid;
 use roam_protocol::cpu::Cpu;
 use roam_protocol::image::{FileId, Rights};
@@ -90,7 +90,7 @@ impl Sandbox {
         let descriptors = [inner.as_fd(), clock_page.as_fd()];
         let nursery = roam_os::sandbox::start(
             &runner.tracer,
-            &Bell::default(),
+            &Wakeup::default(),
             &elf::program(),
             descriptors,
             &runner.cgroup.join_files(),
@@ -128,13 +128,13 @@ impl Sandbox {
     }
 
     /// An empty body, parked.
-    pub async fn hatch(&self, pid: Pid, bell: &Bell) -> anyhow::Result<Rc<Caller>> {
+    pub async fn hatch(&self, pid: Pid, wakeup: &Wakeup) -> anyhow::Result<Rc<Caller>> {
         let args = [libc::CLONE_FILES as u64, 0, 0, 0, libc::SIGCHLD as u64];
-        self.bear(&self.nursery, args, pid, bell).await
+        self.bear(&self.nursery, args, pid, wakeup).await
     }
 
     /// Has the parked `parent` make a thread or process whose ID is `tid`. `args` are the first words of `clone3`'s.
-    pub async fn bear(&self, parent: &Tracee, args: [u64; 5], tid: Pid, bell: &Bell) -> anyhow::Result<Rc<Caller>> {
+    pub async fn bear(&self, parent: &Tracee, args: [u64; 5], tid: Pid, wakeup: &Wakeup) -> anyhow::Result<Rc<Caller>> {
         for _ in 0..PID_TRIES {
             let mut script = Script::default();
             let wanted = script.data(&[tid.0 as u64]);
@@ -144,7 +144,7 @@ impl Sandbox {
             let results = self.runner.watchdog.hurry(script.run(parent)).await?;
             drop(turn);
             match results.born {
-                Some(born) => return Ok(self.admit(self.runner.tracer.claim(born, bell)).await?),
+                Some(born) => return Ok(self.admit(self.runner.tracer.claim(born, wakeup)).await?),
                 None if results.result(asked) == -i64::from(libc::EEXIST) => tokio::time::sleep(PID_RETRY).await,
                 None => anyhow::bail!("clone3: {}", io::Error::from_raw_os_error(-results.result(asked) as i32)),
             }

@@ -13,9 +13,9 @@ use roam_os::clock::now_ns;
 use roam_os::procfs::CoreTimes;
 use roam_protocol::Epoch;
 use roam_protocol::cpu::Cpu;
+use roam_protocol::fscache::{CacheLease, FromCache};
 use roam_protocol::image::FileId;
 use roam_protocol::lease::{Lease, RENEWAL_NS};
-use roam_protocol::lending::{Borrowing, Pledge};
 use roam_protocol::link::{News, Order, Outcome, Preface, Report, ToHome, ToHost};
 use roam_protocol::local::FromRunner;
 use tokio::sync::Notify;
@@ -128,14 +128,14 @@ impl Session {
         self.outbox.send(ToHome::News(epoch, news));
     }
 
-    pub fn borrow(&self, epoch: Epoch, message: Borrowing) {
-        self.outbox.send(ToHome::Borrowing(epoch, message));
+    pub fn borrow(&self, epoch: Epoch, message: FromCache) {
+        self.outbox.send(ToHome::FromCache(epoch, message));
     }
 
-    /// Whether what was learnt under these pledges is still true, as far as home could have said.
-    pub fn may_rely_on(&self, pledges: &[Pledge]) -> bool {
+    /// Whether what was learnt under these leases is still true, as far as home could have said.
+    pub fn may_rely_on(&self, leases: &[CacheLease]) -> bool {
         let borrowed = self.borrowed.borrow();
-        borrowed.is_current() && borrowed.stand(pledges) && self.lease.get().holds(lease_now_ns())
+        borrowed.is_current() && borrowed.stand(leases) && self.lease.get().holds(lease_now_ns())
     }
 
     /// Opens a copy of one of home's files in the sandbox.
@@ -175,7 +175,7 @@ impl Session {
     }
 
     fn wake_bodies(&self) {
-        self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
+        self.slots.borrow().values().for_each(|slot| slot.wakeup.notify_one());
     }
 
     async fn keep_lease(&self) -> anyhow::Result<()> {
@@ -186,7 +186,7 @@ impl Session {
             }
             self.check_lease();
             self.templates.sweep(&self.supply);
-            for epoch in roam_faults::treason::usurped_epochs() {
+            for epoch in roam_faults::byzantine::usurped_epochs() {
                 self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
             }
             self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get() });
@@ -218,7 +218,7 @@ impl Session {
         let lapsed = !self.lease.get().holds(lease_now_ns());
         if self.lapsed.replace(lapsed) != lapsed {
             self.clock.set_unread(lapsed);
-            self.slots.borrow().values().for_each(|slot| slot.bell.notify_one());
+            self.slots.borrow().values().for_each(|slot| slot.wakeup.notify_one());
         }
     }
 }
@@ -255,7 +255,7 @@ impl Recipient for Inbox {
                 session.lease.set(lease);
                 session.check_lease();
             }
-            ToHost::Lending(message) => session.borrowed.borrow_mut().receive(message),
+            ToHost::ToCache(message) => session.borrowed.borrow_mut().receive(message),
             ToHost::Delivery(id, delivery) => session.supply.arrived(id, delivery),
             ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
                 let berth = Berth::open(session, epoch);

@@ -11,9 +11,9 @@ use std::time::Duration;
 use anyhow::Context;
 use roam_image::family;
 use roam_image::script::Script;
-use roam_net::stock::{Place, Stock};
+use roam_net::blob::{Blob, Place};
 use roam_os::huge::{self, Gatherer};
-use roam_os::tracee::{Bell, Frozen, Tracee};
+use roam_os::tracee::{Frozen, Tracee, Wakeup};
 use roam_protocol::Pid;
 use roam_protocol::image::{self, FileId};
 use tokio::sync::{Mutex, OnceCell};
@@ -32,7 +32,7 @@ pub struct Templates(RefCell<HashMap<FileId, Rc<OnceCell<Rc<Template>>>>>);
 pub struct Template {
     pub description: image::Template,
     process: Frozen,
-    stock: Arc<Stock>,
+    blob: Arc<Blob>,
     /// Held while it runs a script.
     turn: Mutex<()>,
     used: Cell<Instant>,
@@ -64,7 +64,7 @@ impl Templates {
     fn discard(&self, supply: &Supply, is_over: impl Fn(&Rc<Template>) -> bool) {
         self.0.borrow_mut().retain(|_, place| match place.get() {
             Some(template) if is_over(template) => {
-                supply.withdraw(&template.stock);
+                supply.withdraw(&template.blob);
                 false
             }
             template => template.is_some() || Rc::strong_count(place) > 1,
@@ -74,24 +74,23 @@ impl Templates {
 
 impl Template {
     async fn make(session: &Session, description: &image::Template) -> anyhow::Result<Rc<Self>> {
-        let process = Frozen(session.sandbox.hatch(description.pid, &Bell::default()).await?.tracee.clone());
+        let process = Frozen(session.sandbox.hatch(description.pid, &Wakeup::default()).await?.tracee.clone());
         let mut script = Script::default();
         family::map_template(&mut script);
         script.run(&process.0).await?;
         let memory = File::options().read(true).write(true).open(format!("/proc/{}/mem", process.0.live_tid()?))?;
-        let stock =
-            Arc::new(Stock::empty(description.contents, Place::pages(memory.try_clone()?, &description.ranges))?);
+        let blob = Arc::new(Blob::empty(description.contents, Place::pages(memory.try_clone()?, &description.ranges))?);
         // Huge pages are made ahead of the bytes that will fill them. The kernel wants one small page in each first.
         let (blocks, gatherer) = (huge::blocks(&description.ranges), Gatherer::of(process.0.live_tid()?)?);
         blocks.iter().try_for_each(|block| memory.write_all_at(&[0], *block))?;
         let gathered = tokio::task::spawn_blocking(move || blocks.iter().for_each(|block| _ = gatherer.gather(*block)));
-        session.supply.fill(&stock).await?;
+        session.supply.fill(&blob).await?;
         gathered.await?;
-        session.supply.offer(&stock);
+        session.supply.offer(&blob);
         Ok(Rc::new(Self {
             description: description.clone(),
             process,
-            stock,
+            blob,
             turn: Mutex::new(()),
             used: Cell::new(Instant::now()),
         }))
@@ -107,9 +106,9 @@ impl Template {
     }
 
     /// A parked body that has all the template's pages.
-    pub async fn hatch(&self, session: &Session, pid: Pid, bell: &Bell) -> anyhow::Result<Rc<Caller>> {
+    pub async fn hatch(&self, session: &Session, pid: Pid, wakeup: &Wakeup) -> anyhow::Result<Rc<Caller>> {
         self.used.set(Instant::now());
         let (_turn, flags) = (self.turn.lock().await, libc::CLONE_FILES | libc::CLONE_PARENT);
-        session.sandbox.bear(self.tracee(), [flags as u64, 0, 0, 0, 0], pid, bell).await
+        session.sandbox.bear(self.tracee(), [flags as u64, 0, 0, 0, 0], pid, wakeup).await
     }
 }

@@ -97,9 +97,9 @@ impl Lab {
     }
 
     pub fn save(&self) -> Result<()> {
-        let draft = self.path("lab.json.new");
-        fs::write(&draft, serde_json::to_vec(self)?).with_context(|| format!("writing {}", draft.display()))?;
-        Ok(fs::rename(draft, self.path(RECORD))?)
+        let precopy = self.path("lab.json.new");
+        fs::write(&precopy, serde_json::to_vec(self)?).with_context(|| format!("writing {}", precopy.display()))?;
+        Ok(fs::rename(precopy, self.path(RECORD))?)
     }
 
     pub fn forget(&self) -> Result<()> {

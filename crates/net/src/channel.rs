@@ -55,7 +55,7 @@ impl<T> Clone for Outbox<T> {
 
 impl<T: Serialize + DeserializeOwned> Outbox<T> {
     pub fn send(&self, message: T) {
-        roam_faults::treason::garble(message, |message| {
+        roam_faults::byzantine::garble(message, |message| {
             self.0.ordinary.borrow_mut().push_back(message);
             self.0.queued.update(|count| count + 1);
         });

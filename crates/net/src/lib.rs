@@ -1,5 +1,6 @@
 //! How roam's processes talk: mutual TLS between nodes, sealed datagrams for gossip, and unix sockets on one node.
 
+pub mod blob;
 pub mod channel;
 pub mod charter;
 pub mod enrolment;
@@ -11,7 +12,6 @@ pub mod local;
 pub mod pages;
 pub mod relay;
 pub mod seal;
-pub mod stock;
 pub mod version;
 
 use rustix::rand::{GetRandomFlags, getrandom};

@@ -18,11 +18,11 @@ use tokio::task::JoinSet;
 
 use self::pieces::{HEADING_LIMIT_BYTES, in_time, send};
 pub use self::pieces::{Memory, receive};
+use crate::blob::Blob;
 use crate::frame;
 use crate::identity::Identity;
 use crate::link::{self, Door, Stream};
 use crate::relay;
-use crate::stock::Stock;
 
 /// How long a connection is kept for the next move, which then needs no handshake.
 const KEEP: Duration = Duration::from_secs(10);
@@ -35,7 +35,7 @@ pub trait Depot: Send + Sync + 'static {
 }
 
 #[derive(Clone)]
-pub struct Carrier(Arc<Shared>);
+pub struct PageTransport(Arc<Shared>);
 
 struct Shared {
     identity: Identity,
@@ -45,7 +45,7 @@ struct Shared {
     kept: Mutex<HashMap<NodeId, Vec<(Instant, Stream)>>>,
 }
 
-impl Carrier {
+impl PageTransport {
     pub fn new(identity: Identity, key: JobKey) -> Self {
         Self(Arc::new(Shared { identity, key, thread: OnceLock::new(), gentle: false.into(), kept: Mutex::default() }))
     }
@@ -86,22 +86,22 @@ impl Carrier {
         });
     }
 
-    /// Fills the rest of `stock` from a peer's.
-    pub async fn draw(&self, peer: Peer, stock: Arc<Stock>) -> io::Result<()> {
+    /// Fills the rest of `blob` from a peer's.
+    pub async fn draw(&self, peer: Peer, blob: Arc<Blob>) -> io::Result<()> {
         let (shared, mut task) = (self.0.clone(), JoinSet::new());
         let draw = async move {
             let dial = link::dial(&shared.identity, &peer, Door::Runner(shared.key));
             let mut stream = tokio::time::timeout(relay::SILENCE, dial).await??;
-            frame::write(&mut stream, &Purpose::Relay(stock.id, stock.filled())).await?;
-            relay::draw(stream, &stock).await
+            frame::write(&mut stream, &Purpose::Relay(blob.id, blob.filled())).await?;
+            relay::draw(stream, &blob).await
         };
         task.spawn_on(draw, self.thread());
         task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
     }
 
-    pub fn feed(&self, stream: Stream, stock: Arc<Stock>, offset: u64) {
+    pub fn feed(&self, stream: Stream, blob: Arc<Blob>, offset: u64) {
         let shared = self.0.clone();
-        self.thread().spawn(async move { relay::feed(stream, &stock, offset, &shared.gentle).await });
+        self.thread().spawn(async move { relay::feed(stream, &blob, offset, &shared.gentle).await });
     }
 
     async fn ask(&self, peer: &Peer, transfer: &Transfer, memory: &Memory) -> io::Result<u64> {

@@ -1,4 +1,4 @@
-//! One host feeding another from a stock that may itself still be filling.
+//! One host feeding another from a blob that may itself still be filling.
 //!
 //! Each piece is its length, its bytes, and how much more the feeder has by then.
 
@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use roam_protocol::link::FILE_PIECE_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::blob::Blob;
 use crate::link::Stream;
-use crate::stock::Stock;
 
 /// A feeder that is itself waiting says so this often, so that only the host next to a dead one turns to home.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
@@ -24,15 +24,15 @@ const PACE_WINDOW: Duration = Duration::from_millis(500);
 const PACE_DIVISOR: u64 = 3;
 
 /// Leaves the feeding to another when this node lags, or when `gentle` is set, since its owner needs it.
-pub(crate) async fn feed(mut to: Stream, stock: &Stock, mut offset: u64, gentle: &AtomicBool) -> io::Result<()> {
-    while offset < stock.id.len && !gentle.load(Ordering::Relaxed) && !stock.lags() {
-        let _ = tokio::time::timeout(SIGN_OF_LIFE, stock.wait_for(offset)).await;
-        let piece = stock.piece(offset)?;
+pub(crate) async fn feed(mut to: Stream, blob: &Blob, mut offset: u64, gentle: &AtomicBool) -> io::Result<()> {
+    while offset < blob.id.len && !gentle.load(Ordering::Relaxed) && !blob.lags() {
+        let _ = tokio::time::timeout(SIGN_OF_LIFE, blob.wait_for(offset)).await;
+        let piece = blob.piece(offset)?;
         offset += piece.len() as u64;
         let send = async {
             to.write_u32_le(piece.len() as u32).await?;
             to.write_all(&piece).await?;
-            to.write_u64_le(stock.filled().saturating_sub(offset)).await?;
+            to.write_u64_le(blob.filled().saturating_sub(offset)).await?;
             to.flush().await
         };
         tokio::time::timeout(2 * SILENCE, send).await??;
@@ -41,9 +41,9 @@ pub(crate) async fn feed(mut to: Stream, stock: &Stock, mut offset: u64, gentle:
     to.shutdown().await
 }
 
-pub async fn draw(mut from: impl AsyncReadExt + Unpin, stock: &Stock) -> io::Result<()> {
+pub async fn draw(mut from: impl AsyncReadExt + Unpin, blob: &Blob) -> io::Result<()> {
     let (mut piece, mut fed, mut pace) = (Vec::new(), Instant::now(), None);
-    while stock.filled() < stock.id.len {
+    while blob.filled() < blob.id.len {
         let receive = async {
             let len = u64::from(from.read_u32_le().await?);
             piece.resize((len <= FILE_PIECE_BYTES).then_some(len as usize).ok_or(io::ErrorKind::InvalidData)?, 0);
@@ -51,17 +51,16 @@ pub async fn draw(mut from: impl AsyncReadExt + Unpin, stock: &Stock) -> io::Res
         };
         tokio::time::timeout(SILENCE, receive).await??;
         if !piece.is_empty() {
-            stock.append(stock.filled(), &piece)?;
+            blob.append(blob.filled(), &piece)?;
             fed = Instant::now();
         } else if fed.elapsed() > FAMINE {
             return Err(FAMISHED.into());
         }
         let backlog = tokio::time::timeout(SILENCE, from.read_u64_le()).await??;
-        let (since, own, backlog_then) = *pace.get_or_insert((fed, stock.filled(), backlog));
+        let (since, own, backlog_then) = *pace.get_or_insert((fed, blob.filled(), backlog));
         if since.elapsed() >= PACE_WINDOW {
-            stock.set_lags(
-                backlog.saturating_sub(backlog_then) / (PACE_DIVISOR - 1)
-                    > (stock.filled() - own).max(FILE_PIECE_BYTES),
+            blob.set_lags(
+                backlog.saturating_sub(backlog_then) / (PACE_DIVISOR - 1) > (blob.filled() - own).max(FILE_PIECE_BYTES),
             );
             pace = None;
         }

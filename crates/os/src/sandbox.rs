@@ -8,7 +8,7 @@ use std::ptr::null;
 
 use rustix::process::{Pid, Resource, Rlimit};
 
-use crate::tracee::{Bell, Tracee};
+use crate::tracee::{Tracee, Wakeup};
 use crate::tracer::Tracer;
 
 /// Far above the uids that people and containers are given.
@@ -28,7 +28,7 @@ const NAMESPACES: i32 = libc::CLONE_NEWUSER
 /// It joins the cgroups whose join files are given, and yields to everything else on the machine.
 pub fn start(
     tracer: &Tracer,
-    bell: &Bell,
+    wakeup: &Wakeup,
     program: &[u8],
     descriptors: [BorrowedFd; 2],
     cgroups: &[PathBuf],
@@ -49,7 +49,7 @@ pub fn start(
         unsafe { libc::_exit(1) };
     }
     // If any of this fails, the child sees the pipe close and exits.
-    let tracee = tracer.seize(pid, bell)?;
+    let tracee = tracer.seize(pid, wakeup)?;
     for map in ["uid_map", "gid_map"] {
         fs::write(format!("/proc/{pid}/{map}"), format!("0 {} 1", FIRST_GUEST_UID + pid as u32))?;
     }

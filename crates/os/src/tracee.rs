@@ -26,7 +26,7 @@ const XSAVE_LIMIT: usize = 16 << 10;
 const ZOMBIE_LOOK: Duration = Duration::from_secs(1);
 
 /// Wakes the task that looks after a process.
-pub type Bell = Rc<Notify>;
+pub type Wakeup = Rc<Notify>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -63,7 +63,7 @@ pub struct Tracee(Rc<Shared>);
 struct Shared {
     tid: i32,
     statuses: RefCell<VecDeque<Status>>,
-    bell: RefCell<Option<Bell>>,
+    wakeup: RefCell<Option<Wakeup>>,
     reaped: Cell<bool>,
     job_stopped: Cell<bool>,
     dumping_core: Cell<bool>,
@@ -86,8 +86,8 @@ pub fn gone() -> io::Error {
 
 impl Tracee {
     pub(crate) fn new(tid: i32) -> Self {
-        let (statuses, bell, reaped, job_stopped, dumping_core, memory, before_reaping) = Default::default();
-        Self(Rc::new(Shared { tid, statuses, bell, reaped, job_stopped, dumping_core, memory, before_reaping }))
+        let (statuses, wakeup, reaped, job_stopped, dumping_core, memory, before_reaping) = Default::default();
+        Self(Rc::new(Shared { tid, statuses, wakeup, reaped, job_stopped, dumping_core, memory, before_reaping }))
     }
 
     pub(crate) fn push(&self, status: Status) {
@@ -104,13 +104,13 @@ impl Tracee {
     }
 
     pub(crate) fn is_claimed(&self) -> bool {
-        self.0.bell.borrow().is_some()
+        self.0.wakeup.borrow().is_some()
     }
 
-    /// Has `bell` rung at each status from now on.
-    pub fn report_to(&self, bell: &Bell) {
-        self.0.bell.replace(Some(bell.clone()));
-        bell.notify_one();
+    /// Has `wakeup` rung at each status from now on.
+    pub fn report_to(&self, wakeup: &Wakeup) {
+        self.0.wakeup.replace(Some(wakeup.clone()));
+        wakeup.notify_one();
     }
 
     /// Has `hook` called once it is dead, but before its parent is told.
@@ -125,8 +125,8 @@ impl Tracee {
     }
 
     pub fn ring(&self) {
-        if let Some(bell) = &*self.0.bell.borrow() {
-            bell.notify_one();
+        if let Some(wakeup) = &*self.0.wakeup.borrow() {
+            wakeup.notify_one();
         }
     }
 
@@ -208,10 +208,10 @@ impl Tracee {
             if let Some(status) = self.try_stop()? {
                 return Ok(status);
             }
-            let bell = self.0.bell.borrow().clone().ok_or_else(gone)?;
+            let wakeup = self.0.wakeup.borrow().clone().ok_or_else(gone)?;
             // A request that crosses a SIGKILL can let a leader out of its `Exiting` stop unseen. Its end is then
             // reported only after that of the other threads, which wait in that stop for our caller.
-            if tokio::time::timeout(ZOMBIE_LOOK, bell.notified()).await.is_err() && self.is_zombie() {
+            if tokio::time::timeout(ZOMBIE_LOOK, wakeup.notified()).await.is_err() && self.is_zombie() {
                 return Err(gone());
             }
         }

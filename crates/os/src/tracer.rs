@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::clock;
-use crate::tracee::{Bell, Status, Tracee};
+use crate::tracee::{Status, Tracee, Wakeup};
 
 /// Follows births and execs, and takes the tracees along if the tracer dies.
 pub const OPTIONS: i32 = libc::PTRACE_O_EXITKILL
@@ -53,15 +53,15 @@ impl Tracer {
         Ok(Self { tracees, lively, sigchld: crate::watch(signals)?, birth_or_death })
     }
 
-    pub fn seize(&self, tid: i32, bell: &Bell) -> io::Result<Tracee> {
+    pub fn seize(&self, tid: i32, wakeup: &Wakeup) -> io::Result<Tracee> {
         Tracee::new(tid).seize(OPTIONS)?;
-        Ok(self.claim(tid, bell))
+        Ok(self.claim(tid, wakeup))
     }
 
     /// Takes charge of a newborn, whose first status may have come already.
-    pub fn claim(&self, tid: i32, bell: &Bell) -> Tracee {
+    pub fn claim(&self, tid: i32, wakeup: &Wakeup) -> Tracee {
         let tracee = self.tracee(tid);
-        tracee.report_to(bell);
+        tracee.report_to(wakeup);
         self.note_lively(tid);
         if tracee.live_tid().is_err() {
             self.forget(tid);
@@ -241,7 +241,7 @@ mod tests {
         let mut shell = shell.spawn().unwrap();
         let mut lines = BufReader::new(shell.stdout.take().unwrap()).lines().map(Result::unwrap);
         let tracer = Tracer::new().unwrap();
-        let leader = tracer.seize(lines.next().unwrap().parse().unwrap(), &Bell::default()).unwrap();
+        let leader = tracer.seize(lines.next().unwrap().parse().unwrap(), &Wakeup::default()).unwrap();
         leader.signal_process(0).unwrap();
 
         shell.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
@@ -261,7 +261,7 @@ mod tests {
         python.args(["-c", program]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut python = python.spawn().unwrap();
         BufReader::new(python.stdout.take().unwrap()).lines().next();
-        let leader = Tracer::new().unwrap().seize(python.id() as i32, &Bell::default()).unwrap();
+        let leader = Tracer::new().unwrap().seize(python.id() as i32, &Wakeup::default()).unwrap();
 
         python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         let stopped = tokio::time::timeout(Duration::from_secs(120), leader.stop()).await;

@@ -2,7 +2,7 @@
 //!
 //! A move is: freeze the old copy, build the new one, hear that it is ready, commit. Nothing but the commit changes
 //! which copy lives, so any failure before it leaves the process where it was. In between, the old copy may be thawed
-//! while a draft of its memory is sent, and frozen again.
+//! while a pre-copy of its memory is sent, and frozen again.
 
 use crate::Epoch;
 
@@ -28,7 +28,7 @@ struct HandOff<B> {
 enum Stage {
     Freezing,
     Copying,
-    Drafting,
+    Precopying,
     Ready,
 }
 
@@ -51,11 +51,11 @@ impl<B: Body> Custody<B> {
 
     /// Whether a call from this copy may be carried out.
     pub fn admits(&self, epoch: Epoch) -> bool {
-        (self.hand_off.is_none() || self.is_drafting()) && self.is_live(epoch)
+        (self.hand_off.is_none() || self.is_precopying()) && self.is_live(epoch)
     }
 
-    pub fn is_drafting(&self) -> bool {
-        self.hand_off.as_ref().is_some_and(|hand_off| hand_off.stage == Stage::Drafting)
+    pub fn is_precopying(&self) -> bool {
+        self.hand_off.as_ref().is_some_and(|hand_off| hand_off.stage == Stage::Precopying)
     }
 
     pub fn begin(&mut self, next: Option<B>) {
@@ -68,11 +68,11 @@ impl<B: Body> Custody<B> {
     }
 
     pub fn thawed(&mut self) {
-        self.advance(Stage::Copying, Stage::Drafting);
+        self.advance(Stage::Copying, Stage::Precopying);
     }
 
     pub fn freeze_again(&mut self) {
-        self.advance(Stage::Drafting, Stage::Freezing);
+        self.advance(Stage::Precopying, Stage::Freezing);
     }
 
     pub fn ready(&mut self) {
@@ -106,12 +106,12 @@ impl<B: Body> Custody<B> {
 /// When a signal or a freeze reaches the runner, it withdraws the thread's unanswered call, to be made anew later. Both
 /// sides count these withdrawals, so a call that crossed one on the wire shows it, and never happens.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Turnstile {
+pub struct SequenceCheck {
     last_call: u64,
     withdrawals: u64,
 }
 
-impl Turnstile {
+impl SequenceCheck {
     pub fn admit(&mut self, sequence: u64, withdrawals: u64) -> bool {
         let is_new = sequence > self.last_call;
         self.last_call = self.last_call.max(sequence);
@@ -123,15 +123,15 @@ impl Turnstile {
     }
 }
 
-/// The runner's side of a [`Turnstile`].
+/// The runner's side of a [`SequenceCheck`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Tickets {
+pub struct SequenceCounter {
     last_call: u64,
     withdrawals: u64,
 }
 
-impl Tickets {
-    /// The two numbers that the turnstile asks for.
+impl SequenceCounter {
+    /// The two numbers that the sequence check asks for.
     pub fn next_call(&mut self) -> (u64, u64) {
         self.last_call += 1;
         (self.last_call, self.withdrawals)
@@ -174,11 +174,11 @@ mod tests {
 
     #[test]
     fn a_repeated_call_and_one_that_crossed_a_signal_stay_out() {
-        let mut turnstile = Turnstile::default();
-        assert!(turnstile.admit(1, 0));
-        assert!(!turnstile.admit(1, 0));
-        turnstile.withdraw();
-        assert!(!turnstile.admit(2, 0));
-        assert!(turnstile.admit(3, 1));
+        let mut sequence_check = SequenceCheck::default();
+        assert!(sequence_check.admit(1, 0));
+        assert!(!sequence_check.admit(1, 0));
+        sequence_check.withdraw();
+        assert!(!sequence_check.admit(2, 0));
+        assert!(sequence_check.admit(3, 1));
     }
 }

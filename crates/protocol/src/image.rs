@@ -38,7 +38,7 @@ pub struct Inheritance {
     pub ranges: Ranges,
 }
 
-/// How to go on from the draft that earlier images of the same move have left at the destination.
+/// How to go on from the pre-copy that earlier images of the same move have left at the destination.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revision {
     /// What stays mapped, with its pages.

@@ -42,12 +42,12 @@ impl Lease {
 
 /// The keeper's side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Vigil {
+pub struct SilenceTimer {
     silence_ns: u64,
     looked_ns: u64,
 }
 
-impl Vigil {
+impl SilenceTimer {
     pub fn new(now_ns: u64) -> Self {
         Self { silence_ns: 0, looked_ns: now_ns }
     }
@@ -72,14 +72,14 @@ impl Vigil {
 /// The keeper's second test. Bytes that arrive prove nothing of *when* their runner was alive: a cut that heals lets out
 /// what a host, paused since, had sent long before. So each renewal carries a token, which the next request echoes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Echo {
+pub struct RoundTripTimer {
     /// For how long home has been awake. This is the token.
     awake_ns: u64,
     looked_ns: u64,
     echoed_ns: u64,
 }
 
-impl Echo {
+impl RoundTripTimer {
     /// A little later than `LOST_AFTER_NS`, since a token is a round trip and a renewal old when it comes back.
     const LOST_AFTER_NS: u64 = 8 * SECOND_NS;
     /// A lease that is granted on an echo this old still lapses before the host is lost.
@@ -99,7 +99,7 @@ impl Echo {
         self.awake_ns - self.echoed_ns <= Self::FRESH_NS
     }
 
-    /// To be asked with `Vigil::is_lost`.
+    /// To be asked with `SilenceTimer::is_lost`.
     pub fn is_lost(&mut self, now_ns: u64) -> bool {
         self.awake_ns += now_ns.saturating_sub(self.looked_ns).min(SECOND_NS);
         self.looked_ns = now_ns;
@@ -114,15 +114,15 @@ mod tests {
     #[test]
     fn a_request_that_was_held_up_neither_delays_the_loss_nor_gets_a_lease_that_outlasts_it() {
         for arrives_ns in (0..7 * SECOND_NS).step_by(RENEWAL_NS as usize) {
-            let (mut echo, mut lease) = (Echo::new(0), Lease::new(0));
+            let (mut round_trips, mut lease) = (RoundTripTimer::new(0), Lease::new(0));
             let is_lost = |now_ns: &u64| {
-                if *now_ns == arrives_ns && echo.hear(0) {
+                if *now_ns == arrives_ns && round_trips.hear(0) {
                     lease.renewed(arrives_ns);
                 }
-                echo.is_lost(*now_ns)
+                round_trips.is_lost(*now_ns)
             };
             let lost_ns = (0..).step_by(RENEWAL_NS as usize).find(is_lost).unwrap();
-            assert_eq!(lost_ns, Echo::LOST_AFTER_NS);
+            assert_eq!(lost_ns, RoundTripTimer::LOST_AFTER_NS);
             assert!(!lease.holds(lost_ns - SECOND_NS));
         }
     }
@@ -130,9 +130,9 @@ mod tests {
     #[test]
     fn the_lease_lapses_before_the_host_is_lost_even_just_after_a_pause_at_home() {
         let heard_ns = 60 * SECOND_NS;
-        let (lease, mut vigil) = (Lease::new(heard_ns), Vigil::new(0));
-        vigil.heard();
-        let lost_ns = (heard_ns..).step_by(RENEWAL_NS as usize).find(|now_ns| vigil.is_lost(*now_ns)).unwrap();
+        let (lease, mut silence) = (Lease::new(heard_ns), SilenceTimer::new(0));
+        silence.heard();
+        let lost_ns = (heard_ns..).step_by(RENEWAL_NS as usize).find(|now_ns| silence.is_lost(*now_ns)).unwrap();
         assert!(!lease.holds(lost_ns - 2 * RENEWAL_NS));
         assert!(lost_ns - heard_ns <= LOST_AFTER_NS);
     }

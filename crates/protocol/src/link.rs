@@ -7,11 +7,11 @@ use serde_bytes::ByteBuf;
 use crate::access::Access;
 use crate::clock::Stamp;
 use crate::cpu::Cpu;
+use crate::fscache::{FromCache, Grant, ToCache};
 use crate::image::{FileId, Image, Limits, Rights};
-use crate::lending::{Borrowing, Grant, Lending};
 use crate::marshal::{Outputs, Packet};
 use crate::usage::Usage;
-use crate::views::{Sight, View};
+use crate::views::{ProcSample, View};
 use crate::{Epoch, NodeId, Peer, Pid};
 
 pub const FILE_PIECE_BYTES: u64 = 256 << 10;
@@ -35,20 +35,20 @@ pub enum Purpose {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Preface {
     pub stamp: Stamp,
-    /// How many `Lending::Revoked` have been queued on this link.
+    /// How many `ToCache::Revoked` have been queued on this link.
     pub revocations: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToHost {
-    /// With no time, it only brings a fresh token: see `lease::Echo`.
+    /// With no time, it only brings a fresh token: see `lease::RoundTripTimer`.
     Renewed {
         asked_ns: Option<u64>,
         token: u64,
     },
     Order(Epoch, Order),
     Delivery(FileId, Delivery),
-    Lending(Lending),
+    ToCache(ToCache),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,8 +58,8 @@ pub enum ToHome {
     Reports(Vec<(Epoch, Report)>),
     Fetch { file: FileId, offset: u64 },
     Holding(FileId, Holding),
-    Seen { id: u64, sight: Option<Box<Sight>> },
-    Borrowing(Epoch, Borrowing),
+    Seen { id: u64, sample: Option<Box<ProcSample>> },
+    FromCache(Epoch, FromCache),
 }
 
 /// Where a host stands with a file or a template.
@@ -83,7 +83,7 @@ pub enum Delivery {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Makes a body that does not run yet, or revises its draft. Answered by `Built`, and by `Ready` once its pages have come.
+    /// Makes a body that does not run yet, or revises its pre-copy. Answered by `Built`, and by `Ready` once its pages have come.
     Build(Box<Plan>),
     /// Starts a new body, or thaws one whose move was given up.
     Run,
@@ -95,9 +95,9 @@ pub enum Order {
         epoch: Epoch,
         whole: bool,
     },
-    /// Thaws a frozen body whose pages are to be sent while it runs. Answered by `Drafting`. It is slowed down if it
+    /// Thaws a frozen body whose pages are to be sent while it runs. Answered by `Precopying`. It is slowed down if it
     /// writes much more than `slack_bytes` meanwhile.
-    Draft {
+    Precopy {
         epoch: Epoch,
         slack_bytes: u64,
     },
@@ -137,7 +137,7 @@ pub enum Order {
     Offer(Pid, Box<Grant>),
     /// Answered by `Ready` again, which shows that the host still hears home.
     Confirm,
-    /// The process has something urgent to do, so a draft must not slow it down for a while.
+    /// The process has something urgent to do, so a pre-copy must not slow it down for a while.
     FullSpeed,
 }
 
@@ -145,7 +145,7 @@ pub enum Order {
 pub struct Plan {
     pub image: Image,
     /// The process still runs, so another image will follow.
-    pub is_draft: bool,
+    pub is_precopy: bool,
     pub limits: Limits,
     pub reservation: u64,
     /// What it has where it is now, and so what the job's other bodies must leave for it.
@@ -183,7 +183,7 @@ pub enum Step {
     /// With the size of the pages that go with it.
     Frozen(Box<Image>, u64),
     /// If not, the body is still frozen.
-    Drafting(bool),
+    Precopying(bool),
     Built,
     Ready {
         bytes: u64,
@@ -196,7 +196,7 @@ pub enum Step {
 pub struct Call {
     pub tid: Pid,
     pub sequence: u64,
-    /// See `Turnstile`.
+    /// See `SequenceCheck`.
     pub withdrawals: u64,
     pub request: Request,
 }

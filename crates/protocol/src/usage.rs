@@ -29,8 +29,8 @@ pub struct Usage {
     /// Those that it answered only after waiting for a grant or for blocks. They count as forwarded.
     pub late_calls: u64,
     /// The reads among both kinds, which the home kernel has not counted.
-    pub lent_reads: u64,
-    pub lent_bytes: u64,
+    pub cached_reads: u64,
+    pub cached_bytes: u64,
 }
 
 impl Usage {
@@ -83,8 +83,8 @@ impl Usage {
             writes: each(self.writes, other.writes),
             written_bytes: each(self.written_bytes, other.written_bytes),
             late_calls: each(self.late_calls, other.late_calls),
-            lent_reads: each(self.lent_reads, other.lent_reads),
-            lent_bytes: each(self.lent_bytes, other.lent_bytes),
+            cached_reads: each(self.cached_reads, other.cached_reads),
+            cached_bytes: each(self.cached_bytes, other.cached_bytes),
         }
     }
 }

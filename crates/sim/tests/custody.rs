@@ -42,7 +42,8 @@ fn the_seeds_that_once_failed_pass() {
 #[test]
 fn each_flaw_is_found() {
     use Flaw::*;
-    for flaw in [NoTurnstile, OldCopyRuns, FinishedCallForgotten, AnyGreetingWins, OldBytesCount, OldRequestGranted] {
+    for flaw in [NoSequenceCheck, OldCopyRuns, FinishedCallForgotten, AnyGreetingWins, OldBytesCount, OldRequestGranted]
+    {
         let finding = (0..100_000).find_map(|seed| run(seed, Some(flaw)).err());
         println!("{flaw:?}: {}", finding.unwrap_or_else(|| panic!("{flaw:?} went unnoticed")));
     }

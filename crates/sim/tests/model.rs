@@ -1,6 +1,6 @@
 //! Every order of events within small bounds, for the hand-off and for the lease.
 
-use roam_protocol::lease::{Echo, Lease, RENEWAL_NS, Vigil};
+use roam_protocol::lease::{Lease, RENEWAL_NS, RoundTripTimer, SilenceTimer};
 use roam_sim::custody::{Event, Flaw, World};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -74,7 +74,7 @@ fn the_hand_off_is_safe_and_never_stuck() {
 
 #[test]
 fn each_flaw_in_the_hand_off_is_found() {
-    for flaw in [Flaw::NoTurnstile, Flaw::OldCopyRuns, Flaw::FinishedCallForgotten, Flaw::AnyGreetingWins] {
+    for flaw in [Flaw::NoSequenceCheck, Flaw::OldCopyRuns, Flaw::FinishedCallForgotten, Flaw::AnyGreetingWins] {
         let checker = HandOff { flaw: Some(flaw), wishes: 2, faults: 1 }.checker();
         checker.finish_when(HasDiscoveries::AnyOf(["safe"].into())).spawn_bfs().join().assert_any_discovery("safe");
     }
@@ -83,7 +83,7 @@ fn each_flaw_in_the_hand_off_is_found() {
 /// Twice the real period, which only makes the runner slower to notice.
 const TICK_NS: u64 = 500_000_000;
 const TICKS: u64 = 36;
-const ECHO_TICKS: u64 = 28;
+const ROUND_TRIPS_TICKS: u64 = 28;
 const PROMISED_TICKS: u64 = 20;
 /// The host's clock runs slow by twice what NTP may slew, which makes its lease last longer.
 const HOST_TICK_NS: u64 = TICK_NS - TICK_NS / 1000;
@@ -98,7 +98,7 @@ struct Leased {
     heard: u64,
     answered: u64,
     lease: Lease,
-    vigil: Vigil,
+    silence: SilenceTimer,
     /// When the runner last looked.
     held: bool,
     lost: bool,
@@ -118,8 +118,8 @@ impl Model for Leasing {
     type Action = Moment;
 
     fn init_states(&self) -> Vec<Leased> {
-        let (lease, vigil) = (Lease::new(0), Vigil::new(0));
-        vec![Leased { tick: 0, heard: 0, answered: 0, lease, vigil, held: true, lost: false, silent_ticks: 0 }]
+        let (lease, silence) = (Lease::new(0), SilenceTimer::new(0));
+        vec![Leased { tick: 0, heard: 0, answered: 0, lease, silence, held: true, lost: false, silent_ticks: 0 }]
     }
 
     fn actions(&self, state: &Leased, actions: &mut Vec<Moment>) {
@@ -136,13 +136,13 @@ impl Model for Leasing {
             Moment::Tick { home_is_awake } => {
                 next.tick += 1;
                 if home_is_awake && !next.lost {
-                    next.lost = next.vigil.is_lost(next.tick * TICK_NS);
+                    next.lost = next.silence.is_lost(next.tick * TICK_NS);
                     next.silent_ticks += 1;
                 }
             }
             Moment::Hear => {
                 (next.heard, next.silent_ticks) = (next.heard + 1, 0);
-                next.vigil.heard();
+                next.silence.heard();
             }
             Moment::Answer => {
                 next.answered += 1;
@@ -182,7 +182,7 @@ struct Echoing {
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct Echoed {
     tick: u64,
-    echo: Echo,
+    round_trips: RoundTripTimer,
     has_looked: bool,
     lost: bool,
     runner: Runner,
@@ -213,7 +213,7 @@ impl Model for Echoing {
     fn init_states(&self) -> Vec<Echoed> {
         vec![Echoed {
             tick: 0,
-            echo: Echo::new(0),
+            round_trips: RoundTripTimer::new(0),
             has_looked: true,
             lost: false,
             runner: Runner::Alive(Lease::new(0)),
@@ -224,10 +224,10 @@ impl Model for Echoing {
         if state.lost {
             return;
         }
-        actions.extend((state.tick < ECHO_TICKS).then_some(Happening::Tick));
+        actions.extend((state.tick < ROUND_TRIPS_TICKS).then_some(Happening::Tick));
         actions.extend((!state.has_looked).then_some(Happening::Look));
         let newest = match state.runner {
-            Runner::Alive(_) => state.echo.token(),
+            Runner::Alive(_) => state.round_trips.token(),
             Runner::Stopped { token, .. } => token,
         };
         actions.extend((0..=newest).step_by(TICK_NS as usize).map(|token| Happening::Hear { token }));
@@ -239,17 +239,19 @@ impl Model for Echoing {
         match happening {
             Happening::Tick => (next.tick, next.has_looked) = (next.tick + 1, false),
             Happening::Look => {
-                (next.lost, next.has_looked) = (next.echo.is_lost(next.tick * TICK_NS), true);
+                (next.lost, next.has_looked) = (next.round_trips.is_lost(next.tick * TICK_NS), true);
                 if let Runner::Stopped { looks, .. } = &mut next.runner {
                     *looks += 1;
                 }
             }
             Happening::Hear { token } => {
-                if let (true, Runner::Alive(lease)) = (next.echo.hear(token) || self.grants_all, &mut next.runner) {
+                if let (true, Runner::Alive(lease)) =
+                    (next.round_trips.hear(token) || self.grants_all, &mut next.runner)
+                {
                     lease.renewed(next.tick * HOST_TICK_NS);
                 }
             }
-            Happening::Stop => next.runner = Runner::Stopped { token: next.echo.token(), looks: 0 },
+            Happening::Stop => next.runner = Runner::Stopped { token: next.round_trips.token(), looks: 0 },
         }
         Some(next)
     }

@@ -2,7 +2,7 @@
 // CPU time. Only between rounds does it say "handled" for a SIGUSR1, or "lost" with the status of its child.
 // WAY is one of:
 //   plain    nothing more
-//   frozen   it shares its descriptors with another process, which rules a draft out
+//   frozen   it shares its descriptors with another process, which rules pre-copy out
 //   ticking  the same, and it handles a SIGALRM every 10 ms
 //   errand   in place of the rounds it waits for a line, and makes a call that works only at home
 #include "check.h"

@@ -9,12 +9,12 @@ pub enum Exposure {
     /// The process gets a way to send and receive descriptors.
     Descriptors,
     /// It could tell which files are really opened and read at home, or take over another process's descriptor.
-    Lending,
+    ToCache,
 }
 
 const NONE: Rule<Option<Exposure>> = Always(None);
 const DESCRIPTORS: Rule<Option<Exposure>> = Always(Some(Exposure::Descriptors));
-const LENDING: Rule<Option<Exposure>> = Always(Some(Exposure::Lending));
+const LENDING: Rule<Option<Exposure>> = Always(Some(Exposure::ToCache));
 const AF_UNIX: u32 = libc::AF_UNIX as u32;
 
 pub(super) fn rule(nr: u32) -> &'static Rule<Option<Exposure>> {

@@ -38,7 +38,7 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     let (pid, mut process) = (job.spec.root, Process::new(job, job.spec.root, None));
     privileges::check_first(pid, job.spec.uid)?;
     let tracee =
-        job.tracer.seize(pid.0, &process.record.bell).context("tracing the command; is a debugger attached?")?;
+        job.tracer.seize(pid.0, &process.record.wakeup).context("tracing the command; is a debugger attached?")?;
     FileCredentials::act_for(job.spec.uid, pid.0).context("taking on the user's credentials")?;
     // It may have changed between the look and the seizing.
     privileges::check_first(pid, job.spec.uid)?;
@@ -83,7 +83,7 @@ impl Process {
         self.heed_kinship(flags);
         self.job.totals.borrow_mut().processes += u64::from(flags & THREAD == 0);
         if flags & VM != 0 {
-            let tracee = self.job.tracer.claim(child.0, &self.record.bell);
+            let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
             if flags & THREAD == 0 {
                 self.ignored.expect_death_of(&tracee);
             }
@@ -93,7 +93,7 @@ impl Process {
         self.job.shares_descriptors.update(|before| before || flags & libc::CLONE_FILES as u64 != 0);
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
-        process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.bell), child));
+        process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
         self.ignored.expect_death_of(&process.thread(child)?.tracee);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.record.facts.borrow_mut().pinned = self.pinned();
@@ -189,11 +189,11 @@ impl Process {
     }
 
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
-        tracee.report_to(&self.record.bell);
+        tracee.report_to(&self.record.wakeup);
         let was_away = self.deputy.is_some();
         let command = first_words(&tracee).unwrap_or_else(|| procfs::command_line(self.pid.0));
         self.threads.insert(self.pid, Thread { used_away, ..Thread::new(tracee, self.pid) });
-        (self.deputy, self.recall, self.views, self.draft) = Default::default();
+        (self.deputy, self.recall, self.views, self.precopy) = Default::default();
         self.sharing = Default::default();
         self.ignored.forget_program();
         self.family = Default::default();

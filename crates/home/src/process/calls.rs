@@ -31,7 +31,7 @@ impl Process {
         // The thread may have been killed while its call was on the way.
         let Some(thread) = self.threads.get_mut(&tid) else { return Ok(()) };
         let desk = thread.desk.as_mut().context("a call for a thread that is not away")?;
-        if !desk.turnstile.admit(call.sequence, call.withdrawals) {
+        if !desk.sequence_check.admit(call.sequence, call.withdrawals) {
             return Ok(());
         }
         anyhow::ensure!(desk.in_hand.is_none() && desk.waiting.is_none(), "a thread made two calls at once");

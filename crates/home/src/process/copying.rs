@@ -9,7 +9,7 @@ use roam_faults::point;
 use roam_net::pages::Memory;
 use roam_protocol::image::Image;
 use roam_protocol::link::{News, Order, Plan, Step, Transfer};
-use roam_protocol::passes::Passes;
+use roam_protocol::rounds::Rounds;
 use roam_protocol::{Epoch, Peer, ranges};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -32,7 +32,7 @@ pub(super) struct Trip {
     reservation: u64,
     pub manner: Manner,
     pub bytes: u64,
-    pub passes: Passes,
+    pub rounds: Rounds,
     /// `None` while the process runs.
     pub frozen_since: Option<Instant>,
     pub longest_freeze: Duration,
@@ -53,9 +53,9 @@ pub(super) enum Manner {
 
 impl Trip {
     pub fn new(epoch: Epoch, reservation: u64, manner: Manner) -> Self {
-        let (frozen_since, (bytes, passes, longest_freeze, is_attached, room)) =
+        let (frozen_since, (bytes, rounds, longest_freeze, is_attached, room)) =
             (Some(Instant::now()), Default::default());
-        Self { epoch, reservation, manner, bytes, passes, frozen_since, longest_freeze, is_attached, room }
+        Self { epoch, reservation, manner, bytes, rounds, frozen_since, longest_freeze, is_attached, room }
     }
 
     pub fn note_thaw(&mut self) {
@@ -75,18 +75,18 @@ impl Process {
             if let Some(recall) = self.recall.as_ref().filter(|_| self.custody.next().is_some()) {
                 bail!(recall.reason.clone());
             }
-            let is_draft = self.start_pass(trip, &image, &mut pages, bytes).await?;
-            tracing::debug!(pid = %self.pid, bytes, is_draft, frozen = ?trip.frozen_since.map(|at| at.elapsed()), "an image");
+            let is_precopy = self.start_round(trip, &image, &mut pages, bytes).await?;
+            tracing::debug!(pid = %self.pid, bytes, is_precopy, frozen = ?trip.frozen_since.map(|at| at.elapsed()), "an image");
             trip.bytes += match self.custody.next() {
                 Some(_) => {
-                    let copied = self.copy_to_host(trip, &image, pages, is_draft).await;
+                    let copied = self.copy_to_host(trip, &image, pages, is_precopy).await;
                     (self.snapshot, self.travels_whole) = (None, copied.is_err() && image.inheritance.is_some());
                     copied?
                 }
-                None => self.copy_home(trip, &image, is_draft).await?,
+                None => self.copy_home(trip, &image, is_precopy).await?,
             };
-            if is_draft {
-                self.end_pass(trip).await?;
+            if is_precopy {
+                self.end_round(trip).await?;
                 continue;
             }
             point("ready", self.pid).await;
@@ -108,13 +108,16 @@ impl Process {
             let bytes = ranges::bytes(&pages.ranges);
             return Ok((image, Some(pages), bytes));
         }
-        self.threads.values_mut().filter_map(|thread| thread.desk.as_mut()).for_each(|desk| desk.turnstile.withdraw());
+        self.threads
+            .values_mut()
+            .filter_map(|thread| thread.desk.as_mut())
+            .for_each(|desk| desk.sequence_check.withdraw());
         let whole = self.custody.next().is_none() || self.travels_whole;
         self.order(Order::Freeze { epoch: trip.epoch, whole });
         let Step::Frozen(image, bytes) = self.step(trip).await? else { bail!("its host answered out of turn") };
         roam_image::memory::check(&image)?;
         ensure!(!whole || image.inheritance.is_none(), "its host left pages out");
-        ensure!(image.revision.is_some() == trip.passes.have_begun(), "its host lost track of the move");
+        ensure!(image.revision.is_some() == trip.rounds.have_begun(), "its host lost track of the move");
         Ok((*image, None, bytes))
     }
 
@@ -123,12 +126,12 @@ impl Process {
         trip: &mut Trip,
         image: &Image,
         pages: Option<Memory>,
-        is_draft: bool,
+        is_precopy: bool,
     ) -> anyhow::Result<u64> {
         let next = self.custody.next().context("no destination")?;
         let (to, source) = (next.host.peer.clone(), self.record.host().unwrap_or_else(|| self.job.home().clone()));
         let (limits, reservation) = (deputy::limits(&self.any_thread()?)?, trip.reservation);
-        let is_only_image = !is_draft && image.revision.is_none();
+        let is_only_image = !is_precopy && image.revision.is_none();
         let few = pages.as_ref().filter(|pages| is_only_image && ranges::bytes(&pages.ranges) <= FEW_BYTES);
         let enclosed = match few {
             Some(few) => Some(few.pack().await?.into()),
@@ -137,14 +140,14 @@ impl Process {
         let (is_enclosed, ordered) = (enclosed.is_some(), Instant::now());
         next.order(Order::Build(Box::new(Plan {
             image: image.clone(),
-            is_draft,
+            is_precopy,
             limits,
             reservation,
             resident_bytes: self.record.resident_bytes(),
             source,
             pages: enclosed,
         })));
-        if is_draft {
+        if is_precopy {
             self.thaw(trip).await?;
         }
         ensure!(matches!(self.step(trip).await?, Step::Built), "{} answered out of turn", to.node);
@@ -156,7 +159,7 @@ impl Process {
             None => self.order(Order::SendPages { to: to.clone(), epoch: trip.epoch }),
         }
         let Step::Ready { bytes } = self.step(trip).await? else { bail!("{} answered out of turn", to.node) };
-        trip.passes.carried(bytes, started.elapsed());
+        trip.rounds.carried(bytes, started.elapsed());
         if is_enclosed && ordered.elapsed() > BRISK {
             self.custody.next().context("no destination")?.order(Order::Confirm);
             ensure!(matches!(self.step(trip).await?, Step::Ready { .. }), "{} answered out of turn", to.node);
@@ -164,31 +167,31 @@ impl Process {
         Ok(bytes)
     }
 
-    async fn copy_home(&mut self, trip: &mut Trip, image: &Image, is_draft: bool) -> anyhow::Result<u64> {
+    async fn copy_home(&mut self, trip: &mut Trip, image: &Image, is_precopy: bool) -> anyhow::Result<u64> {
         let last_ns = image.last_readings.reading_ns(libc::CLOCK_MONOTONIC);
         let lead = || Duration::from_nanos(last_ns.saturating_sub(roam_os::clock::monotonic_ns()));
         ensure!(lead() < CLOCK_PATIENCE, "its clock is ahead of home's, which has to catch up first");
         trip.room = Some(image.clone());
         let room = self.make_room(image).await?;
-        if is_draft {
+        if is_precopy {
             self.thaw(trip).await?;
         }
         point("built", self.pid).await;
         let (body, started) = (self.custody.live().context("no body")?, Instant::now());
         let bytes = self.carry(trip, body.host.peer.clone(), Transfer::Get(body.epoch), room).await?;
-        trip.passes.carried(bytes, started.elapsed());
-        if !is_draft && !lead().is_zero() {
+        trip.rounds.carried(bytes, started.elapsed());
+        if !is_precopy && !lead().is_zero() {
             tokio::time::sleep(lead()).await;
         }
         Ok(bytes)
     }
 
     async fn carry(&mut self, trip: &Trip, peer: Peer, transfer: Transfer, memory: Memory) -> anyhow::Result<u64> {
-        let (carrier, bell, memory) = (self.job.carrier.clone(), self.record.bell.clone(), Arc::new(memory));
+        let (transport, wakeup, memory) = (self.job.transport.clone(), self.record.wakeup.clone(), Arc::new(memory));
         let (mut carrying, carried) = (JoinSet::<io::Result<u64>>::new(), memory.clone());
         carrying.spawn_local(async move {
-            let outcome = carrier.carry(peer, transfer, carried).await;
-            bell.notify_one();
+            let outcome = transport.carry(peer, transfer, carried).await;
+            wakeup.notify_one();
             outcome
         });
         let outcome = async {
@@ -248,7 +251,7 @@ impl Process {
         let Some(frozen) = trip.frozen_since else { return self.attend().await };
         ensure!(!self.threads.values().any(|thread| thread.tracee.has_final_status()), "it has ended");
         let next_look = self.check_freeze(frozen, trip.manner)?;
-        self.wait_for_bell(Some(next_look)).await;
+        self.wait_for_wakeup(Some(next_look)).await;
         Ok(())
     }
 }

@@ -182,7 +182,7 @@ impl Process {
                 Some((_, News::Ended(usage))) => break Some(usage),
                 Some((_, News::Died(_))) => break None,
                 Some(_) => {}
-                None if self.wait_for_bell(Some(deadline)).await => {}
+                None if self.wait_for_wakeup(Some(deadline)).await => {}
                 None => break None,
             }
         };

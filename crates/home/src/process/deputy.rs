@@ -9,7 +9,7 @@ use roam_abi::cpu::{PAGE, signal_bit};
 use roam_abi::table::{self, Duty, Route};
 use roam_image::memory::{self, overlaps, span};
 use roam_image::script::{self, Script};
-use roam_image::{draft, process, thread};
+use roam_image::{precopy, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::{self, Region};
 use roam_os::overcommit::Policy;
@@ -62,7 +62,7 @@ impl Process {
             thread::abort_sequence(&tracee, tracee.rseq()?)?;
             step_out_of(&tracee, &vdso).await?;
         }
-        let segment = self.job.post.install(&leader, site, &self.record.bell).await.context("making mailboxes")?;
+        let segment = self.job.post.install(&leader, site, &self.record.wakeup).await.context("making mailboxes")?;
         let deputy = self.deputy.insert(Deputy {
             site,
             segment,
@@ -117,8 +117,8 @@ impl Process {
             image.usage = usage + whole;
         }
         let mut pages = memory::own_pages(&leader, &image, &regions)?;
-        if let Some(draft) = &self.draft {
-            draft.revise(&mut image, &mut pages)?;
+        if let Some(precopy) = &self.precopy {
+            precopy.revise(&mut image, &mut pages)?;
         } else if !self.travels_whole {
             let shared = self.family.share(&self.job, &leader, &mut image, &mut pages).await;
             self.snapshot =
@@ -161,7 +161,7 @@ impl Process {
         // A new process has inherited its parent's segment.
         if tid == self.pid {
             let deputy = self.deputy.as_mut().context("no deputy")?;
-            deputy.segment = self.job.post.install(&tracee, deputy.site, &self.record.bell).await?;
+            deputy.segment = self.job.post.install(&tracee, deputy.site, &self.record.wakeup).await?;
         }
         self.give_desk(tid, &mut script)?;
         start_serving(&tracee, self.desk(tid)?, script).await?;
@@ -185,14 +185,16 @@ impl Process {
         let (kept, fresh): (Vec<_>, Vec<_>) =
             image.mappings.iter().partition(|mapping| mapping.backing != Backing::Anonymous || is_regrown(mapping));
         let mut script = Script::default();
-        let drafted = image.revision.as_ref().map(|revision| revision.kept.clone()).unwrap_or_default();
+        let precopied = image.revision.as_ref().map(|revision| revision.kept.clone()).unwrap_or_default();
         let in_place = kept.iter().map(|mapping| mapping.range.clone()).chain([deputy.vdso.clone()]);
-        memory::unmap_all_but(&mut script, in_place.chain(drafted.iter().cloned()));
+        memory::unmap_all_but(&mut script, in_place.chain(precopied.iter().cloned()));
         for mapping in kept.iter().filter(|mapping| !overlaps(&mapping.range, &deputy.vdso)) {
             memory::refresh(&mut script, mapping);
         }
-        draft::extend(&mut script, &drafted, fresh).iter().for_each(|mapping| memory::map(&mut script, mapping, -1));
-        image.revision.iter().for_each(|revision| draft::drop_pages(&mut script, revision));
+        precopy::extend(&mut script, &precopied, fresh)
+            .iter()
+            .for_each(|mapping| memory::map(&mut script, mapping, -1));
+        image.revision.iter().for_each(|revision| precopy::drop_pages(&mut script, revision));
         script.run(&leader).await?;
         let mut room = memory::room_for_pages(&leader, image)?;
         if deputy.watches.iter().any(|(_, watch)| !watch.is_local()) {

@@ -35,14 +35,14 @@ impl Process {
             if let Some(is_refused) = self.record.inbox.borrow().iter().find_map(verdict) {
                 return is_refused;
             }
-            self.record.bell.notified().await;
+            self.record.wakeup.notified().await;
         }
         false
     }
 
     /// `parent` is parked, and has made `child` by `clone` with these flags.
     pub(super) async fn undo_birth(&mut self, parent: &Tracee, child: &Tracee, flags: u64) -> io::Result<()> {
-        child.report_to(&self.record.bell);
+        child.report_to(&self.record.wakeup);
         if flags & libc::CLONE_THREAD as u64 != 0 {
             return self.end_unborn(child).await;
         }
@@ -77,7 +77,7 @@ impl Process {
         let is_running = |thread: &&Thread| !thread.parked && !thread.tracee.has_status();
         self.threads.values().filter(is_running).for_each(|thread| drop(thread.tracee.interrupt()));
         let deadline = Instant::now() + STOP_PATIENCE;
-        while self.threads.values().any(|thread| is_running(&thread)) && self.wait_for_bell(Some(deadline)).await {}
+        while self.threads.values().any(|thread| is_running(&thread)) && self.wait_for_wakeup(Some(deadline)).await {}
     }
 
     /// The child was born in a script, and so with every signal blocked.
@@ -92,7 +92,7 @@ impl Process {
                 Some(Status::Ended { .. }) => return Ok(()),
                 Some(_) => drop(child.resume(0)),
                 None if child.live_tid().is_err() => return Ok(()),
-                None => self.record.bell.notified().await,
+                None => self.record.wakeup.notified().await,
             }
         }
     }

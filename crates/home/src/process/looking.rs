@@ -11,7 +11,7 @@ use roam_abi::cpu::Registers;
 use roam_os::procfs::TICK_NS;
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
-use roam_protocol::views::{Amendment, Counts, Sight, View};
+use roam_protocol::views::{Amendment, Counts, ProcSample, View};
 use roam_stub::layout::ZONE;
 use tokio::sync::oneshot;
 
@@ -164,12 +164,12 @@ impl Process {
     }
 
     async fn compose(&self, reader: Pid, subject: &Rc<Record>, file: &ProcFile, view: View) -> anyhow::Result<Vec<u8>> {
-        let sight = if view == View::Io { None } else { self.look(subject, file.tid, view).await? };
+        let sample = if view == View::Io { None } else { self.look(subject, file.tid, view).await? };
         let mut facts = subject.facts.borrow_mut();
         let (away, at_least) = facts.threads_at_move.get(&file.tid).copied().unwrap_or_default();
         let away = self.threads.get(&file.tid).map_or(away, |thread| thread.used_away);
-        let (process, thread) = match &sight {
-            Some(sight) => (Counts::Told(sight.process), Counts::Told(sight.thread)),
+        let (process, thread) = match &sample {
+            Some(sample) => (Counts::Told(sample.process), Counts::Told(sample.thread)),
             None => (
                 Counts::Added { away: facts.away() + subject.written_through_chute(), at_least: facts.at_move },
                 Counts::Added { away, at_least },
@@ -184,17 +184,17 @@ impl Process {
             is_reading: file.tid == reader,
             is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
         };
-        Ok(view.compose(file.read_for(reader, view)?, sight.as_ref(), &amendment, &ZONE))
+        Ok(view.compose(file.read_for(reader, view)?, sample.as_ref(), &amendment, &ZONE))
     }
 
     /// `None` if the process is at home.
-    async fn look(&self, subject: &Record, tid: Pid, view: View) -> anyhow::Result<Option<Sight>> {
+    async fn look(&self, subject: &Record, tid: Pid, view: View) -> anyhow::Result<Option<ProcSample>> {
         let body = || subject.facts.borrow().stay.as_ref().map(|stay| (stay.node.clone(), stay.epoch));
         while let Some((node, epoch)) = body() {
-            let sight = self.job.hosts.look(&node, epoch, tid, view).await;
+            let sample = self.job.hosts.look(&node, epoch, tid, view).await;
             // Another process may have moved meanwhile.
             if body() == Some((node, epoch)) {
-                return sight.map(Some).context("its host could not show it");
+                return sample.map(Some).context("its host could not show it");
             }
         }
         Ok(None)

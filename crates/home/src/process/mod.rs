@@ -1,7 +1,7 @@
 //! One process of the job, and the task that looks after it from its birth to its death.
 //!
 //! The task does one thing at a time. Whatever happens meanwhile waits as a tracee's status, a result in a mailbox or
-//! mail in the inbox, and all three ring the same bell.
+//! mail in the inbox, and all three ring the same wake-up.
 
 mod accounting;
 mod alarms;
@@ -12,12 +12,12 @@ mod copies;
 mod copying;
 mod deaths;
 mod deputy;
-mod drafting;
 mod failed_births;
 mod kills;
 mod looking;
 mod moving;
 mod parking;
+mod precopying;
 mod provenance;
 mod resting;
 mod sharing;
@@ -31,7 +31,7 @@ mod writes;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use roam_image::draft::Draft;
+use roam_image::precopy::Precopy;
 use roam_image::vectors::ForeignFrame;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::handoff::Custody;
@@ -54,9 +54,9 @@ use self::urgency::Urgency;
 use self::wakeups::{IgnoredSignals, Shield};
 use crate::desk::Desk;
 use crate::family::Member;
+use crate::fscache::Provenance;
 use crate::hosts::Tenancy;
 use crate::job::Job;
-use crate::lending::Provenance;
 use crate::owed::{Entry, Owed, Resumed};
 use crate::placing::Placing;
 use crate::record::{Mail, Record};
@@ -84,7 +84,7 @@ struct Process {
     /// A move with an inheritance has failed, so the next is made without.
     travels_whole: bool,
     /// Set while it is being copied from home as it runs.
-    draft: Option<Box<Draft>>,
+    precopy: Option<Box<Precopy>>,
     urgency: Urgency,
     sharing: Sharing,
     views: Views,
@@ -175,7 +175,7 @@ impl Process {
             family: Member::default(),
             travels_whole: false,
             snapshot: None,
-            draft: None,
+            precopy: None,
             urgency: Urgency::default(),
             sharing: Sharing::default(),
             views: Views::default(),
@@ -210,7 +210,7 @@ impl Process {
             self.end_by_signal(doom).await
         } else if let Some((tid, result)) = self.finished_call() {
             self.on_result(tid, result).await
-        } else if let Some(recall) = self.recall.take_if(|_| !self.custody.is_drafting()) {
+        } else if let Some(recall) = self.recall.take_if(|_| !self.custody.is_precopying()) {
             Box::pin(self.come_home(recall)).await
         } else if let Some(mail) = self.next_mail() {
             match mail {
@@ -227,7 +227,7 @@ impl Process {
             self.rest().await
         } else {
             self.open_chute();
-            let has_rung = self.wait_for_bell(self.next_wake()).await;
+            let has_rung = self.wait_for_wakeup(self.next_wake()).await;
             self.shut_chute().await;
             if has_rung { Ok(()) } else { Ok(self.on_alarm()?) }
         }
@@ -250,12 +250,12 @@ impl Process {
 
     fn next_mail(&self) -> Option<Mail> {
         let mut inbox = self.record.inbox.borrow_mut();
-        let at = inbox.iter().position(|mail| !self.waits_for_draft(mail))?;
+        let at = inbox.iter().position(|mail| !self.waits_for_precopy(mail))?;
         inbox.remove(at)
     }
 
     fn next_move(&self) -> Option<Instant> {
-        self.placing.due.filter(|_| !self.custody.is_drafting())
+        self.placing.due.filter(|_| !self.custody.is_precopying())
     }
 
     fn next_wake(&self) -> Option<Instant> {
@@ -263,11 +263,11 @@ impl Process {
     }
 
     /// Returns false if the deadline came first.
-    async fn wait_for_bell(&self, deadline: Option<Instant>) -> bool {
+    async fn wait_for_wakeup(&self, deadline: Option<Instant>) -> bool {
         match deadline {
-            Some(deadline) => tokio::time::timeout_at(deadline, self.record.bell.notified()).await.is_ok(),
+            Some(deadline) => tokio::time::timeout_at(deadline, self.record.wakeup.notified()).await.is_ok(),
             None => {
-                self.record.bell.notified().await;
+                self.record.wakeup.notified().await;
                 true
             }
         }

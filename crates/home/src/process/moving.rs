@@ -117,7 +117,7 @@ impl Process {
                 self.refuse(Some(self.job.home().clone()), format!("{refusal:#}"), false);
                 // The body must not get an answer that only home could have given rightly.
                 self.recall = Some(Recall { reason, errand });
-                self.wait_for_bell(Some(Instant::now() + RECALL_RETRY)).await;
+                self.wait_for_wakeup(Some(Instant::now() + RECALL_RETRY)).await;
                 self.heed_death();
             }
         }
@@ -181,7 +181,7 @@ impl Process {
         self.custody.begin(seat.map(|seat| seat.host.admit(&self.record, trip.epoch)));
         let copied = self.copy(trip).await;
         // Taking the guards off takes time, which should not be the frozen process's.
-        let _draft = self.draft.take();
+        let _precopy = self.precopy.take();
         let image = match copied {
             Ok(image) => image,
             Err(error) => {
@@ -227,7 +227,7 @@ impl Process {
     }
 
     async fn give_up(&mut self, trip: &mut Trip) {
-        let was_running = self.custody.is_drafting();
+        let was_running = self.custody.is_precopying();
         if let Some(next) = self.custody.abort() {
             next.order(Order::End(self.pid));
         }
@@ -263,7 +263,8 @@ impl Process {
             if was_away {
                 thread.used_away += captured.usage - desk.usage_on_arrival;
             }
-            (desk.usage_on_arrival, desk.turnstile, desk.told_stopped) = (captured.usage, Default::default(), false);
+            (desk.usage_on_arrival, desk.sequence_check, desk.told_stopped) =
+                (captured.usage, Default::default(), false);
             threads_at_move.insert(captured.tid, (thread.used_away, captured.usage));
             self.tell_job_control(captured.tid)?;
         }

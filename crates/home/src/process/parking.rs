@@ -71,7 +71,7 @@ impl Process {
             } else if self.threads.values().all(|thread| thread.parked) {
                 ensure!(!self.threads.is_empty(), "it has ended");
                 return Ok(());
-            } else if !self.wait_for_bell(Some(deadline)).await {
+            } else if !self.wait_for_wakeup(Some(deadline)).await {
                 (deadline, spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, spells + 1);
                 ensure!(spells < HALT_SPELLS, "it is in a call that cannot be interrupted");
             }

@@ -1,13 +1,13 @@
-//! Follows what a process does that bears on the lending of its files: see `lending::Provenance`.
+//! Follows what a process does that bears on the lending of its files: see `fscache::Provenance`.
 
 use roam_abi::filter::{Exposure, exposure};
 use roam_protocol::Pid;
-use roam_protocol::lending::opens_input;
+use roam_protocol::fscache::opens_input;
 use roam_protocol::link::Order;
 use roam_protocol::marshal::Packet;
 
 use super::Process;
-use crate::lending::Provenance;
+use crate::fscache::Provenance;
 
 impl Process {
     /// Before a newborn with these `CLONE_*` flags runs.
@@ -64,7 +64,7 @@ impl Process {
     pub(super) fn heed_exposure(&mut self, nr: u64, args: &[u64; 6]) {
         match exposure(nr, args) {
             Some(Exposure::Descriptors) => self.provenance = Provenance::default(),
-            Some(Exposure::Lending) => self.job.lender.stop(),
+            Some(Exposure::ToCache) => self.job.lender.stop(),
             None => {}
         }
     }

@@ -125,7 +125,7 @@ impl Process {
     pub(super) fn send_signals(&mut self, tid: Pid, signals: Vec<Signal>) -> io::Result<()> {
         let desk = self.desk(tid)?;
         (desk.in_hand, desk.waiting) = (None, None);
-        desk.turnstile.withdraw();
+        desk.sequence_check.withdraw();
         self.check_copies();
         self.order(Order::Signals { tid, signals });
         Ok(())

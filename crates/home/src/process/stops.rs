@@ -113,7 +113,7 @@ impl Process {
         } else if let Route::Pin(reason) = table::route(nr, &args) {
             self.pin(format!("it called {}, which {reason}", table::name(nr)));
             // It may want a userfaultfd of its own on the same pages.
-            self.draft = None;
+            self.precopy = None;
         } else if nr == libc::SYS_prctl as u64 {
             self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roam_image::script;
 use roam_os::procfs::Fields;
-use roam_os::tracee::{Bell, Frozen, Tracee};
+use roam_os::tracee::{Frozen, Tracee, Wakeup};
 use roam_os::tracer;
 use roam_protocol::Pid;
 
@@ -79,11 +79,11 @@ fn settle(job: &Rc<Job>, stray: &Tracee) {
     let pid = Pid(stray.tid());
     if script::maker_of(stray).is_some() {
         // A deputy's child would stop once more as it exits, and nobody would resume it.
-        let _ = Frozen(job.tracer.claim(pid.0, &Bell::default())).0.set_options(tracer::OPTIONS);
+        let _ = Frozen(job.tracer.claim(pid.0, &Wakeup::default())).0.set_options(tracer::OPTIONS);
         job.check_if_over();
     } else if !job.tracer.is_birth_queued(pid.0) {
         let mut process = Process::new(job, pid, None);
-        process.threads.insert(pid, Thread::new(job.tracer.claim(pid.0, &process.record.bell), pid));
+        process.threads.insert(pid, Thread::new(job.tracer.claim(pid.0, &process.record.wakeup), pid));
         job.totals.borrow_mut().processes += 1;
         process.spawn();
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use roam_abi::cpu::signal_bit;
-use roam_image::draft::FULL_SPEED;
+use roam_image::precopy::FULL_SPEED;
 use roam_os::procfs::Fields;
 use roam_protocol::link::Order;
 use tokio::time::Instant;
@@ -72,7 +72,7 @@ impl Process {
 
     /// The handler of this signal is about to run.
     pub(super) fn heed_handler(&mut self, signal: i32) {
-        if self.custody.is_drafting() && self.urgency.signals & signal_bit(signal) == 0 {
+        if self.custody.is_precopying() && self.urgency.signals & signal_bit(signal) == 0 {
             self.urgency.signals |= signal_bit(signal);
             self.hurry();
         }

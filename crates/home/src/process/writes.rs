@@ -42,7 +42,7 @@ impl Upset {
 }
 
 impl Process {
-    /// For a task that is about to wait for its bell.
+    /// For a task that is about to wait for its wake-up.
     pub(super) fn open_chute(&mut self) {
         let takes_calls = !self.is_held() && !self.placing.shuffles_at_calls() && self.record.inbox.borrow().is_empty();
         let Some(body) = self.custody.live().filter(|body| takes_calls && self.custody.admits(body.epoch)) else {
@@ -55,7 +55,7 @@ impl Process {
             let Some(desk) = thread.desk.as_mut().filter(is_idle) else { continue };
             let writer = Writer {
                 record: self.record.clone(),
-                turnstile: desk.turnstile,
+                sequence_check: desk.sequence_check,
                 habits: desk.habits.extract_if(.., |habit| habit.outlet.is_some()).collect(),
                 opened: Some(self.job.watches.changes()),
                 is_writing: false,
@@ -73,7 +73,7 @@ impl Process {
 
     pub(super) async fn shut_chute(&mut self) {
         while self.record.chute.borrow().as_ref().is_some_and(Chute::shut) {
-            self.record.bell.notified().await;
+            self.record.wakeup.notified().await;
         }
         let Some(Chute { host, keys }) = self.record.chute.take() else { return };
         for key @ (_, tid) in keys {
@@ -83,7 +83,7 @@ impl Process {
             let Ok(thread) = self.thread(tid) else { continue };
             thread.used_away += writer.usage();
             if let Some(desk) = &mut thread.desk {
-                desk.turnstile = writer.turnstile;
+                desk.sequence_check = writer.sequence_check;
                 desk.habits.splice(..0, writer.habits);
             }
             if let Some((sequence, result)) = writer.unanswered {

@@ -7,7 +7,7 @@ use std::rc::{Rc, Weak};
 use anyhow::ensure;
 use roam_faults::point;
 use roam_image::script::Script;
-use roam_image::{draft, family, memory, process, thread};
+use roam_image::{family, memory, precopy, process, thread};
 use roam_net::pages;
 use roam_os::sandbox::set_soft_limit;
 use roam_os::tracee::Tracee;
@@ -41,10 +41,10 @@ pub fn build(berth: Berth, plan: Box<Plan>) {
             make_way(&session, image)?;
             let files = gather_files(&session, image);
             let Some(inheritance) = &image.inheritance else {
-                return Ok((session.sandbox.hatch(image.pid, &berth.bell).await?, files, Weak::new()));
+                return Ok((session.sandbox.hatch(image.pid, &berth.wakeup).await?, files, Weak::new()));
             };
             let template = session.templates.get(&session, &inheritance.template).await?;
-            Ok((template.hatch(&session, image.pid, &berth.bell).await?, files, Rc::downgrade(&template)))
+            Ok((template.hatch(&session, image.pid, &berth.wakeup).await?, files, Rc::downgrade(&template)))
         };
         let (leader, files, template) = match leader.await {
             Ok((caller, files, template)) => (Thread::new(caller, image.pid, image.threads[0].usage), files, template),
@@ -95,9 +95,9 @@ fn gather_files(session: &Rc<Session>, image: &Image) -> Fetches {
 }
 
 impl Body {
-    /// Takes the next image of a process whose draft this is.
+    /// Takes the next image of a process whose pre-copy this is.
     pub(super) async fn revise(&mut self, plan: Box<Plan>) -> anyhow::Result<()> {
-        ensure!(matches!(self.phase, Phase::Drafted) && plan.image.pid == self.pid, "a body was ordered twice");
+        ensure!(matches!(self.phase, Phase::Precopied) && plan.image.pid == self.pid, "a body was ordered twice");
         point("revising", self.pid).await;
         let (session, image) = (self.session.clone(), &plan.image);
         let revised = match make_way(&session, image) {
@@ -121,7 +121,7 @@ impl Body {
         let missing = match &image.revision {
             Some(revision) => {
                 memory::unmap_all_but(&mut script, revision.kept.iter().cloned());
-                draft::extend(&mut script, &revision.kept, &image.mappings)
+                precopy::extend(&mut script, &revision.kept, &image.mappings)
             }
             None => family::carve(&mut script, image).into_iter().cloned().collect(),
         };
@@ -133,9 +133,9 @@ impl Body {
             };
             memory::map(&mut script, mapping, descriptor);
         }
-        image.revision.iter().for_each(|revision| draft::drop_pages(&mut script, revision));
-        if plan.is_draft {
-            self.phase = Phase::Drafted;
+        image.revision.iter().for_each(|revision| precopy::drop_pages(&mut script, revision));
+        if plan.is_precopy {
+            self.phase = Phase::Precopied;
             self.session.runner.watchdog.hurry(script.run(&leader)).await?;
         } else {
             self.phase = Phase::Arriving;
@@ -175,7 +175,7 @@ impl Body {
                 let caller = self
                     .session
                     .sandbox
-                    .bear(&leader, [THREAD as u64, 0, 0, 0, 0], captured.tid, &self.berth.bell)
+                    .bear(&leader, [THREAD as u64, 0, 0, 0, 0], captured.tid, &self.berth.wakeup)
                     .await?;
                 self.threads.insert(captured.tid, Thread::new(caller, self.pid, captured.usage));
             }
@@ -191,7 +191,7 @@ impl Body {
     /// Home has committed the move that brought the body, or given up the one that was to take it.
     pub(super) async fn run(&mut self) -> anyhow::Result<()> {
         point("starting", self.pid).await;
-        ensure!(!matches!(self.phase, Phase::Drafted), "home asked for a draft to run");
+        ensure!(!matches!(self.phase, Phase::Precopied), "home asked for a draft to run");
         if matches!(std::mem::replace(&mut self.phase, Phase::Running), Phase::Arriving) {
             for arrived in self.threads.values() {
                 arrived.rseq.map_or(Ok(()), |rseq| thread::suspend_rseq(arrived.tracee(), rseq))?;

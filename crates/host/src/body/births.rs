@@ -105,8 +105,8 @@ impl Body {
         // Every body is a child of the nursery, and shares its descriptors.
         let kinship = if birth.flags & THREAD != 0 { VM | THREAD | SIGHAND } else { birth.flags & VM | PARENT };
         let args = [kinship | FILES | birth.flags & TID_WORDS, 0, birth.child_tid, birth.parent_tid, 0];
-        let bell = berth.as_ref().map_or(&self.berth.bell, |berth| &berth.bell);
-        let caller = match session.sandbox.bear(&parent, args, born, bell).await {
+        let wakeup = berth.as_ref().map_or(&self.berth.wakeup, |berth| &berth.wakeup);
+        let caller = match session.sandbox.bear(&parent, args, born, wakeup).await {
             Ok(caller) => caller,
             Err(error) if parent.is_dying() => return Err(error),
             Err(error) => {

@@ -157,7 +157,7 @@ impl Body {
         let (effect, upsets) = (self.begin_effect(tid, &request), self.descriptors.upsets);
         let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
         let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
-        let (sequence, withdrawals) = thread.tickets.next_call();
+        let (sequence, withdrawals) = thread.sequence_counter.next_call();
         thread.call = Some(Outstanding { sequence, then, effect, upsets, left_ns });
         // Before the call, through which another process may learn that it should look.
         self.berth.tell_title(&self.session);
@@ -257,7 +257,7 @@ impl Body {
     pub(super) async fn withdraw(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.park(tid).await?;
         let thread = self.thread(tid)?;
-        thread.tickets.withdraw();
+        thread.sequence_counter.withdraw();
         // Home may have what is left of a sleep, and waits for the call to be made again.
         thread.naps.break_habit();
         match thread.call.take().map(|call| call.then) {

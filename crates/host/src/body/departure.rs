@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use roam_faults::point;
-use roam_image::draft::{self, Draft};
+use roam_image::precopy::{self, Precopy};
 use roam_image::script::Script;
 use roam_image::{family, memory, process, thread};
 use roam_net::pages::Memory;
@@ -26,7 +26,7 @@ pub(super) struct Departure {
     epoch: Epoch,
     image: Image,
     pages: Arc<Memory>,
-    draft: Option<Draft>,
+    precopy: Option<Precopy>,
     /// Ends with the departure.
     sending: JoinSet<()>,
 }
@@ -44,10 +44,11 @@ impl Body {
             self.withdraw(tid).await?;
         }
         self.return_descriptors();
-        let draft = self.departure.take().filter(|earlier| earlier.epoch == epoch).and_then(|earlier| earlier.draft);
+        let precopy =
+            self.departure.take().filter(|earlier| earlier.epoch == epoch).and_then(|earlier| earlier.precopy);
         let captured = self.capture().await.and_then(|(mut image, mut pages)| {
-            match &draft {
-                Some(draft) => draft.revise(&mut image, &mut pages)?,
+            match &precopy {
+                Some(precopy) => precopy.revise(&mut image, &mut pages)?,
                 None if whole => {}
                 None => self.leave_out_inheritance(&mut image, &mut pages),
             }
@@ -57,7 +58,7 @@ impl Body {
             Ok((image, pages)) => {
                 let (step, pages) =
                     (Step::Frozen(Box::new(image.clone()), ranges::bytes(&pages.ranges)), self.offer(pages));
-                self.departure = Some(Box::new(Departure { epoch, image, pages, draft, sending: JoinSet::new() }));
+                self.departure = Some(Box::new(Departure { epoch, image, pages, precopy, sending: JoinSet::new() }));
                 step
             }
             Err(error) => self.failure(&error),
@@ -87,49 +88,49 @@ impl Body {
     }
 
     /// Lets the frozen body go on while its pages are sent, if that can be done.
-    pub(super) async fn start_pass(&mut self, epoch: Epoch, slack_bytes: u64) -> anyhow::Result<()> {
+    pub(super) async fn start_round(&mut self, epoch: Epoch, slack_bytes: u64) -> anyhow::Result<()> {
         point("thawing", self.pid).await;
         let is_frozen = matches!(self.phase, Phase::Frozen);
         let mut departure = self.departure.take().filter(|_| is_frozen).context("home thawed a running body")?;
         let (leader, runner) = (self.tracee(self.pid)?, self.session.runner.clone());
-        if departure.draft.is_none() {
-            departure.draft = runner.watchdog.hurry(Draft::begin(&leader)).await.ok();
+        if departure.precopy.is_none() {
+            departure.precopy = runner.watchdog.hurry(Precopy::begin(&leader)).await.ok();
         }
-        let Departure { image, pages, draft, .. } = &mut *departure;
-        let step = match draft.as_mut().map(|draft| draft.start_pass(image, pages, slack_bytes)) {
+        let Departure { image, pages, precopy, .. } = &mut *departure;
+        let step = match precopy.as_mut().map(|precopy| precopy.start_round(image, pages, slack_bytes)) {
             Some(Ok(running)) => {
                 (*pages, self.phase) = (self.offer(running), Phase::Running);
-                Step::Drafting(true)
+                Step::Precopying(true)
             }
             Some(Err(error)) => self.failure(&error.into()),
-            None => Step::Drafting(false),
+            None => Step::Precopying(false),
         };
         self.departure = Some(departure);
         self.berth.tell(News::Step(epoch, step));
         self.release_all().await
     }
 
-    /// Waits for the bell, but keeps a running body from outrunning its draft.
+    /// Waits for the wake-up, but keeps a running body from outrunning its pre-copy.
     pub(super) async fn keep_pace(&mut self) -> anyhow::Result<()> {
-        let draft = self.departure.as_mut().and_then(|departure| departure.draft.as_mut());
-        let Some(draft) = draft.filter(|_| matches!(self.phase, Phase::Running)) else {
-            self.berth.bell.notified().await;
+        let precopy = self.departure.as_mut().and_then(|departure| departure.precopy.as_mut());
+        let Some(precopy) = precopy.filter(|_| matches!(self.phase, Phase::Running)) else {
+            self.berth.wakeup.notified().await;
             return Ok(());
         };
-        if Instant::now() < self.full_speed_until || !draft.must_rest() {
+        if Instant::now() < self.full_speed_until || !precopy.must_rest() {
             let pause = if self.session.runner.carrier.is_gentle() { GENTLE_LOOK_PAUSE } else { Duration::ZERO };
-            let due = draft.due().max(self.full_speed_until).max(Instant::now() + pause);
-            let _ = tokio::time::timeout_at(due.into(), self.berth.bell.notified()).await;
+            let due = precopy.due().max(self.full_speed_until).max(Instant::now() + pause);
+            let _ = tokio::time::timeout_at(due.into(), self.berth.wakeup.notified()).await;
             return Ok(());
         }
         self.park_all().await?;
         point("slowed", self.pid).await;
-        if let Some(draft) = self.departure.as_mut().and_then(|departure| departure.draft.as_mut()) {
-            draft.rest(self.threads[&self.pid].tracee()).await;
+        if let Some(precopy) = self.departure.as_mut().and_then(|departure| departure.precopy.as_mut()) {
+            precopy.rest(self.threads[&self.pid].tracee()).await;
         }
         self.lapsed = self.session.is_lapsed();
         self.release_all().await?;
-        draft::wait_for_slice().await;
+        precopy::wait_for_slice().await;
         Ok(())
     }
 

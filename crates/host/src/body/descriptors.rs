@@ -10,17 +10,17 @@ use std::rc::Rc;
 use roam_abi::cpu::words_of;
 use roam_abi::table::{self, Arg};
 use roam_protocol::Pid;
-use roam_protocol::lending::{Borrowing, Grant, MOST_DESCRIPTORS, opens_input};
+use roam_protocol::fscache::{FromCache, Grant, MOST_DESCRIPTORS, opens_input};
 use roam_protocol::link::{Outcome, Request};
 
 use super::Body;
-use crate::borrowed::Wished;
+use crate::borrowed::Requested;
 
 /// One `open`, which duplicates share.
 #[derive(Default)]
 pub(super) struct Opening {
     pub is_unshared: bool,
-    pub loan: Option<Wished>,
+    pub loan: Option<Requested>,
     /// Set once a call has been answered at it.
     pub position: Option<u64>,
     pub is_ahead_of_home: bool,
@@ -45,7 +45,7 @@ pub(super) enum Effect {
     /// It may move the positions of these descriptors.
     Uses(Vec<i32>),
     /// It makes a descriptor that is only for reading, and home may have offered its file.
-    Opens(Option<Wished>),
+    Opens(Option<Requested>),
     /// It changes what descriptors or paths stand for. Until it has ended, other threads' answers prove nothing.
     Upsets {
         /// Unshared again if it succeeds.
@@ -108,7 +108,7 @@ impl Descriptors {
             libc::SYS_sendmsg if words_of(packet.inputs()).nth(5) == Some(0) => Effect::None,
             libc::SYS_sendmsg | libc::SYS_sendmmsg | libc::SYS_pidfd_getfd => self.share_all(),
             libc::SYS_execve | libc::SYS_execveat => self.upset(|_| false, None),
-            nr if super::repeats::changes_outlook(nr) => self.upset(|_| false, None),
+            nr if super::repeats::changes_lookup_context(nr) => self.upset(|_| false, None),
             libc::SYS_mmap | libc::SYS_pread64 | libc::SYS_fadvise64 | libc::SYS_flock => Effect::None,
             libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_fstatfs => Effect::None,
             _ => {
@@ -146,7 +146,7 @@ impl Body {
         if let Request::Packet(packet) = request {
             if matches!(packet.nr() as i64, libc::SYS_execve | libc::SYS_execveat) && self.is_own_thread(tid) {
                 self.return_descriptors();
-            } else if super::repeats::changes_outlook(packet.nr() as i64) {
+            } else if super::repeats::changes_lookup_context(packet.nr() as i64) {
                 self.threads.values_mut().for_each(|thread| thread.scopes = Default::default());
             }
         }
@@ -162,7 +162,7 @@ impl Body {
                 let opening = self.descriptors.add_unshared(result as i32);
                 // Another thread can have guessed the number.
                 if let Some(opening) = opening.filter(|opening| !self.is_in_use(opening)) {
-                    // Without an offer, a wish would be refused too, at least until home has seen one read.
+                    // Without an offer, a request would be refused too, at least until home has seen one read.
                     opening.borrow_mut().misses = if offer.is_some() { 0 } else { 2 };
                     opening.borrow_mut().loan = offer;
                 }
@@ -177,7 +177,7 @@ impl Body {
 
     pub(super) fn take_offer(&mut self, tid: Pid, grant: Grant) -> anyhow::Result<()> {
         if let Some(Effect::Opens(offer)) = self.thread(tid)?.call.as_mut().map(|call| &mut call.effect) {
-            *offer = Some(Wished::new(grant.into()));
+            *offer = Some(Requested::new(grant.into()));
         }
         Ok(())
     }
@@ -208,7 +208,7 @@ impl Body {
         };
         let positions: Vec<_> = self.descriptors.known.iter().filter_map(moved).collect();
         if !positions.is_empty() {
-            self.session.borrow(self.berth.epoch, Borrowing::Positions(positions));
+            self.session.borrow(self.berth.epoch, FromCache::Positions(positions));
         }
     }
 
@@ -218,6 +218,6 @@ impl Body {
         let is_single = |opening: &Shared| Rc::strong_count(opening) == 1 && opening.borrow().is_unshared;
         let unshared =
             self.descriptors.known.iter().filter(|(_, opening)| is_single(opening)).map(|(number, _)| *number);
-        self.session.borrow(self.berth.epoch, Borrowing::Unshared(unshared.collect()));
+        self.session.borrow(self.berth.epoch, FromCache::Unshared(unshared.collect()));
     }
 }

@@ -33,7 +33,7 @@ use roam_os::maps::Index;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
-use roam_protocol::handoff::Tickets;
+use roam_protocol::handoff::SequenceCounter;
 use roam_protocol::image::{Vdso, Wait};
 use roam_protocol::link::{News, Order, Step, ToHome};
 use roam_protocol::usage::Usage;
@@ -69,7 +69,7 @@ struct Body {
     descriptors: Descriptors,
     phase: Phase,
     departure: Option<Box<Departure>>,
-    /// Until then a draft does not slow it down.
+    /// Until then a pre-copy does not slow it down.
     full_speed_until: Instant,
     /// Its threads are parked because the lease has lapsed.
     lapsed: bool,
@@ -81,7 +81,7 @@ struct Body {
 
 enum Phase {
     /// Only memory so far, of a process that still runs elsewhere.
-    Drafted,
+    Precopied,
     /// Built, but home has not committed the move.
     Arriving,
     Running,
@@ -94,7 +94,7 @@ struct Thread {
     group: Pid,
     posture: Posture,
     call: Option<Outstanding>,
-    tickets: Tickets,
+    sequence_counter: SequenceCounter,
     /// A futex wait that it was taken out of.
     owed: Option<Wait>,
     waiting: Option<Waiting>,
@@ -127,7 +127,7 @@ impl Thread {
             group,
             posture: Posture::Parked,
             call: None,
-            tickets: Tickets::default(),
+            sequence_counter: SequenceCounter::default(),
             owed: None,
             waiting: None,
             stall: None,
@@ -218,7 +218,7 @@ impl Body {
         } else if self.departure.is_some() {
             self.keep_pace().await
         } else {
-            self.berth.bell.notified().await;
+            self.berth.wakeup.notified().await;
             Ok(())
         }
     }
@@ -231,7 +231,7 @@ impl Body {
             Order::Freeze { epoch, whole } => {
                 self.session.clone().runner.watchdog.hurry(self.freeze(epoch, whole)).await
             }
-            Order::Draft { epoch, slack_bytes } => self.start_pass(epoch, slack_bytes).await,
+            Order::Precopy { epoch, slack_bytes } => self.start_round(epoch, slack_bytes).await,
             Order::Stay => {
                 self.stay();
                 Ok(())
@@ -241,7 +241,7 @@ impl Body {
                 Ok(())
             }
             Order::FullSpeed => {
-                self.full_speed_until = Instant::now() + roam_image::draft::FULL_SPEED;
+                self.full_speed_until = Instant::now() + roam_image::precopy::FULL_SPEED;
                 Ok(())
             }
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),
@@ -265,8 +265,8 @@ impl Body {
                 if stopped { self.park(tid).await } else { self.release(tid).await }
             }
             Order::Look { id, tid, view } => {
-                let sight = self.sight(tid, view).map(Box::new);
-                self.session.outbox.send(ToHome::Seen { id, sight });
+                let sample = self.sample(tid, view).map(Box::new);
+                self.session.outbox.send(ToHome::Seen { id, sample });
                 Ok(())
             }
             Order::Unshared(descriptors) => {

@@ -87,7 +87,7 @@ impl Body {
         self.thread(tid)?.naps.current = Some(Nap { deadline_ns, alarm_ns });
         // One that is over already is found at the body's next turn.
         if left_ns > 0 {
-            self.session.alarms.set(alarm_ns, &self.berth.bell)?;
+            self.session.alarms.set(alarm_ns, &self.berth.wakeup)?;
         }
         Ok(())
     }

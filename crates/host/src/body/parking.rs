@@ -68,7 +68,7 @@ impl Body {
             }
             tokio::select! {
                 outcome = &mut work => return Ok(outcome),
-                () = self.berth.bell.notified() => {}
+                () = self.berth.wakeup.notified() => {}
             }
         }
     }
@@ -94,7 +94,7 @@ impl Body {
             } else if let Some(status) = caller.tracee.try_stop()? {
                 self.settle(tid, status)?;
             } else {
-                self.session.runner.watchdog.hurry(self.berth.bell.notified()).await;
+                self.session.runner.watchdog.hurry(self.berth.wakeup.notified()).await;
             }
         }
         Ok(())

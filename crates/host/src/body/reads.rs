@@ -6,7 +6,7 @@ use roam_abi::cpu::{USER_END, words_of};
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::lending::{BLOCK_BYTES, Borrowing, LentFile, Wish};
+use roam_protocol::fscache::{BLOCK_BYTES, CacheRequest, CachedFile, FromCache};
 
 use super::descriptors::Opening;
 use super::{Body, Posture};
@@ -97,7 +97,7 @@ impl Body {
         match self.use_loan(tid, &notice, &mut has_fetched).unwrap_or(Verdict::Forward) {
             Verdict::Answer(result) if stall.is_some() => Ok(Verdict::LateAnswer(result)),
             Verdict::Stall => {
-                self.session.borrowed.borrow_mut().ring_at_news(&self.berth.bell);
+                self.session.borrowed.borrow_mut().ring_at_news(&self.berth.wakeup);
                 let news = self.session.borrowed.borrow().news;
                 self.thread(tid)?.stall = Some(Stall { notice, news, has_fetched });
                 Ok(Verdict::Stall)
@@ -117,11 +117,11 @@ impl Body {
             let mut opening = shared.borrow_mut();
             opening.misses = opening.misses.wrapping_add(1);
             (borrowed::is_due(opening.misses) && !self.is_being_upset() && !self.is_in_use(&shared)).then_some(())?;
-            opening.loan = Some(self.wish(tid, Wish::File(descriptor)));
+            opening.loan = Some(self.request(tid, CacheRequest::File(descriptor)));
             return Some(Verdict::Stall);
         };
         let Some(grant) = loan.get() else { return Some(Verdict::Stall) };
-        let Some(file) = grant.file.as_ref().filter(|_| self.session.may_rely_on(&grant.pledges)) else {
+        let Some(file) = grant.file.as_ref().filter(|_| self.session.may_rely_on(&grant.leases)) else {
             self.return_positions();
             shared.borrow_mut().end_loan();
             return None;
@@ -154,11 +154,11 @@ impl Body {
     }
 
     /// False if the bytes are not all here, and `None` if the buffers do not take them.
-    fn copy_out(&self, thread: &Tracee, file: &LentFile, bytes: Range<u64>, buffers: &[(u64, u64)]) -> Option<bool> {
+    fn copy_out(&self, thread: &Tracee, file: &CachedFile, bytes: Range<u64>, buffers: &[(u64, u64)]) -> Option<bool> {
         let (borrowed, mut pieces, mut from) = (self.session.borrowed.borrow(), Vec::new(), bytes.start);
         for &(mut address, len) in buffers {
             let to = bytes.end.min(from + len);
-            let Some(blocks) = borrowed.blocks.get(file.pledge, from..to) else { return Some(false) };
+            let Some(blocks) = borrowed.blocks.get(file.lease, from..to) else { return Some(false) };
             for block in blocks {
                 pieces.push((address, block));
                 address += block.len() as u64;
@@ -171,7 +171,7 @@ impl Body {
     /// Asks for missing bytes once. If they do not come, or are pushed out again, the read goes home.
     fn fetch(
         &self,
-        file: &LentFile,
+        file: &CachedFile,
         opening: &mut Opening,
         bytes: Range<u64>,
         has_fetched: &mut bool,
@@ -190,10 +190,10 @@ impl Body {
                 len if len > CAPACITY_BYTES && bytes.end - bytes.start < BLOCK_BYTES => return None,
                 _ => bytes.clone(),
             };
-            for numbers in blocks.expect(file.pledge, Blocks::holding(&(wanted.start..wanted.end.min(file.len)))) {
-                self.session.borrow(self.berth.epoch, Borrowing::Fetch(file.pledge, numbers));
+            for numbers in blocks.expect(file.lease, Blocks::holding(&(wanted.start..wanted.end.min(file.len)))) {
+                self.session.borrow(self.berth.epoch, FromCache::Fetch(file.lease, numbers));
             }
         }
-        blocks.is_any_coming(file.pledge, Blocks::holding(&bytes)).then_some(Verdict::Stall)
+        blocks.is_any_coming(file.lease, Blocks::holding(&bytes)).then_some(Verdict::Stall)
     }
 }

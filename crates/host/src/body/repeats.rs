@@ -1,16 +1,16 @@
-//! Calls that only ask, about a path or about the caller. Once home has answered one under pledges, the runner gives the
+//! Calls that only ask, about a path or about the caller. Once home has answered one under leases, the runner gives the
 //! same answer to the same packet.
 
 use roam_abi::table;
 use roam_image::window::Window;
 use roam_protocol::Pid;
-use roam_protocol::lending::{Borrowing, LONGEST_PATH, Outlook, Wish};
+use roam_protocol::fscache::{CacheRequest, FromCache, LONGEST_PATH, LookupContext};
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{Outputs, Packet, Receipt};
 
 use super::Body;
 use super::calls::Then;
-use crate::borrowed::{self, Answer, Question, Scope, Wished};
+use crate::borrowed::{self, Answer, Question, Requested, Scope};
 
 /// The errors that say something of the path, not of the moment.
 const LASTING_ERRORS: [i32; 4] = [libc::ENOENT, libc::EACCES, libc::EINVAL, libc::EROFS];
@@ -19,15 +19,15 @@ const LASTING_ERRORS: [i32; 4] = [libc::ENOENT, libc::EACCES, libc::EINVAL, libc
 #[derive(Default)]
 pub(super) struct Scopes {
     own: Option<Scope>,
-    outlook: Option<Outlook>,
-    has_asked_outlook: bool,
+    lookup_context: Option<LookupContext>,
+    has_asked_lookup_context: bool,
 }
 
 /// An answer that is worth remembering when it comes.
 pub(super) struct Lesson {
     question: Question,
     /// None is needed for what only the thread itself can change.
-    wished: Option<Wished>,
+    requested: Option<Requested>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -59,7 +59,7 @@ impl Subject {
 }
 
 /// Every other call that could goes home.
-pub(super) fn changes_outlook(nr: i64) -> bool {
+pub(super) fn changes_lookup_context(nr: i64) -> bool {
     use libc::*;
     const PLACES: [i64; 3] = [SYS_chdir, SYS_fchdir, SYS_chroot];
     const USERS: [i64; 5] = [SYS_setuid, SYS_setreuid, SYS_setresuid, SYS_setfsuid, SYS_capset];
@@ -68,13 +68,17 @@ pub(super) fn changes_outlook(nr: i64) -> bool {
 }
 
 /// An absolute path leads to the same place from any working directory.
-fn scope_of_path(outlook: Outlook, packet: &Packet) -> Scope {
-    Scope::Outlook(if packet.inputs().starts_with(b"/") { Outlook { folder: [0; 3], ..outlook } } else { outlook })
+fn scope_of_path(lookup_context: LookupContext, packet: &Packet) -> Scope {
+    Scope::LookupContext(if packet.inputs().starts_with(b"/") {
+        LookupContext { folder: [0; 3], ..lookup_context }
+    } else {
+        lookup_context
+    })
 }
 
 impl Body {
-    pub(super) fn wish(&self, tid: Pid, wish: Wish) -> Wished {
-        self.session.borrow(self.berth.epoch, Borrowing::Wish(tid, wish));
+    pub(super) fn request(&self, tid: Pid, request: CacheRequest) -> Requested {
+        self.session.borrow(self.berth.epoch, FromCache::CacheRequest(tid, request));
         self.session.borrowed.borrow_mut().expect_grant()
     }
 
@@ -104,7 +108,7 @@ impl Body {
         let session = self.session.clone();
         let scopes = &mut self.thread(tid)?.scopes;
         Ok(match subject {
-            Subject::Path { .. } => scopes.outlook.map(|outlook| scope_of_path(outlook, packet)),
+            Subject::Path { .. } => scopes.lookup_context.map(|lookup_context| scope_of_path(lookup_context, packet)),
             _ => Some(*scopes.own.get_or_insert_with(|| session.borrowed.borrow_mut().answers.new_thread_scope())),
         })
     }
@@ -112,45 +116,53 @@ impl Body {
     fn repeat(&self, tid: Pid, question: &Question, receipt: &Receipt) -> Option<i64> {
         let memory = Window { thread: self.threads.get(&tid)?.tracee(), regions: None };
         let borrowed = self.session.borrowed.borrow();
-        let answer = borrowed.answers.get(question).filter(|answer| self.session.may_rely_on(&answer.pledges))?;
+        let answer = borrowed.answers.get(question).filter(|answer| self.session.may_rely_on(&answer.leases))?;
         let result = receipt.unpack(&answer.outputs, &memory).then_some(answer.result)?;
         drop(borrowed);
         self.session.borrowed.borrow_mut().answers.count_hit(&question.packet);
         Some(result)
     }
 
-    /// Pledges cost home more than a call does, so none is wished for until the host has seen the question before.
+    /// Leases cost home more than a call does, so none is asked for until the host has seen the question before.
     fn lesson(&mut self, tid: Pid, subject: Subject, question: Question) -> Option<Lesson> {
         let is_due = |body: &Self| {
             let misses = body.session.borrowed.borrow_mut().answers.count_miss(&question.packet);
             (misses > 0).then(|| borrowed::is_due(misses))
         };
-        let wish = match subject {
+        let request = match subject {
             Subject::Itself => None,
-            Subject::Parent => is_due(self)?.then_some(Some(Wish::Parent))?,
+            Subject::Parent => is_due(self)?.then_some(Some(CacheRequest::Parent))?,
             Subject::Path { folder, follows_link } => {
                 let path = question.packet.inputs().strip_suffix(&[0]).filter(|path| path.len() <= LONGEST_PATH)?;
                 (*path.first()? == b'/' || folder == libc::AT_FDCWD).then_some(())?;
                 let (is_due, scopes) = (is_due(self)?, &mut self.threads.get_mut(&tid)?.scopes);
-                (!std::mem::replace(&mut scopes.has_asked_outlook, true) || is_due).then_some(())?;
-                let rights = scopes.outlook.map(|outlook| outlook.rights);
-                Some(Wish::Path { path: path.to_vec().into(), follows_link, rights })
+                (!std::mem::replace(&mut scopes.has_asked_lookup_context, true) || is_due).then_some(())?;
+                let rights = scopes.lookup_context.map(|lookup_context| lookup_context.rights);
+                Some(CacheRequest::Path { path: path.to_vec().into(), follows_link, rights })
             }
         };
-        Some(Lesson { question, wished: wish.map(|wish| self.wish(tid, wish)) })
+        Some(Lesson { question, requested: request.map(|request| self.request(tid, request)) })
     }
 
-    /// Home has answered, and no other thread has changed its outlook meanwhile.
-    pub(super) fn learn(&mut self, tid: Pid, Lesson { mut question, wished }: Lesson, result: i64, outputs: Outputs) {
-        let grant = wished.as_ref().and_then(|wished| wished.get());
-        if let (Some(outlook), Some(thread)) = (grant.and_then(|grant| grant.outlook), self.threads.get_mut(&tid)) {
-            thread.scopes.outlook = Some(outlook);
-            question.scope = Some(scope_of_path(outlook, &question.packet));
+    /// Home has answered, and no other thread has changed its lookup context meanwhile.
+    pub(super) fn learn(
+        &mut self,
+        tid: Pid,
+        Lesson { mut question, requested }: Lesson,
+        result: i64,
+        outputs: Outputs,
+    ) {
+        let grant = requested.as_ref().and_then(|requested| requested.get());
+        if let (Some(lookup_context), Some(thread)) =
+            (grant.and_then(|grant| grant.lookup_context), self.threads.get_mut(&tid))
+        {
+            thread.scopes.lookup_context = Some(lookup_context);
+            question.scope = Some(scope_of_path(lookup_context, &question.packet));
         }
-        let pledges = grant.map(|grant| grant.pledges.clone()).unwrap_or_default();
+        let leases = grant.map(|grant| grant.leases.clone()).unwrap_or_default();
         let is_lasting = result >= 0 || LASTING_ERRORS.contains(&(result.wrapping_neg() as i32));
-        if is_lasting && question.scope.is_some() && (wished.is_none() || !pledges.is_empty()) {
-            self.session.borrowed.borrow_mut().answers.remember(question, Answer { result, outputs, pledges });
+        if is_lasting && question.scope.is_some() && (requested.is_none() || !leases.is_empty()) {
+            self.session.borrowed.borrow_mut().answers.remember(question, Answer { result, outputs, leases });
         }
     }
 }

@@ -4,14 +4,14 @@ use std::fs::File;
 use std::io::Read;
 
 use roam_protocol::Pid;
-use roam_protocol::views::{LIMIT_BYTES, Sight, Stub, View};
+use roam_protocol::views::{LIMIT_BYTES, ProcSample, Stub, View};
 use roam_stub::layout::ZONE;
 
 use super::Body;
 use crate::meter::Meter;
 
 impl Body {
-    pub(super) fn sight(&mut self, tid: Pid, view: View) -> Option<Sight> {
+    pub(super) fn sample(&mut self, tid: Pid, view: View) -> Option<ProcSample> {
         let thread = self.threads.get_mut(&tid)?;
         let (path, mut text) = (format!("/proc/{}/{}", thread.tracee().live_tid().ok()?, view.name()), Vec::new());
         File::open(path)
@@ -31,6 +31,6 @@ impl Body {
                 stub.code_bytes += bytes;
             }
         }
-        Some(Sight { text, process: self.meter(Meter::all), thread, stub })
+        Some(ProcSample { text, process: self.meter(Meter::all), thread, stub })
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 
-use roam_protocol::lending::{Outlook, Pledge};
+use roam_protocol::fscache::{CacheLease, LookupContext};
 use roam_protocol::marshal::{Outputs, Packet};
 
 /// At this many, all are forgotten.
@@ -14,7 +14,7 @@ const MOST: usize = 16 << 10;
 pub enum Scope {
     /// One thread, for as long as it has this number.
     Thread(u64),
-    Outlook(Outlook),
+    LookupContext(LookupContext),
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -26,7 +26,7 @@ pub struct Question {
 pub struct Answer {
     pub result: i64,
     pub outputs: Outputs,
-    pub pledges: Vec<Pledge>,
+    pub leases: Vec<CacheLease>,
 }
 
 #[derive(Default)]

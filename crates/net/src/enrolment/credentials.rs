@@ -58,21 +58,21 @@ pub(super) fn check_room(folder: &Path) -> Result<()> {
 
 /// Readers see the old file or the new one. A replacement outlasts a power cut; a new file does after [`flush`].
 pub(crate) fn write_file(path: &Path, mode: u32, contents: &[u8]) -> io::Result<()> {
-    let draft = path.with_added_extension(format!("{}~", std::process::id()));
+    let precopy = path.with_added_extension(format!("{}~", std::process::id()));
     let write = || {
         // A file that is already there would keep its old mode.
-        let _ = fs::remove_file(&draft);
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        let _ = fs::remove_file(&precopy);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&precopy)?;
         file.write_all(contents)?;
         if !path.exists() {
-            return fs::rename(&draft, path);
+            return fs::rename(&precopy, path);
         }
         file.sync_data()?;
-        fs::rename(&draft, path)?;
+        fs::rename(&precopy, path)?;
         path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     };
     write().map_err(|error: io::Error| {
-        let _ = fs::remove_file(&draft);
+        let _ = fs::remove_file(&precopy);
         io::Error::new(error.kind(), format!("writing {}: {error}", path.display()))
     })
 }

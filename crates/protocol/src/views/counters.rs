@@ -2,7 +2,7 @@
 
 use roam_abi::cpu::PAGE;
 
-use super::Sight;
+use super::ProcSample;
 use crate::usage::Usage;
 
 const TICK_NS: u64 = 10_000_000;
@@ -52,14 +52,14 @@ impl Counts {
 }
 
 impl Amendment {
-    pub(super) fn stat(&self, home: &[u8], sight: Option<&Sight>) -> Vec<u8> {
+    pub(super) fn stat(&self, home: &[u8], sample: Option<&ProcSample>) -> Vec<u8> {
         let (name, mut fields) = split_stat(home);
-        let body = sight.map(|sight| split_stat(&sight.text).1).unwrap_or_default();
+        let body = sample.map(|sample| split_stat(&sample.text).1).unwrap_or_default();
         let of_body = |field: usize| body.get(field - STATE).map_or("", String::as_str);
         let mut amend = |field: usize, amended: &dyn Fn(&str) -> String| {
             fields.get_mut(field - STATE).into_iter().for_each(|word| *word = amended(word));
         };
-        amend(STATE, &|word| self.state(word, sight.map(|_| of_body(STATE))).unwrap_or(word)[..1].to_owned());
+        amend(STATE, &|word| self.state(word, sample.map(|_| of_body(STATE))).unwrap_or(word)[..1].to_owned());
 
         let children = Counts::Added { away: self.children_away, at_least: Usage::default() };
         let [minor, major]: [Counter; 2] = [|usage| usage.minor_faults, |usage| usage.major_faults];
@@ -70,21 +70,21 @@ impl Amendment {
         for (field, (counts, counter)) in (FAULTS_AND_TIMES..).zip(faults.into_iter().chain(times)) {
             amend(field, &|word| counts.amend(number(word), counter).to_string());
         }
-        if let Some(sight) = sight {
-            amend(VIRTUAL_SIZE, &|_| number(of_body(VIRTUAL_SIZE)).saturating_sub(sight.stub.bytes).to_string());
+        if let Some(sample) = sample {
+            amend(VIRTUAL_SIZE, &|_| number(of_body(VIRTUAL_SIZE)).saturating_sub(sample.stub.bytes).to_string());
             amend(RESIDENT, &|_| number(of_body(RESIDENT)).to_string());
         }
         [name, b" ", fields.join(" ").as_bytes(), b"\n"].concat()
     }
 
-    pub(super) fn status(&self, home: &[u8], sight: Option<&Sight>) -> Vec<u8> {
-        let body = sight.map(|sight| String::from_utf8_lossy(&sight.text)).unwrap_or_default();
+    pub(super) fn status(&self, home: &[u8], sample: Option<&ProcSample>) -> Vec<u8> {
+        let body = sample.map(|sample| String::from_utf8_lossy(&sample.text)).unwrap_or_default();
         let of_body = |key: &str| body.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(":\t"));
         let body_kib = |key: &str| {
             let stub_bytes = match key {
-                "VmSize" | "VmPeak" => sight?.stub.bytes,
-                "VmData" => sight?.stub.data_bytes,
-                "VmLib" => sight?.stub.code_bytes,
+                "VmSize" | "VmPeak" => sample?.stub.bytes,
+                "VmData" => sample?.stub.data_bytes,
+                "VmLib" => sample?.stub.code_bytes,
                 _ => 0,
             };
             Some(number(of_body(key)?).saturating_sub(stub_bytes / 1024))
@@ -122,8 +122,8 @@ impl Amendment {
         let amended = |line: &str| {
             let (key, value) = line.split_once(": ").unwrap_or_default();
             let more = match key {
-                "syscr" => unseen.lent_reads,
-                "rchar" => unseen.lent_bytes,
+                "syscr" => unseen.cached_reads,
+                "rchar" => unseen.cached_bytes,
                 "syscw" => unseen.writes,
                 "wchar" => unseen.written_bytes,
                 _ => 0,
@@ -145,9 +145,9 @@ impl Amendment {
     }
 }
 
-pub(super) fn statm(sight: &Sight) -> Vec<u8> {
-    let stub_bytes = [sight.stub.bytes, 0, 0, 0, 0, sight.stub.data_bytes, 0];
-    let text = String::from_utf8_lossy(&sight.text);
+pub(super) fn statm(sample: &ProcSample) -> Vec<u8> {
+    let stub_bytes = [sample.stub.bytes, 0, 0, 0, 0, sample.stub.data_bytes, 0];
+    let text = String::from_utf8_lossy(&sample.text);
     let fields = text.split_ascii_whitespace().zip(stub_bytes);
     let pages: Vec<_> = fields.map(|(pages, bytes)| number(pages).saturating_sub(bytes / PAGE).to_string()).collect();
     (pages.join(" ") + "\n").into_bytes()
@@ -184,8 +184,9 @@ mod tests {
     #[test]
     fn a_hosts_nonsense_changes_only_what_is_the_hosts_to_say() {
         let (text, usage) = (b"\xff) \xc3 1".to_vec(), ticks(8));
-        let sight = Sight { text, process: usage, thread: usage, stub: Stub { bytes: u64::MAX, ..Stub::default() } };
-        let amended = Amendment { own: Counts::Told(usage), ..Amendment::default() }.stat(HOME, Some(&sight));
+        let sample =
+            ProcSample { text, process: usage, thread: usage, stub: Stub { bytes: u64::MAX, ..Stub::default() } };
+        let amended = Amendment { own: Counts::Told(usage), ..Amendment::default() }.stat(HOME, Some(&sample));
         assert_eq!(amended, b"7 (a) \xff) S 1 7 7 0 -1 0 0 20 0 0 8 0 5 0 20 0 1 0 99 0 0 0\n");
     }
 }

@@ -42,7 +42,7 @@ const NAMES: [(View, &str); 9] = [
 
 /// What a host sees of a body. It is not trusted: nothing that it holds makes this module panic.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sight {
+pub struct ProcSample {
     /// The same file, as the host's kernel has it.
     #[serde(with = "serde_bytes")]
     pub text: Vec<u8>,
@@ -75,16 +75,22 @@ impl View {
     }
 
     /// The text that a native run would show. `zone` is where roam's own mappings lie.
-    pub fn compose(self, home: Vec<u8>, sight: Option<&Sight>, amendment: &Amendment, zone: &Range<u64>) -> Vec<u8> {
-        match (self, sight) {
-            (Self::Stat, _) => amendment.stat(&home, sight),
-            (Self::Status, _) => amendment.status(&home, sight),
+    pub fn compose(
+        self,
+        home: Vec<u8>,
+        sample: Option<&ProcSample>,
+        amendment: &Amendment,
+        zone: &Range<u64>,
+    ) -> Vec<u8> {
+        match (self, sample) {
+            (Self::Stat, _) => amendment.stat(&home, sample),
+            (Self::Status, _) => amendment.status(&home, sample),
             (Self::Schedstat, _) => amendment.schedstat(&home),
             (Self::Io, _) => amendment.io(&home),
             (_, None) => home,
-            (Self::Maps | Self::Smaps, Some(sight)) => maps::merge(&home, &sight.text, zone),
-            (Self::Statm, Some(sight)) => counters::statm(sight),
-            (Self::Environ | Self::SmapsRollup, Some(sight)) => sight.text.clone(),
+            (Self::Maps | Self::Smaps, Some(sample)) => maps::merge(&home, &sample.text, zone),
+            (Self::Statm, Some(sample)) => counters::statm(sample),
+            (Self::Environ | Self::SmapsRollup, Some(sample)) => sample.text.clone(),
         }
     }
 }

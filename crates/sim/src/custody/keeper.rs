@@ -1,7 +1,7 @@
 //! Home's part, step for step as in `roam_home`'s `process::moving` and `process::calls`.
 
 use roam_protocol::Epoch;
-use roam_protocol::handoff::{self, Custody, Turnstile};
+use roam_protocol::handoff::{self, Custody, SequenceCheck};
 
 use super::{Event, Flaw, Link, News, Order, Pages, Place, Step, World};
 
@@ -9,7 +9,7 @@ use super::{Event, Flaw, Link, News, Order, Pages, Place, Step, World};
 pub(super) struct Keeper {
     pub custody: Custody<Place>,
     pub lost: bool,
-    turnstile: Turnstile,
+    sequence_check: SequenceCheck,
     in_hand: Option<InHand>,
     /// The move under way, and the answer that it waits for.
     awaited: Option<(Epoch, Step)>,
@@ -35,8 +35,8 @@ impl handoff::Body for Place {
 
 impl Default for Keeper {
     fn default() -> Self {
-        let (lost, turnstile, in_hand, awaited, inbox, last_epoch, memory) = Default::default();
-        Self { custody: Custody::new(None), lost, turnstile, in_hand, awaited, inbox, last_epoch, memory }
+        let (lost, sequence_check, in_hand, awaited, inbox, last_epoch, memory) = Default::default();
+        Self { custody: Custody::new(None), lost, sequence_check, in_hand, awaited, inbox, last_epoch, memory }
     }
 }
 
@@ -82,7 +82,7 @@ impl World {
 
     pub(super) fn signal(&mut self) {
         self.answer();
-        self.keeper.turnstile.withdraw();
+        self.keeper.sequence_check.withdraw();
         self.order_live(Order::Signal);
     }
 
@@ -99,7 +99,7 @@ impl World {
         if self.keeper.custody.live().is_none() {
             return self.on_step(epoch, Step::Frozen);
         }
-        self.keeper.turnstile.withdraw();
+        self.keeper.sequence_check.withdraw();
         self.order_live(Order::Freeze(epoch));
     }
 
@@ -122,7 +122,7 @@ impl World {
         match news {
             News::Call { .. } if self.keeper.awaited.is_some() => self.keeper.inbox.push((epoch, news)),
             News::Call { sequence, withdrawals, number } if self.keeper.custody.admits(epoch) => {
-                if self.keeper.turnstile.admit(sequence, withdrawals) || self.has(Flaw::NoTurnstile) {
+                if self.keeper.sequence_check.admit(sequence, withdrawals) || self.has(Flaw::NoSequenceCheck) {
                     self.require(self.keeper.in_hand.is_none(), "a thread made two calls at once");
                     self.keeper.in_hand = Some(InHand { sequence, number, is_done: false });
                 }
@@ -165,7 +165,7 @@ impl World {
             Step::Ready => {
                 self.keeper.custody.ready();
                 self.keeper.custody.commit().into_iter().for_each(|old| self.order(old, Order::End));
-                self.keeper.turnstile = Turnstile::default();
+                self.keeper.sequence_check = SequenceCheck::default();
                 None
             }
             Step::Failed => {

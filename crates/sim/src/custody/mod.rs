@@ -1,4 +1,4 @@
-//! One process, its keeper and two hosts, built around the real `Custody`, `Turnstile` and `Tickets`.
+//! One process, its keeper and two hosts, built around the real `Custody`, `SequenceCheck` and `SequenceCounter`.
 //!
 //! This file has no time: it says what may happen next, and what must always hold. `tests/model.rs` tries every order
 //! of those events. `timed` picks orders by a seed, and leaves to the real leases and clocks what they decide.
@@ -20,7 +20,7 @@ pub const HOSTS: usize = 2;
 /// Mistakes that the checks have to find, to show that they can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Flaw {
-    NoTurnstile,
+    NoSequenceCheck,
     OldCopyRuns,
     FinishedCallForgotten,
     AnyGreetingWins,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use roam_protocol::Epoch;
-use roam_protocol::handoff::Tickets;
+use roam_protocol::handoff::SequenceCounter;
 
 use super::{Flaw, News, Order, Pages, Place, Step, World};
 
@@ -18,7 +18,7 @@ pub(super) struct Body {
     pub memory: u32,
     pub call: Option<u64>,
     phase: Phase,
-    tickets: Tickets,
+    sequence_counter: SequenceCounter,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -45,7 +45,7 @@ impl World {
 
     pub(super) fn write_away(&mut self, place: Place) {
         let body = self.body(place).expect("a running body");
-        let ((sequence, withdrawals), number) = (body.tickets.next_call(), body.memory + 1);
+        let ((sequence, withdrawals), number) = (body.sequence_counter.next_call(), body.memory + 1);
         body.call = Some(sequence);
         self.tell(place, News::Call { sequence, withdrawals, number });
     }
@@ -80,7 +80,7 @@ impl World {
             }
             Order::Freeze(of) => {
                 (body.phase, body.call) = (Phase::Frozen, None);
-                body.tickets.withdraw();
+                body.sequence_counter.withdraw();
                 self.tell(place, News::Step(of, Step::Frozen));
             }
             Order::SendPages(to) => {
@@ -97,7 +97,7 @@ impl World {
             }
             Order::Signal => {
                 body.call = None;
-                body.tickets.withdraw();
+                body.sequence_counter.withdraw();
             }
         }
     }

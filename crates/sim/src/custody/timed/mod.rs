@@ -7,7 +7,7 @@ mod wire;
 use fastrand::Rng;
 use libc::CLOCK_MONOTONIC;
 use roam_protocol::clock::Stamp;
-use roam_protocol::lease::{Echo, Lease};
+use roam_protocol::lease::{Lease, RoundTripTimer};
 use weather::{Climate, Weather};
 use wire::{Answer, Ask, Wire, stamp};
 
@@ -125,9 +125,10 @@ impl Run {
                 self.read_clock(reading_ns.expect("a clock that is kept"));
             }
             Event::Greet(link) => {
-                (self.wires[link].lease, self.wires[link].echo) = (Lease::new(self.host_ns(link)), Echo::new(home_ns))
+                (self.wires[link].lease, self.wires[link].round_trips) =
+                    (Lease::new(self.host_ns(link)), RoundTripTimer::new(home_ns))
             }
-            Event::TakeNews(link) => self.wires[link].vigil.heard(),
+            Event::TakeNews(link) => self.wires[link].silence.heard(),
             Event::TakeOrder(link) => {
                 let (host_ns, wire) = (self.host_ns(link), &mut self.wires[link]);
                 wire.clock.observe(&stamp(wire.sent_ns.pop_front().expect("a stamp")), host_ns);
@@ -193,17 +194,22 @@ impl Run {
         }
         if self.weather.reaches(host, HOME) && self.random.f64() < self.delivery {
             let answer = |Ask { asked_ns, token }| {
-                wire.vigil.heard();
-                let is_granted = wire.echo.hear(token) || self.world.has(Flaw::OldRequestGranted);
-                Answer { asked_ns: is_granted.then_some(asked_ns), token: wire.echo.token(), stamped_ns: home_ns }
+                wire.silence.heard();
+                let is_granted = wire.round_trips.hear(token) || self.world.has(Flaw::OldRequestGranted);
+                Answer {
+                    asked_ns: is_granted.then_some(asked_ns),
+                    token: wire.round_trips.token(),
+                    stamped_ns: home_ns,
+                }
             };
             // Of the answers that are queued together, only the last leaves.
             let last = wire.asks.drain(..).map(answer).reduce(|_, later| later);
             wire.answers.extend(last);
         }
         let is_late = wire.dead_for_ns > PROMISED_NS;
-        let heeds_echo = is_greeted && !self.world.has(Flaw::OldBytesCount);
-        if wire.keeper_timer.rings(home_ns) && wire.vigil.is_lost(home_ns) | (wire.echo.is_lost(home_ns) && heeds_echo)
+        let heeds_round_trips = is_greeted && !self.world.has(Flaw::OldBytesCount);
+        if wire.keeper_timer.rings(home_ns)
+            && wire.silence.is_lost(home_ns) | (wire.round_trips.is_lost(home_ns) && heeds_round_trips)
         {
             if !self.weather.is_awake(host) {
                 // Its bodies are paused with it, and this is the first thing that its runner does on waking.

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 
 use roam_protocol::clock::{HomeClock, Stamp};
-use roam_protocol::lease::{Echo, Lease, RENEWAL_NS, Vigil};
+use roam_protocol::lease::{Lease, RENEWAL_NS, RoundTripTimer, SilenceTimer};
 
 pub struct Wire {
-    pub vigil: Vigil,
-    pub echo: Echo,
+    pub silence: SilenceTimer,
+    pub round_trips: RoundTripTimer,
     pub lease: Lease,
     /// The latest that the runner has had.
     pub token: u64,
@@ -39,8 +39,20 @@ pub struct Answer {
 impl Wire {
     pub fn new(home_ns: u64) -> Self {
         let (clock, sent_ns, asks, answers, keeper_timer, runner_timer, dead_for_ns) = Default::default();
-        let (vigil, echo, lease) = (Vigil::new(home_ns), Echo::new(home_ns), Lease::new(0));
-        Self { vigil, echo, lease, token: 0, clock, sent_ns, asks, answers, keeper_timer, runner_timer, dead_for_ns }
+        let (silence, round_trips, lease) = (SilenceTimer::new(home_ns), RoundTripTimer::new(home_ns), Lease::new(0));
+        Self {
+            silence,
+            round_trips,
+            lease,
+            token: 0,
+            clock,
+            sent_ns,
+            asks,
+            answers,
+            keeper_timer,
+            runner_timer,
+            dead_for_ns,
+        }
     }
 }
 

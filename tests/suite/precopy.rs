@@ -90,7 +90,7 @@ fn an_exec_or_a_death_in_mid_copy_ends_the_move_and_leaves_nothing_behind() {
 
 #[test]
 fn a_large_parent_sees_a_lost_child_in_time_while_it_moves() {
-    // Sharing its descriptors with another process rules a draft out, as an old kernel does.
+    // Sharing its descriptors with another process rules a pre-copy out, as an old kernel does.
     const PARENT: &str = "import ctypes, os, sys
 if sys.argv[1] == 'frozen' and ctypes.CDLL(None).syscall(56, 0x400, 0, 0, 0, 0) == 0: os._exit(0)
 child = os.spawnlp(os.P_NOWAIT, 'spin', 'spin')

@@ -1,6 +1,6 @@
 //! Bytes that are named by their hash: a mapped file, or the pages of a template.
 //!
-//! A stock fills from its start, and what it has can be read while the rest is coming. That is how hosts feed each other.
+//! A blob fills from its start, and what it has can be read while the rest is coming. That is how hosts feed each other.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -16,7 +16,7 @@ use roam_protocol::link::FILE_PIECE_BYTES;
 use roam_protocol::ranges::Ranges;
 use tokio::sync::watch;
 
-pub struct Stock {
+pub struct Blob {
     pub id: FileId,
     place: Place,
     hasher: Mutex<blake3::Hasher>,
@@ -29,7 +29,7 @@ pub struct Stock {
 /// Where the bytes lie.
 pub struct Place {
     file: File,
-    /// Each with the offset in the stock at which it starts.
+    /// Each with the offset in the blob at which it starts.
     ranges: Vec<(u64, Range<u64>)>,
     /// What is hashed before the bytes.
     salt: Vec<u8>,
@@ -59,7 +59,7 @@ impl Place {
         hasher
     }
 
-    /// Where in the file each part of these bytes of the stock lies.
+    /// Where in the file each part of these bytes of the blob lies.
     fn locate(&self, offset: u64, len: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
         let (end, first) =
             (offset + len as u64, self.ranges.partition_point(|(start, _)| *start <= offset).saturating_sub(1));
@@ -79,7 +79,7 @@ impl Place {
     }
 }
 
-impl Stock {
+impl Blob {
     /// Reads all that is there, to name it.
     pub fn of(place: Place, audience: Audience) -> io::Result<Self> {
         let (mut hasher, len) = (place.hasher(), place.len());
@@ -162,20 +162,20 @@ impl Stock {
     }
 }
 
-/// The stocks that others may ask for, each for as long as its owner keeps it.
+/// The blobs that others may ask for, each for as long as its owner keeps it.
 #[derive(Default)]
-pub struct Shelf(RefCell<HashMap<FileId, Weak<Stock>>>);
+pub struct BlobRegistry(RefCell<HashMap<FileId, Weak<Blob>>>);
 
-impl Shelf {
-    pub fn put(&self, stock: &Arc<Stock>) {
-        let mut stocks = self.0.borrow_mut();
-        if stocks.len() == stocks.capacity() {
-            stocks.retain(|_, stock| stock.strong_count() > 0);
+impl BlobRegistry {
+    pub fn put(&self, blob: &Arc<Blob>) {
+        let mut blobs = self.0.borrow_mut();
+        if blobs.len() == blobs.capacity() {
+            blobs.retain(|_, blob| blob.strong_count() > 0);
         }
-        stocks.insert(stock.id, Arc::downgrade(stock));
+        blobs.insert(blob.id, Arc::downgrade(blob));
     }
 
-    pub fn get(&self, id: FileId) -> Option<Arc<Stock>> {
+    pub fn get(&self, id: FileId) -> Option<Arc<Blob>> {
         self.0.borrow().get(&id)?.upgrade()
     }
 }
@@ -190,9 +190,10 @@ mod tests {
 
     #[test]
     fn a_hash_alone_finds_nothing_that_is_a_jobs_own() {
-        let (shelf, stock) = (Shelf::default(), Arc::new(Stock::of(place(&vec![]), Audience::Job([1; 16])).unwrap()));
-        shelf.put(&stock);
-        let finds = |audience| shelf.get(FileId { audience, ..stock.id }).is_some();
+        let (registry, blob) =
+            (BlobRegistry::default(), Arc::new(Blob::of(place(&vec![]), Audience::Job([1; 16])).unwrap()));
+        registry.put(&blob);
+        let finds = |audience| registry.get(FileId { audience, ..blob.id }).is_some();
         assert_eq!(
             [Audience::Job([1; 16]), Audience::Job([2; 16]), Audience::Everyone].map(finds),
             [true, false, false]
@@ -205,16 +206,16 @@ mod tests {
             (vec![10..5000, 5000..5001, 9000..700_000], (0..700_000).map(|at| at as u8).collect::<Vec<_>>());
         let source = place(&ranges);
         source.file.write_all_at(&bytes, 0).unwrap();
-        let source = Stock::of(source, Audience::Everyone).unwrap();
+        let source = Blob::of(source, Audience::Everyone).unwrap();
         for is_faithful in [true, false] {
-            let copy = Stock::empty(source.id, place(&ranges)).unwrap();
+            let copy = Blob::empty(source.id, place(&ranges)).unwrap();
             while copy.filled() < source.id.len {
                 let mut piece = source.piece(copy.filled()).unwrap();
                 piece[0] ^= u8::from(!is_faithful);
                 copy.append(copy.filled(), &piece).unwrap();
             }
             assert_eq!(copy.is_true(), is_faithful);
-            assert_eq!(Stock::of(copy.place, Audience::Everyone).unwrap().id == source.id, is_faithful);
+            assert_eq!(Blob::of(copy.place, Audience::Everyone).unwrap().id == source.id, is_faithful);
         }
     }
 }

@@ -30,9 +30,9 @@ impl Reading {
         self.reads += new;
         if is_away {
             self.forwarded += new;
-        } else if new >= MANY && self.forwarded <= away.lent_reads.max(MANY) && has_input_file(pid) {
+        } else if new >= MANY && self.forwarded <= away.cached_reads.max(MANY) && has_input_file(pid) {
             self.spared += new - new / LENT_PER_FORWARDED;
         }
-        (self.reads - self.spared).saturating_add(away.lent_reads / LENT_PER_FORWARDED)
+        (self.reads - self.spared).saturating_add(away.cached_reads / LENT_PER_FORWARDED)
     }
 }

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::Pid;
-use roam_protocol::lending::MOST_DESCRIPTORS;
+use roam_protocol::fscache::MOST_DESCRIPTORS;
 use rustix::fs::{AtFlags, FileType, statat};
 use rustix::net::{AddressFamily, sockopt};
 use tokio::time::Instant;
 
-use super::Lender;
+use super::CacheServer;
 use super::mounts::Inode;
 
 /// A survey takes about 20 µs. Those of processes that may never leave are made this often at most, after a first burst.
@@ -50,7 +50,7 @@ impl Provenance {
     }
 }
 
-impl Lender {
+impl CacheServer {
     pub fn can_afford_survey(&self) -> bool {
         let now = Instant::now();
         let until = self.surveyed_until.get().map_or(now, |until| until.max(now)) + SURVEY_GAP;

@@ -1,7 +1,7 @@
 //! What lets a runner answer calls about files by itself.
 //!
-//! The runner *wishes*, and home *grants* under *pledges*. A pledge is home's word that it will tell of any change to
-//! one thing: a file, or a name in a folder. What was learnt under a pledge holds until that pledge is revoked.
+//! The runner *requests*, and home *grants* under *leases*. A lease is home's word that it will tell of any change to
+//! one thing: a file, or a name in a folder. What was learnt under a lease holds until that lease is revoked.
 //!
 //! Home looks for changes just before each batch of messages leaves, and the batch's preface counts the revocations so
 //! far. A runner that has had fewer answers nothing. So no answer is older than anything that came from home.
@@ -23,15 +23,15 @@ pub const LONGEST_PATH: usize = 512;
 
 /// No number is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Pledge(pub u64);
+pub struct CacheLease(pub u64);
 
 /// From a runner, about one body. Home acts on each as it arrives, and so before any call that follows it.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Borrowing {
+pub enum FromCache {
     /// Answered by `Granted`, in order.
-    Wish(Pid, Wish),
+    CacheRequest(Pid, CacheRequest),
     /// Answered by `Blocks`.
-    Fetch(Pledge, Range<u64>),
+    Fetch(CacheLease, Range<u64>),
     /// Where the reads and seeks that the runner has answered have left these descriptors.
     Positions(Vec<(i32, u64)>),
     /// The body is about to end, and shares the positions of these descriptors with no other.
@@ -39,39 +39,39 @@ pub enum Borrowing {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Wish {
+pub enum CacheRequest {
     /// For the file behind a descriptor.
     File(i32),
-    /// For pledges on all that decides where the path leads, and on the status of what it leads to.
+    /// For leases on all that decides where the path leads, and on the status of what it leads to.
     Path {
         path: ByteBuf,
         follows_link: bool,
-        /// From the thread's last [`Outlook`], if that still holds.
+        /// From the thread's last [`LookupContext`], if that still holds.
         rights: Option<u32>,
     },
-    /// For a pledge that the process keeps its parent.
+    /// For a lease that the process keeps its parent.
     Parent,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Lending {
+pub enum ToCache {
     Granted(Grant),
     /// With no bytes if they could not be read.
-    Blocks(Pledge, Range<u64>, ByteBuf),
-    Revoked(Vec<Pledge>),
+    Blocks(CacheLease, Range<u64>, ByteBuf),
+    Revoked(Vec<CacheLease>),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Grant {
-    /// None if the wish is refused.
-    pub pledges: Vec<Pledge>,
-    pub outlook: Option<Outlook>,
-    pub file: Option<Box<LentFile>>,
+    /// None if the request is refused.
+    pub leases: Vec<CacheLease>,
+    pub lookup_context: Option<LookupContext>,
+    pub file: Option<Box<CachedFile>>,
 }
 
-/// Threads with equal outlooks get equal answers about a path.
+/// Threads with equal lookup contexts get equal answers about a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Outlook {
+pub struct LookupContext {
     /// Stands for its credentials and its root.
     pub rights: u32,
     /// The mount, device and inode of its working directory.
@@ -80,8 +80,8 @@ pub struct Outlook {
 
 /// A plain file that is open only for reading, here and everywhere.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct LentFile {
-    pub pledge: Pledge,
+pub struct CachedFile {
+    pub lease: CacheLease,
     pub len: u64,
     pub position: u64,
     /// A `struct stat`.

@@ -1,6 +1,6 @@
-//! Makes pledges, and finds out when they no longer hold.
+//! Makes leases, and finds out when they no longer hold.
 //!
-//! inotify misses a write through a mapping, but not the `open` before it. So a file is pledged only while nobody has it
+//! inotify misses a write through a mapping, but not the `open` before it. So a file is leased only while nobody has it
 //! open for writing, and that is checked again whenever anybody opens it. One that has had a writer is left alone for a while.
 
 use std::collections::{HashMap, HashSet};
@@ -16,7 +16,7 @@ use roam_os::procfs::Stat;
 use roam_os::task::{Task, reopen};
 use roam_os::writers::may_have_writers;
 use roam_protocol::Pid;
-use roam_protocol::lending::Pledge;
+use roam_protocol::fscache::CacheLease;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::fs::OFlags;
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
@@ -24,15 +24,15 @@ use rustix::process::{PidfdFlags, Resource, getrlimit, pidfd_open};
 use tokio::io::unix::AsyncFd;
 
 use super::files::{Status, status_of};
+use super::leases::CacheLeases;
 use super::mounts::{Atime, Inode, Mounts};
-use super::pledges::Pledges;
 use super::written::Written;
 use crate::hosts::Host;
 use crate::inotify::{Client, Event, Inotify};
 
-/// At either limit everything is revoked, and hosts wish again for what they still need.
+/// At either limit everything is revoked, and hosts request again for what they still need.
 const MOST_WATCHES: u64 = 4096;
-const MOST_PLEDGES: usize = 1 << 16;
+const MOST_LEASES: usize = 1 << 16;
 
 const ITSELF: WatchFlags = WatchFlags::ATTRIB.union(WatchFlags::MOVE_SELF).union(WatchFlags::DELETE_SELF);
 const NAMES: WatchFlags = WatchFlags::CREATE.union(WatchFlags::DELETE).union(WatchFlags::MOVE);
@@ -58,7 +58,7 @@ impl Aspect {
 }
 
 pub struct Watcher {
-    pub pledges: Pledges,
+    pub leases: CacheLeases,
     inotify: Rc<Inotify>,
     /// Over the parents.
     epoll: OwnedFd,
@@ -66,16 +66,16 @@ pub struct Watcher {
     watched: HashMap<i32, Watched>,
     /// Watches whose files have been opened or read since they were last looked at, and whether opened.
     suspects: HashMap<i32, bool>,
-    /// For each pledge of contents, its watch and the time at which a read would change the file's status.
-    lent: HashMap<Pledge, (i32, u64)>,
-    parents: HashMap<i32, (OwnedFd, Pledge)>,
+    /// For each lease of contents, its watch and the time at which a read would change the file's status.
+    lent: HashMap<CacheLease, (i32, u64)>,
+    parents: HashMap<i32, (OwnedFd, CacheLease)>,
     written: Written,
 }
 
 #[derive(Default)]
 struct Watched {
-    pledges: HashMap<Aspect, Pledge>,
-    /// Set if its status is pledged. A plain file is open for reading.
+    leases: HashMap<Aspect, CacheLease>,
+    /// Set if its status is leased. A plain file is open for reading.
     held: Option<(Arc<File>, Status)>,
 }
 
@@ -83,15 +83,15 @@ impl Watcher {
     /// The descriptor is readable when a parent has died.
     pub fn new(inotify: Rc<Inotify>) -> io::Result<(Self, AsyncFd<OwnedFd>)> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let (deaths, (pledges, watched, suspects, lent, parents, written)) = (epoll.try_clone()?, Default::default());
-        let watcher = Self { pledges, inotify, epoll, mounts: None, watched, suspects, lent, parents, written };
+        let (deaths, (leases, watched, suspects, lent, parents, written)) = (epoll.try_clone()?, Default::default());
+        let watcher = Self { leases, inotify, epoll, mounts: None, watched, suspects, lent, parents, written };
         Ok((watcher, roam_os::watch(deaths)?))
     }
 
-    /// To be called before the pledges for one wish of the process are made.
+    /// To be called before the leases for one request of the process are made.
     pub fn prepare(&mut self, process: &Task) -> io::Result<()> {
         let most = getrlimit(Resource::Nofile).current.map_or(MOST_WATCHES, |files| MOST_WATCHES.min(files / 4));
-        if (self.watched.len() + self.parents.len()) as u64 >= most || self.pledges.count() >= MOST_PLEDGES {
+        if (self.watched.len() + self.parents.len()) as u64 >= most || self.leases.count() >= MOST_LEASES {
             self.forget_all();
         }
         if self.mounts.is_none() {
@@ -105,37 +105,37 @@ impl Watcher {
     }
 
     /// `file` is a folder or a plain file, and may be open with `O_PATH`.
-    pub fn pledge(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<Pledge> {
-        self.watch(file, inode, aspect).map(|(_, pledge)| pledge)
+    pub fn lease(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<CacheLease> {
+        self.watch(file, inode, aspect).map(|(_, lease)| lease)
     }
 
     /// `until_s` is on the wall clock.
-    pub fn pledge_contents(&mut self, file: &OwnedFd, inode: &Inode, until_s: u64) -> anyhow::Result<Pledge> {
-        let (id, pledge) = self.watch(file, inode, Aspect::Contents)?;
-        let (_, soonest_s) = self.lent.entry(pledge).or_insert((id, until_s));
+    pub fn lease_contents(&mut self, file: &OwnedFd, inode: &Inode, until_s: u64) -> anyhow::Result<CacheLease> {
+        let (id, lease) = self.watch(file, inode, Aspect::Contents)?;
+        let (_, soonest_s) = self.lent.entry(lease).or_insert((id, until_s));
         *soonest_s = until_s.min(*soonest_s);
-        Ok(pledge)
+        Ok(lease)
     }
 
-    pub fn pledge_parent(&mut self, pid: Pid) -> anyhow::Result<Pledge> {
+    pub fn lease_parent(&mut self, pid: Pid) -> anyhow::Result<CacheLease> {
         let parent = Stat::of_thread(pid.0)?.parent();
-        if let Some((_, pledge)) = self.parents.get(&parent) {
-            return Ok(*pledge);
+        if let Some((_, lease)) = self.parents.get(&parent) {
+            return Ok(*lease);
         }
         let process = pidfd_open(rustix::process::Pid::from_raw(parent).context("no parent")?, PidfdFlags::empty())?;
         ensure!(Stat::of_thread(pid.0)?.parent() == parent);
         epoll::add(&self.epoll, &process, epoll::EventData::new_u64(parent as u64), epoll::EventFlags::IN)?;
-        let pledge = self.pledges.make();
-        self.parents.insert(parent, (process, pledge));
-        Ok(pledge)
+        let lease = self.leases.make();
+        self.parents.insert(parent, (process, lease));
+        Ok(lease)
     }
 
-    pub fn lent_to(&self, host: &Rc<Host>, pledge: Pledge) -> Option<Arc<File>> {
-        self.contents(pledge).filter(|_| self.pledges.is_held_by(pledge, host))
+    pub fn lent_to(&self, host: &Rc<Host>, lease: CacheLease) -> Option<Arc<File>> {
+        self.contents(lease).filter(|_| self.leases.is_held_by(lease, host))
     }
 
-    pub fn contents(&self, pledge: Pledge) -> Option<Arc<File>> {
-        Some(self.watched.get(&self.lent.get(&pledge)?.0)?.held.as_ref()?.0.clone())
+    pub fn contents(&self, lease: CacheLease) -> Option<Arc<File>> {
+        Some(self.watched.get(&self.lent.get(&lease)?.0)?.held.as_ref()?.0.clone())
     }
 
     pub fn has_suspects(&self) -> bool {
@@ -172,7 +172,7 @@ impl Watcher {
 
     /// Revokes the files whose next read has to be made at home, and lets go of all when the last host has gone.
     pub fn expire(&mut self) {
-        if !self.pledges.is_any_held() {
+        if !self.leases.is_any_held() {
             return self.forget_all();
         }
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -181,7 +181,7 @@ impl Watcher {
     }
 
     pub fn forget_all(&mut self) {
-        self.pledges.revoke_all();
+        self.leases.revoke_all();
         for id in self.watched.keys().copied().collect::<Vec<_>>() {
             self.forget(id);
         }
@@ -190,7 +190,7 @@ impl Watcher {
         self.mounts = None;
     }
 
-    fn watch(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<(i32, Pledge)> {
+    fn watch(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<(i32, CacheLease)> {
         self.atime(inode)?;
         ensure!(!inode.is_file() || !self.written.is_left_alone(&status_of(file)?, Instant::now()));
         let has_status = matches!(aspect, Aspect::Status | Aspect::Contents);
@@ -199,7 +199,7 @@ impl Watcher {
             () if has_status => TIMES | NAMES,
             () => NAMES,
         };
-        let id = self.inotify.add_local(Client::Lending, file, ITSELF | events)?;
+        let id = self.inotify.add_local(Client::ToCache, file, ITSELF | events)?;
         let watched = self.watched.entry(id).or_default();
         if has_status && watched.held.is_none() {
             match hold(file, inode, &mut self.written) {
@@ -210,11 +210,11 @@ impl Watcher {
                 }
             }
         }
-        Ok((id, *watched.pledges.entry(aspect).or_insert_with(|| self.pledges.make())))
+        Ok((id, *watched.leases.entry(aspect).or_insert_with(|| self.leases.make())))
     }
 
     fn read_events(&mut self) {
-        for Event { watch, kind, name } in self.inotify.take(Client::Lending) {
+        for Event { watch, kind, name } in self.inotify.take(Client::ToCache) {
             self.on_event(watch, kind, name.as_deref().map(Aspect::name));
         }
     }
@@ -238,8 +238,8 @@ impl Watcher {
                 vec![name, Aspect::AllNames, Aspect::Status]
             }
         };
-        self.pledges.revoke(changed.iter().filter_map(|aspect| watched.pledges.remove(aspect)));
-        if watched.pledges.is_empty() {
+        self.leases.revoke(changed.iter().filter_map(|aspect| watched.leases.remove(aspect)));
+        if watched.leases.is_empty() {
             self.forget(id);
         }
     }
@@ -250,7 +250,7 @@ impl Watcher {
             let _ = epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut ready), Some(&Timespec::default()));
         }
         let dead = ready.iter().filter_map(|event| self.parents.remove(&(event.data.u64() as i32)));
-        self.pledges.revoke(dead.map(|(_, pledge)| pledge));
+        self.leases.revoke(dead.map(|(_, lease)| lease));
     }
 
     fn forget_written(&mut self, id: i32) {
@@ -262,9 +262,9 @@ impl Watcher {
 
     fn forget(&mut self, id: i32) {
         let Some(watched) = self.watched.remove(&id) else { return };
-        self.inotify.remove(Client::Lending, id);
-        watched.pledges.get(&Aspect::Contents).map(|pledge| self.lent.remove(pledge));
-        self.pledges.revoke(watched.pledges.into_values());
+        self.inotify.remove(Client::ToCache, id);
+        watched.leases.get(&Aspect::Contents).map(|lease| self.lent.remove(lease));
+        self.leases.revoke(watched.leases.into_values());
     }
 }
 

@@ -1,4 +1,4 @@
-//! Follows a path as the kernel would, and pledges each step before taking it.
+//! Follows a path as the kernel would, and leases each step before taking it.
 //!
 //! The answer that a host remembers is the deputy's own, from a call made afterwards. This only has to find all that the
 //! answer depends on. It does so with the user's rights, so that a host learns nothing that the user could not.
@@ -10,7 +10,7 @@ use roam_os::credentials::FileCredentials;
 use roam_os::procfs::{self, Fields};
 use roam_os::task::Task;
 use roam_protocol::Pid;
-use roam_protocol::lending::{Grant, LONGEST_PATH, Outlook, Pledge};
+use roam_protocol::fscache::{CacheLease, Grant, LONGEST_PATH, LookupContext};
 use rustix::fs::{FileType, Mode, OFlags, fstat, openat, readlinkat};
 use rustix::io::Errno;
 
@@ -30,7 +30,7 @@ pub struct Rights {
 }
 
 pub struct Asker {
-    outlook: Outlook,
+    lookup_context: LookupContext,
     rights: Rights,
     root: Place,
     folder: Place,
@@ -54,8 +54,8 @@ impl Place {
         Ok(Self { file: self.file.try_clone()?, inode: self.inode })
     }
 
-    fn pledge(&self, watcher: &mut Watcher, aspect: Aspect) -> anyhow::Result<Pledge> {
-        watcher.pledge(&self.file, &self.inode, aspect)
+    fn lease(&self, watcher: &mut Watcher, aspect: Aspect) -> anyhow::Result<CacheLease> {
+        watcher.lease(&self.file, &self.inode, aspect)
     }
 }
 
@@ -76,31 +76,36 @@ impl Asker {
         };
         let rights = known.get(number as usize).context("unknown rights")?.clone();
         let Inode { mount, device, number: inode, .. } = folder.inode;
-        Ok(Self { outlook: Outlook { rights: number, folder: [mount, device, inode] }, rights, root, folder })
+        Ok(Self {
+            lookup_context: LookupContext { rights: number, folder: [mount, device, inode] },
+            rights,
+            root,
+            folder,
+        })
     }
 
     pub fn cover(&self, watcher: &mut Watcher, path: &[u8], follows_link: bool) -> Grant {
-        let pledges = self.rights.files.exercise(|| self.walk(watcher, path, follows_link));
+        let leases = self.rights.files.exercise(|| self.walk(watcher, path, follows_link));
         Grant {
-            pledges: pledges.ok().and_then(Result::ok).unwrap_or_default(),
-            outlook: Some(self.outlook),
+            leases: leases.ok().and_then(Result::ok).unwrap_or_default(),
+            lookup_context: Some(self.lookup_context),
             file: None,
         }
     }
 
-    fn walk(&self, watcher: &mut Watcher, path: &[u8], follows_link: bool) -> anyhow::Result<Vec<Pledge>> {
+    fn walk(&self, watcher: &mut Watcher, path: &[u8], follows_link: bool) -> anyhow::Result<Vec<CacheLease>> {
         ensure!((1..=LONGEST_PATH).contains(&path.len()));
-        let (mut pledges, mut ahead, mut has_name) = (Vec::new(), steps(path), false);
+        let (mut leases, mut ahead, mut has_name) = (Vec::new(), steps(path), false);
         let mut here = if path[0] == b'/' { self.root.copy() } else { self.folder.copy() }?;
         while let Some(name) = ahead.pop() {
-            ensure!(pledges.len() < MOST_STEPS && here.inode.kind == FileType::Directory);
-            pledges.push(here.pledge(watcher, Aspect::name(&name))?);
+            ensure!(leases.len() < MOST_STEPS && here.inode.kind == FileType::Directory);
+            leases.push(here.lease(watcher, Aspect::name(&name))?);
             has_name = name != b"." && name != b"..";
             if name == b".." && here.inode == self.root.inode {
                 continue;
             }
             let next = match here.look_up(&name) {
-                Err(Errno::NOENT) => return Ok(pledges),
+                Err(Errno::NOENT) => return Ok(leases),
                 found => Place::of(found?)?,
             };
             if next.inode.kind != FileType::Symlink {
@@ -118,13 +123,13 @@ impl Asker {
         if !matches!(here.inode.kind, FileType::Directory | FileType::RegularFile) {
             bail!("its times change unreported");
         }
-        pledges.push(here.pledge(watcher, Aspect::Status)?);
+        leases.push(here.lease(watcher, Aspect::Status)?);
         if !has_name {
             // A folder's removal is reported only to the one above it.
-            pledges.push(Place::of(here.look_up(b"..")?)?.pledge(watcher, Aspect::AllNames)?);
+            leases.push(Place::of(here.look_up(b"..")?)?.lease(watcher, Aspect::AllNames)?);
             ensure!(fstat(&here.file)?.st_nlink > 0);
         }
-        Ok(pledges)
+        Ok(leases)
     }
 }
 

@@ -1,9 +1,9 @@
-//! Home's side of `protocol::lending`: grants what can be pledged, and revokes it when it changes.
+//! Home's side of `protocol::fscache`: grants what can be leased, and revokes it when it changes.
 
 mod files;
+mod leases;
 mod mounts;
 mod paths;
-mod pledges;
 mod provenance;
 mod reading;
 mod watcher;
@@ -19,7 +19,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use roam_os::task::{Task, borrow_descriptor};
-use roam_protocol::lending::{BLOCK_BYTES, Borrowing, Grant, Lending, MOST_BLOCKS, MOST_DESCRIPTORS, Pledge, Wish};
+use roam_protocol::fscache::{
+    BLOCK_BYTES, CacheLease, CacheRequest, FromCache, Grant, MOST_BLOCKS, MOST_DESCRIPTORS, ToCache,
+};
 use roam_protocol::{Epoch, Pid};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
@@ -39,8 +41,8 @@ use crate::record::Record;
 const ROUND: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub struct Lender {
-    /// Made at the first wish.
+pub struct CacheServer {
+    /// Made at the first request.
     watcher: RefCell<Option<Watcher>>,
     rights: RefCell<Vec<Rights>>,
     is_stopped: Cell<bool>,
@@ -52,7 +54,7 @@ pub struct Lender {
 #[derive(Default)]
 pub struct Account {
     pub revocations: Cell<u64>,
-    fetches: RefCell<VecDeque<(Pledge, Range<u64>)>>,
+    fetches: RefCell<VecDeque<(CacheLease, Range<u64>)>>,
     fetched: Notify,
 }
 
@@ -62,28 +64,28 @@ impl Account {
     }
 }
 
-impl Lender {
+impl CacheServer {
     /// `tenant` is the process whose body on `host` has this epoch.
-    pub fn hear(&self, job: &Rc<Job>, host: &Rc<Host>, epoch: Epoch, tenant: Option<&Record>, message: Borrowing) {
+    pub fn hear(&self, job: &Rc<Job>, host: &Rc<Host>, epoch: Epoch, tenant: Option<&Record>, message: FromCache) {
         let live = tenant.filter(|record| record.facts.borrow().stay.as_ref().is_some_and(|stay| stay.epoch == epoch));
         match (message, live) {
-            (Borrowing::Wish(tid, wish), _) => {
-                let grant = live.and_then(|record| self.grant(job, host, record.pid, tid, wish).ok());
-                host.lend(Lending::Granted(grant.unwrap_or_default()));
+            (FromCache::CacheRequest(tid, request), _) => {
+                let grant = live.and_then(|record| self.grant(job, host, record.pid, tid, request).ok());
+                host.lend(ToCache::Granted(grant.unwrap_or_default()));
             }
-            (Borrowing::Fetch(file, blocks), _) => {
+            (FromCache::Fetch(file, blocks), _) => {
                 let bytes = blocks.end.saturating_sub(blocks.start).min(MOST_BLOCKS) * BLOCK_BYTES;
                 live.inspect(|record| record.reading.borrow_mut().fetched_bytes += bytes);
                 host.account.fetches.borrow_mut().push_back((file, blocks));
                 host.account.fetched.notify_one();
             }
-            (Borrowing::Positions(positions), Some(record)) => {
+            (FromCache::Positions(positions), Some(record)) => {
                 for (descriptor, position) in positions.into_iter().take(MOST_DESCRIPTORS) {
                     // It fails only for a deputy that is dying, and the position dies with it.
                     let _ = seek(record.pid, descriptor, position);
                 }
             }
-            (Borrowing::Unshared(mut descriptors), Some(record)) => {
+            (FromCache::Unshared(mut descriptors), Some(record)) => {
                 descriptors.truncate(MOST_DESCRIPTORS);
                 record.facts.borrow_mut().unshared = descriptors;
             }
@@ -91,9 +93,9 @@ impl Lender {
         }
     }
 
-    /// Lends a file that has just been opened, without waiting for the wish that most opens are followed by.
+    /// Lends a file that has just been opened, without waiting for the request that most opens are followed by.
     pub fn offer(&self, job: &Rc<Job>, host: &Rc<Host>, pid: Pid, descriptor: i32) -> Option<Grant> {
-        self.grant(job, host, pid, pid, Wish::File(descriptor)).ok()
+        self.grant(job, host, pid, pid, CacheRequest::File(descriptor)).ok()
     }
 
     /// Revokes whatever a call that has returned by now has changed.
@@ -115,18 +117,25 @@ impl Lender {
     pub async fn serve(&self, host: &Rc<Host>) -> io::Error {
         loop {
             let next = host.account.fetches.borrow_mut().pop_front();
-            let Some((pledge, blocks)) = next else {
+            let Some((lease, blocks)) = next else {
                 host.account.fetched.notified().await;
                 continue;
             };
-            let file = self.watcher.borrow().as_ref().and_then(|watcher| watcher.lent_to(host, pledge));
+            let file = self.watcher.borrow().as_ref().and_then(|watcher| watcher.lent_to(host, lease));
             let bytes = files::read_blocks(file, blocks.clone()).await.unwrap_or_default();
-            host.lend(Lending::Blocks(pledge, blocks, bytes.into()));
+            host.lend(ToCache::Blocks(lease, blocks, bytes.into()));
             host.passed().await;
         }
     }
 
-    fn grant(&self, job: &Rc<Job>, host: &Rc<Host>, pid: Pid, tid: Pid, wish: Wish) -> anyhow::Result<Grant> {
+    fn grant(
+        &self,
+        job: &Rc<Job>,
+        host: &Rc<Host>,
+        pid: Pid,
+        tid: Pid,
+        request: CacheRequest,
+    ) -> anyhow::Result<Grant> {
         anyhow::ensure!(!self.is_stopped.get());
         let (process, watcher) = (Task::of(pid.0)?, &mut *self.watcher.borrow_mut());
         let watcher = match watcher {
@@ -138,15 +147,15 @@ impl Lender {
             }
         };
         watcher.prepare(&process)?;
-        let grant = match wish {
-            Wish::File(descriptor) => files::lend(watcher, host, &process, descriptor)?,
-            Wish::Path { path, follows_link, rights } => {
+        let grant = match request {
+            CacheRequest::File(descriptor) => files::lend(watcher, host, &process, descriptor)?,
+            CacheRequest::Path { path, follows_link, rights } => {
                 let mut known = self.rights.borrow_mut();
                 paths::Asker::new(&process, tid, rights, &mut known)?.cover(watcher, &path, follows_link)
             }
-            Wish::Parent => Grant { pledges: vec![watcher.pledge_parent(pid)?], ..Grant::default() },
+            CacheRequest::Parent => Grant { leases: vec![watcher.lease_parent(pid)?], ..Grant::default() },
         };
-        grant.pledges.iter().for_each(|pledge| watcher.pledges.give(*pledge, host));
+        grant.leases.iter().for_each(|lease| watcher.leases.give(*lease, host));
         Ok(grant)
     }
 }
@@ -166,7 +175,7 @@ async fn listen(job: Rc<Job>, deaths: AsyncFd<OwnedFd>) {
         let has_suspects = job.lender.watcher.borrow().as_ref().is_some_and(Watcher::has_suspects);
         tokio::select! {
             _ = rounds.tick() => job.lender.watcher.borrow_mut().iter_mut().for_each(Watcher::expire),
-            () = job.inotify.filled(Client::Lending) => {}
+            () = job.inotify.filled(Client::ToCache) => {}
             Ok(mut ready) = deaths.readable() => ready.clear_ready(),
             () = async {}, if has_suspects => {}
         }

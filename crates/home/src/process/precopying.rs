@@ -1,4 +1,4 @@
-//! Letting a process run while its memory is copied: see `roam_image::draft`.
+//! Letting a process run while its memory is copied: see `roam_image::precopy`.
 //!
 //! To the process, each freeze but the last is a move that was given up. Its task serves it as usual in between.
 
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use roam_faults::point;
-use roam_image::draft::{self, Draft};
+use roam_image::precopy::{self, Precopy};
 use roam_net::pages::Memory;
 use roam_protocol::image::Image;
 use roam_protocol::link::{Call, News, Order, Request, Step};
@@ -21,7 +21,7 @@ const VFORK_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Process {
     /// Says whether the frozen process is to run again while these pages are sent. If so, `thaw` must follow.
-    pub(super) async fn start_pass(
+    pub(super) async fn start_round(
         &mut self,
         trip: &mut Trip,
         image: &Image,
@@ -30,21 +30,21 @@ impl Process {
     ) -> anyhow::Result<bool> {
         let is_stopped =
             self.record.facts.borrow().held_away || self.threads.values().all(|thread| thread.tracee.is_job_stopped());
-        if trip.manner != Manner::Running || is_stopped || self.recall.is_some() || !trip.passes.want_another(bytes) {
+        if trip.manner != Manner::Running || is_stopped || self.recall.is_some() || !trip.rounds.want_another(bytes) {
             return Ok(false);
         }
-        let slack_bytes = trip.passes.slack_bytes();
+        let slack_bytes = trip.rounds.slack_bytes();
         let Some(pages) = pages else {
-            self.order(Order::Draft { epoch: trip.epoch, slack_bytes });
-            let Step::Drafting(is_draft) = self.step(trip).await? else { bail!("its host answered out of turn") };
-            is_draft.then(|| trip.note_thaw());
-            return Ok(is_draft);
+            self.order(Order::Precopy { epoch: trip.epoch, slack_bytes });
+            let Step::Precopying(is_precopy) = self.step(trip).await? else { bail!("its host answered out of turn") };
+            is_precopy.then(|| trip.note_thaw());
+            return Ok(is_precopy);
         };
-        if self.draft.is_none() && !self.job.shares_descriptors.get() {
-            self.draft = Draft::begin(&self.any_thread()?).await.ok().map(Box::new);
+        if self.precopy.is_none() && !self.job.shares_descriptors.get() {
+            self.precopy = Precopy::begin(&self.any_thread()?).await.ok().map(Box::new);
         }
-        let Some(draft) = &mut self.draft else { return Ok(false) };
-        *pages = draft.start_pass(image, pages, slack_bytes)?;
+        let Some(precopy) = &mut self.precopy else { return Ok(false) };
+        *pages = precopy.start_round(image, pages, slack_bytes)?;
         Ok(true)
     }
 
@@ -64,16 +64,16 @@ impl Process {
 
     /// Serves the running process for a turn. It is an error if the move can no longer be made.
     pub(super) async fn attend(&mut self) -> anyhow::Result<()> {
-        self.check_draft()?;
+        self.check_precopy()?;
         if let Err(error) = Box::pin(self.turn()).await {
             self.stumble(&error);
         }
-        self.check_draft()
+        self.check_precopy()
     }
 
-    fn check_draft(&self) -> anyhow::Result<()> {
+    fn check_precopy(&self) -> anyhow::Result<()> {
         ensure!(
-            self.custody.is_drafting() && self.doom.is_none() && self.threads.contains_key(&self.pid),
+            self.custody.is_precopying() && self.doom.is_none() && self.threads.contains_key(&self.pid),
             "it has ended"
         );
         let facts = self.record.facts.borrow();
@@ -82,7 +82,7 @@ impl Process {
         {
             bail!(reason.clone());
         }
-        ensure!(self.custody.live().is_some() || self.draft.is_some(), "it has ended, or begun another program");
+        ensure!(self.custody.live().is_some() || self.precopy.is_some(), "it has ended, or begun another program");
         match &self.recall {
             Some(recall) if self.custody.next().is_some() => bail!(recall.reason.clone()),
             _ => Ok(()),
@@ -90,14 +90,14 @@ impl Process {
     }
 
     /// Halts the process for its next image.
-    pub(super) async fn end_pass(&mut self, trip: &mut Trip) -> anyhow::Result<()> {
+    pub(super) async fn end_round(&mut self, trip: &mut Trip) -> anyhow::Result<()> {
         point("drafted", self.pid).await;
-        let (deadline, bell) = (Instant::now() + VFORK_PATIENCE, self.record.bell.clone());
+        let (deadline, wakeup) = (Instant::now() + VFORK_PATIENCE, self.record.wakeup.clone());
         let is_lent = |process: &Self| process.threads.values().any(|thread| thread.group != process.pid);
         if is_lent(self) {
             tokio::task::spawn_local(async move {
                 tokio::time::sleep_until(deadline).await;
-                bell.notify_one();
+                wakeup.notify_one();
             });
         }
         while is_lent(self) && Instant::now() < deadline {
@@ -106,7 +106,7 @@ impl Process {
         }
         trip.frozen_since = Some(Instant::now());
         self.halt_for_move().await?;
-        self.check_draft()?;
+        self.check_precopy()?;
         self.check_move(self.custody.next().map_or(self.job.home(), |next| next.node()))?;
         self.settle_calls().await?;
         // Calls have been dropped, so a freeze has to follow in any case.
@@ -115,36 +115,36 @@ impl Process {
     }
 
     pub(super) fn must_rest(&mut self) -> bool {
-        self.draft.as_mut().is_some_and(|draft| self.urgency.until().is_none() && draft.must_rest())
+        self.precopy.as_mut().is_some_and(|precopy| self.urgency.until().is_none() && precopy.must_rest())
     }
 
     /// When `must_rest` should be asked next.
     pub(super) fn next_rest(&self) -> Option<Instant> {
-        self.draft.as_ref().map(|draft| self.urgency.until().unwrap_or(draft.due().into()))
+        self.precopy.as_ref().map(|precopy| self.urgency.until().unwrap_or(precopy.due().into()))
     }
 
-    /// Keeps a process at home from outrunning its draft.
+    /// Keeps a process at home from outrunning its pre-copy.
     pub(super) async fn rest(&mut self) -> anyhow::Result<()> {
         // A thread that cannot be stopped is not writing either.
-        if let (Ok(()), Ok(leader), Some(draft)) = (self.halt().await, self.any_thread(), &mut self.draft) {
-            draft.rest(&leader).await;
+        if let (Ok(()), Ok(leader), Some(precopy)) = (self.halt().await, self.any_thread(), &mut self.precopy) {
+            precopy.rest(&leader).await;
         }
         self.release_all().await?;
-        draft::wait_for_slice().await;
+        precopy::wait_for_slice().await;
         Ok(())
     }
 
     /// Whether the mail has to stay in the inbox for now.
-    pub(super) fn waits_for_draft(&self, mail: &Mail) -> bool {
+    pub(super) fn waits_for_precopy(&self, mail: &Mail) -> bool {
         let changes_mappings = |call: &Call| match &call.request {
             Request::Packet(packet) => [libc::SYS_mmap, libc::SYS_munmap].contains(&(packet.nr() as i64)),
             Request::Clone { flags } => flags & libc::CLONE_VM as u64 == 0,
             _ => false,
         };
-        self.custody.is_drafting()
+        self.custody.is_precopying()
             && match mail {
                 Mail::Move(_) | Mail::News(_, News::Step(..)) => true,
-                // A draft on its way home lands in the deputy.
+                // A pre-copy on its way home lands in the deputy.
                 Mail::News(_, News::Call(call)) => self.custody.next().is_none() && changes_mappings(call),
                 _ => false,
             }

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use anyhow::{bail, ensure};
 use roam_os::task::{Task, borrow_descriptor};
-use roam_protocol::lending::{BLOCK_BYTES, Grant, LentFile, MOST_BLOCKS};
+use roam_protocol::fscache::{BLOCK_BYTES, CachedFile, Grant, MOST_BLOCKS};
 use rustix::fs::{OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{ReadWriteFlags, preadv2};
 
@@ -54,17 +54,17 @@ pub fn lend(watcher: &mut Watcher, host: &Rc<Host>, process: &Task, descriptor: 
     let (atime, file) = (watcher.atime(&inode)?, borrow_descriptor(process.tid(), descriptor)?);
     let is_plain = !fcntl_getfl(&file)?.intersects(OFlags::ACCMODE | OFlags::PATH | OFlags::DIRECT);
     ensure!(is_plain && Inode::of(&file)? == inode);
-    // The first look spares a file the watch, and the second is the one that the pledge covers.
-    let pledge = watcher.pledge_contents(&file, &inode, unmarked_until_s(atime, &file)?)?;
+    // The first look spares a file the watch, and the second is the one that the lease covers.
+    let lease = watcher.lease_contents(&file, &inode, unmarked_until_s(atime, &file)?)?;
     unmarked_until_s(atime, &file)?;
     let (status, position) = (status_of(&file)?, tell(&file)?);
     let len = status[6];
     let start = watcher
-        .contents(pledge)
-        .filter(|_| !watcher.pledges.is_held_by(pledge, host) && host.backlog() < SHORT_QUEUE)
+        .contents(lease)
+        .filter(|_| !watcher.leases.is_held_by(lease, host) && host.backlog() < SHORT_QUEUE)
         .and_then(|file| read_cached(&file, 0, if len <= SMALL_BYTES { len } else { BLOCK_BYTES }));
-    let file = LentFile { pledge, len, position, status, start: start.unwrap_or_default().into() };
-    Ok(Grant { pledges: vec![pledge], file: Some(Box::new(file)), outlook: None })
+    let file = CachedFile { lease, len, position, status, start: start.unwrap_or_default().into() };
+    Ok(Grant { leases: vec![lease], file: Some(Box::new(file)), lookup_context: None })
 }
 
 /// Until when a read leaves no mark on the file. One that would has to be made at home.

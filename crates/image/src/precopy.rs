@@ -1,6 +1,6 @@
 //! Copying a process's memory while it runs.
 //!
-//! Such a copy is a *draft*, made in *passes*. Each pass starts from a whole image, captured in a short freeze like any
+//! Such a copy is a *pre-copy*, made in *passes*. Each pass starts from a whole image, captured in a short freeze like any
 //! other, so nothing has to follow the program's `mmap`, `mremap` or `brk`. A page is left out of an image if it has
 //! been guarded (see `roam_os::writes`) ever since an earlier pass sent it. The last image is the one after which the
 //! process stays frozen.
@@ -16,8 +16,8 @@ use roam_os::clock::{Cpu, process_cpu_ns};
 use roam_os::tracee::Tracee;
 use roam_os::writes::{self, Guards};
 use roam_protocol::image::{Backing, Image, Mapping, Revision, Trait};
-use roam_protocol::passes;
 use roam_protocol::ranges::{self, Ranges};
+use roam_protocol::rounds;
 
 use crate::memory::{self, span};
 use crate::process;
@@ -36,8 +36,8 @@ const FASTEST_BYTES_PER_S: f64 = 2e9;
 /// Looking for written pages may take one part in this many of the tracer's time.
 const PAUSE_PER_LOOK: u32 = 8;
 
-/// What the source knows of a draft.
-pub struct Draft {
+/// What the source knows of a pre-copy.
+pub struct Precopy {
     guards: Guards,
     pagemap: File,
     /// Those of the latest pass.
@@ -54,7 +54,7 @@ pub struct Draft {
     link_bytes_per_s: f64,
 }
 
-impl Draft {
+impl Precopy {
     /// The process has a descriptor more for a moment, so all its threads must be parked.
     pub async fn begin(thread: &Tracee) -> io::Result<Self> {
         let mut script = Script::default();
@@ -84,7 +84,7 @@ impl Draft {
             kept.extend((!found.is_empty()).then_some(common));
             unchanged.extend(found);
         }
-        // The keeper writes to a deputy's arguments, draft or not.
+        // The keeper writes to a deputy's arguments, pre-copy or not.
         let unchanged = ranges::subtract(&unchanged, &[process::argument_pages(&image.state)]);
         let private = memory::private(image);
         let dropped = ranges::intersect(&ranges::subtract(&self.touched, &pages.ranges), &private);
@@ -96,7 +96,7 @@ impl Draft {
 
     /// Readies `pages` to be sent while the process runs, which it must not have done since the image was taken.
     /// Writing up to `slack_bytes` meanwhile never slows it down.
-    pub fn start_pass(&mut self, image: &Image, pages: &Memory, slack_bytes: u64) -> io::Result<Memory> {
+    pub fn start_round(&mut self, image: &Image, pages: &Memory, slack_bytes: u64) -> io::Result<Memory> {
         let (private, anonymous, mut guarded) = (memory::private(image), anonymous(&image.mappings), Ranges::new());
         for mapping in &private {
             let is_anonymous = anonymous.binary_search_by_key(&mapping.start, |range| range.start).is_ok();
@@ -113,7 +113,7 @@ impl Draft {
         let blank = ranges::subtract(&pages.blank, &self.touched);
         self.touched = ranges::union(&ranges::union(&self.touched, inherited), &due);
         self.mappings = image.mappings.clone();
-        self.link_bytes_per_s = slack_bytes.max(1) as f64 / passes::FREEZE.as_secs_f64();
+        self.link_bytes_per_s = slack_bytes.max(1) as f64 / rounds::FREEZE.as_secs_f64();
         self.allowance_bytes = slack_bytes.max(ranges::bytes(&due) / 2);
         self.next_look = self.next_look.map(|_| Instant::now() + time_to_write(self.allowance_bytes));
         Ok(Memory { blank, guards: Some(self.pagemap.try_clone()?), ..Memory::new(pages.file.try_clone()?, due) })
@@ -193,7 +193,7 @@ fn part_of(mapping: &Mapping, range: Range<u64>) -> Mapping {
     part
 }
 
-/// Brings what a draft keeps of `mappings` up to date, once all else is unmapped. Returns what is still to be mapped.
+/// Brings what a pre-copy keeps of `mappings` up to date, once all else is unmapped. Returns what is still to be mapped.
 pub fn extend<'a>(script: &mut Script, kept: &Ranges, mappings: impl IntoIterator<Item = &'a Mapping>) -> Vec<Mapping> {
     let mut missing = Vec::new();
     for mapping in mappings {
@@ -213,7 +213,7 @@ pub fn extend<'a>(script: &mut Script, kept: &Ranges, mappings: impl IntoIterato
     missing
 }
 
-/// Empties the pages of a draft that the process no longer has.
+/// Empties the pages of a pre-copy that the process no longer has.
 pub fn drop_pages(script: &mut Script, revision: &Revision) {
     for range in &revision.dropped {
         let [start, len] = span(range);

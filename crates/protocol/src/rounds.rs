@@ -8,12 +8,12 @@ pub const FREEZE: Duration = Duration::from_millis(25);
 const FIRST_SLACK_BYTES: u64 = 3 << 20;
 /// A stack and the arguments are always left.
 const LEAST_SLACK_BYTES: u64 = 128 << 10;
-const MOST_PASSES: u32 = 12;
+const MOST_ROUNDS: u32 = 12;
 /// Passes end when this many have not left a quarter less than they found.
 const MOST_IN_VAIN: u32 = 3;
 
 #[derive(Default)]
-pub struct Passes {
+pub struct Rounds {
     count: u32,
     in_vain: u32,
     last_bytes: u64,
@@ -21,12 +21,12 @@ pub struct Passes {
     bytes_per_s: Option<f64>,
 }
 
-impl Passes {
+impl Rounds {
     /// Whether an image with this much to send should be sent while the process runs.
     pub fn want_another(&mut self, bytes: u64) -> bool {
         let before = std::mem::replace(&mut self.last_bytes, bytes);
         self.in_vain += u32::from(self.have_begun() && bytes > before - before / 4);
-        bytes > self.slack_bytes() && self.count < MOST_PASSES && self.in_vain < MOST_IN_VAIN
+        bytes > self.slack_bytes() && self.count < MOST_ROUNDS && self.in_vain < MOST_IN_VAIN
     }
 
     /// How much may be left for the last image.
@@ -51,17 +51,17 @@ mod tests {
 
     /// Returns the bytes sent while running, and the seconds frozen.
     fn move_800_mb(link_per_s: f64, written_per_s: f64) -> (f64, f64) {
-        let (mut passes, mut left, mut sent) = (Passes::default(), 800e6, 0.0);
-        while passes.want_another(left as u64) {
+        let (mut rounds, mut left, mut sent) = (Rounds::default(), 800e6, 0.0);
+        while rounds.want_another(left as u64) {
             let time = left / link_per_s;
-            passes.carried(left as u64, Duration::from_secs_f64(time));
+            rounds.carried(left as u64, Duration::from_secs_f64(time));
             (sent, left) = (sent + left, (time * written_per_s).min(800e6));
         }
         (sent, left / link_per_s)
     }
 
     #[test]
-    fn the_freeze_is_short_on_any_link_that_keeps_up_and_passes_end_on_one_that_does_not() {
+    fn the_freeze_is_short_on_any_link_that_keeps_up_and_rounds_end_on_one_that_does_not() {
         for link_per_s in [12e6, 120e6, 1200e6] {
             let (sent, frozen) = move_800_mb(link_per_s, link_per_s / 10.0);
             assert!(sent < 900e6 && frozen <= FREEZE.as_secs_f64(), "{sent} {frozen}");
