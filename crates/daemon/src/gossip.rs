@@ -165,7 +165,7 @@ impl Daemon {
         let mut hints = Hints { from: members.own().clone(), to, summary, answer_wanted, reports };
         if tell == Tell::All {
             let room_bytes = DATAGRAM_BYTES.saturating_sub(encoded_bytes(&hints) + 2);
-            hints.reports.extend(self.placing.node.borrow_mut().board.digest(room_bytes));
+            hints.reports.extend(self.placing.node.borrow_mut().peer_reports.digest(room_bytes));
         }
         self.gossip.send(self.now(), to, &Datagram::Hints(hints));
     }
@@ -175,7 +175,7 @@ impl Daemon {
         let (members, placer) = (self.gossip.members.borrow(), self.placing.node.borrow());
         let records = members.differences(summary);
         let mut entries =
-            records.map(|record| (record.clone(), placer.board.get(&record.member.node).cloned())).peekable();
+            records.map(|record| (record.clone(), placer.peer_reports.get(&record.member.node).cloned())).peekable();
         for _ in 0..DATAGRAMS_OF_RECORDS {
             let mut used_bytes = 3;
             let mut fits = |entry: &(Record, Option<Report>)| {
@@ -237,7 +237,7 @@ impl Daemon {
             self.gossip.send(self.now(), from.address, &Datagram::Records(vec![(held, None)]));
         }
         drop(members);
-        let version = self.placing.node.borrow().board.get(&from.node).map_or(0, |report| report.version);
+        let version = self.placing.node.borrow().peer_reports.get(&from.node).map_or(0, |report| report.version);
         if reports.first().is_some_and(|own| version > own.version) {
             self.gossip.send(self.now(), from.address, &Datagram::Outranked(version));
         }

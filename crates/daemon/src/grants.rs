@@ -55,8 +55,10 @@ impl Daemon {
                 let others = members.up().filter(|member| Some(&member.node) != avoid.as_ref());
                 let mut hosts: Vec<Peer> = others.map(|member| member.peer()).collect();
                 hosts.shuffle(&mut self.gossip.random.borrow_mut());
-                let board = &self.placing.node.borrow().board;
-                hosts.sort_by_key(|host| board.get(&host.node).is_some_and(|report| !board.may_fit(report)));
+                let peer_reports = &self.placing.node.borrow().peer_reports;
+                hosts.sort_by_key(|host| {
+                    peer_reports.get(&host.node).is_some_and(|report| !peer_reports.may_fit(report))
+                });
                 hosts
             }
         };
@@ -77,7 +79,7 @@ impl Daemon {
         match self.ask_peer(host, &request, if up { PATIENCE } else { PATIENCE_IF_DOWN }).await {
             Ok(Response::Room(outcome, report)) => {
                 if matches!(outcome, Err(Refusal::OtherCpu(_))) {
-                    self.placing.tell(|placer| placer.board.rule_out(report.cpu));
+                    self.placing.tell(|placer| placer.peer_reports.rule_out(report.cpu));
                 }
                 self.hear_reports(vec![report]);
                 outcome

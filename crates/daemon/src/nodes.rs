@@ -40,7 +40,8 @@ impl Daemon {
         self.own_report();
         let (members, placer) = (self.gossip.members.borrow(), self.placing.node.borrow());
         let all = members.others().map(|known| (&known.member, known.is_up())).chain([(members.own(), true)]);
-        let mut rows: Vec<_> = all.map(|(member, up)| self.row(member, up, placer.board.get(&member.node))).collect();
+        let mut rows: Vec<_> =
+            all.map(|(member, up)| self.row(member, up, placer.peer_reports.get(&member.node))).collect();
         for (node, &(address, _)) in self.versions.foreigners.borrow().iter() {
             if members.get(node).is_none() {
                 rows.push(self.row(&Member { node: node.clone(), address, generation: 0 }, false, None));
@@ -53,7 +54,7 @@ impl Daemon {
 
     fn stalest(&self, count: usize) -> Vec<Member> {
         let placer = self.placing.node.borrow();
-        let heard: HashMap<_, _> = placer.board.reports().map(|(report, heard)| (&report.node, heard)).collect();
+        let heard: HashMap<_, _> = placer.peer_reports.all().map(|(report, heard)| (&report.node, heard)).collect();
         let mut up: Vec<Member> = self.gossip.members.borrow().up().cloned().collect();
         up.sort_by_key(|member| heard.get(&member.node));
         up.truncate(count);

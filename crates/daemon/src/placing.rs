@@ -121,7 +121,7 @@ impl Daemon {
         if up {
             self.versions.foreigners.borrow_mut().remove(member);
         } else {
-            self.placing.node.borrow_mut().board.forget(member);
+            self.placing.node.borrow_mut().peer_reports.forget(member);
         }
     }
 

@@ -35,7 +35,7 @@ pub fn messages(mut input: &[u8]) -> Option<()> {
         reports.into_iter().for_each(|report| placer.hear(now, report));
         placer.tick(now, TURN, 0.0);
         placer.poll(now);
-        placer.board.digest(1200);
+        placer.peer_reports.digest(1200);
         members.round(4 * now);
         members.take_changes();
     }

@@ -31,7 +31,7 @@ pub struct Report {
 
 impl Report {
     /// Whether any of its jobs has processes waiting.
-    pub fn is_hungry(&self) -> bool {
+    pub fn has_waiting_work(&self) -> bool {
         self.demands.iter().any(|demand| demand.waiting > 0)
     }
 }

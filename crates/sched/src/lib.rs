@@ -29,13 +29,13 @@ fn smooth(average: &mut f32, value: f32, interval: Duration, over: Duration) {
     *average += (value - *average) * interval.div_duration_f32(interval + over);
 }
 
-/// Shares out `supply` by weight. What one does not want goes to the others. Each item is an appetite and a weight.
+/// Shares out `supply` by weight. What one does not want goes to the others. Each item is a demand and a weight.
 fn divide(mut supply: f32, takers: impl Iterator<Item = (f32, f32)>) -> Vec<f32> {
     let mut takers: Vec<(usize, (f32, f32))> = takers.enumerate().collect();
     takers.sort_by(|(_, one), (_, other)| (one.0 / one.1).total_cmp(&(other.0 / other.1)));
     let (mut parts, mut weights) = (vec![0.0; takers.len()], takers.iter().map(|(_, (_, weight))| weight).sum::<f32>());
-    for (index, (appetite, weight)) in takers {
-        parts[index] = appetite.min(supply * weight / weights.max(weight));
+    for (index, (wanted, weight)) in takers {
+        parts[index] = wanted.min(supply * weight / weights.max(weight));
         (supply, weights) = (supply - parts[index], weights - weight);
     }
     parts

@@ -24,7 +24,7 @@ pub struct Node {
     /// When it has each job's files.
     pub(crate) warm: BTreeMap<usize, Duration>,
     known: BTreeSet<usize>,
-    stirred: bool,
+    has_news: bool,
     last_tick: Duration,
     next_round: Duration,
 }
@@ -56,14 +56,14 @@ impl Node {
             guests: BTreeMap::new(),
             warm: BTreeMap::new(),
             known: BTreeSet::new(),
-            stirred: false,
+            has_news: false,
             last_tick: Duration::ZERO,
             next_round: GOSSIP_ROUND.mul_f64(random.f64()),
         }
     }
 
-    pub(crate) fn stir(&mut self) -> &mut node::Node {
-        self.stirred = true;
+    pub(crate) fn with_news(&mut self) -> &mut node::Node {
+        self.has_news = true;
         &mut self.placer
     }
 }
@@ -93,21 +93,21 @@ impl World {
             self.measure_memory(index);
             let node = &mut self.nodes[index];
             let own_load = (std::mem::take(&mut node.own_cpu) / interval.as_secs_f64()) as f32;
-            node.stir().tick(now, interval, own_load);
+            node.with_news().tick(now, interval, own_load);
             node.last_tick = now;
         }
         let node = &mut self.nodes[index];
         if now >= node.next_round {
             node.next_round += GOSSIP_ROUND;
             let mut reports = vec![node.placer.report(now).clone()];
-            reports.extend(node.placer.board.digest(DIGEST_BYTES));
+            reports.extend(node.placer.peer_reports.digest(DIGEST_BYTES));
             let listener = self.random.usize(..self.nodes.len());
             self.send_datagram(listener, self.cluster.gossip_delay, Message::Reports(reports));
         }
     }
 
     pub(crate) fn poll_daemon(&mut self, index: usize) {
-        if !std::mem::take(&mut self.nodes[index].stirred) {
+        if !std::mem::take(&mut self.nodes[index].has_news) {
             return;
         }
         for step in self.nodes[index].placer.poll(self.now) {
@@ -126,7 +126,7 @@ impl World {
     }
 
     pub(crate) fn claim(&mut self, home: usize, key: JobKey, node: &NodeId, claim: Claim) {
-        let placer = self.nodes[home].stir();
+        let placer = self.nodes[home].with_news();
         placer.claiming(key, node, claim);
         let message = Message::Claim(key, claim, placer.report(self.now).clone());
         self.counts.claims += u64::from(index_of(node) != home);
@@ -138,7 +138,7 @@ impl World {
         if matches!(message, Message::Claim(..)) {
             self.measure_memory(to);
         }
-        let (now, placer) = (self.now, self.nodes[to].stir());
+        let (now, placer) = (self.now, self.nodes[to].with_news());
         match message {
             Message::Reports(reports) => reports.into_iter().for_each(|report| placer.hear(now, report)),
             Message::Claim(key, claim, report) => {
@@ -159,7 +159,7 @@ impl World {
 
     fn scheduler_of(&mut self, key: JobKey) -> &mut roam_sched::job::Scheduler {
         let job = &mut self.jobs[u128::from_le_bytes(key.0) as usize - 1];
-        job.stirred = true;
+        job.has_news = true;
         &mut job.scheduler
     }
 

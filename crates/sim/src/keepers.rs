@@ -33,7 +33,7 @@ pub struct Job {
     pub(crate) processes: BTreeMap<Pid, Process>,
     pub(crate) scheduler: Scheduler,
     /// The scheduler has been told something since it was last polled.
-    pub(crate) stirred: bool,
+    pub(crate) has_news: bool,
     pub(crate) launcher_cpu: f64,
     pub(crate) at_barrier: usize,
     /// The lengths of the tasks that no process has taken yet.
@@ -72,7 +72,7 @@ impl Job {
             workload,
             processes: BTreeMap::new(),
             scheduler,
-            stirred: true,
+            has_news: true,
             launcher_cpu: 0.0,
             at_barrier: 0,
             tasks,
@@ -102,7 +102,7 @@ impl Job {
             }
             let task = if let Launch::Pool(_) = self.workload.launch { None } else { self.tasks.pop() };
             self.processes.insert(pid, Process::new(self.home, task, self.scheduler.is_held(pid)));
-            self.stirred = true;
+            self.has_news = true;
         }
     }
 
@@ -118,7 +118,7 @@ impl Job {
             },
         };
         self.scheduler.sampled(pid, sample);
-        self.stirred = true;
+        self.has_news = true;
     }
 }
 
@@ -130,7 +130,7 @@ impl World {
         }
         if now >= job.next_tick {
             job.scheduler.to_sample().into_iter().for_each(|pid| job.sample(now, pid));
-            (job.next_tick, job.stirred) = (now + job.scheduler.tick_period(), true);
+            (job.next_tick, job.has_news) = (now + job.scheduler.tick_period(), true);
         }
         job.launch(now);
         if now >= job.next_report {
@@ -142,7 +142,7 @@ impl World {
 
     pub(crate) fn poll_keeper(&mut self, index: usize) {
         let job = &mut self.jobs[index];
-        if !std::mem::take(&mut job.stirred) || job.ended.is_some() {
+        if !std::mem::take(&mut job.has_news) || job.ended.is_some() {
             return;
         }
         let orders = job.scheduler.poll(self.now);
@@ -176,7 +176,7 @@ impl World {
                 self.counts.bytes_moved += bytes;
             }
             Order::Claim(place, claim) => self.claim(home, key, &name_of(node_of(&place)), claim),
-            Order::Tell(need) => self.nodes[home].stir().set_need(key, &job.user, need),
+            Order::Tell(need) => self.nodes[home].with_news().set_need(key, &job.user, need),
         }
     }
 
@@ -184,7 +184,7 @@ impl World {
         let job = &mut self.jobs[index];
         let Some(process) = job.processes.get_mut(&pid) else { return };
         let Some(Transfer { to, .. }) = process.transfer.take() else { return };
-        (process.node, process.held, process.waited, job.stirred) = (to, false, 0.0, true);
+        (process.node, process.held, process.waited, job.has_news) = (to, false, 0.0, true);
         let place = if to == job.home { Destination::Home } else { Destination::Node(name_of(to)) };
         job.scheduler.moved(self.now, pid, place, Arrival::Ordered);
     }
@@ -193,11 +193,11 @@ impl World {
         let job = &mut self.jobs[index];
         let Some(process) = job.processes.remove(&pid) else { return };
         job.scheduler.ended(self.now, pid, Duration::from_secs_f64(process.cpu));
-        job.stirred = true;
+        job.has_news = true;
         if job.outcome.ends.len() == job.workload.tasks && job.ended.is_none() {
             (job.ended, job.outcome.end) = (Some(self.now), self.now.as_secs_f64());
             job.processes.clear();
-            self.nodes[job.home].stir().end_job(job.key);
+            self.nodes[job.home].with_news().end_job(job.key);
         }
     }
 }

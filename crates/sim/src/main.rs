@@ -109,7 +109,7 @@ fn campus() {
             in_use = world.measure_cores(2.0);
         }
         let (busy, last) = (in_use.iter().sum::<f64>() / (8 * nodes) as f64, in_use[jobs - 1]);
-        let known = world.nodes[nodes - 1].placer.board.homes(world.now).count();
+        let known = world.nodes[nodes - 1].placer.peer_reports.homes(world.now).count();
         println!("  {nodes} nodes: {busy:.3} of the cores busy; a host knows {known} of {jobs} homes");
         println!(
             "    a latecomer has {last:.0} of its 120 cores after 30 s; {}; took {:.0?}",

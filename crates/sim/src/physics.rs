@@ -17,7 +17,7 @@ const FRESH_BYTES: u64 = 256 << 10;
 const CALL_SECONDS_AT_HOME: f64 = 12e-6;
 /// The weight of a job that has been granted no core, beside one that has.
 const LEAST_WEIGHT: f64 = 1.0 / 16.0;
-const NAP: Duration = Duration::from_secs(1);
+const SLEEP: Duration = Duration::from_secs(1);
 
 pub struct Process {
     pub node: usize,
@@ -30,7 +30,7 @@ pub struct Process {
     /// The CPU time at which its task is done. A pool's worker may have none.
     task: Option<f64>,
     asleep_until: Duration,
-    has_napped: bool,
+    has_slept: bool,
     is_at_barrier: bool,
 }
 
@@ -48,7 +48,7 @@ impl Workload {
 
 impl Process {
     pub fn new(node: usize, task: Option<f64>, held: bool) -> Process {
-        let (transfer, cpu, waited, system, asleep_until, has_napped, is_at_barrier) = Default::default();
+        let (transfer, cpu, waited, system, asleep_until, has_slept, is_at_barrier) = Default::default();
         Process {
             node,
             held,
@@ -59,7 +59,7 @@ impl Process {
             system,
             task,
             asleep_until,
-            has_napped,
+            has_slept,
             is_at_barrier,
         }
     }
@@ -89,14 +89,14 @@ impl Process {
 
 impl Job {
     /// The cores that one of its processes would use if it never had to wait for one.
-    fn appetite(&self, process: &Process, round_trip_seconds: f64) -> f64 {
+    fn wanted(&self, process: &Process, round_trip_seconds: f64) -> f64 {
         let waiting = if process.node == self.home { 0.0 } else { self.workload.calls * round_trip_seconds };
         f64::from(self.workload.threads) / (1.0 + waiting)
     }
 }
 
 impl World {
-    /// The part of its appetite that a process gets: on each node, for its own processes and for each job's guests.
+    /// The part of its wanted that a process gets: on each node, for its own processes and for each job's guests.
     fn speeds(&mut self) -> (Vec<f64>, BTreeMap<(usize, usize), f64>) {
         let (now, cores) = (self.now, f64::from(self.cluster.cores));
         let mut own: Vec<f64> = self.nodes.iter().map(|node| f64::from(node.owner_threads)).collect();
@@ -106,14 +106,14 @@ impl World {
             own[job.home] += f64::from(job.is_launching());
             self.nodes[job.home].used_bytes += job.workload.inherited_bytes();
             for process in job.processes.values() {
-                let appetite =
-                    if process.is_runnable(now) { job.appetite(process, self.cluster.round_trip_seconds) } else { 0.0 };
+                let wanted =
+                    if process.is_runnable(now) { job.wanted(process, self.cluster.round_trip_seconds) } else { 0.0 };
                 let (node, mut bytes) = (&mut self.nodes[process.node], process.own_bytes);
                 if process.node == job.home {
-                    own[job.home] += appetite;
+                    own[job.home] += wanted;
                 } else {
-                    own[job.home] += appetite * job.workload.calls * CALL_SECONDS_AT_HOME;
-                    *guests.entry(process.node).or_default().entry(index).or_default() += appetite;
+                    own[job.home] += wanted * job.workload.calls * CALL_SECONDS_AT_HOME;
+                    *guests.entry(process.node).or_default().entry(index).or_default() += wanted;
                     let (count, sum) = node.guests.entry(index).or_default();
                     bytes += if *count == 0 { job.workload.inherited_bytes() } else { 0 };
                     (*count, *sum) = (*count + 1, *sum + bytes);
@@ -127,13 +127,13 @@ impl World {
                 f64::from(self.nodes[node].placer.ledger.part(self.jobs[job].key).weight).max(LEAST_WEIGHT)
             };
             let mut jobs: Vec<(usize, f64, f64)> =
-                jobs.into_iter().map(|(job, appetite)| (job, appetite, weight(job))).collect();
+                jobs.into_iter().map(|(job, wanted)| (job, wanted, weight(job))).collect();
             jobs.sort_by(|one, other| (one.1 / one.2).total_cmp(&(other.1 / other.2)));
             let (mut left, mut weights) = ((cores - own[node]).max(0.01), jobs.iter().map(|job| job.2).sum::<f64>());
-            for (job, appetite, weight) in jobs {
-                let given = appetite.min(left * weight / weights);
+            for (job, wanted, weight) in jobs {
+                let given = wanted.min(left * weight / weights);
                 (left, weights) = (left - given, weights - weight);
-                guest_speeds.insert((node, job), given / appetite.max(1e-9));
+                guest_speeds.insert((node, job), given / wanted.max(1e-9));
             }
         }
         for (node, own) in self.nodes.iter_mut().zip(&own) {
@@ -151,7 +151,7 @@ impl World {
             let (mut processes, mut ended) = (std::mem::take(&mut job.processes), Vec::<Pid>::new());
             for (pid, process) in &mut processes {
                 let speed = guest_speeds.get(&(process.node, index)).unwrap_or(&own_speeds[process.node]);
-                let used = step * speed * job.appetite(process, round_trip);
+                let used = step * speed * job.wanted(process, round_trip);
                 if process.is_runnable(now) && process.node != job.home {
                     process.waited += used * job.workload.calls * round_trip;
                 }
@@ -201,9 +201,9 @@ impl Job {
             return false;
         }
         let is_done = process.task.is_some_and(|end| process.cpu + used >= end);
-        let naps = behaviour == if is_done { Behaviour::ComputeThenSleep } else { Behaviour::SleepThenCompute };
-        if naps && !std::mem::replace(&mut process.has_napped, true) {
-            process.asleep_until = now + NAP;
+        let sleeps = behaviour == if is_done { Behaviour::ComputeThenSleep } else { Behaviour::SleepThenCompute };
+        if sleeps && !std::mem::replace(&mut process.has_slept, true) {
+            process.asleep_until = now + SLEEP;
             return false;
         }
         (process.cpu, self.cpu_seconds) = (process.cpu + used, self.cpu_seconds + used);

@@ -126,7 +126,7 @@ fn a_grant_that_nobody_renews_keeps_a_core_idle_for_seconds_only() {
 }
 
 #[test]
-fn equal_processes_take_turns_rather_than_leave_a_last_wave_half_empty() {
+fn equal_processes_share_cores_rather_than_leave_a_last_wave_half_empty() {
     for mut world in worlds(24) {
         world.start(0, "ada", Workload { sigma: 0.0, memory_bytes: 1 << 20, ..Workload::sweep(54, 20.0) });
         let efficiency = world.jobs[0].native_seconds / world.finish(100.0).unwrap();

@@ -74,7 +74,7 @@ impl Kind {
 
     /// How many newborns may be tried at a time. Each short member makes room for another, so a kind of helpers is soon
     /// under no limit at all, while a burst of unknown processes waits for the verdict on the first few.
-    pub fn trials_at_once(&self) -> u32 {
+    pub fn most_on_probation(&self) -> u32 {
         if self.is_long() { 0 } else { self.shorts_in_a_row.saturating_add(2) }
     }
 }

@@ -109,7 +109,7 @@ impl Meter {
     pub fn observe(&mut self, sample: Sample) {
         let faulted_bytes = sample.faults.saturating_mul(PAGE_BYTES);
         self.inherited_bytes.get_or_insert(sample.resident_bytes.saturating_sub(faulted_bytes));
-        self.observe_habits(sample);
+        self.observe_calls(sample);
         let (own_before, last) = (self.own_bytes(), std::mem::replace(&mut self.last, sample));
         self.is_growing = self.own_bytes() > own_before;
         let interval = sample.at.saturating_sub(last.at);
@@ -143,7 +143,7 @@ impl Meter {
         }
     }
 
-    fn observe_habits(&mut self, sample: Sample) {
+    fn observe_calls(&mut self, sample: Sample) {
         let (before, cpu) = (self.window, sample.cpu.saturating_sub(self.window.cpu));
         let served = sample.served.saturating_sub(before.served);
         if cpu + served < WINDOW || cpu.is_zero() {

@@ -13,6 +13,7 @@ mod refill;
 mod site;
 mod stall;
 mod table;
+mod time_slicing;
 mod why;
 
 use std::time::Duration;
@@ -176,7 +177,7 @@ impl Scheduler {
 
     /// A host that granted cores cannot be linked to.
     pub fn unreachable(&mut self, now: Duration, place: Destination) {
-        self.sites.entry(place).and_modify(|site| site.shun(now));
+        self.sites.entry(place).and_modify(|site| site.avoid(now));
     }
 
     /// A move that was ordered did not happen.
@@ -299,7 +300,7 @@ impl Scheduler {
         let queue = queue::queue(now, self.mode, &self.table, &self.sites, self.home_slots);
         let is_any_held = queue.iter().any(|waiting| self.table.processes[&waiting.birth].lacks_room());
         if is_any_held {
-            self.stall.note_crowding(now)
+            self.stall.note_queue(now)
         } else {
             self.stall.end(now)
         }
@@ -307,9 +308,9 @@ impl Scheduler {
         let Scheduler { table, sites, stall, outlook, .. } = self;
         let lack = Refill { now, table, sites, stall, outlook, orders: &mut orders }.run(&queue);
         if self.mode == Mode::Automatic && !is_any_held {
-            holds::take_turns(now, &mut self.table, &mut self.sites, &mut orders);
+            time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
         }
-        let is_urgent = holds::end_turns(now, &mut self.table, &mut orders) | self.table.needs_watching(now);
+        let is_urgent = time_slicing::resume(now, &mut self.table, &mut orders) | self.table.needs_watching(now);
         self.tick_period = if is_urgent && self.mode.spreads() { FAST_TICK } else { TICK };
         let is_growing = self
             .table

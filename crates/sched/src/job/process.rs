@@ -16,7 +16,7 @@ const SMALL_IMAGE_BYTES: u64 = 4 << 20;
 const MANY_CHILDREN: u32 = 4;
 /// Such a process is still starting them if it has forked within this time.
 const LAUNCHING: Duration = Duration::from_secs(1);
-/// A process that would wait for home this many times as long as it computes does better on a crowded home than away.
+/// A process that would wait for home this many times as long as it computes does better on an oversubscribed home than away.
 const IO_BOUND: f32 = 2.0;
 /// Attempts to be away that come to nothing are repeated after four times as long each, from the first of these to the
 /// last. From the second on, the process counts as pinned meanwhile.
@@ -34,7 +34,7 @@ pub(super) enum Role {
     /// It has been held since its birth or exec, or since it was a sleeper.
     Newborn,
     /// It runs without a core of its own, until it shows which of the following it is.
-    OnTrial,
+    OnProbation,
     /// It fell asleep before it had done any work, as a pool's workers do.
     Sleeper,
     /// It started a child before it had done any work.
@@ -138,7 +138,7 @@ impl Process {
 
     /// Whether it takes part of a core where it is. A process that is making way for a sibling is back in a moment.
     pub fn uses_core(&self) -> bool {
-        let is_active = self.is_running() || self.held_for() == Some(Reason::Turn);
+        let is_active = self.is_running() || self.held_for() == Some(Reason::TimeSlice);
         is_active && !self.is_stopped && (self.role == Role::Worker || !self.is_home())
     }
 
@@ -218,7 +218,7 @@ impl Process {
     }
 
     pub fn run(&mut self, kinds: &Kinds) {
-        if self.held_for() != Some(Reason::Turn) {
+        if self.held_for() != Some(Reason::TimeSlice) {
             self.meter.restart(self.threads(kinds));
         }
         self.state = State::Running;

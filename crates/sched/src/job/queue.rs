@@ -12,14 +12,14 @@ use super::site::Site;
 use super::table::{Birth, Table};
 use super::{Mode, Reason};
 
-/// A process waits this long, and as long again as its move would take, before it leaves a crowded place. It may get a core
+/// A process waits this long, and as long again as its move would take, before it leaves an oversubscribed place. It may get a core
 /// there, and waiting as long as the move takes is never twice as bad as the best choice.
 const HESITATION: (Duration, Duration) = (Duration::from_millis(300), Duration::from_secs(10));
 /// Processes that would fit their home put up with other programs there for this long.
 const PASSING_LOAD: Duration = Duration::from_secs(5);
 /// A process that keeps less of its speed than this away would be better off on an idle core at home.
 const SLOWED_BY_CALLS: f32 = 0.8;
-/// One that would keep this much of its present speed leaves a crowded home, since those that stay gain.
+/// One that would keep this much of its present speed leaves an oversubscribed home, since those that stay gain.
 pub(super) const NO_SLOWER: f32 = 0.9;
 
 #[derive(Clone, Copy)]
@@ -31,9 +31,9 @@ pub(super) struct Waiting {
 /// First those that a host wants gone; then the held, begun ones first; then those that share a core or wait for home.
 pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, home_slots: u32) -> Vec<Waiting> {
     let [mut evicted, mut begun, mut newborn, mut slowed] = [const { Vec::new() }; 4];
-    let mut cramped: BTreeMap<&Destination, Vec<(Birth, &Process)>> = BTreeMap::new();
+    let mut oversubscribed: BTreeMap<&Destination, Vec<(Birth, &Process)>> = BTreeMap::new();
     let is_passing = |home: &Site| {
-        let is_recent = home.cramped_since().is_some_and(|since| now < since + PASSING_LOAD);
+        let is_recent = home.oversubscribed_since().is_some_and(|since| now < since + PASSING_LOAD);
         is_recent && home.usage.load < home_slots as f32 + 0.5
     };
     for (&birth, process) in &table.processes {
@@ -42,21 +42,24 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
             (State::Moving { .. }, _) => {}
             (_, Some(reason)) => evicted.push(waiting(reason)),
             _ if process.is_stopped || !mode.spreads() || table.awaits_verdict(process) => {}
-            (State::Held { reason: Reason::Turn, .. }, _) => {}
+            (State::Held { reason: Reason::TimeSlice, .. }, _) => {}
             (State::Held { reason, .. }, _) if process.role != Role::Newborn => begun.push(waiting(*reason)),
             (State::Held { reason, .. }, _) => newborn.push(waiting(*reason)),
             _ if mode == Mode::AtBirth => {}
             _ if !process.is_busy() || !process.may_move(now) || !is_worth_moving(now, process, site, table) => {}
             _ if !process.is_home() && process.is_io_bound() => slowed.push(waiting(Reason::Calls)),
             _ if process.is_home() && is_passing(site) => {}
-            _ if site.cramped_since().is_some() => cramped.entry(&process.place).or_default().push((birth, process)),
+            _ if site.oversubscribed_since().is_some() => {
+                oversubscribed.entry(&process.place).or_default().push((birth, process))
+            }
             _ if !process.is_home() && process.speed_away(now) < SLOWED_BY_CALLS => slowed.push(waiting(Reason::Calls)),
             _ => {}
         }
     }
-    let mut cramped: Vec<_> = cramped.into_iter().map(|(place, processes)| (&sites[place], processes)).collect();
-    cramped.sort_by(|(one, _), (other, _)| one.speed().total_cmp(&other.speed()));
-    let surplus = cramped.into_iter().flat_map(|(site, processes)| surplus(now, site, processes));
+    let mut oversubscribed: Vec<_> =
+        oversubscribed.into_iter().map(|(place, processes)| (&sites[place], processes)).collect();
+    oversubscribed.sort_by(|(one, _), (other, _)| one.speed().total_cmp(&other.speed()));
+    let surplus = oversubscribed.into_iter().flat_map(|(site, processes)| surplus(now, site, processes));
     evicted.into_iter().chain(begun).chain(newborn).chain(surplus).chain(slowed).collect()
 }
 
@@ -88,7 +91,9 @@ fn surplus(now: Duration, site: &Site, mut processes: Vec<(Birth, &Process)>) ->
     let (mut leaving, mut load) = (Vec::new(), 0.0);
     for (birth, process) in processes {
         let hesitation = (HESITATION.0 + process.move_time()).min(HESITATION.1);
-        if site.is_overloaded_without(load) && site.cramped_since().is_some_and(|since| now >= since + hesitation) {
+        if site.is_overloaded_without(load)
+            && site.oversubscribed_since().is_some_and(|since| now >= since + hesitation)
+        {
             load += process.meter.load;
             leaving.push(Waiting { birth, reason: Reason::Load });
         }

@@ -23,7 +23,7 @@ const SHORT: Duration = Duration::from_secs(30);
 const SETTLED: Duration = Duration::from_millis(500);
 /// A process that its host wants gone waits this long for a core before it takes part of one.
 const EVICTION_PATIENCE: Duration = Duration::from_secs(2);
-/// A process moves from one crowded place to another only if it will be this much faster there.
+/// A process moves from one oversubscribed place to another only if it will be this much faster there.
 const WORTH_SHARING: f32 = 1.5;
 
 /// One round of decisions.
@@ -119,7 +119,7 @@ impl Refill<'_> {
             is_last_wave: !is_deep && is_complete() && !has_grown() && !expects_cores(),
             is_saturated: is_saturated(now, table),
             may_fit_home: held().count() <= HOME_SLACK as usize
-                && now < self.stall.crowded_since() + SETTLED
+                && now < self.stall.queue_since() + SETTLED
                 && table.processes.values().all(|process| process.is_home() && !process.is_moving()),
         }
     }
@@ -150,7 +150,7 @@ impl Refill<'_> {
         let threads = self.size(process).cores as f32;
         let is_idle = |(place, site): &(&Destination, &Site)| match process.role {
             // A launcher or a helper was stopped only to save memory.
-            Role::Parent | Role::OnTrial | Role::Sleeper
+            Role::Parent | Role::OnProbation | Role::Sleeper
                 if process.held_for().is_some() && **place == process.place =>
             {
                 true
@@ -194,22 +194,22 @@ impl Refill<'_> {
                 self.now >= evicted_since + EVICTION_PATIENCE
             }
             Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => phase.is_last_wave,
-            Reason::Drain | Reason::Turn => false,
+            Reason::Drain | Reason::TimeSlice => false,
         };
         let is_open = |place: &Destination, site: &Site| {
             self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
         };
-        may_share.then(|| self.least_crowded(process, is_open)).flatten()
+        may_share.then(|| self.least_loaded(process, is_open)).flatten()
     }
 
     fn urgent_place(&self, process: &Process, reason: Reason, phase: Phase, urgency: Urgency) -> Option<Destination> {
         let is_open =
             |place: &Destination, site: &Site| self.may_go(process, reason, phase, place, site, Some(urgency));
-        self.least_crowded(process, is_open)
+        self.least_loaded(process, is_open)
     }
 
     /// The place that would be done soonest with the process. Where it is now wins a tie.
-    fn least_crowded(&self, process: &Process, is_open: impl Fn(&Destination, &Site) -> bool) -> Option<Destination> {
+    fn least_loaded(&self, process: &Process, is_open: impl Fn(&Destination, &Site) -> bool) -> Option<Destination> {
         let work = work_left(process, self.table.lengths());
         let end = |(place, site): &(&Destination, &Site)| {
             (site.usage.work + work) / site.real_cores().max(0.1) * if **place == process.place { 0.98 } else { 1.0 }

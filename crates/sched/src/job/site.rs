@@ -39,15 +39,15 @@ pub(super) struct Site {
     /// While a claim is unanswered: what the job had there when it made it.
     open_on_bytes: Option<u64>,
     is_prompted: bool,
-    shunned_until: Duration,
+    avoided_until: Duration,
     /// The part of the job's share that it wants to have there.
     pub fair_cores: f32,
     pub usage: Usage,
     idle_since: Option<Duration>,
-    cramped_since: Option<Duration>,
+    oversubscribed_since: Option<Duration>,
     /// Since when its processes have had far less than was granted, and whether that is long enough to be believed.
     starved: Option<(Duration, bool)>,
-    pub next_turn: Duration,
+    pub next_time_slice: Duration,
 }
 
 /// The job's processes that are at a site or on their way there. It is counted anew for each decision.
@@ -101,7 +101,7 @@ impl Usage {
         } else if process.held_for().is_some() && !process.is_stopped && !process.is_home() {
             self.held += process.threads(kinds);
         }
-        if process.is_busy() || (process.role == Role::OnTrial && process.is_running()) {
+        if process.is_busy() || (process.role == Role::OnProbation && process.is_running()) {
             self.growth_bytes = self.growth_bytes.saturating_add(process.growth_bytes(kinds));
         } else if process.role == Role::Worker && process.is_running() {
             self.sleepers_growth_bytes = self.sleepers_growth_bytes.saturating_add(process.growth_bytes(kinds));
@@ -170,8 +170,8 @@ impl Site {
             !self.grant.is_throttled && rate < STARVED.0 * load.min(self.cores() as f32) && load - rate >= SPARE;
         let since = self.starved.map_or(now, |(since, _)| since);
         self.starved = is_starved.then_some((since, now >= since + STARVED.1));
-        let is_cramped = self.excess() >= OVERLOAD && self.usage.load - self.usage.rate >= SPARE;
-        self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(now));
+        let is_oversubscribed = self.excess() >= OVERLOAD && self.usage.load - self.usage.rate >= SPARE;
+        self.oversubscribed_since = is_oversubscribed.then(|| self.oversubscribed_since.unwrap_or(now));
     }
 
     /// Memory that the job has freed is not its own to use again, since the node may have counted it as free already.
@@ -180,8 +180,8 @@ impl Site {
         self.granted_on_bytes = self.granted_on_bytes.min(self.usage.bytes);
     }
 
-    pub fn cramped_since(&self) -> Option<Duration> {
-        self.cramped_since
+    pub fn oversubscribed_since(&self) -> Option<Duration> {
+        self.oversubscribed_since
     }
 
     /// Whether a process should still leave once others with this much load have.
@@ -296,7 +296,7 @@ impl Site {
     /// Without a grant, the processes there run on, but no others are sent.
     pub fn answered(&mut self, now: Duration, grant: Option<Grant>) {
         let grant = grant
-            .filter(|grant| now >= self.shunned_until || grant.pressure.is_some())
+            .filter(|grant| now >= self.avoided_until || grant.pressure.is_some())
             .unwrap_or(Grant { cores: self.cores().min(self.cores_needed()), ..Grant::default() });
         if self.grant.pressure.is_none() {
             self.pressed_since = now;
@@ -310,8 +310,8 @@ impl Site {
     }
 
     /// Nothing is sent there for a while, and so its cores go back.
-    pub fn shun(&mut self, now: Duration) {
-        (self.grant.bytes, self.grant.most_bytes, self.shunned_until) = (0, 0, now + RENEWAL);
+    pub fn avoid(&mut self, now: Duration) {
+        (self.grant.bytes, self.grant.most_bytes, self.avoided_until) = (0, 0, now + RENEWAL);
     }
 
     /// The answer to its claim has changed.

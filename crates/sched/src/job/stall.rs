@@ -37,7 +37,7 @@ pub(super) struct Stall {
     last_busy: Duration,
     checked: Duration,
     /// When processes began to be held, and when one last was.
-    crowded: Option<(Duration, Duration)>,
+    queue: Option<(Duration, Duration)>,
     credit_bytes: f64,
     /// As of the last check.
     urgency: Option<Urgency>,
@@ -50,19 +50,19 @@ impl Stall {
     }
 
     /// Some process is held. A queue that is empty for a moment now and then is still the same queue.
-    pub fn note_crowding(&mut self, now: Duration) {
-        let since = self.crowded.filter(|(_, last)| now < *last + ASLEEP.0).map_or(now, |(since, _)| since);
-        self.crowded = Some((since, now));
+    pub fn note_queue(&mut self, now: Duration) {
+        let since = self.queue.filter(|(_, last)| now < *last + ASLEEP.0).map_or(now, |(since, _)| since);
+        self.queue = Some((since, now));
     }
 
-    pub fn crowded_since(&self) -> Duration {
-        self.crowded.unwrap_or_default().0
+    pub fn queue_since(&self) -> Duration {
+        self.queue.unwrap_or_default().0
     }
 
     pub fn check(&mut self, now: Duration, table: &Table, cores: u32) {
         let is_active = |process: &&Process| match process.state {
             State::Running if process.is_stopped || process.meter.is_paused() => false,
-            State::Running => matches!(process.role, Role::Worker | Role::OnTrial),
+            State::Running => matches!(process.role, Role::Worker | Role::OnProbation),
             State::Moving { .. } => true,
             State::Held { .. } => process.uses_core(),
         };

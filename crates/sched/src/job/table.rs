@@ -1,6 +1,6 @@
 //! A job's processes, and the telling of workers from helpers.
 //!
-//! The first few processes of a program run at once, *on trial*. If they end, sleep or fork within 30 ms of CPU time,
+//! The first few processes of a program run at once, *on probation*. If they end, sleep or fork within 30 ms of CPU time,
 //! more may. Once they have computed for that long, later ones are held from their start, and so leave before they have grown.
 
 use std::collections::{BTreeMap, HashMap};
@@ -18,15 +18,15 @@ use super::{Order, Reason};
 const WORK: Duration = Duration::from_millis(30);
 /// Home runs this many processes beyond its cores before any has to wait, which is enough for a pipeline.
 pub(super) const HOME_SLACK: u32 = 4;
-/// A launcher that has fallen silent may be waiting for its last child, so that one gets a trial whatever its kind:
+/// A launcher that has fallen silent may be waiting for its last child, so that one is put on probation whatever its kind:
 /// after [`WORK`], or after this long if no process of its program has ever been short.
 const LAST_CHILD_DELAY: Duration = Duration::from_secs(2);
-/// If that child was long after all, the launcher is more likely filling a queue, and no other gets a trial for so long.
+/// If that child was long after all, the launcher is more likely filling a queue, and no other is put on probation for so long.
 const WRONG_GUESS_PAUSE: Duration = Duration::from_secs(5);
 /// Sleepers are watched closely for so long after their birth, and left alone for so long after they were last held.
 const POOL_WATCH: Duration = Duration::from_secs(1);
 /// Growth below this is always allowed, or a full home could not even run `rm`.
-const TRIFLE_BYTES: u64 = 4 << 20;
+const NEGLIGIBLE_BYTES: u64 = 4 << 20;
 
 /// A process's place in the order of births.
 pub(super) type Birth = u64;
@@ -38,16 +38,16 @@ pub(super) struct Table {
     next_birth: Birth,
     /// `None` if no process is ever held.
     home: Option<HomeRoom>,
-    /// How many of each kind are on trial. Births add to this between two counts.
-    trials: BTreeMap<KindId, u32>,
-    /// The process that last got a trial because its parent might be waiting for it, and when the next may.
+    /// How many of each kind are on probation. Births add to this between two counts.
+    probations: BTreeMap<KindId, u32>,
+    /// The process that was last put on probation because its parent might be waiting for it, and when the next may.
     awaited: Option<(Pid, Duration)>,
-    /// No process that was born before that one gets such a trial, since its parent has gone on without it.
+    /// No process that was born before that one is treated so, since its parent has gone on without it.
     last_awaited: Birth,
     lengths: Lengths,
 }
 
-/// What home has for trials, as of the last decision.
+/// What home has for probations, as of the last decision.
 #[derive(Clone, Copy)]
 pub(super) struct HomeRoom {
     pub slots: u32,
@@ -86,7 +86,7 @@ impl Table {
             births: HashMap::from([(root, 0)]),
             next_birth: 0,
             home,
-            trials: BTreeMap::new(),
+            probations: BTreeMap::new(),
             awaited: None,
             last_awaited: 0,
             lengths: Lengths::default(),
@@ -164,7 +164,7 @@ impl Table {
         if matches!(process.work, Work::Since(began) if sample.cpu >= began + WORK) {
             (process.role, process.work) = (Role::Worker, Work::Shown);
             kind.record(!process.is_io_bound());
-        } else if process.role == Role::OnTrial && sample.runnable == 0 {
+        } else if process.role == Role::OnProbation && sample.runnable == 0 {
             process.role = Role::Sleeper;
             process.meter.restart(0.0);
             kind.record(false);
@@ -180,14 +180,16 @@ impl Table {
         }
     }
 
-    /// Holds pools that are waking, and starts the trials for which there is room now.
+    /// Holds pools that are waking, and starts the probations for which there is room now.
     pub fn classify(&mut self, now: Duration, room: HomeRoom, orders: &mut Vec<Order>) {
         let Some(home) = &mut self.home else { return };
         *home = room;
         self.hold_waking_pools(now, room, orders);
-        self.trials.clear();
-        for process in self.processes.values().filter(|process| process.role == Role::OnTrial && process.is_running()) {
-            *self.trials.entry(process.kind).or_default() += 1;
+        self.probations.clear();
+        for process in
+            self.processes.values().filter(|process| process.role == Role::OnProbation && process.is_running())
+        {
+            *self.probations.entry(process.kind).or_default() += 1;
         }
         let is_hopeful = |process: &Process| process.role == Role::Newborn && !self.kinds[process.kind].is_long();
         let hopeful = self.processes.iter().filter(|(_, process)| is_hopeful(process) && process.held_for().is_some());
@@ -202,8 +204,8 @@ impl Table {
                     (self.awaited, self.last_awaited) = (Some((process.pid, now + WRONG_GUESS_PAUSE)), birth);
                 }
                 process.run(&self.kinds);
-                (process.role, process.since) = (Role::OnTrial, now);
-                *self.trials.entry(process.kind).or_default() += 1;
+                (process.role, process.since) = (Role::OnProbation, now);
+                *self.probations.entry(process.kind).or_default() += 1;
                 orders.push(Order::Release(process.pid));
             }
         }
@@ -237,10 +239,10 @@ impl Table {
         }
     }
 
-    /// Whether samples should come often: to end a trial, to catch a pool as it wakes, or to see a process grow.
+    /// Whether samples should come often: to end a probation, to catch a pool as it wakes, or to see a process grow.
     pub fn needs_watching(&self, now: Duration) -> bool {
         let is_of_interest = |process: &Process| match process.role {
-            Role::OnTrial => true,
+            Role::OnProbation => true,
             Role::Sleeper => process.kind.is_forked() && now < process.since + POOL_WATCH,
             _ => process.meter.is_growing,
         };
@@ -249,18 +251,20 @@ impl Table {
 
     /// Whether a held newborn is only waiting to hear what its kind is like.
     pub fn awaits_verdict(&self, process: &Process) -> bool {
-        process.role == Role::Newborn && !self.kinds[process.kind].is_long() && self.trials.contains_key(&process.kind)
+        process.role == Role::Newborn
+            && !self.kinds[process.kind].is_long()
+            && self.probations.contains_key(&process.kind)
     }
 
     fn may_try(&self, process: &Process) -> bool {
         let (Some(home), kind) = (self.home, &self.kinds[process.kind]) else { return true };
         let growth_bytes = process.growth_bytes(&self.kinds);
         let has_memory =
-            growth_bytes < home.bytes || !process.is_home() || (kind.is_helpers() && growth_bytes <= TRIFLE_BYTES);
+            growth_bytes < home.bytes || !process.is_home() || (kind.is_helpers() && growth_bytes <= NEGLIGIBLE_BYTES);
         // A job may have as many programs as processes, and any unknown one may be a worker.
-        let unproven = || self.trials.values().sum::<u32>() as f32 + home.load;
+        let unproven = || self.probations.values().sum::<u32>() as f32 + home.load;
         let has_cores = kind.is_helpers() || !process.is_home() || unproven() < (2 * (home.slots + HOME_SLACK)) as f32;
-        self.trials.get(&process.kind).copied().unwrap_or(0) < kind.trials_at_once() && has_memory && has_cores
+        self.probations.get(&process.kind).copied().unwrap_or(0) < kind.most_on_probation() && has_memory && has_cores
     }
 
     /// Only the youngest of the whole job, for there may be a thousand wrappers that each wait for a long child.
@@ -274,7 +278,7 @@ impl Table {
             && self.awaited.is_none_or(|(_, until)| now >= until)
             // A fork of a large parent takes longer than the delay.
             && !parent.is_some_and(|parent| parent.is_launcher(now) && parent.meter.is_runnable())
-            && youngest.growth_bytes(&self.kinds) <= self.home?.bytes.max(TRIFLE_BYTES);
+            && youngest.growth_bytes(&self.kinds) <= self.home?.bytes.max(NEGLIGIBLE_BYTES);
         is_awaited.then_some(*birth)
     }
 
@@ -284,7 +288,7 @@ impl Table {
         (parent.children, parent.last_fork) = (parent.children.saturating_add(1), Some(now));
         parent.meter.forked();
         parent.work = Work::Interrupted;
-        if parent.role == Role::OnTrial {
+        if parent.role == Role::OnProbation {
             kinds[parent.kind].record(false);
         }
         if parent.role != Role::Worker || parent.has_many_children() {
@@ -295,8 +299,8 @@ impl Table {
 
     fn admit(&mut self, now: Duration, birth: Option<Birth>, mut process: Process) {
         if self.may_try(&process) {
-            process.role = Role::OnTrial;
-            *self.trials.entry(process.kind).or_default() += 1;
+            process.role = Role::OnProbation;
+            *self.probations.entry(process.kind).or_default() += 1;
         } else {
             process.role = Role::Newborn;
             process.hold(now, Reason::Newborn);
@@ -310,10 +314,10 @@ impl Table {
     fn remove(&mut self, pid: Pid, cpu: Duration) -> Option<Process> {
         let process = self.processes.remove(&self.births.remove(&pid)?)?;
         self.awaited.take_if(|(awaited, _)| *awaited == pid && process.role != Role::Worker);
-        if process.role == Role::OnTrial {
-            self.trials.entry(process.kind).and_modify(|count| *count = count.saturating_sub(1));
+        if process.role == Role::OnProbation {
+            self.probations.entry(process.kind).and_modify(|count| *count = count.saturating_sub(1));
         }
-        if let (Work::Since(began), Role::OnTrial | Role::Worker) = (process.work, process.role) {
+        if let (Work::Since(began), Role::OnProbation | Role::Worker) = (process.work, process.role) {
             self.kinds[process.kind].record(cpu >= began + WORK && !process.is_io_bound());
         }
         Some(process)

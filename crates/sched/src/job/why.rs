@@ -16,7 +16,7 @@ pub enum Reason {
     /// Its job has more to run there than cores.
     Load,
     /// It was ahead of a sibling that was sharing a core.
-    Turn,
+    TimeSlice,
     Memory,
     Owner,
     Drain,
@@ -28,7 +28,7 @@ impl fmt::Display for Reason {
         f.write_str(match self {
             Reason::Newborn => "as a newborn it needed a core of its own",
             Reason::Load => "its node had more to run than cores",
-            Reason::Turn => "it was a sibling's turn on its core",
+            Reason::TimeSlice => "it was ahead of a sibling that shared its core",
             Reason::Memory => "its node was short of memory",
             Reason::Owner => "its host's owner was at work",
             Reason::Drain => "its host was draining",
@@ -43,9 +43,9 @@ impl Scheduler {
     pub fn why_waiting(&self, now: Duration, pid: Pid) -> Option<String> {
         let process = self.table.get(pid)?;
         let site = self.sites.get(&process.place)?;
-        let is_held = process.held_for().is_some_and(|reason| reason != Reason::Turn);
-        let is_cramped = process.is_busy() && site.cramped_since().is_some();
-        if !is_held && !is_cramped && queue::eviction(self.mode, process, site).is_none() {
+        let is_held = process.held_for().is_some_and(|reason| reason != Reason::TimeSlice);
+        let is_oversubscribed = process.is_busy() && site.oversubscribed_since().is_some();
+        if !is_held && !is_oversubscribed && queue::eviction(self.mode, process, site).is_none() {
             let stays = process.is_home() && process.is_io_bound();
             return stays.then(|| "it mostly reads and writes, which home would have to do for it anyway".to_owned());
         }
@@ -54,7 +54,7 @@ impl Scheduler {
             || process.held_for() == Some(Reason::Memory)
             || process.meter.is_paused();
         let obstacle = match () {
-            () if self.mode != super::Mode::Automatic && is_cramped && !is_out_of_memory => "its user pinned it",
+            () if self.mode != super::Mode::Automatic && is_oversubscribed && !is_out_of_memory => "its user pinned it",
             () if self.table.awaits_verdict(process) => {
                 "the first of its kind have yet to show whether they compute for long"
             }

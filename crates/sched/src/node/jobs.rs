@@ -9,7 +9,7 @@ use roam_protocol::placement::{Demand, Need, Outlook, Report, Shortfall, Vacancy
 use roam_protocol::{JobKey, NodeId};
 
 use super::shares::Shares;
-use super::{Board, Step, coarse};
+use super::{PeerReports, Step, coarse};
 use crate::{RENEWAL, divide};
 
 /// A report has room for this many researchers. The others' jobs get only spare cores.
@@ -18,7 +18,7 @@ const MOST_DEMANDS: usize = 12;
 const MOST_VACANCIES: usize = 64;
 /// How long a host is left alone after it could not be reached.
 const AVOIDED_FOR: Duration = Duration::from_secs(5);
-/// A host that has lost processes is the last choice until it has lost none for this long. It cannot be shunned
+/// A host that has lost processes is the last choice until it has lost none for this long. It cannot be avoided
 /// altogether, since no work may wait for long beside an idle node.
 const LOSS_REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 
@@ -97,13 +97,13 @@ impl Jobs {
     }
 
     /// Tells each job what has changed for it. One that is waiting hears again after a while, and so asks again.
-    pub fn advise(&mut self, now: Duration, board: &Board, shares: &Shares, steps: &mut Vec<Step>) {
+    pub fn advise(&mut self, now: Duration, peer_reports: &PeerReports, shares: &Shares, steps: &mut Vec<Step>) {
         self.avoided.retain(|_, until| now < *until);
         self.losses.retain(|_, (_, until)| now < *until);
         let is_open = |report: &&Report| report.node != self.node && report.state == NodeState::Up;
         let is_needed = self.jobs.values().any(|job| job.need.waiting > 0);
         let mut hosts: Vec<&Report> =
-            board.reports().map(|(report, _)| report).take_while(|_| is_needed).filter(is_open).collect();
+            peer_reports.all().map(|(report, _)| report).take_while(|_| is_needed).filter(is_open).collect();
         hosts.sort_by_key(|report| report.slots);
         let host_cores = hosts.get(hosts.len() / 2).map_or(0, |report| report.slots);
         hosts.retain(|report| {
@@ -111,7 +111,8 @@ impl Jobs {
         });
 
         for (key, share) in self.divide_shares(shares) {
-            let outlook = Outlook { share, host_cores, ..self.vacancies(&self.jobs[&key], share, &hosts, board) };
+            let outlook =
+                Outlook { share, host_cores, ..self.vacancies(&self.jobs[&key], share, &hosts, peer_reports) };
             let Some(job) = self.jobs.get_mut(&key) else { continue };
             let is_stale = |at: Duration| !outlook.vacancies.is_empty() && now >= at + RENEWAL / 4;
             if job.told.as_ref().is_none_or(|(told, at)| *told != outlook || is_stale(*at)) {
@@ -127,8 +128,8 @@ impl Jobs {
         self.jobs.iter().for_each(|(key, job)| by_user.entry(job.user).or_default().push((*key, job.need)));
         let mut whole = Vec::new();
         for (user, jobs) in by_user {
-            let appetites = jobs.iter().map(|(_, need)| (need.cores as f32 + need.waiting as f32, 1.0));
-            let parts = divide(shares.of_user(&self.node, user).unwrap_or(0.0).max(1.0), appetites);
+            let demands = jobs.iter().map(|(_, need)| (need.cores as f32 + need.waiting as f32, 1.0));
+            let parts = divide(shares.of_user(&self.node, user).unwrap_or(0.0).max(1.0), demands);
             let mut parts: Vec<_> =
                 jobs.iter().zip(parts).map(|((key, need), part)| (*key, need.cores, part + 1e-3)).collect();
             // The fractions make whole cores too, or many small jobs would together have a right to nothing. Those go
@@ -142,11 +143,11 @@ impl Jobs {
         whole
     }
 
-    fn vacancies(&self, job: &Job, share: u32, hosts: &[&Report], board: &Board) -> Outlook {
+    fn vacancies(&self, job: &Job, share: u32, hosts: &[&Report], peer_reports: &PeerReports) -> Outlook {
         let is_of_use = |report: &&Report| job.need.waiting > 0 && (report.spare_cores > 0 || job.need.cores < share);
         let mut hosts: Vec<&Report> = hosts.iter().copied().filter(is_of_use).collect();
         let any_is_idle = hosts.iter().any(|report| report.spare_cores > 0);
-        hosts.retain(|report| board.may_fit(report));
+        hosts.retain(|report| peer_reports.may_fit(report));
         let shortfall = if hosts.is_empty() { Shortfall::Cpu } else { Shortfall::Memory };
         // Where it has processes already, a core is of use without any more memory.
         let has_memory = |report: &Report| report.free_memory_bytes > job.need.least_bytes;

@@ -3,19 +3,19 @@
 //! Gossip alone would take seconds to bring an idle core and a waiting job together. So a node with cores to give sends
 //! its report straight to a home that wants some, and homes that compete send theirs straight to each other.
 
-mod board;
 mod capacity;
 mod jobs;
 mod ledger;
+mod peer_reports;
 mod shares;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub use board::Board;
 pub use capacity::Limits;
 use jobs::Jobs;
 pub use ledger::{Ledger, Part};
+pub use peer_reports::PeerReports;
 use roam_protocol::placement::{Claim, Need, Outlook, Report};
 use roam_protocol::{JobKey, NodeId};
 use shares::Shares;
@@ -44,7 +44,7 @@ pub enum Step {
 
 pub struct Node {
     pub ledger: Ledger,
-    pub board: Board,
+    pub peer_reports: PeerReports,
     jobs: Jobs,
     shares: Shares,
     shares_due: Duration,
@@ -70,7 +70,7 @@ impl Node {
             jobs: Jobs::new(node.clone(), random.u64(..)),
             report: describe(&ledger, node, generation << 4, cpu),
             ledger,
-            board: Board::default(),
+            peer_reports: PeerReports::default(),
             shares: Shares::default(),
             shares_due: Duration::ZERO,
             random,
@@ -104,14 +104,14 @@ impl Node {
         let has_cores = self.report(now).spare_cores > 0 || self.report.borrowed_cores > 0;
         let invites = has_cores && now >= self.next_invitation;
         if (invites || !self.jobs.is_empty()) && now >= self.shares_due {
-            self.shares = Shares::of(self.board.homes(now));
+            self.shares = Shares::of(self.peer_reports.homes(now));
             self.shares_due = now + SHARES_PAUSE_PER_HOME * self.shares.len().saturating_sub(1) as u32;
         }
         if invites {
             self.invite(now);
         }
         if !self.jobs.is_empty() {
-            self.jobs.advise(now, &self.board, &self.shares, &mut self.steps);
+            self.jobs.advise(now, &self.peer_reports, &self.shares, &mut self.steps);
         }
         std::mem::take(&mut self.steps)
     }
@@ -128,9 +128,9 @@ impl Node {
         }
         // A report with demands is renewed even if nothing changes, to show that its home lives.
         let is_due = !report.demands.is_empty() && now >= self.reported + 3 * RENEWAL;
-        if report != self.report || is_due || self.board.get(&report.node).is_none() {
+        if report != self.report || is_due || self.peer_reports.get(&report.node).is_none() {
             report.version = version.saturating_add(1);
-            self.board.hear(now, report.clone());
+            self.peer_reports.hear(now, report.clone());
             (self.report, self.reported) = (report, now);
         }
         &self.report
@@ -144,11 +144,11 @@ impl Node {
     }
 
     pub fn hear(&mut self, now: Duration, report: Report) {
-        if report.is_hungry() && !self.board.get(&report.node).is_some_and(Report::is_hungry) {
+        if report.has_waiting_work() && !self.peer_reports.get(&report.node).is_some_and(Report::has_waiting_work) {
             self.next_invitation = self.next_invitation.min(now + INVITATION_PAUSES.0);
         }
         if report.node != self.report.node {
-            self.board.hear(now, report);
+            self.peer_reports.hear(now, report);
         }
     }
 
@@ -156,7 +156,7 @@ impl Node {
     pub fn meet(&mut self, now: Duration, report: Report) {
         let node = report.node.clone();
         self.hear(now, report);
-        self.board.hush(&node);
+        self.peer_reports.withhold(&node);
     }
 
     pub fn set_need(&mut self, key: JobKey, user: &str, need: Need) {
@@ -185,9 +185,11 @@ impl Node {
     /// Chooses a home by lot, since every host has the same old news of which is poorest.
     fn invite(&mut self, now: Duration) {
         let has_spare = self.report.spare_cores > 0;
-        let hungry =
-            self.shares.hungry().filter(|(home, lack)| **home != self.report.node && (has_spare || *lack >= 1.0));
-        let tickets = hungry.map(|(home, lack)| (home, lack + 0.05));
+        let waiting_homes = self
+            .shares
+            .waiting_homes()
+            .filter(|(home, lack)| **home != self.report.node && (has_spare || *lack >= 1.0));
+        let tickets = waiting_homes.map(|(home, lack)| (home, lack + 0.05));
         let mut lot = self.random.f32() * tickets.clone().map(|(_, tickets)| tickets).sum::<f32>();
         let winner = tickets.into_iter().find(|(_, tickets)| {
             lot -= tickets;
@@ -205,8 +207,9 @@ impl Node {
             return;
         }
         let is_untold = |node: &&NodeId| **node != self.report.node && !self.rivals_told.contains(*node);
-        let competes = |other: &&Report| other.is_hungry() || self.report.is_hungry();
-        let rivals = self.board.homes(now).filter(competes).map(|report| &report.node).filter(is_untold).cloned();
+        let competes = |other: &&Report| other.has_waiting_work() || self.report.has_waiting_work();
+        let rivals =
+            self.peer_reports.homes(now).filter(competes).map(|report| &report.node).filter(is_untold).cloned();
         for rival in self.random.choose_multiple(rivals, RIVALS_PER_TICK) {
             self.rivals_told.insert(rival.clone());
             self.steps.push(Step::Tell(rival));

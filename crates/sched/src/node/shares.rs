@@ -21,12 +21,12 @@ impl Shares {
                 .iter()
                 .for_each(|demand| by_user.entry(demand.user).or_default().push((&report.node, *demand)));
         }
-        let appetite = |(_, demand): &(&NodeId, Demand)| demand.cores as f32 + demand.waiting as f32;
+        let wanted = |(_, demand): &(&NodeId, Demand)| demand.cores as f32 + demand.waiting as f32;
         let granted = by_user.values().flatten().map(|(_, demand)| demand.cores as f32).sum();
-        let parts = divide(granted, by_user.values().map(|homes| (homes.iter().map(appetite).sum(), 1.0)));
+        let parts = divide(granted, by_user.values().map(|homes| (homes.iter().map(wanted).sum(), 1.0)));
         let mut shares = Vec::new();
         for (homes, part) in by_user.values().zip(parts) {
-            let parts = divide(part, homes.iter().map(|home| (appetite(home), 1.0)));
+            let parts = divide(part, homes.iter().map(|home| (wanted(home), 1.0)));
             shares.extend(homes.iter().zip(parts).map(|((home, demand), part)| ((*home).clone(), *demand, part)));
         }
         Shares(shares)
@@ -42,8 +42,8 @@ impl Shares {
     }
 
     /// The homes that have processes waiting, each with the cores that it lacks of its share.
-    pub fn hungry(&self) -> impl Iterator<Item = (&NodeId, f32)> + Clone {
-        let hungry = self.0.iter().filter(|(_, demand, _)| demand.waiting > 0);
-        hungry.map(|(home, demand, share)| (home, (share - demand.cores as f32).max(0.0)))
+    pub fn waiting_homes(&self) -> impl Iterator<Item = (&NodeId, f32)> + Clone {
+        let waiting_homes = self.0.iter().filter(|(_, demand, _)| demand.waiting > 0);
+        waiting_homes.map(|(home, demand, share)| (home, (share - demand.cores as f32).max(0.0)))
     }
 }

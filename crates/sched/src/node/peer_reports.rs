@@ -11,13 +11,13 @@ use roam_protocol::placement::Report;
 const DEMAND_LIFE: Duration = Duration::from_secs(30);
 /// Old reports that go with each digest, so that a node which missed one gets it in the end.
 const REPAIRS: usize = 6;
-/// The most of a digest that goes to all but hungry homes. It bounds the traffic of a cluster without work.
+/// The most of a digest that goes to all but homes with waiting work. It bounds the traffic of a cluster without work.
 const LESSER_BYTES: usize = 400;
 /// A report without its name and demands.
 const BARE_BYTES: usize = 35;
 
 #[derive(Default)]
-pub struct Board {
+pub struct PeerReports {
     entries: BTreeMap<NodeId, Entry>,
     /// The short list: nodes that have jobs.
     homes: BTreeSet<NodeId>,
@@ -33,10 +33,10 @@ struct Entry {
     urgency: Urgency,
 }
 
-/// What a report says, or what the one before it said if that was more urgent: the end of a hunger is news too.
+/// What a report says, or what the one before it said if that was more urgent: the end of a queue is news too.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Urgency {
-    Hungry,
+    WaitingWork,
     /// It has jobs, or an idle core.
     Useful,
     Other,
@@ -45,14 +45,14 @@ enum Urgency {
 impl Urgency {
     fn of(report: &Report) -> Urgency {
         match report {
-            _ if report.is_hungry() => Urgency::Hungry,
+            _ if report.has_waiting_work() => Urgency::WaitingWork,
             _ if report.spare_cores > 0 || report.borrowed_cores > 0 || !report.demands.is_empty() => Urgency::Useful,
             _ => Urgency::Other,
         }
     }
 }
 
-impl Board {
+impl PeerReports {
     /// Keeps the report if it is news.
     pub fn hear(&mut self, now: Duration, report: Report) -> bool {
         if self.get(&report.node).is_some_and(|known| known.version >= report.version) {
@@ -69,9 +69,9 @@ impl Board {
         true
     }
 
-    /// Keeps a node's report from being passed on as news, unless it is of hunger.
-    pub(super) fn hush(&mut self, node: &NodeId) {
-        if let Some(entry) = self.entries.get_mut(node).filter(|entry| entry.urgency != Urgency::Hungry) {
+    /// Keeps a node's report from being passed on as news, unless it is of waiting work.
+    pub(super) fn withhold(&mut self, node: &NodeId) {
+        if let Some(entry) = self.entries.get_mut(node).filter(|entry| entry.urgency != Urgency::WaitingWork) {
             entry.times_told = u32::MAX;
         }
     }
@@ -95,7 +95,7 @@ impl Board {
     }
 
     /// Every report, with the time at which it was news.
-    pub fn reports(&self) -> impl Iterator<Item = (&Report, Duration)> {
+    pub fn all(&self) -> impl Iterator<Item = (&Report, Duration)> {
         self.entries.values().map(|entry| (&entry.report, entry.heard))
     }
 
@@ -105,7 +105,7 @@ impl Board {
         entries.filter(move |entry| now < entry.heard + DEMAND_LIFE).map(|entry| &entry.report)
     }
 
-    /// The reports most worth telling someone, up to `room_bytes` of them: those of hungry homes first.
+    /// The reports most worth telling someone, up to `room_bytes` of them: those of homes with waiting work first.
     pub fn digest(&mut self, mut room_bytes: usize) -> Vec<Report> {
         // A rumour has reached nearly everyone once each hearer has told about twice the logarithm of their number.
         let enough = 2 * (self.entries.len() + 2).ilog2();
@@ -121,7 +121,7 @@ impl Board {
         let mut digest = Vec::new();
         let mut lesser_bytes = LESSER_BYTES;
         let mut add = |entry: &Entry| {
-            let (bytes, is_lesser) = (most_bytes(&entry.report), entry.urgency != Urgency::Hungry);
+            let (bytes, is_lesser) = (most_bytes(&entry.report), entry.urgency != Urgency::WaitingWork);
             if bytes > room_bytes || (is_lesser && bytes > lesser_bytes) {
                 return false;
             }
