@@ -9,21 +9,16 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use roam_abi::cpu::{PAGE, USER_END};
+use roam_abi::cpu::PAGE;
 use roam_net::pages::Memory;
 use roam_os::maps;
 use roam_os::tracee::Tracee;
 use roam_protocol::image::{Backing, Image, Inheritance, Mapping, Template, Trait};
 use roam_protocol::ranges::{self, Ranges};
-use roam_stub::layout::ZONE;
 
-use crate::memory::{self, span};
+use crate::memory::{self, EXTENTS, LOWEST, span};
 use crate::script::Script;
 
-/// No kernel lets a program map lower than this unless it is told to.
-const LOWEST: u64 = 64 << 10;
-/// A template is these two mappings. A body carves its own out of them, so that each is in one piece, as `mremap` needs.
-const EXTENTS: [Range<u64>; 2] = [LOWEST..ZONE.start, ZONE.end..USER_END];
 /// How much memory is looked at in one go, by its frames and by its bytes.
 const FRAMES_BLOCK: u64 = 8192 * PAGE;
 const BYTES_BLOCK: u64 = 64 * PAGE;
@@ -105,14 +100,6 @@ pub fn bequeath(image: &mut Image, pages: &mut Memory, inheritance: Inheritance)
     image.inheritance = Some(inheritance).filter(|inheritance| !inheritance.ranges.is_empty());
 }
 
-pub fn is_sound(inheritance: &Inheritance) -> bool {
-    [&inheritance.ranges, &inheritance.template.ranges].into_iter().all(|ranges| {
-        ranges::are_sound(ranges)
-            && ranges.iter().all(|range| (range.start | range.end).is_multiple_of(PAGE))
-            && ranges::subtract(ranges, &EXTENTS).is_empty()
-    })
-}
-
 /// Makes an empty process ready for a template's pages.
 pub fn map_template(script: &mut Script) {
     let (protection, traits) = (libc::PROT_READ | libc::PROT_WRITE, vec![Trait::NoReserve]);
@@ -127,14 +114,14 @@ pub fn carve<'a>(script: &mut Script, image: &'a Image) -> Vec<&'a Mapping> {
     let inherits = |mapping: &&Mapping| {
         can_inherit(mapping) && !ranges::intersect(std::slice::from_ref(&mapping.range), &inheritance.ranges).is_empty()
     };
-    let (heirs, others): (Vec<_>, Vec<_>) = image.mappings.iter().partition(inherits);
-    let kept: Ranges = heirs.iter().map(|mapping| mapping.range.clone()).collect();
+    let (inheriting, others): (Vec<_>, Vec<_>) = image.mappings.iter().partition(inherits);
+    let kept: Ranges = inheriting.iter().map(|mapping| mapping.range.clone()).collect();
     memory::unmap_all_but(script, kept.iter().cloned());
     for range in ranges::subtract(&ranges::intersect(&inheritance.template.ranges, &kept), &inheritance.ranges) {
         let [start, len] = span(&range);
         script.call(libc::SYS_madvise, &[start, len, libc::MADV_DONTNEED as u64]);
     }
-    heirs.into_iter().for_each(|mapping| memory::refresh(script, mapping));
+    inheriting.into_iter().for_each(|mapping| memory::refresh(script, mapping));
     others
 }
 

@@ -8,7 +8,7 @@ use roam_net::pages::Memory;
 use roam_os::huge::Gatherer;
 use roam_os::maps::{self, Region};
 use roam_os::tracee::Tracee;
-use roam_protocol::image::{Backing, Image, Mapping, Trait};
+use roam_protocol::image::{Backing, Image, Inheritance, Mapping, Trait};
 use roam_protocol::ranges::{self, Ranges};
 use roam_stub::layout::ZONE;
 
@@ -30,6 +30,11 @@ const TRAITS: [(Trait, &str, i32, i32); 9] = [
 /// The kernel refuses one allocation that is larger than the machine, but merges smaller ones into a mapping that is.
 /// So such a mapping is rebuilt in pieces.
 const CHARGED_PIECE_BYTES: u64 = 1 << 30;
+
+/// No kernel lets a program map lower than this unless it is told to.
+pub(crate) const LOWEST: u64 = 64 << 10;
+/// A template is these two mappings. A body carves its own out of them, so that each is in one piece, as `mremap` needs.
+pub(crate) const EXTENTS: [Range<u64>; 2] = [LOWEST..ZONE.start, ZONE.end..USER_END];
 
 pub fn overlaps(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start < other.end && other.start < one.end
@@ -86,7 +91,7 @@ pub fn check(image: &Image) -> io::Result<()> {
         }
         end = range.end;
     }
-    if !image.inheritance.as_ref().is_none_or(crate::family::is_sound) {
+    if !image.inheritance.as_ref().is_none_or(is_sound) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the image's inheritance is malformed"));
     }
     let is_within = |part: &Ranges| {
@@ -101,6 +106,14 @@ pub fn check(image: &Image) -> io::Result<()> {
         Some(leader) if leader.tid == image.pid => Ok(()),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the image has no leading thread")),
     }
+}
+
+fn is_sound(inheritance: &Inheritance) -> bool {
+    [&inheritance.ranges, &inheritance.template.ranges].into_iter().all(|ranges| {
+        ranges::are_sound(ranges)
+            && ranges.iter().all(|range| (range.start | range.end).is_multiple_of(PAGE))
+            && ranges::subtract(ranges, &EXTENTS).is_empty()
+    })
 }
 
 /// Makes the mapping, from `descriptor` if it is a file's.

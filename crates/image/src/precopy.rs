@@ -1,8 +1,8 @@
 //! Copying a process's memory while it runs.
 //!
-//! Such a copy is a *pre-copy*, made in *passes*. Each pass starts from a whole image, captured in a short freeze like any
+//! Such a copy is a *pre-copy*, made in *rounds*. Each round starts from a whole image, captured in a short freeze like any
 //! other, so nothing has to follow the program's `mmap`, `mremap` or `brk`. A page is left out of an image if it has
-//! been guarded (see `roam_os::writes`) ever since an earlier pass sent it. The last image is the one after which the
+//! been guarded (see `roam_os::writes`) ever since an earlier round sent it. The last image is the one after which the
 //! process stays frozen.
 
 use std::fs::File;
@@ -40,12 +40,12 @@ const PAUSE_PER_LOOK: u32 = 8;
 pub struct Precopy {
     guards: Guards,
     pagemap: File,
-    /// Those of the latest pass.
+    /// Those of the latest round.
     mappings: Vec<Mapping>,
     /// The only pages at the destination that may differ from a fresh mapping's.
     touched: Ranges,
-    /// How much the process may write during this pass.
-    allowance_bytes: u64,
+    /// How much the process may write during this round.
+    budget_bytes: u64,
     /// `None` once it has written more, until the end of the move.
     next_look: Option<Instant>,
     /// Its CPU time when it last rested.
@@ -60,14 +60,14 @@ impl Precopy {
         let mut script = Script::default();
         let asked = script.call(libc::SYS_userfaultfd, &[writes::FLAGS]);
         let number = script.run(thread).await?.result(asked);
-        let borrowed = thread.live_tid().and_then(|pid| roam_os::task::borrow_descriptor(pid, number as i32));
+        let duplicate = thread.live_tid().and_then(|pid| roam_os::task::borrow_descriptor(pid, number as i32));
         Script::one(thread, libc::SYS_close, &[number as u64]).await?;
         Ok(Self {
-            guards: Guards::new(borrowed?)?,
+            guards: Guards::new(duplicate?)?,
             pagemap: thread.task()?.pagemap()?,
             mappings: Vec::new(),
             touched: Ranges::new(),
-            allowance_bytes: 0,
+            budget_bytes: 0,
             rested: None,
             usual_slice: SLICE,
             link_bytes_per_s: 1.0,
@@ -114,8 +114,8 @@ impl Precopy {
         self.touched = ranges::union(&ranges::union(&self.touched, inherited), &due);
         self.mappings = image.mappings.clone();
         self.link_bytes_per_s = slack_bytes.max(1) as f64 / rounds::FREEZE.as_secs_f64();
-        self.allowance_bytes = slack_bytes.max(ranges::bytes(&due) / 2);
-        self.next_look = self.next_look.map(|_| Instant::now() + time_to_write(self.allowance_bytes));
+        self.budget_bytes = slack_bytes.max(ranges::bytes(&due) / 2);
+        self.next_look = self.next_look.map(|_| Instant::now() + time_to_write(self.budget_bytes));
         Ok(Memory { blank, guards: Some(self.pagemap.try_clone()?), ..Memory::new(pages.file.try_clone()?, due) })
     }
 
@@ -124,7 +124,7 @@ impl Precopy {
         self.next_look.unwrap_or_else(Instant::now)
     }
 
-    /// Whether the process writes so much that the passes would not get shorter.
+    /// Whether the process writes so much that the rounds would not get shorter.
     pub fn must_rest(&mut self) -> bool {
         let start = Instant::now();
         if self.next_look.is_some_and(|due| due <= start) {
@@ -135,7 +135,7 @@ impl Precopy {
             let found = parts.flat_map(|(part, is_anonymous)| writes::written(&self.pagemap, part, is_anonymous));
             let written = found.map(|found| ranges::bytes(&found)).sum();
             let pause = |left_bytes| time_to_write(left_bytes).max(PAUSE_PER_LOOK * start.elapsed());
-            self.next_look = self.allowance_bytes.checked_sub(written).map(|left_bytes| start + pause(left_bytes));
+            self.next_look = self.budget_bytes.checked_sub(written).map(|left_bytes| start + pause(left_bytes));
         }
         self.next_look.is_none()
     }

@@ -29,7 +29,7 @@ const KEEP: Duration = Duration::from_secs(10);
 const KEPT_FOR_EACH_PEER: usize = 2;
 
 /// The other end of a transfer that a peer asks for.
-pub trait Depot: Send + Sync + 'static {
+pub trait MemoryAccess: Send + Sync + 'static {
     fn memory(&self, transfer: &Transfer, peer: &NodeId) -> Option<Arc<Memory>>;
     fn filled(&self, epoch: Epoch, bytes: u64);
 }
@@ -67,16 +67,16 @@ impl PageTransport {
     }
 
     /// Answers a peer's transfers until it hangs up.
-    pub fn serve(&self, mut stream: Stream, peer: NodeId, depot: Arc<impl Depot>) {
+    pub fn serve(&self, mut stream: Stream, peer: NodeId, access: Arc<impl MemoryAccess>) {
         let shared = self.0.clone();
         self.thread().spawn(async move {
             let next = async |stream: &mut Stream| {
                 let transfer = tokio::time::timeout(2 * KEEP, frame::read(stream, HEADING_LIMIT_BYTES)).await??;
-                let memory = depot.memory(&transfer, &peer).ok_or(io::ErrorKind::NotFound)?;
+                let memory = access.memory(&transfer, &peer).ok_or(io::ErrorKind::NotFound)?;
                 match transfer {
                     Transfer::Get(_) => send(stream, &memory, &shared.gentle).await.map(drop),
                     Transfer::Put(epoch) => {
-                        depot.filled(epoch, receive(stream, &memory).await?);
+                        access.filled(epoch, receive(stream, &memory).await?);
                         frame::write(stream, &()).await
                     }
                 }

@@ -3,22 +3,12 @@
 //! A body is registers and memory and nothing else. Its kernel state has no handler, mask or descriptor of the program's,
 //! so the faults with which the runner catches instructions disturb nothing.
 
-mod accesses;
-mod allocations;
-mod arrival;
-mod births;
 mod calls;
-mod departure;
-mod descriptors;
-mod futex;
-mod mappings;
-mod naps;
+mod moves;
 mod parking;
-mod reads;
-mod repeats;
-mod sharing;
+mod shared_memory;
 mod signals;
-mod time;
+mod thread;
 mod views;
 
 use std::collections::BTreeMap;
@@ -33,28 +23,20 @@ use roam_os::maps::Index;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
-use roam_protocol::handoff::SequenceCounter;
-use roam_protocol::image::{Vdso, Wait};
+use roam_protocol::image::Vdso;
 use roam_protocol::link::{News, Order, Step, ToHome};
 use roam_protocol::usage::Usage;
 
-use self::allocations::Allocations;
-pub use self::arrival::build;
-use self::calls::Outstanding;
-use self::departure::Departure;
-use self::descriptors::Descriptors;
-use self::futex::Waiting;
-use self::naps::Naps;
-use self::reads::Stall;
-use self::repeats::Scopes;
-use crate::berth::Berth;
-use crate::meter::{Meter, Tally};
-use crate::sandbox::Caller;
-use crate::session::Session;
-use crate::templates::Template;
+use self::calls::allocations::Allocations;
+use self::calls::descriptors::Descriptors;
+use self::moves::Departure;
+pub use self::moves::build;
+use self::thread::Thread;
+use crate::session::{BodyHandle, Meter, Session};
+use crate::transfer::Template;
 
 struct Body {
-    berth: Berth,
+    handle: BodyHandle,
     session: Rc<Session>,
     pid: Pid,
     /// Everything that runs in this memory: its threads, and any vfork child that borrows it.
@@ -71,10 +53,8 @@ struct Body {
     departure: Option<Box<Departure>>,
     /// Until then a pre-copy does not slow it down.
     full_speed_until: Instant,
-    /// Its threads are parked because the lease has lapsed.
-    lapsed: bool,
-    /// They are parked because the job has no memory left here.
-    paused: bool,
+    /// Its threads have been parked because of `must_suspend`.
+    is_suspended: bool,
     /// They are parked because this one has asked for an exec, which none of them may outlive.
     execing: Option<Pid>,
 }
@@ -88,78 +68,13 @@ enum Phase {
     Frozen,
 }
 
-struct Thread {
-    caller: Rc<Caller>,
-    /// The body's own PID, or that of a vfork child.
-    group: Pid,
-    posture: Posture,
-    call: Option<Outstanding>,
-    sequence_counter: SequenceCounter,
-    /// A futex wait that it was taken out of.
-    owed: Option<Wait>,
-    waiting: Option<Waiting>,
-    stall: Option<Stall>,
-    naps: Naps,
-    scopes: Scopes,
-    /// The vDSO function that is to stand in for the vsyscall that it is skipping.
-    detour: Option<u64>,
-    job_stopped: bool,
-    /// Stays parked until this vfork child is done with the memory.
-    lent_to: Option<Pid>,
-    /// Registered only in the program's belief: see `thread::suspend_rseq`.
-    rseq: Option<[u64; 3]>,
-    tally: Tally,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Posture {
-    Running,
-    /// Blocked in a call until the notice with this ID is answered.
-    Notified(u64),
-    /// In a ptrace stop, wound back to before any call that it was in.
-    Parked,
-}
-
-impl Thread {
-    fn new(caller: Rc<Caller>, group: Pid, usage: Usage) -> Self {
-        Self {
-            caller,
-            group,
-            posture: Posture::Parked,
-            call: None,
-            sequence_counter: SequenceCounter::default(),
-            owed: None,
-            waiting: None,
-            stall: None,
-            naps: Naps::default(),
-            scopes: Scopes::default(),
-            detour: None,
-            job_stopped: false,
-            lent_to: None,
-            rseq: None,
-            tally: Tally::new(usage),
-        }
-    }
-
-    fn tracee(&self) -> &Tracee {
-        &self.caller.tracee
-    }
-}
-
-impl Drop for Thread {
-    /// A thread that has exited is past harm, and any other takes its process with it.
-    fn drop(&mut self) {
-        let _ = self.tracee().signal_process(libc::SIGKILL);
-    }
-}
-
 impl Body {
-    fn new(berth: Berth, pid: Pid, leader: Thread, vdso: Vdso, usage: Usage) -> io::Result<Self> {
+    fn new(handle: BodyHandle, pid: Pid, leader: Thread, vdso: Vdso, usage: Usage) -> io::Result<Self> {
         let regions = Index::open(leader.tracee().live_tid()?)?;
-        berth.occupy(Meter::new(leader.tracee().clone(), usage));
-        let (session, threads) = (berth.session.clone(), BTreeMap::from([(pid, leader)]));
+        handle.occupy(Meter::new(leader.tracee().clone(), usage));
+        let (session, threads) = (handle.session.clone(), BTreeMap::from([(pid, leader)]));
         Ok(Self {
-            berth,
+            handle,
             session,
             pid,
             threads,
@@ -172,16 +87,15 @@ impl Body {
             phase: Phase::Arriving,
             departure: None,
             full_speed_until: Instant::now(),
-            lapsed: false,
-            paused: false,
+            is_suspended: false,
             execing: None,
         })
     }
 
     async fn live(mut self) {
-        while self.berth.last_word.is_none() {
+        while self.handle.last_word.is_none() {
             if let Err(error) = self.turn().await {
-                self.berth.last_word = Some(News::Died(self.explain(&error)));
+                self.handle.last_word = Some(News::Died(self.explain(&error)));
             }
         }
     }
@@ -196,15 +110,15 @@ impl Body {
     }
 
     async fn turn(&mut self) -> anyhow::Result<()> {
-        if self.lapsed != self.session.is_lapsed() {
-            self.follow_lease().await
-        } else if self.paused != self.berth.is_paused() {
-            self.paused = !self.paused;
-            if self.paused { self.park_all().await } else { self.release_all().await }
-        } else if self.execing.take_if(|tid| self.threads.get(tid).is_none_or(|thread| thread.call.is_none())).is_some()
+        if self.is_suspended != self.must_suspend() {
+            self.follow_suspension().await
+        } else if self
+            .execing
+            .take_if(|tid| self.threads.get(tid).is_none_or(|thread| thread.call().is_none()))
+            .is_some()
         {
             self.release_all().await
-        } else if let Some((order, child)) = self.berth.next_order() {
+        } else if let Some((order, child)) = self.handle.next_order() {
             self.obey(order, child).await
         } else if let Some((tid, status)) = self.next_status() {
             self.on_stop(tid, status).await?;
@@ -218,12 +132,12 @@ impl Body {
         } else if self.departure.is_some() {
             self.keep_pace().await
         } else {
-            self.berth.wakeup.notified().await;
+            self.handle.wakeup.notified().await;
             Ok(())
         }
     }
 
-    async fn obey(&mut self, order: Order, child: Option<Berth>) -> anyhow::Result<()> {
+    async fn obey(&mut self, order: Order, child: Option<BodyHandle>) -> anyhow::Result<()> {
         match order {
             Order::Build(plan) => self.revise(plan).await,
             Order::Run => self.run().await,
@@ -237,7 +151,7 @@ impl Body {
                 Ok(())
             }
             Order::Confirm => {
-                self.berth.tell(News::Step(self.berth.epoch, Step::Ready { bytes: 0 }));
+                self.handle.tell(News::Step(self.handle.epoch, Step::Ready { bytes: 0 }));
                 Ok(())
             }
             Order::FullSpeed => {
@@ -248,7 +162,7 @@ impl Body {
             Order::End(_) if Bug::OldCopyRuns.is_planted() && matches!(self.phase, Phase::Frozen) => self.run().await,
             Order::End(pid) if pid == self.pid => {
                 point("ending", pid).await;
-                self.berth.last_word = Some(News::Ended(self.meter(Meter::all)));
+                self.handle.last_word = Some(News::Ended(self.meter(Meter::all)));
                 Ok(())
             }
             Order::End(child) => self.take_back_memory(child).await,
@@ -274,7 +188,7 @@ impl Body {
                 Ok(())
             }
             Order::Offer(tid, grant) => self.take_offer(tid, *grant),
-            Order::Limits(limits) => Ok(arrival::set_limits(&self.tracee(self.pid)?, limits)?),
+            Order::Limits(limits) => Ok(moves::set_limits(&self.tracee(self.pid)?, limits)?),
         }
     }
 
@@ -283,9 +197,9 @@ impl Body {
     }
 
     fn next_notice(&self) -> Option<(Pid, Notice)> {
-        (!self.session.backlog.is_full() && !self.session.pace.is_resting()).then_some(())?;
-        let mut free = self.threads.iter().filter(|(_, thread)| thread.call.is_none());
-        free.find_map(|(tid, thread)| Some((*tid, thread.caller.notice.take()?)))
+        (!self.session.backlog.is_full() && !self.session.pace.is_throttled()).then_some(())?;
+        let mut free = self.threads.iter().filter(|(_, thread)| thread.call().is_none());
+        free.find_map(|(tid, thread)| Some((*tid, thread.take_notice()?)))
     }
 
     fn thread(&mut self, tid: Pid) -> anyhow::Result<&mut Thread> {
@@ -301,6 +215,6 @@ impl Body {
     }
 
     fn meter<T: Default>(&self, read: impl FnOnce(&mut Meter) -> T) -> T {
-        self.berth.meter.borrow_mut().as_mut().map(read).unwrap_or_default()
+        self.handle.meter.borrow_mut().as_mut().map(read).unwrap_or_default()
     }
 }

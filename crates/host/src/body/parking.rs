@@ -11,8 +11,10 @@ use roam_protocol::image::Wait;
 use roam_protocol::link::News;
 use roam_stub::vdso;
 
-use super::{Body, Phase, Posture, futex};
-use crate::meter::Meter;
+use super::calls::futex;
+use super::thread::{State, Unfinished};
+use super::{Body, Phase};
+use crate::session::Meter;
 
 /// Why a thread stopped by itself. Each happens again if the thread is simply let go.
 enum Cause {
@@ -53,9 +55,14 @@ impl Body {
         Ok(())
     }
 
-    pub(super) async fn follow_lease(&mut self) -> anyhow::Result<()> {
-        self.lapsed = self.session.is_lapsed();
-        if self.lapsed { self.park_all().await } else { self.release_all().await }
+    /// The lease has lapsed, or the job has no memory left here.
+    pub(super) fn must_suspend(&self) -> bool {
+        self.session.is_lapsed() || self.handle.is_paused()
+    }
+
+    pub(super) async fn follow_suspension(&mut self) -> anyhow::Result<()> {
+        self.is_suspended = self.must_suspend();
+        if self.is_suspended { self.park_all().await } else { self.release_all().await }
     }
 
     /// Waits for something that needs home, which may be gone. Once the lease lapses, every thread stays parked until the
@@ -63,38 +70,37 @@ impl Body {
     pub(super) async fn await_home<T>(&mut self, work: impl Future<Output = T>) -> anyhow::Result<T> {
         let mut work = std::pin::pin!(work);
         loop {
-            if self.session.is_lapsed() && !self.lapsed {
-                self.follow_lease().await?;
+            if self.must_suspend() && !self.is_suspended {
+                self.follow_suspension().await?;
             }
             tokio::select! {
                 outcome = &mut work => return Ok(outcome),
-                () = self.berth.wakeup.notified() => {}
+                () = self.handle.wakeup.notified() => {}
             }
         }
     }
 
     fn ask_to_park(&mut self, tid: Pid) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
-        if thread.posture != Posture::Parked {
+        if !thread.is_parked() {
             thread.tracee().interrupt()?;
         }
         // A thread whose call has been received does not stop until it is answered.
-        if let Posture::Notified(id) = thread.posture {
-            thread.posture = Posture::Running;
+        if let Some(id) = thread.unblock() {
             self.session.sandbox.listener.answer(id, -ERESTARTNOINTR);
         }
         Ok(())
     }
 
     async fn await_parking(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let caller = self.thread(tid)?.caller.clone();
-        while self.thread(tid)?.posture != Posture::Parked {
-            if let Some(notice) = caller.notice.take() {
+        let tracee = self.tracee(tid)?;
+        while !self.thread(tid)?.is_parked() {
+            if let Some(notice) = self.thread(tid)?.take_notice() {
                 self.session.sandbox.listener.answer(notice.id, -ERESTARTNOINTR);
-            } else if let Some(status) = caller.tracee.try_stop()? {
+            } else if let Some(status) = tracee.try_stop()? {
                 self.settle(tid, status)?;
             } else {
-                self.session.runner.watchdog.hurry(self.berth.wakeup.notified()).await;
+                self.session.runner.watchdog.hurry(self.handle.wakeup.notified()).await;
             }
         }
         Ok(())
@@ -110,10 +116,10 @@ impl Body {
         if status == Status::Seccomp && VSYSCALL_PAGE.contains(&registers.rip) {
             // The kernel insists on returning from it. So it is skipped, and then made again as a call of the vDSO.
             let entry = vdso::entry_for(&self.vdso.entries, registers.orig_rax).context("its vDSO lacks a function")?;
-            self.thread(tid)?.detour = Some(self.vdso.code.wrapping_add(entry));
+            self.thread(tid)?.state = State::SkippingVsyscall(self.vdso.code.wrapping_add(entry));
             tracee.set_registers(registers.outside_call())?;
             return Ok(tracee.resume_to_trap(0).map(|()| None)?);
-        } else if let Some(entry) = self.thread(tid)?.detour.take() {
+        } else if let State::SkippingVsyscall(entry) = self.thread(tid)?.state {
             (registers.rip, registers.rsp) = (entry, registers.rsp.wrapping_sub(8));
         }
         let mut cause = match status {
@@ -122,10 +128,9 @@ impl Body {
         };
         let is_allocation = status == Status::Seccomp && self.is_allocation(registers.orig_rax, &registers.args());
         let (session, thread) = (self.session.clone(), self.thread(tid)?);
-        thread.posture = Posture::Parked;
-        registers = match (thread.waiting.take(), registers.call()) {
-            (Some(waiting), _) => waiting.conclude(&registers, &session.clock, &mut thread.owed),
-            (None, Some(nr)) if status == Status::Seccomp => {
+        registers = match (std::mem::replace(&mut thread.state, State::Parked), registers.call()) {
+            (State::InFutex(waiting), _) => waiting.conclude(&registers, &session.clock, &mut thread.unfinished),
+            (_, Some(nr)) if status == Status::Seccomp => {
                 cause = Some(match nr {
                     _ if nr == libc::SYS_rt_sigreturn as u64 => Cause::SignalReturn,
                     _ if is_allocation => Cause::Allocation,
@@ -134,17 +139,17 @@ impl Body {
                 });
                 registers.before_call(nr)
             }
-            (None, Some(nr)) if is_restart(registers.result()) => {
-                if thread.call.is_none()
+            (_, Some(nr)) if is_restart(registers.result()) => {
+                if thread.unfinished.is_none()
                     && registers.result() != -ERESTARTNOINTR
                     && futex::is_wait(nr, &registers.args())
                 {
-                    thread.owed = Some(Wait::default());
+                    thread.unfinished = Some(Unfinished::Wait(Wait::default()));
                 }
                 registers.before_call(nr)
             }
             // Cut short by this very stop, and as good as new if made again.
-            (None, Some(nr)) if nr == libc::SYS_getrandom as u64 && registers.rax < registers.rsi => {
+            (_, Some(nr)) if nr == libc::SYS_getrandom as u64 && registers.rax < registers.rsi => {
                 registers.before_call(nr)
             }
             _ => registers.outside_call(),
@@ -161,7 +166,7 @@ impl Body {
     /// No signal of the host's reaches the program as it is. Returns the ones that are faults.
     pub(super) fn heed(&self, info: SignalInfo) -> Option<SignalInfo> {
         if matches!(info.signal(), libc::SIGVTALRM | libc::SIGPROF) && info.code() == libc::SI_KERNEL {
-            self.berth.tell(News::Raise(info.signal()));
+            self.handle.tell(News::Raise(info.signal()));
         }
         info.is_fault().then_some(info)
     }
@@ -175,20 +180,18 @@ impl Body {
 
     /// Lets a parked thread go on, unless something still keeps it.
     pub(super) async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let may_run = matches!(self.phase, Phase::Running) && !self.lapsed && !self.paused && self.execing.is_none();
+        let may_run = matches!(self.phase, Phase::Running) && !self.is_suspended && self.execing.is_none();
         let thread = self.thread(tid)?;
-        let is_kept = thread.job_stopped || thread.lent_to.is_some() || thread.call.is_some();
-        let is_kept = is_kept || thread.naps.is_asleep();
-        if !may_run || is_kept || thread.posture != Posture::Parked {
+        if !may_run || thread.is_held() || !thread.is_parked() {
             return Ok(());
         }
-        if let Some(wait) = thread.owed.take() {
-            self.enter_wait(tid, wait)?;
-        }
-        let thread = self.thread(tid)?;
-        if thread.call.is_none() {
-            thread.posture = Posture::Running;
-            thread.tracee().resume(0)?;
+        let state = match thread.take_wait() {
+            Some(wait) => self.enter_wait(tid, wait)?.map(|waiting| State::InFutex(Box::new(waiting))),
+            None => Some(State::Running),
+        };
+        if let Some(state) = state {
+            self.thread(tid)?.state = state;
+            self.tracee(tid)?.resume(0)?;
             self.meter(Meter::watch_title);
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! Running a handler that home has decided on, returning from it, and telling home of faults.
 //!
-//! The host's kernel builds the frame, for a carrier signal that stands in for the real one. The runner then corrects the
+//! The host's kernel builds the frame, for a proxy signal that stands in for the real one. The runner then corrects the
 //! few words that differ. So stack growth, the signal stack and the vector registers are all the kernel's own work.
 
 use roam_abi::cpu::{Registers, SignalInfo, bytes_of, frame};
@@ -13,32 +13,32 @@ use roam_protocol::link::{Request, Signal};
 use roam_protocol::marshal::Packet;
 use roam_stub::{code, vdso};
 
-use super::calls::Then;
-use super::{Body, futex};
-use crate::sandbox::{CARRIER, CARRIER_ON_SIGNAL_STACK};
+use super::Body;
+use super::calls::{Then, futex};
+use crate::sandbox::{PROXY_SIGNAL, PROXY_SIGNAL_ON_SIGNAL_STACK};
 
 impl Body {
     /// Pushes a frame for each signal on a parked thread, so that the last one's handler runs first.
     pub(super) async fn deliver(&mut self, tid: Pid, signals: Vec<Signal>) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
         for signal in signals {
-            self.cut_nap(tid)?;
+            self.cut_sleep(tid)?;
             self.leave_stub(tid)?;
             let registers = tracee.registers()?;
-            if self.thread(tid)?.owed.take().is_some() && !futex::restarts(&registers.args(), signal.restarts) {
+            if self.thread(tid)?.take_wait().is_some() && !futex::restarts(&registers.args(), signal.restarts) {
                 tracee.set_registers(registers.after_call(EINTR))?;
             }
-            let carrier = if signal.on_signal_stack { CARRIER_ON_SIGNAL_STACK } else { CARRIER };
-            tracee.signal(carrier)?;
+            let proxy = if signal.on_signal_stack { PROXY_SIGNAL_ON_SIGNAL_STACK } else { PROXY_SIGNAL };
+            tracee.signal(proxy)?;
             loop {
                 tracee.resume(0)?;
                 match tracee.stop().await? {
-                    Status::Signal(arrived) if arrived == carrier => break,
+                    Status::Signal(arrived) if arrived == proxy => break,
                     Status::Signal(_) => drop(self.heed(tracee.signal_info()?)),
                     _ => {}
                 }
             }
-            tracee.resume_to_trap(carrier)?;
+            tracee.resume_to_trap(proxy)?;
             tracee.stop().await?;
             let entered = tracee.registers()?;
             // If there was no room for the frame, a SIGSEGV is on its way, as it would be natively.

@@ -8,7 +8,7 @@ use roam_protocol::views::{LIMIT_BYTES, ProcSample, Stub, View};
 use roam_stub::layout::ZONE;
 
 use super::Body;
-use crate::meter::Meter;
+use crate::session::Meter;
 
 impl Body {
     pub(super) fn sample(&mut self, tid: Pid, view: View) -> Option<ProcSample> {
@@ -20,7 +20,7 @@ impl Body {
             .read_to_end(&mut text)
             .ok()
             .filter(|len| *len < LIMIT_BYTES as usize)?;
-        let thread = thread.tally.of_thread(&thread.caller.tracee);
+        let thread = thread.usage();
         let mut stub = Stub::default();
         for region in self.regions.overlapping(ZONE) {
             let bytes = region.range.end - region.range.start;

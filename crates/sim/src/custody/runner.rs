@@ -1,4 +1,4 @@
-//! A host's part, step for step as in `roam_host`'s `session` and `body`.
+//! A host's part, step for step as in `roam_host`'s `link`, `session` and `body`.
 
 use std::collections::BTreeMap;
 

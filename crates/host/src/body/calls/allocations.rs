@@ -1,0 +1,122 @@
+//! Calls that allocate memory, on a host whose limits are not those of home.
+//!
+//! They normally run in the body unseen. Where the two kernels could answer differently, a further filter stops them, and
+//! the runner makes the call. If the host refuses it, or home would have, the process goes home and makes it there.
+
+use libc::{SYS_brk, SYS_mmap, SYS_mprotect, SYS_mremap};
+use roam_abi::cpu::{PAGE, Registers, SignalInfo, USER_END};
+use roam_abi::filter;
+use roam_image::process;
+use roam_image::script::Script;
+use roam_os::maps::{self, Region};
+use roam_os::overcommit::Policy;
+use roam_os::procfs::Stat;
+use roam_protocol::Pid;
+use roam_protocol::image::{Limits, ProcessState};
+use roam_stub::layout::CODE;
+use rustix::process::{Resource, getrlimit};
+
+use crate::body::Body;
+
+pub const TOO_LARGE: &str = "asks for more memory than its home allows at once";
+/// How far from the stack pointer a function's first access to its new frame is looked for.
+const FRAME_BYTES: u64 = 1 << 30;
+const SEGV_MAPERR: i32 = 1;
+const VIRTUAL_SIZE: usize = 23;
+
+/// In what a host may differ from a body's home.
+#[derive(Clone, Copy, Default)]
+pub struct Allocations {
+    /// The size from which an allocation may get another answer here. At 0, so may any change of the mappings.
+    doubtful_from: Option<u64>,
+    largest_at_home: u64,
+    is_stack_doubtful: bool,
+}
+
+impl Allocations {
+    /// Adds the filter to the script of a body that has only one thread yet, if it needs one.
+    pub fn watch(script: &mut Script, home: &Limits, state: &ProcessState) -> Self {
+        let (host, is_capped) = (Policy::read(), |resource| getrlimit(resource).maximum.is_some());
+        let is_tight =
+            host.is_strict || host.map_count < home.map_count || is_capped(Resource::As) || is_capped(Resource::Data);
+        let doubtful_from = match () {
+            () if is_tight => Some(0),
+            () if host.largest_bytes == home.largest_bytes => None,
+            () => Some(host.largest_bytes.min(home.largest_bytes)),
+        };
+        if let Some(bytes) = doubtful_from {
+            wear(script, &filter::allocations(bytes, process::heap_start(state), CODE..CODE + PAGE));
+        }
+        Self {
+            doubtful_from,
+            largest_at_home: home.largest_bytes,
+            is_stack_doubtful: is_tight || is_capped(Resource::Stack),
+        }
+    }
+
+    pub fn is_doubtful(&self, bytes: u64) -> bool {
+        self.doubtful_from.is_some_and(|least| bytes >= least)
+    }
+
+    /// Whether the fault may be the host's refusal to grow the stack.
+    pub fn may_explain(&self, fault: &SignalInfo, registers: &Registers) -> bool {
+        let is_unmapped = fault.signal() == libc::SIGSEGV && fault.code() == SEGV_MAPERR;
+        self.is_stack_doubtful && is_unmapped && fault.address().abs_diff(registers.rsp) < FRAME_BYTES
+    }
+}
+
+/// Puts a further filter on every thread of the body.
+pub fn wear(script: &mut Script, program: &[filter::Instruction]) {
+    let program: Vec<_> = program.iter().map(filter::Instruction::word).collect();
+    let program = [program.len() as u64, script.data(&program)];
+    let (flags, program) =
+        (libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW, script.data(&program));
+    script.call(libc::SYS_seccomp, &[libc::SECCOMP_SET_MODE_FILTER.into(), flags, program]);
+}
+
+impl Body {
+    /// Whether a call that a filter has stopped is one for `allocate`.
+    pub fn is_allocation(&self, nr: u64, args: &[u64; 6]) -> bool {
+        self.allocations.doubtful_from.is_some()
+            && ([SYS_brk, SYS_mprotect].contains(&(nr as i64)) || nr == SYS_mmap as u64 && !self.is_shared(args[0]))
+    }
+
+    /// Makes the call that the thread is about to, unless home has to.
+    pub async fn allocate(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.park(tid).await?;
+        let tracee = self.tracee(tid)?;
+        let registers = tracee.registers()?;
+        let (nr, args @ [address, len, third, flags, ..]) = (registers.rax as i64, registers.args());
+        let is_writable = third & libc::PROT_WRITE as u64 != 0;
+        #[allow(non_upper_case_globals)]
+        let charged_bytes = match nr {
+            SYS_mmap if is_writable && flags & libc::MAP_NORESERVE as u64 == 0 => len,
+            SYS_mprotect if is_writable => len,
+            SYS_mremap => third.saturating_sub(len),
+            SYS_brk => address.saturating_sub(Script::one(&tracee, SYS_brk, &[0]).await? as u64),
+            _ => 0,
+        };
+        if charged_bytes > self.allocations.largest_at_home {
+            return self.refuse(tid, nr as u64, TOO_LARGE);
+        }
+        let result = Script::one(&tracee, nr, &args).await?;
+        if result == -i64::from(libc::ENOMEM) || nr == SYS_brk && (result as u64) < address {
+            return self.refuse(tid, nr as u64, "its host refused for lack of memory");
+        }
+        tracee.set_registers(registers.after_call(result))?;
+        self.release(tid).await
+    }
+
+    /// The kernel charges a child for each of its mappings as for one allocation.
+    pub fn is_too_large_to_fork_at_home(&self, tid: Pid) -> bool {
+        let (tid, most) = (self.threads[&tid].tracee().tid(), self.allocations.largest_at_home);
+        let is_large =
+            |region: &Region| region.protection & libc::PROT_WRITE != 0 && region.range.end - region.range.start > most;
+        let is_charged = |region: &Region| is_large(region) && region.has_flag("ac") && !region.has_flag("dc");
+        // Each look costs more than the one before.
+        self.allocations.doubtful_from.is_some()
+            && Stat::of_thread(tid).is_ok_and(|stat| stat.field(VIRTUAL_SIZE) > most)
+            && self.regions.overlapping(0..USER_END).any(|region| is_large(&region))
+            && maps::detailed(tid).is_ok_and(|regions| regions.iter().any(is_charged))
+    }
+}

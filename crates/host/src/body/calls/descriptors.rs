@@ -1,0 +1,227 @@
+//! What the runner knows of a body's descriptors: which files are cached for it, and whose positions it may keep.
+//!
+//! It may keep a position that no other process shares, since then every call that could see it passes through here.
+//! Home gets the position back before any call at all. Whatever is in doubt is forgotten, which only sends calls home.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use roam_abi::cpu::words_of;
+use roam_abi::table::{self, Arg};
+use roam_protocol::Pid;
+use roam_protocol::fscache::{FromCache, Grant, MOST_DESCRIPTORS, opens_input};
+use roam_protocol::link::{Outcome, Request};
+
+use super::Outstanding;
+use crate::body::Body;
+use crate::body::thread::Unfinished;
+use crate::fscache::Requested;
+
+/// One `open`, which duplicates share.
+#[derive(Default)]
+pub struct Opening {
+    pub is_unshared: bool,
+    pub grant: Option<Requested>,
+    /// Set once a call has been answered at it.
+    pub position: Option<u64>,
+    pub is_ahead_of_home: bool,
+    /// Calls that went home, less reads that did not.
+    pub misses: u32,
+    /// Where the last read ended, and how many bytes to fetch if the next goes on from there.
+    pub run: (u64, u64),
+}
+
+type Shared = Rc<RefCell<Opening>>;
+
+#[derive(Default)]
+pub struct Descriptors {
+    known: HashMap<i32, Shared>,
+    /// Rises as each call that `Effect::ChangesTable` begins and ends.
+    pub table_changes: u64,
+}
+
+/// What a call that has gone home may do there.
+pub enum Effect {
+    None,
+    /// It may move the positions of these descriptors.
+    Uses(Vec<i32>),
+    /// It makes a descriptor that is only for reading, and home may have offered its file.
+    Opens(Option<Requested>),
+    /// It changes what descriptors or paths stand for. Until it has ended, other threads' answers prove nothing.
+    ChangesTable {
+        /// Unshared again if it succeeds.
+        suspended: Vec<Shared>,
+        /// Its result is a duplicate of this.
+        original: Option<Shared>,
+    },
+}
+
+impl Opening {
+    pub fn stop_caching(&mut self) {
+        (self.grant, self.position) = (None, None);
+    }
+}
+
+impl Descriptors {
+    pub fn get(&self, descriptor: i32) -> Option<Shared> {
+        self.known.get(&descriptor).cloned()
+    }
+
+    pub fn get_or_add(&mut self, descriptor: i32) -> Option<Shared> {
+        self.get(descriptor).or_else(|| self.add(descriptor, Shared::default()))
+    }
+
+    pub fn add_unshared(&mut self, descriptor: i32) -> Option<Shared> {
+        self.add(descriptor, Rc::new(RefCell::new(Opening { is_unshared: true, ..Opening::default() })))
+    }
+
+    fn add(&mut self, descriptor: i32, opening: Shared) -> Option<Shared> {
+        if self.known.len() >= MOST_DESCRIPTORS {
+            // It would have a duplicate that is not known here.
+            opening.borrow_mut().is_unshared = false;
+            return None;
+        }
+        self.known.insert(descriptor, opening.clone());
+        Some(opening)
+    }
+
+    fn begin(&mut self, request: &Request) -> Effect {
+        let packet = match request {
+            Request::Packet(packet) => packet,
+            Request::Clone { flags } if flags & libc::CLONE_THREAD as u64 == 0 => return self.share_all(),
+            _ => return Effect::None,
+        };
+        let [first, second, third, ..] = packet.args().map(|arg| arg as i32);
+        match packet.nr() as i64 {
+            _ if opens_input(packet) => Effect::Opens(None),
+            libc::SYS_close => self.change_table(|descriptor| descriptor == first, None),
+            libc::SYS_close_range if third as u32 & libc::CLOSE_RANGE_CLOEXEC != 0 => Effect::None,
+            libc::SYS_close_range => {
+                self.change_table(|number| (first as u32..=second as u32).contains(&(number as u32)), None)
+            }
+            libc::SYS_dup => self.change_table(|_| false, Some(first)),
+            libc::SYS_dup2 | libc::SYS_dup3 => self.change_table(|descriptor| descriptor == second, Some(first)),
+            libc::SYS_fcntl if matches!(second, libc::F_DUPFD | libc::F_DUPFD_CLOEXEC) => {
+                self.change_table(|_| false, Some(first))
+            }
+            libc::SYS_fcntl if second != libc::F_SETFL => Effect::None,
+            // The sixth word of a `msghdr` is the length of what may hold descriptors.
+            libc::SYS_sendmsg if words_of(packet.inputs()).nth(5) == Some(0) => Effect::None,
+            libc::SYS_sendmsg | libc::SYS_sendmmsg | libc::SYS_pidfd_getfd => self.share_all(),
+            libc::SYS_execve | libc::SYS_execveat => self.change_table(|_| false, None),
+            nr if super::repeats::changes_lookup_context(nr) => self.change_table(|_| false, None),
+            libc::SYS_mmap | libc::SYS_pread64 | libc::SYS_fadvise64 | libc::SYS_flock => Effect::None,
+            libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_fstatfs => Effect::None,
+            _ => {
+                let shape = table::shape(packet.nr(), packet.args()).unwrap_or_default().iter().zip(packet.args());
+                let used: Vec<_> =
+                    shape.filter(|(arg, _)| matches!(arg, Arg::Fd)).map(|(_, arg)| *arg as i32).collect();
+                used.iter().filter_map(|number| self.known.get(number)).for_each(|it| it.borrow_mut().stop_caching());
+                Effect::Uses(used)
+            }
+        }
+    }
+
+    fn change_table(&mut self, closes: impl Fn(i32) -> bool, duplicates: Option<i32>) -> Effect {
+        let original = duplicates.and_then(|descriptor| self.get(descriptor));
+        let touched = self.known.extract_if(|descriptor, _| closes(*descriptor)).map(|(_, opening)| opening);
+        let suspend = |opening: &Shared| {
+            opening.borrow_mut().stop_caching();
+            std::mem::take(&mut opening.borrow_mut().is_unshared)
+        };
+        let suspended = touched.chain(original.clone()).filter(suspend).collect();
+        self.table_changes += 1;
+        Effect::ChangesTable { suspended, original }
+    }
+
+    fn share_all(&mut self) -> Effect {
+        self.known.clear();
+        self.change_table(|_| false, None)
+    }
+}
+
+impl Body {
+    /// Before any request goes home.
+    pub fn begin_effect(&mut self, tid: Pid, request: &Request) -> Effect {
+        self.return_positions();
+        if let Request::Packet(packet) = request {
+            if matches!(packet.nr() as i64, libc::SYS_execve | libc::SYS_execveat) && self.is_own_thread(tid) {
+                self.return_descriptors();
+            } else if super::repeats::changes_lookup_context(packet.nr() as i64) {
+                self.threads.values_mut().for_each(|thread| thread.scopes = Default::default());
+            }
+        }
+        self.descriptors.begin(request)
+    }
+
+    /// `is_sure`: no other thread's call has changed the descriptor table meanwhile.
+    pub fn end_effect(&mut self, effect: Effect, outcome: &Outcome, is_sure: bool) {
+        self.descriptors.table_changes += u64::from(matches!(effect, Effect::ChangesTable { .. }));
+        let (&Outcome::Done { result: result @ 0.., .. }, true) = (outcome, is_sure) else { return };
+        match effect {
+            Effect::Opens(offer) => {
+                let opening = self.descriptors.add_unshared(result as i32);
+                // Another thread can have guessed the number.
+                if let Some(opening) = opening.filter(|opening| !self.is_in_use(opening)) {
+                    // Without an offer, a request would be refused too, at least until home has seen one read.
+                    opening.borrow_mut().misses = if offer.is_some() { 0 } else { 2 };
+                    opening.borrow_mut().grant = offer;
+                }
+            }
+            Effect::ChangesTable { suspended, original } => {
+                suspended.iter().for_each(|opening| opening.borrow_mut().is_unshared = true);
+                original.and_then(|original| self.descriptors.add(result as i32, original));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn take_offer(&mut self, tid: Pid, grant: Grant) -> anyhow::Result<()> {
+        if let Some(Unfinished::AtHome(Outstanding { effect: Effect::Opens(offer), .. })) =
+            &mut self.thread(tid)?.unfinished
+        {
+            *offer = Some(Requested::new(grant.into()));
+        }
+        Ok(())
+    }
+
+    /// A vfork child has descriptors and a working directory of its own.
+    pub fn is_own_thread(&self, tid: Pid) -> bool {
+        self.threads.get(&tid).is_some_and(|thread| thread.group == self.pid)
+    }
+
+    pub fn is_table_changing(&self) -> bool {
+        self.effects().any(|effect| matches!(effect, Effect::ChangesTable { .. }))
+    }
+
+    /// Whether a call that is at home now may yet move its position.
+    pub fn is_in_use(&self, opening: &Shared) -> bool {
+        let is_it = |number: &i32| self.descriptors.get(*number).is_some_and(|other| Rc::ptr_eq(&other, opening));
+        self.effects().any(|effect| matches!(effect, Effect::Uses(used) if used.iter().any(is_it)))
+    }
+
+    fn effects(&self) -> impl Iterator<Item = &Effect> {
+        self.threads.values().filter_map(|thread| Some(&thread.call()?.effect))
+    }
+
+    pub fn return_positions(&self) {
+        let moved = |(descriptor, opening): (&i32, &Shared)| {
+            let mut opening = opening.borrow_mut();
+            opening.position.filter(|_| std::mem::take(&mut opening.is_ahead_of_home)).map(|at| (*descriptor, at))
+        };
+        let positions: Vec<_> = self.descriptors.known.iter().filter_map(moved).collect();
+        if !positions.is_empty() {
+            self.session.tell_cache(self.handle.epoch, FromCache::Positions(positions));
+        }
+    }
+
+    /// For whichever copy of the process runs next.
+    pub fn return_descriptors(&self) {
+        self.return_positions();
+        let is_single = |opening: &Shared| Rc::strong_count(opening) == 1 && opening.borrow().is_unshared;
+        let unshared =
+            self.descriptors.known.iter().filter(|(_, opening)| is_single(opening)).map(|(number, _)| *number);
+        self.session.tell_cache(self.handle.epoch, FromCache::Unshared(unshared.collect()));
+    }
+}

@@ -1,0 +1,129 @@
+//! Futex waits, whose deadlines are in home's time but which have to sleep in the host's kernel.
+//!
+//! The thread makes the call from the stub instead, with a timeout of the runner's. It only ever wakes early, and then
+//! waits again.
+
+use libc::{
+    FUTEX_CLOCK_REALTIME, FUTEX_CMD_MASK, FUTEX_LOCK_PI, FUTEX_LOCK_PI2, FUTEX_WAIT, FUTEX_WAIT_BITSET,
+    FUTEX_WAIT_REQUEUE_PI,
+};
+use roam_abi::cpu::Registers;
+use roam_image::interrupted::{EINTR, is_restart};
+use roam_os::clock::monotonic_ns;
+use roam_protocol::Pid;
+use roam_protocol::clock::host_span_ns;
+use roam_protocol::image::Wait;
+use roam_stub::code;
+
+use crate::body::Body;
+use crate::body::thread::Unfinished;
+use crate::session::Clock;
+
+const NS_PER_S: u64 = 1_000_000_000;
+/// A wait for the wall clock looks up this often, in case home's has been set forward.
+const WALL_WATCH_NS: u64 = NS_PER_S;
+const TIMEOUT: usize = 3;
+
+/// A thread that is waiting from the stub.
+pub struct Waiting {
+    /// Its own registers, wound back to before the call.
+    registers: Registers,
+    wait: Wait,
+    /// A clock of home's, and the reading at which the wait ends.
+    deadline: Option<(i32, u64)>,
+}
+
+pub fn command(args: &[u64; 6]) -> i32 {
+    args[1] as i32 & FUTEX_CMD_MASK
+}
+
+pub fn is_wait(nr: u64, args: &[u64; 6]) -> bool {
+    nr == libc::SYS_futex as u64
+        && matches!(
+            command(args),
+            FUTEX_WAIT | FUTEX_WAIT_BITSET | FUTEX_WAIT_REQUEUE_PI | FUTEX_LOCK_PI | FUTEX_LOCK_PI2
+        )
+}
+
+/// Whether a wait that a handler interrupts is made anew afterwards, rather than failing with EINTR.
+pub fn restarts(args: &[u64; 6], handler_restarts: bool) -> bool {
+    !matches!(command(args), FUTEX_WAIT | FUTEX_WAIT_BITSET) || handler_restarts && args[TIMEOUT] == 0
+}
+
+impl Waiting {
+    /// The thread's own registers again, from wherever in the stub it has stopped.
+    pub fn conclude(self, stopped: &Registers, clock: &Clock, unfinished: &mut Option<Unfinished>) -> Registers {
+        let result = match stopped.rip {
+            rip if rip == code::call() => EINTR,
+            rip if rip == code::called() => stopped.result(),
+            _ => stopped.r12 as i64,
+        };
+        let is_early = || self.deadline.is_some_and(|(id, deadline_ns)| clock.read_ns(id) < Some(deadline_ns));
+        if result == EINTR || is_restart(result) || result == -i64::from(libc::ETIMEDOUT) && is_early() {
+            *unfinished = Some(Unfinished::Wait(self.wait));
+            return self.registers;
+        }
+        self.registers.after_call(result)
+    }
+}
+
+impl Body {
+    pub async fn on_futex(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        if self.forward_futex(tid, args)? {
+            return Ok(());
+        } else if !is_wait(libc::SYS_futex as u64, &args) || args[TIMEOUT] == 0 {
+            return self.allow(tid);
+        }
+        self.park(tid).await?;
+        self.thread(tid)?.unfinished = Some(Unfinished::Wait(Wait::default()));
+        self.release(tid).await
+    }
+
+    /// Points a parked thread at the stub. Returns `None` if the call has gone home instead.
+    pub fn enter_wait(&mut self, tid: Pid, mut wait: Wait) -> anyhow::Result<Option<Waiting>> {
+        let tracee = self.tracee(tid)?;
+        let registers = tracee.registers()?;
+        let mut args = registers.args();
+        // A call that was stopped before its notice was taken looks like an interrupted wait, but nobody has seen it yet.
+        if self.forward_futex(tid, args)? {
+            return Ok(None);
+        }
+        let clock = &self.session.clock;
+        let is_valid = |[seconds, ns]: &[u64; 2]| (*seconds as i64) >= 0 && *ns < NS_PER_S;
+        // The kernel is left to refuse a timeout that is not valid.
+        let timeout = (args[TIMEOUT] != 0).then(|| tracee.read_words(args[TIMEOUT]).ok().filter(is_valid)).flatten();
+        let deadline = timeout.map(|[seconds, ns]| {
+            let given_ns = seconds.saturating_mul(NS_PER_S).saturating_add(ns);
+            match command(&args) {
+                FUTEX_WAIT => {
+                    let from_now = || clock.read_ns(libc::CLOCK_MONOTONIC).unwrap_or(0).saturating_add(given_ns);
+                    (libc::CLOCK_MONOTONIC, *wait.deadline_ns.get_or_insert_with(from_now))
+                }
+                command if command == FUTEX_LOCK_PI || args[1] as i32 & FUTEX_CLOCK_REALTIME != 0 => {
+                    (libc::CLOCK_REALTIME, given_ns)
+                }
+                _ => (libc::CLOCK_MONOTONIC, given_ns),
+            }
+        });
+        if let Some((id, deadline_ns)) = deadline {
+            let mut host_ns = host_span_ns(deadline_ns.saturating_sub(clock.read_ns(id).unwrap_or(0)));
+            if id == libc::CLOCK_REALTIME {
+                host_ns = host_ns.min(WALL_WATCH_NS);
+                let command = if command(&args) == FUTEX_LOCK_PI { FUTEX_LOCK_PI2 } else { command(&args) };
+                args[1] = (args[1] as i32 & libc::FUTEX_PRIVATE_FLAG | command) as u64;
+            }
+            if command(&args) != FUTEX_WAIT {
+                host_ns = host_ns.saturating_add(monotonic_ns());
+            }
+            args[TIMEOUT] = registers.spare_stack(16);
+            if tracee.write_words(args[TIMEOUT], &[host_ns / NS_PER_S, host_ns % NS_PER_S]).is_err() {
+                self.go_home(tid, "it waits for a futex with no room on its stack".to_owned(), true)?;
+                return Ok(None);
+            }
+        }
+        let mut entering = registers.at(code::call());
+        entering.set_args(args);
+        tracee.set_registers(entering)?;
+        Ok(Some(Waiting { registers, wait, deadline }))
+    }
+}

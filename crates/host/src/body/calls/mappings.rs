@@ -1,0 +1,141 @@
+//! Calls that map and unmap files. The deputy makes each for real, at the same address, and then the body maps a copy.
+
+use std::ops::Range;
+
+use roam_abi::cpu::PAGE;
+use roam_image::memory::{overlaps, span};
+use roam_image::script::{Script, is_error};
+use roam_protocol::Pid;
+use roam_protocol::link::{Outcome, Request};
+use roam_protocol::marshal::Packet;
+use roam_stub::layout::ZONE;
+
+use super::Then;
+use crate::body::Body;
+
+const MMAP: u64 = libc::SYS_mmap as u64;
+const FIXED: u64 = libc::MAP_FIXED as u64;
+/// The flags that say where a mapping goes.
+const PLACING: u64 = (libc::MAP_FIXED_NOREPLACE | libc::MAP_32BIT) as u64;
+/// Those that are only advice.
+const HINTS: u64 =
+    (libc::MAP_POPULATE | libc::MAP_NONBLOCK | libc::MAP_DENYWRITE | libc::MAP_EXECUTABLE | libc::MAP_STACK) as u64;
+const KEPT: u64 = (libc::MAP_SHARED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE) as u64;
+
+pub struct FileMapping {
+    /// With the address chosen, and `MAP_FIXED`.
+    args: [u64; 6],
+    /// The address is held by an empty mapping meanwhile.
+    is_reserved: bool,
+}
+
+impl Body {
+    pub async fn on_map(&mut self, tid: Pid, mut args: [u64; 6]) -> anyhow::Result<()> {
+        let [address, len, _, flags, ..] = args;
+        if flags as u32 as u64 & !(FIXED | PLACING | HINTS | KEPT) != 0 {
+            return self.refuse(tid, MMAP, "has flags that a copy of the file cannot follow");
+        }
+        let is_reserved = flags & FIXED == 0 || flags & libc::MAP_FIXED_NOREPLACE as u64 != 0;
+        if is_reserved {
+            self.park(tid).await?;
+            let flags = flags & PLACING | (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE) as u64;
+            args[0] =
+                Script::one(&self.tracee(tid)?, libc::SYS_mmap, &[address, len, 0, flags, u64::MAX, 0]).await? as u64;
+        }
+        args[3] = flags & KEPT | FIXED;
+        let mapping = FileMapping { args, is_reserved: is_reserved && !is_error(args[0] as i64) };
+        if is_error(args[0] as i64) || self.is_roams(args[0], len) {
+            self.cancel_map(tid, &mapping).await?;
+            return self.refuse(tid, MMAP, "found no place for its mapping");
+        }
+        self.ask(tid, Request::Packet(Packet::plain(MMAP, args)), Then::Map(mapping))
+    }
+
+    /// Returns `None` if the call is to be made again, which it can be at home if `may_ask`.
+    pub async fn finish_map(
+        &mut self,
+        tid: Pid,
+        mapping: FileMapping,
+        outcome: Outcome,
+        may_ask: bool,
+    ) -> anyhow::Result<Option<i64>> {
+        self.park(tid).await?;
+        let (tracee, session) = (self.tracee(tid)?, self.session.clone());
+        let mapped = match outcome {
+            Outcome::Mapped(file) => self.await_home(session.open_file(file)).await?,
+            Outcome::Shared(rights) => {
+                match self.map_stand_in(tid, pages(mapping.args[0], mapping.args[1]), rights).await? {
+                    true => return Ok(Some(mapping.args[0] as i64)),
+                    false => Err(anyhow::anyhow!("no stand-in")),
+                }
+            }
+            Outcome::Done { result, .. } => return self.cancel_map(tid, &mapping).await.map(|()| Some(result)),
+            Outcome::Born { .. } => anyhow::bail!("home's answer does not fit the call"),
+        };
+        if let Ok(opened) = &mapped {
+            let mut args = mapping.args;
+            args[4] = opened.descriptor() as u64;
+            let result = Script::one(&tracee, libc::SYS_mmap, &args).await?;
+            if !is_error(result) {
+                return Ok(Some(result));
+            }
+        }
+        self.cancel_map(tid, &mapping).await?;
+        if may_ask {
+            self.refuse(tid, MMAP, "maps a file that its host could not copy")?;
+        }
+        Ok(None)
+    }
+
+    pub async fn cancel_map(&mut self, tid: Pid, mapping: &FileMapping) -> anyhow::Result<()> {
+        if mapping.is_reserved {
+            Script::one(&self.tracee(tid)?, libc::SYS_munmap, &mapping.args[..2]).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn on_unmap(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        let (nr, range) = (libc::SYS_munmap as u64, pages(args[0], args[1]));
+        if self.is_roams(args[0], args[1]) {
+            self.refuse(tid, nr, "reaches into roam's own pages")
+        } else if self.maps_files(range.clone()) {
+            self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Unmap(range))
+        } else if self.allocations.is_doubtful(0) {
+            self.allocate(tid).await
+        } else {
+            self.allow(tid)
+        }
+    }
+
+    pub async fn finish_unmap(&mut self, tid: Pid, range: Range<u64>) -> anyhow::Result<i64> {
+        self.park(tid).await?;
+        Ok(Script::one(&self.tracee(tid)?, libc::SYS_munmap, &span(&range)).await?)
+    }
+
+    pub async fn on_remap(&mut self, tid: Pid, [old, old_len, new_len, flags, new, _]: [u64; 6]) -> anyhow::Result<()> {
+        let is_placed = flags & libc::MREMAP_FIXED as u64 != 0;
+        if self.maps_files(pages(old, old_len.max(1)))
+            || self.is_roams(old, old_len)
+            || is_placed && self.is_roams(new, new_len)
+        {
+            return self.refuse(tid, libc::SYS_mremap as u64, "moves a mapped file");
+        }
+        if self.allocations.is_doubtful(new_len.saturating_sub(old_len)) {
+            self.allocate(tid).await
+        } else {
+            self.allow(tid)
+        }
+    }
+
+    fn maps_files(&self, range: Range<u64>) -> bool {
+        self.regions.overlapping(range).any(|region| region.inode != 0)
+    }
+
+    fn is_roams(&self, address: u64, len: u64) -> bool {
+        overlaps(&pages(address, len), &ZONE) || overlaps(&pages(address, len), &self.vdso.range)
+    }
+}
+
+fn pages(address: u64, len: u64) -> Range<u64> {
+    address..address.saturating_add(len).checked_next_multiple_of(PAGE).unwrap_or(u64::MAX)
+}

@@ -1,0 +1,282 @@
+//! A body's calls: sorted by the call table, sent home, and finished when the reply comes.
+
+pub(super) mod allocations;
+mod births;
+pub(super) mod descriptors;
+pub(super) mod futex;
+mod mappings;
+pub(super) mod reads;
+pub(super) mod repeats;
+pub(super) mod sleeps;
+mod time;
+
+use std::ops::Range;
+
+use anyhow::bail;
+use roam_abi::table::{self, Duty, Route};
+use roam_abi::waits;
+use roam_faults::{Bug, point};
+use roam_image::window::Window;
+use roam_os::clock::monotonic_ns;
+use roam_os::seccomp::Notice;
+use roam_protocol::Pid;
+use roam_protocol::link::{Call, News, Outcome, Request, Signal};
+use roam_protocol::marshal::{Packet, Receipt};
+
+use self::births::Birth;
+use self::descriptors::Effect;
+use self::mappings::FileMapping;
+use self::reads::Verdict;
+use self::repeats::Cacheable;
+use super::Body;
+use super::shared_memory::{AWKWARD, Pending};
+use super::thread::{State, Unfinished};
+use crate::session::{BodyHandle, Meter};
+
+pub(super) const EFAULT: i64 = -(libc::EFAULT as i64);
+
+/// A call that has gone home.
+pub(super) struct Outstanding {
+    sequence: u64,
+    then: Then,
+    effect: Effect,
+    /// `Descriptors::table_changes` as it left.
+    table_changes: u64,
+    /// When it left, unless it is a wait with a timeout, whose length says nothing of home.
+    left_ns: Option<u64>,
+}
+
+/// What is left to do here when home has done its part.
+pub(super) enum Then {
+    /// No reply is expected: a signal, a freeze or the end will come instead.
+    Nothing,
+    /// The call has no outputs.
+    Result,
+    Unpack(Receipt),
+    /// The same, and the answer is remembered.
+    Learn(Receipt, Box<Cacheable>),
+    /// `times`, whose own half is the runner's to fill in at this address.
+    Times(Receipt, u64),
+    Map(FileMapping),
+    Unmap(Range<u64>),
+    Access(Box<Pending>),
+    Clone(Birth),
+    Exit,
+    ReturnFromSignal,
+    /// Only with [`Bug::EarlyWrite`].
+    AnsweredEarly,
+}
+
+impl Body {
+    pub(super) async fn on_call(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
+        let Notice { id, nr, args, native, .. } = notice;
+        // A stalled call that is looked at again keeps what it knows.
+        if !matches!(self.thread(tid)?.state, State::Stalled(_)) {
+            self.thread(tid)?.state = State::Notified(id);
+        }
+        tracing::trace!(%tid, call = table::name(nr), ?args);
+        if !native {
+            return self.go_home(tid, "it makes 32-bit system calls".to_owned(), true);
+        }
+        let duty = match table::route(nr, &args) {
+            Route::Deputy(_) if Bug::EarlyWrite.is_planted() && nr == libc::SYS_write as u64 => {
+                self.forward(tid, nr, args, |_| Then::AnsweredEarly)?;
+                return self.finish(tid, Some(args[2] as i64), Vec::new()).await;
+            }
+            Route::Body => return self.allow(tid),
+            Route::Deputy(_) => return self.answer_or_forward(tid, notice).await,
+            Route::Home(reason) | Route::Pin(reason) => return self.refuse(tid, nr, reason),
+            Route::Runner(duty) => duty,
+        };
+        match duty {
+            Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, nr, args)? {
+                Some(EFAULT) if args[..2].iter().any(|arg| self.is_shared(*arg)) => self.refuse(tid, nr, AWKWARD),
+                Some(result) => self.answer_here(tid, result).await,
+                None => self.forward(tid, nr, args, Then::Unpack),
+            },
+            Duty::Times if self.is_shared(args[0]) => self.refuse(tid, nr, AWKWARD),
+            Duty::Times => self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0])),
+            Duty::MapFile => self.on_map(tid, args).await,
+            Duty::Unmap => self.on_unmap(tid, args).await,
+            Duty::Remap => self.on_remap(tid, args).await,
+            Duty::Sync => self.on_sync(tid, args),
+            Duty::Futex => self.on_futex(tid, args).await,
+            Duty::Clone => self.on_clone(tid, nr, args),
+            Duty::Exec => {
+                if self.threads.len() > 1 && self.threads[&tid].group == self.pid {
+                    self.park_all().await?;
+                    self.execing = Some(tid);
+                }
+                point("exec-called", self.pid).await;
+                self.forward(tid, nr, args, Then::Unpack)
+            }
+            Duty::SetLimit => self.forward(tid, nr, args, Then::Unpack),
+            Duty::Exit => self.on_exit(tid, args),
+            Duty::ExitGroup => self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Nothing),
+            Duty::SigReturn => bail!("rt_sigreturn came as a notice"),
+            Duty::Rseq => self.on_rseq(tid, args).await,
+        }
+    }
+
+    /// A call that is the deputy's, unless the runner knows what the deputy would say.
+    async fn answer_or_forward(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
+        let Notice { nr, args, .. } = notice;
+        let known = match self.try_cached_file(tid, notice)? {
+            Verdict::Answer(result) => Some(result),
+            Verdict::LateAnswer(result) => {
+                self.meter(Meter::count_late_call);
+                return self.finish(tid, Some(result), Vec::new()).await;
+            }
+            Verdict::Stall => None,
+            Verdict::Forward if self.try_local_sleep(tid, nr, args)? => None,
+            Verdict::Forward => self.repeat_or_forward(tid, nr, args)?,
+        };
+        match known {
+            Some(result) => self.answer_here(tid, result).await,
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn forward(
+        &mut self,
+        tid: Pid,
+        nr: u64,
+        args: [u64; 6],
+        then: impl FnOnce(Receipt) -> Then,
+    ) -> anyhow::Result<()> {
+        let Some((packet, receipt)) = self.pack_or_refuse(tid, nr, args)? else { return Ok(()) };
+        self.ask(tid, Request::Packet(packet), then(receipt))
+    }
+
+    pub(super) fn pack_or_refuse(
+        &mut self,
+        tid: Pid,
+        nr: u64,
+        args: [u64; 6],
+    ) -> anyhow::Result<Option<(Packet, Receipt)>> {
+        let tracee = self.tracee(tid)?;
+        let memory = Window { thread: &tracee, regions: Some(&self.regions) };
+        match self.pack(nr, &args, memory) {
+            // The memory of a body that is being killed reads as faults, and those must not become a call.
+            Ok(_) if tracee.has_final_status() => bail!("it has died"),
+            Ok(packed) => Ok(Some(packed)),
+            Err(reason) => self.refuse(tid, nr, reason).map(|()| None),
+        }
+    }
+
+    /// The thread stays where it is until the request is answered or withdrawn.
+    pub(super) fn ask(&mut self, tid: Pid, request: Request, then: Then) -> anyhow::Result<()> {
+        let (effect, table_changes) = (self.begin_effect(tid, &request), self.descriptors.table_changes);
+        let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
+        let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
+        let (sequence, withdrawals) = thread.sequence_counter.next_call();
+        thread.unfinished = Some(Unfinished::AtHome(Outstanding { sequence, then, effect, table_changes, left_ns }));
+        // Before the call, through which another process may learn that it should look.
+        self.handle.tell_title(&self.session);
+        if let Request::Packet(packet) = &request {
+            self.session.count_call(packet.input_bytes());
+        }
+        self.handle.tell(News::Call(Call { tid, sequence, withdrawals, request }));
+        Ok(())
+    }
+
+    pub(super) fn refuse(&mut self, tid: Pid, nr: u64, which: &str) -> anyhow::Result<()> {
+        self.go_home(tid, format!("it called {}, which {which}", table::name(nr)), true)
+    }
+
+    pub(super) fn go_home(&mut self, tid: Pid, reason: String, is_call: bool) -> anyhow::Result<()> {
+        self.ask(tid, Request::GoHome { reason, is_call }, Then::Nothing)
+    }
+
+    /// Lets the host's kernel make the call. Only for calls that are harmless whatever their arguments point to.
+    pub(super) fn allow(&mut self, tid: Pid) -> anyhow::Result<()> {
+        if let Some(id) = self.thread(tid)?.unblock() {
+            self.session.sandbox.listener.allow(id);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn answer_here(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
+        self.meter(Meter::count_local_call);
+        self.finish(tid, Some(result), Vec::new()).await
+    }
+
+    pub(super) async fn on_reply(
+        &mut self,
+        tid: Pid,
+        sequence: u64,
+        outcome: Outcome,
+        signals: Vec<Signal>,
+        child: Option<BodyHandle>,
+    ) -> anyhow::Result<()> {
+        let Some(call) = self.thread(tid)?.take_call().filter(|call| call.sequence == sequence) else {
+            bail!("home answered a call that was not made");
+        };
+        self.meter(|meter| meter.count_reply(call.left_ns.map(|left_ns| monotonic_ns() - left_ns)));
+        let is_sure = call.table_changes == self.descriptors.table_changes
+            && !self.is_table_changing()
+            && self.is_own_thread(tid);
+        self.end_effect(call.effect, &outcome, is_sure);
+        let tracee = self.tracee(tid)?;
+        let memory = Window { thread: &tracee, regions: Some(&self.regions) };
+        let result = match (call.then, outcome) {
+            (Then::Learn(receipt, cacheable), Outcome::Done { result, outputs }) => {
+                let is_unpacked = receipt.unpack(&outputs, &memory);
+                if is_sure {
+                    self.learn(tid, *cacheable, result, outputs);
+                }
+                Some(if is_unpacked { result } else { EFAULT })
+            }
+            (Then::Unpack(receipt), Outcome::Done { result, outputs }) => {
+                Some(if receipt.unpack(&outputs, &memory) { result } else { EFAULT })
+            }
+            (Then::Times(receipt, address), Outcome::Done { result, outputs }) => {
+                receipt.unpack(&outputs, &memory);
+                self.fill_in_times(&tracee, address);
+                Some(result)
+            }
+            (Then::Map(mapping), outcome) => self.finish_map(tid, mapping, outcome, signals.is_empty()).await?,
+            (Then::Unmap(range), Outcome::Done { result: 0, .. }) => Some(self.finish_unmap(tid, range).await?),
+            (Then::Access(pending), Outcome::Done { result, outputs }) => {
+                self.finish_access(tid, &pending, (result, outputs.bytes()), signals.is_empty()).await.map(|()| None)?
+            }
+            (Then::Clone(birth), Outcome::Born { tid: born, .. }) => self.finish_clone(tid, birth, born, child).await?,
+            (Then::AnsweredEarly, _) => None,
+            (Then::Exit, _) => return self.finish_exit(tid).await,
+            (Then::ReturnFromSignal, _) => self.finish_signal_return(tid).await.map(|()| None)?,
+            (_, Outcome::Done { result, .. }) => Some(result),
+            _ => bail!("home's answer does not fit the call"),
+        };
+        self.finish(tid, result, signals).await
+    }
+
+    /// Ends the thread's call with `result`, unless its registers are already as they should be.
+    async fn finish(&mut self, tid: Pid, result: Option<i64>, signals: Vec<Signal>) -> anyhow::Result<()> {
+        if let Some(result) = result.filter(|_| signals.is_empty())
+            && let Some(id) = self.thread(tid)?.unblock()
+        {
+            self.session.sandbox.listener.answer(id, result);
+            return Ok(());
+        }
+        self.park(tid).await?;
+        if let Some(result) = result {
+            let tracee = self.tracee(tid)?;
+            tracee.set_registers(tracee.registers()?.after_call(result))?;
+        }
+        self.deliver(tid, signals).await?;
+        self.release(tid).await
+    }
+
+    /// Parks the thread as if it had not yet made its unanswered call. Home will not carry that call out.
+    pub(super) async fn withdraw(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.park(tid).await?;
+        let thread = self.thread(tid)?;
+        thread.sequence_counter.withdraw();
+        // Home may have what is left of a sleep, and waits for the call to be made again.
+        thread.calm_sleeps = 0;
+        match thread.take_call().map(|call| call.then) {
+            Some(Then::Map(mapping)) => self.cancel_map(tid, &mapping).await,
+            _ => Ok(()),
+        }
+    }
+}

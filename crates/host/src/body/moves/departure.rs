@@ -1,0 +1,203 @@
+//! Freezing a body and handing it on. It stays whole until home says that another copy lives.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use roam_faults::point;
+use roam_image::precopy::{self, Precopy};
+use roam_image::script::Script;
+use roam_image::{family, memory, process, thread};
+use roam_net::pages::Memory;
+use roam_os::maps::Region;
+use roam_protocol::image::{Backing, Image, Mapping, ThreadImage};
+use roam_protocol::link::{News, Step, Transfer};
+use roam_protocol::{Epoch, Peer, ranges};
+use tokio::task::JoinSet;
+
+use crate::body::calls::sleeps::Sleep;
+use crate::body::{Body, Phase};
+use crate::session::Meter;
+
+/// Looking for written pages takes time from a busy owner, whose guests can write little anyway.
+const GENTLE_LOOK_PAUSE: Duration = Duration::from_secs(1);
+
+pub struct Departure {
+    /// That of the move.
+    epoch: Epoch,
+    image: Image,
+    pages: Arc<Memory>,
+    precopy: Option<Precopy>,
+    /// Ends with the departure.
+    sending: JoinSet<()>,
+}
+
+impl Body {
+    pub async fn pause(&mut self) -> anyhow::Result<()> {
+        point("freezing", self.pid).await;
+        self.phase = Phase::Frozen;
+        self.park_all().await
+    }
+
+    pub async fn freeze(&mut self, epoch: Epoch, whole: bool) -> anyhow::Result<()> {
+        self.pause().await?;
+        for tid in self.tids() {
+            self.withdraw(tid).await?;
+        }
+        self.return_descriptors();
+        let precopy =
+            self.departure.take().filter(|earlier| earlier.epoch == epoch).and_then(|earlier| earlier.precopy);
+        let captured = self.capture().await.and_then(|(mut image, mut pages)| {
+            match &precopy {
+                Some(precopy) => precopy.revise(&mut image, &mut pages)?,
+                None if whole => {}
+                None => self.leave_out_inheritance(&mut image, &mut pages),
+            }
+            Ok((image, pages))
+        });
+        let step = match captured {
+            Ok((image, pages)) => {
+                let (step, pages) =
+                    (Step::Frozen(Box::new(image.clone()), ranges::bytes(&pages.ranges)), self.offer(pages));
+                self.departure = Some(Box::new(Departure { epoch, image, pages, precopy, sending: JoinSet::new() }));
+                step
+            }
+            Err(error) => self.failure(&error),
+        };
+        point("captured", self.pid).await;
+        self.handle.tell(News::Step(epoch, step));
+        Ok(())
+    }
+
+    fn leave_out_inheritance(&self, image: &mut Image, pages: &mut Memory) {
+        let Some(template) = self.template.upgrade() else { return };
+        let (leader, candidates) = (self.threads[&self.pid].tracee(), family::candidates(image, pages));
+        // If the template has died, all the pages travel.
+        if let Ok(inheritance) = family::inheritance(leader, &candidates, template.tracee(), &template.description) {
+            family::bequeath(image, pages, inheritance);
+        }
+    }
+
+    fn offer(&self, pages: Memory) -> Arc<Memory> {
+        let (pages, runner) = (Arc::new(pages), &self.session.runner);
+        runner.ports.offer(self.handle.epoch, runner.spec.home.clone(), pages.clone());
+        pages
+    }
+
+    fn failure(&self, error: &anyhow::Error) -> Step {
+        Step::Failed(format!("on {}: {error:#}", self.session.runner.spec.node.node))
+    }
+
+    /// Lets the frozen body go on while its pages are sent, if that can be done.
+    pub async fn start_round(&mut self, epoch: Epoch, slack_bytes: u64) -> anyhow::Result<()> {
+        point("thawing", self.pid).await;
+        let is_frozen = matches!(self.phase, Phase::Frozen);
+        let mut departure = self.departure.take().filter(|_| is_frozen).context("home thawed a running body")?;
+        let (leader, runner) = (self.tracee(self.pid)?, self.session.runner.clone());
+        if departure.precopy.is_none() {
+            departure.precopy = runner.watchdog.hurry(Precopy::begin(&leader)).await.ok();
+        }
+        let Departure { image, pages, precopy, .. } = &mut *departure;
+        let step = match precopy.as_mut().map(|precopy| precopy.start_round(image, pages, slack_bytes)) {
+            Some(Ok(running)) => {
+                (*pages, self.phase) = (self.offer(running), Phase::Running);
+                Step::Precopying(true)
+            }
+            Some(Err(error)) => self.failure(&error.into()),
+            None => Step::Precopying(false),
+        };
+        self.departure = Some(departure);
+        self.handle.tell(News::Step(epoch, step));
+        self.release_all().await
+    }
+
+    /// Waits for the wake-up, but keeps a running body from outrunning its pre-copy.
+    pub async fn keep_pace(&mut self) -> anyhow::Result<()> {
+        let precopy = self.departure.as_mut().and_then(|departure| departure.precopy.as_mut());
+        let Some(precopy) = precopy.filter(|_| matches!(self.phase, Phase::Running)) else {
+            self.handle.wakeup.notified().await;
+            return Ok(());
+        };
+        if Instant::now() < self.full_speed_until || !precopy.must_rest() {
+            let pause = if self.session.runner.transport.is_gentle() { GENTLE_LOOK_PAUSE } else { Duration::ZERO };
+            let due = precopy.due().max(self.full_speed_until).max(Instant::now() + pause);
+            let _ = tokio::time::timeout_at(due.into(), self.handle.wakeup.notified()).await;
+            return Ok(());
+        }
+        self.park_all().await?;
+        point("slowed", self.pid).await;
+        if let Some(precopy) = self.departure.as_mut().and_then(|departure| departure.precopy.as_mut()) {
+            precopy.rest(self.threads[&self.pid].tracee()).await;
+        }
+        self.is_suspended = self.must_suspend();
+        self.release_all().await?;
+        precopy::wait_for_slice().await;
+        Ok(())
+    }
+
+    /// Forgets the move that was to take the body.
+    pub fn stay(&mut self) {
+        self.departure = None;
+        self.session.runner.ports.close(self.handle.epoch);
+    }
+
+    pub fn send_pages(&mut self, to: Peer, epoch: Epoch) -> anyhow::Result<()> {
+        let departure = self.departure.as_mut().context("home asked for the pages of a body that is not leaving")?;
+        let (session, own, pid, pages) = (self.session.clone(), self.handle.epoch, self.pid, departure.pages.clone());
+        departure.sending.spawn_local(async move {
+            point("sending", pid).await;
+            let node = to.node.clone();
+            if let Err(error) = session.runner.transport.carry(to, Transfer::Put(epoch), pages).await {
+                session.tell(own, News::Step(epoch, Step::Failed(format!("sending to {node}: {error}"))));
+            }
+        });
+        Ok(())
+    }
+
+    async fn capture(&mut self) -> anyhow::Result<(Image, Memory)> {
+        let (leader, mut threads) = (self.tracee(self.pid)?, Vec::new());
+        let state = process::capture(&leader).await?;
+        for tid in self.tids() {
+            self.leave_stub(tid)?;
+            let own = self.thread(tid)?;
+            let (captured, _) = thread::capture(own.tracee(), tid, Script::default()).await?;
+            threads.push(ThreadImage {
+                rseq: own.rseq,
+                wait: own.wait().or(own.sleep().map(Sleep::as_wait)),
+                usage: own.usage(),
+                ..captured
+            });
+        }
+        threads.sort_by_key(|thread| thread.tid != self.pid);
+        let regions = memory::regions(&leader)?;
+        let mappings = regions.iter().map(|region| self.describe(region)).collect::<anyhow::Result<_>>()?;
+        let (usage, last_readings) = (self.meter(Meter::all), self.session.clock.last_readings());
+        let image = Image {
+            pid: self.pid,
+            mappings,
+            inheritance: None,
+            revision: None,
+            vdso: self.vdso.clone(),
+            state,
+            threads,
+            usage,
+            last_readings,
+        };
+        let pages = memory::own_pages(&leader, &image, &regions)?;
+        Ok((image, pages))
+    }
+
+    fn describe(&self, region: &Region) -> anyhow::Result<Mapping> {
+        if let Some(rights) = self.rights(region) {
+            return Ok(memory::describe(region, Backing::Shared(rights)));
+        } else if region.inode == 0 {
+            return Ok(memory::describe(region, Backing::Anonymous));
+        }
+        let file = self
+            .session
+            .sandbox
+            .file_of(region)
+            .with_context(|| format!("it maps {}, which is unknown", region.name))?;
+        Ok(memory::describe(region, Backing::File { file, offset: region.offset, shared: region.shared }))
+    }
+}

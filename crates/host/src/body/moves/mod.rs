@@ -1,0 +1,8 @@
+//! A host's two parts in a move. Home directs both, and alone says which copy lives.
+
+mod arrival;
+mod departure;
+
+pub use self::arrival::build;
+pub(super) use self::arrival::set_limits;
+pub(super) use self::departure::Departure;

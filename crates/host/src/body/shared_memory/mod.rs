@@ -1,0 +1,233 @@
+//! Where a body has stand-ins for shared memory, and its calls that point into them.
+//!
+//! A stand-in maps an empty file with the program's real protection. So every access that would succeed natively is a
+//! SIGBUS, and every other stays the SIGSEGV that it should be, whatever `mprotect` and `fork` have done unseen.
+
+mod accesses;
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use anyhow::ensure;
+use libc::{PROT_READ, PROT_WRITE};
+use roam_abi::filter;
+use roam_abi::shape::{Arg, Len, Source};
+use roam_abi::table;
+use roam_image::memory::{self, overlaps};
+use roam_image::script::Script;
+use roam_image::window::Window;
+use roam_os::maps::Region;
+use roam_protocol::Pid;
+use roam_protocol::image::{Backing, Mapping, Rights};
+use roam_protocol::link::Request;
+use roam_protocol::marshal::{self, Memory, Packet, Receipt};
+use roam_stub::layout::CODE;
+
+pub(super) use self::accesses::Pending;
+use super::Body;
+use super::calls::{Then, allocations, futex};
+
+const FUTEX: u64 = libc::SYS_futex as u64;
+const TIMESPEC_BYTES: usize = 16;
+/// Completes "it called NAME, which".
+pub(super) const AWKWARD: &str = "was given shared memory in a way that works only at home";
+
+impl Body {
+    /// Adds the stand-ins among these mappings to a script.
+    pub(super) async fn map_stand_ins(&mut self, script: &mut Script, mappings: &[Mapping]) -> anyhow::Result<()> {
+        const MOST_AT_ONCE: usize = 1000;
+        let mut unwatched: Vec<Range<u64>> = Vec::new();
+        for mapping in mappings {
+            let (Backing::Shared(rights), range) = (mapping.backing, &mapping.range) else { continue };
+            memory::map(script, mapping, self.session.sandbox.stand_in(rights).await?);
+            match unwatched.last_mut() {
+                _ if self.watched.iter().any(|watched| watched.start <= range.start && range.end <= watched.end) => {}
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => unwatched.push(range.clone()),
+            }
+        }
+        ensure!(unwatched.len() <= MOST_AT_ONCE, "it has shared memory in too many places");
+        if !unwatched.is_empty() {
+            allocations::wear(script, &filter::watch(&unwatched, CODE));
+            // The kernel limits the length of all filters together, and so this list.
+            self.watched.extend(unwatched);
+        }
+        Ok(())
+    }
+
+    /// The deputy has mapped shared memory. Says whether the parked thread now has its stand-in.
+    pub(super) async fn map_stand_in(&mut self, tid: Pid, range: Range<u64>, rights: Rights) -> anyhow::Result<bool> {
+        let (mut script, known) = (Script::default(), self.watched.len());
+        let (protection, backing) = (rights.protection, Backing::Shared(rights));
+        self.map_stand_ins(&mut script, &[Mapping { range, protection, backing, traits: Vec::new() }]).await?;
+        let is_mapped = script.run(&self.tracee(tid)?).await.is_ok();
+        if !is_mapped {
+            self.watched.truncate(known);
+        }
+        Ok(is_mapped)
+    }
+
+    /// What the real mapping allows, if the region is a stand-in.
+    pub(super) fn rights(&self, region: &Region) -> Option<Rights> {
+        self.session.sandbox.is_stand_in(region).then(|| Rights::of_offset(region.offset))
+    }
+
+    pub(super) fn is_shared(&self, address: u64) -> bool {
+        self.touches_shared(address..address.saturating_add(1))
+    }
+
+    pub(super) fn touches_shared(&self, range: Range<u64>) -> bool {
+        self.watched.iter().any(|watched| overlaps(watched, &range))
+            && self.regions.overlapping(range).any(|region| self.rights(&region).is_some())
+    }
+
+    /// The address up to which the range is shared memory that both the body and the deputy may use as `needed`.
+    pub(super) fn reach(&self, range: Range<u64>, needed: i32) -> u64 {
+        let allows = |region: &Region| {
+            self.rights(region).is_some_and(|rights| rights.protection & region.protection & needed == needed)
+        };
+        let mut reached = range.start;
+        while reached < range.end
+            && let Some(region) = self.regions.at(reached).filter(allows)
+        {
+            reached = region.range.end;
+        }
+        reached.min(range.end)
+    }
+
+    /// Packs a call. A plain buffer in shared memory is left where it is, since that is where the deputy has it too.
+    pub(super) fn pack(&self, nr: u64, args: &[u64; 6], window: Window) -> Result<(Packet, Receipt), &'static str> {
+        let shape = table::shape(nr, args).unwrap_or_default();
+        if self.watched.is_empty() {
+            return marshal::pack(nr, args, shape, &window);
+        }
+        let in_place = |(&arg, &address): (&Arg, &u64)| {
+            let (len, needed) = match arg {
+                Arg::In(len) => (len, PROT_READ),
+                Arg::Out(len, _) => (len, PROT_WRITE),
+                Arg::Update(len) => (len, PROT_READ | PROT_WRITE),
+                _ => return arg,
+            };
+            let end = stated(len, args).and_then(|len| address.checked_add(len)).filter(|_| self.is_shared(address));
+            if end.is_some_and(|end| self.reach(address..end, needed) == end) { Arg::Int } else { arg }
+        };
+        let shape: Vec<_> = shape.iter().zip(args).map(in_place).collect();
+        let memory = Wary { body: self, window, has_met_shared: Cell::new(false) };
+        let packed = marshal::pack(nr, args, &shape, &memory);
+        if memory.has_met_shared.get() { Err(AWKWARD) } else { packed }
+    }
+
+    /// A futex in shared memory is the home kernel's. Says whether this call concerns one, and so has been seen to.
+    pub(super) fn forward_futex(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<bool> {
+        use libc::{FUTEX_CMP_REQUEUE, FUTEX_CMP_REQUEUE_PI, FUTEX_REQUEUE, FUTEX_WAIT_REQUEUE_PI, FUTEX_WAKE_OP};
+        let [word, _, _, timeout, second, _] = args;
+        let has_second = matches!(
+            futex::command(&args),
+            FUTEX_REQUEUE | FUTEX_CMP_REQUEUE | FUTEX_WAKE_OP | FUTEX_WAIT_REQUEUE_PI | FUTEX_CMP_REQUEUE_PI
+        );
+        let (words, has_timeout) = ([word, if has_second { second } else { word }], futex::is_wait(FUTEX, &args));
+        // Whatever the operation needs, the deputy must have the protection that the body has. A futex in a copied file
+        // counts too, since those who wait on it are at home.
+        let is_alike =
+            |region: &Region| self.rights(region).is_none_or(|rights| rights.protection == region.protection);
+        let regions = words.map(|word| self.regions.at(word).filter(|region| region.shared));
+        let has_timeout = has_timeout && timeout != 0;
+        if regions.iter().all(Option::is_none) && !(has_timeout && self.is_shared(timeout)) {
+            return Ok(false);
+        }
+        let are_at_home = regions.iter().all(|region| region.as_ref().is_some_and(is_alike));
+        let packet = match has_timeout {
+            true => self
+                .tracee(tid)?
+                .read(timeout, TIMESPEC_BYTES)
+                .map(|time| Packet::with_input(FUTEX, args, 3, &time))
+                .ok(),
+            false => Some(Packet::plain(FUTEX, args)),
+        };
+        match packet.filter(|_| are_at_home) {
+            Some(packet) => self.ask(tid, Request::Packet(packet), Then::Result)?,
+            None => self.refuse(tid, FUTEX, AWKWARD)?,
+        }
+        Ok(true)
+    }
+
+    pub(super) fn on_sync(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        let (nr, range) = (libc::SYS_msync as u64, args[0]..args[0].saturating_add(args[1]));
+        match self.touches_shared(range.clone()) {
+            false => self.allow(tid),
+            true if self.reach(range.clone(), 0) < range.end => self.refuse(tid, nr, AWKWARD),
+            true => self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Result),
+        }
+    }
+
+    /// Whether the thread has been stopped by `filter::watch` for a call that it may just as well make here.
+    pub(super) fn is_false_alarm(&mut self, tid: Pid) -> anyhow::Result<bool> {
+        use libc::{MADV_DOFORK, MADV_DONTFORK, MADV_POPULATE_READ, MADV_POPULATE_WRITE};
+        let tracee = self.tracee(tid)?;
+        let registers = tracee.registers()?;
+        let (nr, args) = (registers.orig_rax, registers.args());
+        let Some(count) = filter::watched_arguments(nr).filter(|_| !self.is_allocation(nr, &args)) else {
+            return Ok(false);
+        };
+        let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address));
+        Ok(!match nr as i64 {
+            libc::SYS_madvise => {
+                is_given_shared
+                    && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK | MADV_POPULATE_READ | MADV_POPULATE_WRITE)
+            }
+            libc::SYS_sigaltstack => is_given_shared || tracee.read_words(args[0]).is_ok_and(|[at]| self.is_shared(at)),
+            _ => is_given_shared,
+        })
+    }
+
+    /// The thread is parked before a call that `filter::watch` has stopped.
+    pub(super) fn on_watched_call(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let registers = self.tracee(tid)?.registers()?;
+        if registers.rax == FUTEX && self.forward_futex(tid, registers.args())? {
+            return Ok(());
+        }
+        self.refuse(tid, registers.rax, AWKWARD)
+    }
+}
+
+/// The length of a buffer, if the arguments alone tell it.
+fn stated(len: Len, args: &[u64; 6]) -> Option<u64> {
+    match len.source {
+        Source::Constant(number) => Some(len.given(number.into())),
+        Source::Arg(index, width) => Some(len.given(width.narrow(args[index]))),
+        Source::Pointee(_) | Source::Field(..) => None,
+    }
+}
+
+/// Notices when marshalling runs into a stand-in, which it would take for a bad pointer.
+struct Wary<'a> {
+    body: &'a Body,
+    window: Window<'a>,
+    has_met_shared: Cell<bool>,
+}
+
+impl Wary<'_> {
+    fn note(&self, address: u64, len: u64) {
+        self.has_met_shared.update(|met| met || self.body.touches_shared(address..address.saturating_add(len)));
+    }
+}
+
+impl Memory for Wary<'_> {
+    fn read(&self, address: u64, into: &mut [u8]) -> usize {
+        let len = self.window.read(address, into);
+        if len < into.len() {
+            self.note(address + len as u64, 1);
+        }
+        len
+    }
+
+    fn write(&self, address: u64, bytes: &[u8]) -> usize {
+        self.window.write(address, bytes)
+    }
+
+    fn writable(&self, address: u64, len: u64) -> u64 {
+        let len = self.window.writable(address, len);
+        self.note(address, len);
+        len
+    }
+}

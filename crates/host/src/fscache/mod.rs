@@ -1,0 +1,110 @@
+//! The runner's side of `protocol::fscache`: what it has from home, for all the bodies of one job.
+
+mod answers;
+mod blocks;
+
+use std::cell::OnceCell;
+use std::collections::{HashSet, VecDeque};
+use std::rc::Rc;
+
+use roam_os::tracee::Wakeup;
+use roam_protocol::fscache::{CacheLease, Grant, ToCache};
+
+use self::answers::Answers;
+pub use self::answers::{Answer, Question, Scope};
+pub use self::blocks::{Blocks, CAPACITY_BYTES};
+
+/// Home's answer to a request, once it has come.
+pub type Requested = Rc<OnceCell<Grant>>;
+
+#[derive(Default)]
+pub struct FileCache {
+    pub blocks: Blocks,
+    pub answers: Answers,
+    /// Counts what has come, so that a call which waits knows when to look again.
+    pub news: u64,
+    standing: HashSet<CacheLease>,
+    revocations_announced: u64,
+    revocations_heard: u64,
+    requests: VecDeque<Requested>,
+    waiters: Vec<Wakeup>,
+}
+
+impl FileCache {
+    /// To be called as a request is sent.
+    pub fn expect_grant(&mut self) -> Requested {
+        let requested = Requested::default();
+        self.requests.push_back(requested.clone());
+        requested
+    }
+
+    pub fn wake_at_news(&mut self, wakeup: &Wakeup) {
+        if !self.waiters.iter().any(|waiter| Rc::ptr_eq(waiter, wakeup)) {
+            self.waiters.push(wakeup.clone());
+        }
+    }
+
+    /// From the preface of a batch.
+    pub fn announce(&mut self, revocations: u64) {
+        self.revocations_announced = self.revocations_announced.max(revocations);
+    }
+
+    /// While a revocation is on its way, no lease can be trusted.
+    pub fn is_current(&self) -> bool {
+        self.revocations_heard >= self.revocations_announced
+    }
+
+    pub fn stand(&self, leases: &[CacheLease]) -> bool {
+        leases.iter().all(|lease| self.standing.contains(lease))
+    }
+
+    /// To be called as a grant comes off the link, since its revocation may be next.
+    pub fn take_in(&mut self, grant: &mut Grant) {
+        self.standing.extend(&grant.leases);
+        if let Some(file) = &mut grant.file {
+            self.blocks.put_start(file.lease, &std::mem::take(&mut file.start));
+        }
+    }
+
+    pub fn receive(&mut self, message: ToCache) {
+        match message {
+            ToCache::Granted(mut grant) => {
+                self.take_in(&mut grant);
+                self.requests.pop_front().map(|requested| requested.set(grant));
+            }
+            ToCache::Blocks(file, blocks, bytes) => self.blocks.arrived(file, blocks, &bytes),
+            ToCache::Revoked(leases) => {
+                self.revocations_heard += 1;
+                for lease in leases {
+                    self.standing.remove(&lease);
+                    self.blocks.discard(lease);
+                }
+            }
+        }
+        self.news += 1;
+        self.waiters.drain(..).for_each(|wakeup| wakeup.notify_one());
+    }
+}
+
+/// Whether to request for something at its `nth` use that went home. Requests that are refused grow rare.
+pub fn is_due(nth: u32) -> bool {
+    nth.is_power_of_two() || nth.is_multiple_of(1024)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_answered_between_the_announcement_of_a_revocation_and_its_arrival() {
+        let (mut cache, leases) = (FileCache::default(), [CacheLease(1), CacheLease(2)]);
+        cache.receive(ToCache::Granted(Grant { leases: leases.into(), ..Grant::default() }));
+        assert!(cache.is_current() && cache.stand(&leases));
+        // A renewal of the lease overtakes the batch that was under way, whose preface is older.
+        cache.announce(1);
+        cache.announce(0);
+        assert!(!cache.is_current());
+        cache.receive(ToCache::Revoked(vec![CacheLease(1)]));
+        assert!(cache.is_current() && !cache.stand(&leases) && cache.stand(&leases[1..]));
+    }
+}

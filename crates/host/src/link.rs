@@ -1,0 +1,130 @@
+//! Connections to the runner. One of them is the link to the keeper, whose messages are handed out from here.
+
+use std::cell::{Cell, RefCell};
+use std::os::fd::OwnedFd;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use roam_net::channel::{self, Recipient};
+use roam_net::frame;
+use roam_net::link::{self, Stream};
+use roam_protocol::cpu::Cpu;
+use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHost};
+
+use crate::runner::Runner;
+use crate::session::{Arrival, BodyHandle, Session};
+use crate::{body, growth};
+
+const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+const GREETING_LIMIT_BYTES: usize = 32 << 10;
+
+/// Home may link again and again. Only the newest link has a session.
+pub struct Links {
+    runner: Rc<Runner>,
+    session: RefCell<Weak<Session>>,
+    newest: Cell<u64>,
+}
+
+impl Links {
+    pub fn new(runner: Rc<Runner>) -> Self {
+        Self { runner, session: RefCell::default(), newest: Cell::new(0) }
+    }
+
+    pub fn session(&self) -> Option<Rc<Session>> {
+        self.session.borrow().upgrade()
+    }
+
+    /// Finds out what a new connection is for, and serves it.
+    pub async fn greet(self: Rc<Self>, socket: OwnedFd) {
+        let runner = &self.runner;
+        let serve = async {
+            let (mut stream, peer) = link::accept(&runner.identity, socket).await?;
+            match tokio::time::timeout(GREETING_PATIENCE, frame::read(&mut stream, GREETING_LIMIT_BYTES)).await?? {
+                Purpose::Pages => runner.transport.serve(stream, peer, runner.ports.clone()),
+                Purpose::Relay(id, offset) => {
+                    roam_faults::blob_point("feeding", id.len).await;
+                    let blob = runner.registry.get(id).context("a host asked for what is not here")?;
+                    runner.transport.feed(stream, blob, offset)
+                }
+                Purpose::Link { number, cpu } => {
+                    ensure!(peer == runner.spec.home, "{peer} is not the job's home");
+                    roam_faults::job_point("greeted").await;
+                    self.serve(stream, number, cpu).await?;
+                }
+            }
+            Ok(())
+        };
+        if let Err(error) = serve.await {
+            tracing::warn!(home = %runner.spec.home, "{error:#}");
+        }
+    }
+
+    /// Returns when the link is over, and with it every body.
+    async fn serve(&self, mut stream: Stream, number: u64, cpu: Cpu) -> anyhow::Result<()> {
+        let runner = &self.runner;
+        self.newest.update(|newest| newest.max(number));
+        let check_newest = || (self.newest.get() == number).then_some(()).context("home has given this link up");
+        check_newest()?;
+        // Home links anew only after it has declared everything on the old link lost.
+        self.session.take().upgrade().inspect(|old| old.replace());
+        let session = runner.watchdog.hurry(Session::open(runner, cpu)).await;
+        let answer = session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}"));
+        frame::write(&mut stream, &answer).await?;
+        let session = session?;
+        check_newest()?;
+        self.session.replace(Rc::downgrade(&session));
+        let (reader, writer) = tokio::io::split(stream);
+        let inbox = Inbox(session.clone());
+        let outcome = tokio::select! {
+            biased;
+            outcome = session.sandbox.listen() => outcome.context("listening to the sandbox"),
+            _ = channel::read(reader, &inbox) => Ok(()),
+            _ = session.outbox.write(writer, || ()) => Ok(()),
+            outcome = session.run() => outcome,
+            outcome = growth::guard(&session) => outcome,
+        };
+        session.end();
+        outcome
+    }
+}
+
+struct Inbox(Rc<Session>);
+
+impl Recipient for Inbox {
+    type Preface = Preface;
+    type Message = ToHost;
+
+    fn preface(&self, Preface { stamp, revocations }: Preface) {
+        self.0.cache.borrow_mut().announce(revocations);
+        self.0.clock.observe(&stamp);
+    }
+
+    fn message(&self, message: ToHost) {
+        let session = &self.0;
+        match message {
+            ToHost::Renewed { asked_ns, token } => session.on_renewal(asked_ns, token),
+            ToHost::ToCache(message) => session.cache.borrow_mut().receive(message),
+            ToHost::Delivery(id, delivery) => session.fetcher.arrived(id, delivery),
+            ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
+                let handle = BodyHandle::open(session, epoch);
+                handle.arrival.set(Some(Arrival { reservation: plan.reservation, bytes: plan.resident_bytes }));
+                body::build(handle, plan);
+            }
+            ToHost::Order(epoch, mut order) => {
+                if let Order::Offer(_, grant) = &mut order {
+                    session.cache.borrow_mut().take_in(grant);
+                }
+                // Orders for a forked child may follow at once, before its parent's task has got to it.
+                let child = match &order {
+                    Order::Reply { outcome: Outcome::Born { epoch: Some(child), .. }, .. } => {
+                        Some(BodyHandle::open(session, *child))
+                    }
+                    _ => None,
+                };
+                let slot = session.slots.borrow().get(&epoch).cloned();
+                slot.inspect(|slot| slot.post(order, child));
+            }
+        }
+    }
+}

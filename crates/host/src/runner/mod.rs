@@ -1,0 +1,68 @@
+//! What a runner has for its whole life, whichever link to the keeper is the current one.
+
+mod ports;
+mod watchdog;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use roam_net::blob::BlobRegistry;
+use roam_net::identity::Identity;
+use roam_net::local::LineSender;
+use roam_net::pages::PageTransport;
+use roam_os::cgroup::{Cgroup, MOST_WEIGHT};
+use roam_os::tracer::Tracer;
+use roam_protocol::local::{FromRunner, RunnerSpec, Terms};
+use tokio::sync::watch;
+
+use self::ports::Ports;
+use self::watchdog::Watchdog;
+
+pub struct Runner {
+    pub spec: RunnerSpec,
+    pub daemon: LineSender<FromRunner>,
+    pub terms: watch::Sender<Terms>,
+    /// That of its bodies.
+    pub cgroup: Cgroup,
+    users_cgroup: Cgroup,
+    pub tracer: Tracer,
+    pub identity: Identity,
+    pub transport: PageTransport,
+    pub ports: Arc<Ports>,
+    pub registry: BlobRegistry,
+    pub watchdog: Watchdog,
+}
+
+impl Runner {
+    pub fn new(spec: RunnerSpec, daemon: LineSender<FromRunner>) -> anyhow::Result<Self> {
+        let tracer = Tracer::new().context("preparing to trace")?;
+        let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
+        let own = Cgroup::own().context("finding the runner's cgroup")?;
+        let users = spec.cgroup.parent().context("a cgroup without a parent")?;
+        let guests = users.parent().context("a cgroup without a parent")?;
+        Ok(Self {
+            watchdog: Watchdog::start(own.child(guests)),
+            terms: watch::Sender::default(),
+            cgroup: own.child(&spec.cgroup),
+            users_cgroup: own.child(users),
+            transport: PageTransport::new(identity.clone(), spec.key),
+            ports: Arc::default(),
+            registry: BlobRegistry::default(),
+            spec,
+            daemon,
+            tracer,
+            identity,
+        })
+    }
+
+    /// Again for each link, since a daemon that starts removes those that are empty.
+    pub fn make_cgroups(&self) -> std::io::Result<()> {
+        for cgroup in [&self.users_cgroup, &self.cgroup] {
+            let is_new = cgroup.is_idle().is_none();
+            cgroup.create()?;
+            // The daemon gives it its true weight once it has guests.
+            let _ = is_new.then(|| cgroup.set_weight(MOST_WEIGHT));
+        }
+        Ok(())
+    }
+}

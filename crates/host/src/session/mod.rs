@@ -1,0 +1,235 @@
+//! What lives and dies with one link to the keeper, and is shared by its bodies: the sandbox, the lease, the caches.
+
+mod alarms;
+mod clock;
+mod meter;
+mod pace;
+mod slot;
+mod title;
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use roam_net::channel::Outbox;
+use roam_os::clock::now_ns;
+use roam_os::procfs::CoreTimes;
+use roam_protocol::Epoch;
+use roam_protocol::cpu::Cpu;
+use roam_protocol::fscache::{CacheLease, FromCache};
+use roam_protocol::image::FileId;
+use roam_protocol::lease::{Lease, RENEWAL_NS};
+use roam_protocol::link::{News, Report, ToHome};
+use roam_protocol::local::FromRunner;
+use tokio::sync::Notify;
+
+use self::alarms::Alarms;
+pub use self::clock::Clock;
+pub use self::meter::{Meter, Tally};
+use self::pace::Pace;
+use self::slot::Slot;
+pub use self::slot::{Arrival, BodyHandle};
+use crate::fscache::FileCache;
+use crate::limits::Backlog;
+use crate::runner::Runner;
+use crate::sandbox::{OpenFile, Sandbox};
+use crate::transfer::{Fetcher, MappedFiles, Templates};
+
+pub struct Session {
+    pub runner: Rc<Runner>,
+    pub outbox: Outbox<ToHome>,
+    pub sandbox: Sandbox,
+    pub fetcher: Fetcher,
+    files: MappedFiles,
+    pub templates: Templates,
+    pub clock: Clock,
+    pub alarms: Alarms,
+    pub cache: RefCell<FileCache>,
+    /// The one that the job is shown.
+    pub cpu: Cpu,
+    pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
+    pub backlog: Backlog,
+    pub pace: Pace,
+    lease: Cell<Lease>,
+    /// From the latest renewal, to be echoed.
+    token: Cell<u64>,
+    lapsed: Cell<bool>,
+    replaced: Notify,
+    pub guests_changed: Notify,
+    /// The runner's CPU time as of its last reports.
+    reported_times: Cell<CoreTimes>,
+}
+
+impl Session {
+    pub async fn open(runner: &Rc<Runner>, cpu: Cpu) -> anyhow::Result<Rc<Self>> {
+        let node = &runner.spec.node.node;
+        cpu.class().fits(&runner.spec.node.cpu.class()).map_err(|misfit| anyhow!("{node} cannot take it: {misfit}"))?;
+        let (clock, page) = Clock::new()?;
+        let sandbox =
+            Sandbox::start(runner, page, &cpu).await.with_context(|| format!("making a sandbox on {node}"))?;
+        let outbox = Outbox::default();
+        Ok(Rc::new(Self {
+            fetcher: Fetcher::new(runner.clone(), outbox.clone()),
+            files: MappedFiles::new(&runner.spec),
+            templates: Templates::default(),
+            runner: runner.clone(),
+            outbox,
+            sandbox,
+            clock,
+            alarms: Alarms::new()?,
+            cache: RefCell::default(),
+            cpu,
+            slots: RefCell::default(),
+            backlog: Backlog::default(),
+            pace: Pace::default(),
+            lease: Cell::new(Lease::new(lease_now_ns())),
+            token: Cell::new(0),
+            lapsed: Cell::new(false),
+            replaced: Notify::new(),
+            guests_changed: Notify::new(),
+            reported_times: Cell::new(own_times()),
+        }))
+    }
+
+    /// Does the session's own chores. Returns when it has failed, or another link has replaced it.
+    pub async fn run(&self) -> anyhow::Result<()> {
+        tokio::select! {
+            biased;
+            outcome = self.alarms.run() => outcome.context("timing sleeps"),
+            outcome = self.keep_lease() => outcome,
+            outcome = self.relieve() => outcome,
+            outcome = self.pace.keep(self.runner.terms.subscribe(), || self.wake_bodies()) => outcome,
+            () = self.replaced.notified() => Ok(()),
+        }
+    }
+
+    pub fn replace(&self) {
+        self.replaced.notify_one();
+    }
+
+    /// Destroys every body.
+    pub fn end(&self) {
+        self.sandbox.destroy();
+        self.fetcher.abandon();
+    }
+
+    /// Home has answered the request for a renewal that was made at `asked_ns`, or has only sent a new token.
+    pub fn on_renewal(&self, asked_ns: Option<u64>, token: u64) {
+        self.token.set(token);
+        let Some(asked_ns) = asked_ns else { return };
+        self.clock.rein_in(asked_ns);
+        let mut lease = self.lease.get();
+        lease.renewed(asked_ns.min(lease_now_ns()));
+        self.lease.set(lease);
+        self.check_lease();
+    }
+
+    pub fn tell(&self, epoch: Epoch, news: News) {
+        self.outbox.send(ToHome::News(epoch, news));
+    }
+
+    pub fn tell_cache(&self, epoch: Epoch, message: FromCache) {
+        self.outbox.send(ToHome::FromCache(epoch, message));
+    }
+
+    /// Whether what was learnt under these leases is still true, as far as home could have said.
+    pub fn may_rely_on(&self, leases: &[CacheLease]) -> bool {
+        let cache = self.cache.borrow();
+        cache.is_current() && cache.stand(leases) && self.lease.get().holds(lease_now_ns())
+    }
+
+    /// Opens a copy of one of home's files in the sandbox.
+    pub async fn open_file(&self, id: FileId) -> anyhow::Result<OpenFile> {
+        self.sandbox.open_file(id, self.files.open(&self.fetcher, id)).await
+    }
+
+    /// While this holds, no body may run: home may be about to declare them lost.
+    pub fn is_lapsed(&self) -> bool {
+        self.lapsed.get()
+    }
+
+    pub fn list_guests(&self) {
+        let slots = self.slots.borrow();
+        let guests = || slots.values().filter(|slot| slot.meter.borrow().is_some());
+        let arriving = guests().filter_map(|slot| Some(slot.arrival.get()?.reservation)).collect();
+        self.runner.daemon.send(FromRunner::Guests { count: guests().count() as u32, arriving });
+        self.guests_changed.notify_one();
+    }
+
+    /// To be told of each call before it is queued.
+    pub fn count_call(&self, bytes: u64) {
+        if self.outbox.is_empty() && !self.backlog.is_full() {
+            self.backlog.clear();
+        }
+        self.backlog.add(bytes);
+    }
+
+    /// Lets the bodies make calls again once a backlog has left.
+    async fn relieve(&self) -> anyhow::Result<()> {
+        loop {
+            self.backlog.filled.notified().await;
+            self.outbox.passed().await;
+            self.backlog.clear();
+            self.wake_bodies();
+        }
+    }
+
+    fn wake_bodies(&self) {
+        self.slots.borrow().values().for_each(|slot| slot.wakeup.notify_one());
+    }
+
+    async fn keep_lease(&self) -> anyhow::Result<()> {
+        loop {
+            let asked_ns = lease_now_ns();
+            if self.lease.get().is_abandoned(asked_ns) {
+                bail!("home has been silent for too long, so its bodies are destroyed");
+            }
+            self.check_lease();
+            self.templates.sweep(&self.fetcher);
+            for epoch in roam_faults::byzantine::usurped_epochs() {
+                self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
+            }
+            self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get() });
+            let reports = self.reports();
+            if !reports.is_empty() && !self.is_lapsed() {
+                self.outbox.send(ToHome::Reports(reports));
+                self.slots.borrow().values().for_each(|slot| slot.tell_title(self));
+            }
+            tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
+        }
+    }
+
+    /// The runner's own CPU time and wait for a core are put down to the bodies, by the number of their calls.
+    fn reports(&self) -> Vec<(Epoch, Report)> {
+        let (slots, times) = (self.slots.borrow(), own_times());
+        let calls: u64 = slots.values().filter_map(|slot| slot.meter.borrow().as_ref().map(Meter::new_calls)).sum();
+        let before = self.reported_times.replace(times);
+        let part = |now_ns: u64, before_ns| now_ns.saturating_sub(before_ns).checked_div(calls).unwrap_or(0);
+        let per_call = CoreTimes {
+            running_ns: part(times.running_ns, before.running_ns),
+            queued_ns: part(times.queued_ns, before.queued_ns),
+        };
+        let is_loading = self.fetcher.is_fetching();
+        let report = |slot: &Rc<Slot>| Some((slot.epoch, Report { is_loading, ..slot.report(per_call)? }));
+        slots.values().filter_map(report).collect()
+    }
+
+    fn check_lease(&self) {
+        let lapsed = !self.lease.get().holds(lease_now_ns());
+        if self.lapsed.replace(lapsed) != lapsed {
+            self.clock.set_unread(lapsed);
+            self.wake_bodies();
+        }
+    }
+}
+
+fn own_times() -> CoreTimes {
+    CoreTimes::of(rustix::thread::gettid().as_raw_pid()).unwrap_or_default()
+}
+
+/// Time spent suspended counts against the lease.
+fn lease_now_ns() -> u64 {
+    now_ns(libc::CLOCK_BOOTTIME)
+}

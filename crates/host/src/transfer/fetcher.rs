@@ -1,0 +1,137 @@
+//! Gets files and templates: from the host that home names, and from home itself if that fails.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use roam_faults::blob_point;
+use roam_net::blob::Blob;
+use roam_net::channel::Outbox;
+use roam_net::relay;
+use roam_protocol::image::FileId;
+use roam_protocol::link::{Delivery, FILE_PIECE_BYTES, Holding, ToHome};
+use tokio::sync::mpsc;
+
+use crate::runner::Runner;
+
+/// Pieces on their way from home at a time, for each blob.
+const WINDOW: u64 = 4;
+/// Feeders that are tried in turn, before home.
+const MOST_FEEDERS: usize = 8;
+const GONE: &str = "the link to home is gone";
+
+pub struct Fetcher {
+    runner: Rc<Runner>,
+    outbox: Outbox<ToHome>,
+    /// Until one has given a wrong copy.
+    trusts_relays: Cell<bool>,
+    /// `None` once the link is gone.
+    fetches: RefCell<Option<HashMap<FileId, mpsc::Sender<Delivery>>>>,
+}
+
+impl Fetcher {
+    pub fn new(runner: Rc<Runner>, outbox: Outbox<ToHome>) -> Self {
+        Self { runner, outbox, trusts_relays: Cell::new(true), fetches: RefCell::new(Some(HashMap::new())) }
+    }
+
+    /// Other hosts may be fed from the blob meanwhile, and again once it is offered. One caller at a time for each ID.
+    pub async fn fill(&self, blob: &Arc<Blob>) -> anyhow::Result<()> {
+        // There is room for what an earlier, failed fetch may still have on its way.
+        let (sender, deliveries) = mpsc::channel(2 * WINDOW as usize + 2);
+        self.fetches.borrow_mut().as_mut().context(GONE)?.insert(blob.id, sender);
+        self.runner.registry.put(blob);
+        let fetched = self.fetch(blob, deliveries).await;
+        self.fetches.borrow_mut().as_mut().map(|fetches| fetches.remove(&blob.id));
+        fetched.inspect_err(|_| self.withdraw(blob))
+    }
+
+    pub fn offer(&self, blob: &Arc<Blob>) {
+        self.runner.registry.put(blob);
+        self.tell(blob, if blob.lags() { Holding::Lacks } else { Holding::Has });
+    }
+
+    pub fn withdraw(&self, blob: &Blob) {
+        blob.give_up();
+        self.tell(blob, Holding::Lacks);
+    }
+
+    pub fn arrived(&self, id: FileId, delivery: Delivery) {
+        if let Some(fetch) = self.fetches.borrow().as_ref().and_then(|fetches| fetches.get(&id)) {
+            let _ = fetch.try_send(delivery);
+        }
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.fetches.borrow().iter().any(|fetches| !fetches.is_empty())
+    }
+
+    pub fn abandon(&self) {
+        self.fetches.take();
+    }
+
+    async fn fetch(&self, blob: &Arc<Blob>, mut deliveries: mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
+        if is_relayed(blob) && self.trusts_relays.get() {
+            self.draw(blob, &mut deliveries).await?;
+        }
+        let mut asked = blob.filled();
+        let was_relayed = asked > 0;
+        while blob.filled() < blob.id.len {
+            while asked < blob.id.len.min(blob.filled() + WINDOW * FILE_PIECE_BYTES) {
+                for _ in 0..roam_faults::byzantine::helpings() {
+                    self.outbox.send(ToHome::Fetch { file: blob.id, offset: asked });
+                }
+                asked += FILE_PIECE_BYTES;
+            }
+            match deliveries.recv().await.context(GONE)? {
+                Delivery::Piece { offset, bytes } => blob.append(offset, &bytes.map_err(|reason| anyhow!(reason))?)?,
+                Delivery::Source(_) => bail!("home named a source twice"),
+            }
+        }
+        if was_relayed && !blob.is_true() {
+            self.trusts_relays.set(false);
+            bail!("another host passed on a wrong copy");
+        }
+        ensure!(blob.is_true(), "it has changed at home since it was named");
+        blob_point("stocked", blob.id.len).await;
+        Ok(())
+    }
+
+    /// Gets as much as other hosts will give.
+    async fn draw(&self, blob: &Arc<Blob>, deliveries: &mut mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
+        let mut silences = 0;
+        for _ in 0..MOST_FEEDERS {
+            blob_point("wanting", blob.id.len).await;
+            self.tell(blob, Holding::Wants);
+            let source = loop {
+                if let Delivery::Source(source) = deliveries.recv().await.context(GONE)? {
+                    break source;
+                }
+            };
+            blob_point("drawing", blob.id.len).await;
+            let Some(peer) = source else { break };
+            let Err(error) = self.runner.transport.draw(peer.clone(), blob.clone()).await else { break };
+            tracing::debug!(node = %peer.node, %error, "a relay failed");
+            // After two silences, a process has waited long enough. If the feeder itself has no data, the whole chain would ask at once.
+            silences += u32::from(error.kind() == io::ErrorKind::TimedOut);
+            if silences == 2 || error.kind() == relay::FAMISHED {
+                break;
+            }
+        }
+        blob_point("drawn", blob.id.len).await;
+        Ok(())
+    }
+
+    fn tell(&self, blob: &Blob, holding: Holding) {
+        if is_relayed(blob) {
+            self.outbox.send(ToHome::Holding(blob.id, holding));
+        }
+    }
+}
+
+/// What fits in one piece comes from home in the time that it would take to ask where else.
+pub fn is_relayed(blob: &Blob) -> bool {
+    blob.id.len > FILE_PIECE_BYTES
+}

@@ -1,0 +1,11 @@
+//! Bytes that a body needs from other nodes, and that are named by their hash: the files that it maps, and the memory that
+//! it shares with its family.
+
+mod fetcher;
+mod files;
+mod holdings;
+mod templates;
+
+pub use self::fetcher::Fetcher;
+pub use self::files::MappedFiles;
+pub use self::templates::{Template, Templates};
