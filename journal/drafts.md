@@ -72,6 +72,17 @@ That was not enough for a parent that computes between its looks: see [prompt-si
   more than it takes. After a loss it waits twice as long, up to 16 MB. A gain has been seen only at 100 Mbit/s. At 1 Gbit/s, bytes of
   two random bits were near the line: 200 MB went as 155, and no sooner (one run, busy machine).
 
+## A rest that held up its own move
+`openmp_in_c` failed one run in six, because under `--shuffle 50` a move began 1.08 s after the one before. That looked like a repeated SYN, or
+one of our timers of 1 s. It was neither: a shuffled process stays twice as long as its last move took, and that had taken 0.54 s for 16 MB.
+
+The task that rests a process which outruns its link is also the one that takes the move's orders, and it slept through them. The order to
+send the first pass waited 50 ms, so the link was measured at 5 MB/s. That made the rests 200 ms, and each later step waited for one,
+the last freeze included. It happened only when the destination was slow enough to be built that the rest had begun first.
+
+Now a rest ends when the move's next step is due, on a host and at home. The same moves take 35 to 70 ms instead of 170 to 550,
+and their last freeze 3 ms instead of 30 to 200.
+
 ## A small move
 A move of 1 MB from home made over 800 calls in the keeper. A third were reads of `/proc` files in crumbs, and 18 opened `status`,
 mostly once for each part of each library. Now a file is looked at once, three scripts are one, and up to 512 kB of pages go with the image,

@@ -141,7 +141,10 @@ impl Precopy {
     }
 
     /// For a parked process. One that did not get a core in its last slice gets another slice at once.
-    pub async fn rest(&mut self, thread: &Tracee) {
+    ///
+    /// The rest ends early when `next_step` of the move is due. Making that wait would lengthen the freeze, and would
+    /// pass for a slow link, which makes the next rest longer still.
+    pub async fn rest(&mut self, thread: &Tracee, next_step: impl Future<Output = ()>) {
         let Ok(cpu) = thread.live_tid().and_then(|pid| process_cpu_ns(pid, Cpu::Total)).map(Duration::from_nanos)
         else {
             return;
@@ -150,7 +153,7 @@ impl Precopy {
         if slice >= SLICE {
             (self.rested, self.usual_slice) = (Some(cpu), (15 * self.usual_slice + slice) / 16);
             let rest = self.usual_slice.mul_f64(REST_FACTOR * FASTEST_BYTES_PER_S / self.link_bytes_per_s);
-            tokio::time::sleep(rest.clamp(*RESTS.start(), *RESTS.end())).await;
+            let _ = tokio::time::timeout(rest.clamp(*RESTS.start(), *RESTS.end()), next_step).await;
         }
     }
 }

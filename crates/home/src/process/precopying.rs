@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use futures_util::FutureExt;
 use roam_faults::point;
 use roam_image::precopy::{self, Precopy};
 use roam_net::pages::Memory;
@@ -127,7 +128,16 @@ impl Process {
     pub(super) async fn rest(&mut self) -> anyhow::Result<()> {
         // A thread that cannot be stopped is not writing either.
         if let (Ok(()), Ok(leader), Some(precopy)) = (self.halt().await, self.any_thread(), &mut self.precopy) {
-            precopy.rest(&leader).await;
+            let (record, to) = (&self.record, self.custody.next().map(|next| next.epoch));
+            let is_step = |mail: &Mail| matches!(mail, Mail::News(from, News::Step(..)) if Some(*from) == to);
+            // Its stop has left a wake-up. Any later one is for mail, or for the end of the transfer.
+            record.wakeup.notified().now_or_never();
+            let next_step = async {
+                if !record.inbox.borrow().iter().any(is_step) {
+                    record.wakeup.notified().await;
+                }
+            };
+            precopy.rest(&leader, next_step).await;
         }
         self.release_all().await?;
         precopy::wait_for_slice().await;

@@ -43,6 +43,16 @@ impl Slot {
         self.orders.borrow_mut().pop_front()
     }
 
+    /// Returns when an order that advances or ends the body's move is waiting.
+    pub async fn next_step_of_move(&self) {
+        let is_step = |(order, _): &(Order, _)| {
+            matches!(order, Order::SendPages { .. } | Order::Freeze { .. } | Order::Stay | Order::End(_))
+        };
+        while !self.orders.borrow().iter().any(is_step) {
+            self.wakeup.notified().await;
+        }
+    }
+
     pub fn report(&self, per_call: CoreTimes) -> Option<Report> {
         let is_paused = self.paused_since.get().is_some_and(|since| since.elapsed() >= LONG_PAUSE);
         Some(Report { is_paused, ..self.meter.borrow_mut().as_mut()?.report(per_call) })

@@ -127,7 +127,7 @@ impl Body {
         self.park_all().await?;
         point("slowed", self.pid).await;
         if let Some(precopy) = self.departure.as_mut().and_then(|departure| departure.precopy.as_mut()) {
-            precopy.rest(self.threads[&self.pid].tracee()).await;
+            precopy.rest(self.threads[&self.pid].tracee(), self.handle.next_step_of_move()).await;
         }
         self.is_suspended = self.must_suspend();
         self.release_all().await?;
