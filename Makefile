@@ -84,7 +84,7 @@ demo:
 
 lint: tools
 	cargo fmt --all --check
-	scripts/check-imports host image
+	scripts/check-imports home host image
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	cargo deny --locked check licenses bans sources
 

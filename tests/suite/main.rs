@@ -3,10 +3,10 @@
 mod administration;
 mod bad_input;
 mod blocking_calls;
-mod clerks;
 mod clocks;
 mod cpython;
 mod debian_programs;
+mod direct_writes;
 mod enrolment;
 mod families;
 mod file_servers;

@@ -1,8 +1,9 @@
-//! What all the processes of a job share.
+//! What all the processes of a job share. Each part owns its state, and none of them knows of the others.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -10,29 +11,22 @@ use roam_net::identity::Identity;
 use roam_net::local::LineSender;
 use roam_net::pages::PageTransport;
 use roam_os::tracer::Tracer;
+use roam_protocol::image::FileId;
 use roam_protocol::listing::{Event, EventKind, JobRow};
 use roam_protocol::local::{FromKeeper, KeeperSpec, Reservation};
-use roam_protocol::timeline::Timeline;
-use roam_protocol::{Epoch, NodeId, Pid};
+use roam_protocol::relay::Relay;
+use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::{Notify, oneshot};
 
-use crate::balancing::Balancer;
-use crate::chronicle::{Chronicle, unix_seconds};
-use crate::clerks::Clerks;
-use crate::condolence::Condolences;
-use crate::evacuation::Evacuation;
-use crate::file_server::FileServers;
+use crate::balancer::Balancer;
+use crate::calls::duplicate::Duplicates;
+use crate::calls::mailbox::Mailboxes;
 use crate::files::Files;
-use crate::fscache::CacheServer;
-use crate::hosts::{Hosts, Seat};
-use crate::inotify::Inotify;
-use crate::mailbox::PostOffice;
-use crate::outlet::Outlets;
-use crate::placing::JobPlacing;
-use crate::progress::{self, Tracker};
-use crate::record::Record;
-use crate::stamp::Stamper;
-use crate::watches::Watches;
+use crate::files::inotify::Inotify;
+use crate::fscache::{CacheServer, SurveyBudget};
+use crate::link::{self, Host, Links, Stamper};
+use crate::record::{Processes, Record};
+use crate::report::{Reports, unix_seconds};
 
 /// The daemon gives up on a silent node well before this; it only matters if the daemon itself is gone.
 const DAEMON_PATIENCE: Duration = Duration::from_secs(15);
@@ -41,31 +35,23 @@ pub struct Job {
     pub spec: KeeperSpec,
     pub daemon: LineSender<FromKeeper>,
     pub tracer: Tracer,
-    pub identity: Identity,
-    pub transport: PageTransport,
-    pub hosts: Hosts,
-    pub file_servers: FileServers,
-    pub inotify: Rc<Inotify>,
-    pub files: Files,
+    pub processes: Processes,
     /// One of its processes adopts orphans, and so would adopt a snapshot.
     pub has_subreaper: Cell<bool>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
     pub shares_descriptors: Cell<bool>,
-    pub watches: Watches,
-    pub lender: CacheServer,
-    pub post: PostOffice,
-    pub clerks: Clerks,
-    pub outlets: Outlets,
-    pub stamper: Stamper,
-    pub placing: JobPlacing,
+    pub mailboxes: Mailboxes,
+    pub duplicates: Duplicates,
+    pub files: Rc<Files>,
+    pub cache: Arc<CacheServer>,
+    pub surveys: SurveyBudget,
+    pub links: Links,
+    /// Those to which it has a link.
+    pub hosts: RefCell<HashMap<NodeId, Arc<Host>>>,
+    pub relays: RefCell<HashMap<FileId, Relay<Peer>>>,
+    pub transport: PageTransport,
     pub balancer: Balancer,
-    pub evacuation: Evacuation,
-    pub processes: RefCell<BTreeMap<Pid, Rc<Record>>>,
-    /// Its times and local calls cover the processes that have ended; `row` adds the living.
-    pub totals: RefCell<JobRow>,
-    pub chronicle: RefCell<Chronicle>,
-    pub tracker: RefCell<Tracker>,
-    pub condolences: Condolences,
+    pub reports: Reports,
     reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, String>>>>,
     last_number: Cell<u64>,
     emptied: Notify,
@@ -74,34 +60,36 @@ pub struct Job {
 impl Job {
     pub fn new(spec: KeeperSpec, daemon: LineSender<FromKeeper>) -> anyhow::Result<Rc<Self>> {
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
-        let (job, user, command) = (spec.job, spec.user.clone(), spec.command.clone());
+        let inotify = Arc::<Inotify>::default();
+        let (files, cache) = (Rc::new(Files::new(inotify.clone())), Arc::new(CacheServer::new(inotify)));
+        let links = Links::new(link::Shared {
+            identity: identity.clone(),
+            key: spec.key,
+            shown: spec.node.shown.clone(),
+            own: spec.node.cpu.class(),
+            stamper: Stamper::new().into(),
+            cache: cache.clone(),
+            changes: files.watches.changes().clone(),
+        });
         Ok(Rc::new(Self {
             tracer: Tracer::new().context("preparing to trace")?,
-            transport: PageTransport::new(identity.clone(), spec.key),
-            hosts: Hosts::default(),
-            file_servers: FileServers::default(),
-            inotify: Rc::default(),
-            files: Files::default(),
+            processes: Processes::default(),
             has_subreaper: Cell::new(false),
             shares_descriptors: Cell::new(false),
-            watches: Watches::default(),
-            lender: CacheServer::default(),
-            post: PostOffice::default(),
-            clerks: Clerks::default(),
-            outlets: Outlets::default(),
-            stamper: Stamper::new(),
-            placing: JobPlacing::default(),
+            mailboxes: Mailboxes::default(),
+            duplicates: Duplicates::default(),
+            files,
+            cache,
+            surveys: SurveyBudget::default(),
+            links,
+            hosts: RefCell::default(),
+            relays: RefCell::default(),
+            transport: PageTransport::new(identity, spec.key),
             balancer: Balancer::new(&spec),
-            evacuation: Evacuation::default(),
-            processes: RefCell::default(),
-            totals: RefCell::new(JobRow { job, user, command, running: true, ..JobRow::default() }),
-            chronicle: RefCell::new(Chronicle::new(&spec)),
-            tracker: RefCell::default(),
-            condolences: Condolences::default(),
+            reports: Reports::new(&spec),
             reservations: RefCell::default(),
             last_number: Cell::new(0),
             emptied: Notify::new(),
-            identity,
             daemon,
             spec,
         }))
@@ -111,15 +99,16 @@ impl Job {
         &self.spec.node.node
     }
 
+    pub fn node_of(&self, record: &Record) -> NodeId {
+        record.host().unwrap_or_else(|| self.home().clone())
+    }
+
     pub fn record(&self, pid: Pid) -> Option<Rc<Record>> {
-        self.processes.borrow().get(&pid).cloned()
+        self.processes.get(pid)
     }
 
     pub fn remove(&self, record: &Rc<Record>) {
-        let mut processes = self.processes.borrow_mut();
-        if processes.get(&record.pid).is_some_and(|listed| Rc::ptr_eq(listed, record)) {
-            processes.remove(&record.pid);
-        }
+        self.processes.remove(record);
         self.check_if_over();
     }
 
@@ -128,46 +117,40 @@ impl Job {
     }
 
     pub async fn over(&self) {
-        while !self.processes.borrow().is_empty() || !self.tracer.strays().is_empty() {
+        while !self.processes.is_empty() || !self.tracer.strays().is_empty() {
             self.emptied.notified().await;
         }
-        self.totals.borrow_mut().running = false;
+        self.reports.count(|totals| totals.running = false);
     }
 
     pub fn row(&self) -> JobRow {
-        let (mut row, processes) = (self.totals.borrow().clone(), self.processes.borrow());
-        let living: Vec<_> = processes
-            .values()
-            .map(|record| (&**record, record.count_into(&mut row, record.cpu_ns_at_home())))
-            .collect();
-        JobRow { progress: progress::of(self, &living, row.cpu_seconds), ..row }
+        self.reports.row(&self.processes, &self.tracer, self.home())
     }
 
-    pub fn timeline(&self) -> Timeline {
-        self.chronicle
-            .borrow_mut()
-            .timeline(self.processes.borrow().values().map(|record| (&**record, record.cpu_ns())))
+    /// Tells the scheduler how the process is getting on.
+    pub fn sample(&self, record: &Record) {
+        let sample = record.sample(self.tracer.is_job_stopped(record.pid.0));
+        self.balancer.consult(|scheduler, _| scheduler.sampled(record.pid, sample));
     }
 
     pub fn next_epoch(&self) -> Epoch {
         Epoch(self.next_number())
     }
 
-    /// Reserves room on `node`, or on any node but `avoid`, and makes sure of a link to it.
-    pub async fn seat(
-        self: &Rc<Self>,
+    /// Asks the daemon for room on `node`, or on any node but `avoid`.
+    pub async fn reserve(
+        &self,
         node: Option<NodeId>,
         avoid: Option<NodeId>,
         memory_bytes: u64,
-    ) -> anyhow::Result<Seat> {
+    ) -> anyhow::Result<Reservation> {
         let (id, (sender, receiver)) = (self.next_number(), oneshot::channel());
         self.reservations.borrow_mut().insert(id, sender);
         self.daemon.send(FromKeeper::Reserve { id, node, avoid, memory_bytes });
         let answer = tokio::time::timeout(DAEMON_PATIENCE, receiver).await;
         self.reservations.borrow_mut().remove(&id);
         let answer = answer.ok().and_then(Result::ok).context("this node's daemon did not answer; is it running?")?;
-        let Reservation { host, number } = answer.map_err(|reason| anyhow!(reason))?;
-        self.hosts.seat(self, host, number).await
+        answer.map_err(|reason| anyhow!(reason))
     }
 
     pub fn reserved(&self, id: u64, reservation: Result<Reservation, String>) {

@@ -1,44 +1,38 @@
 //! The keeper: one process for each job, at its home. It traces the job, drives its deputies, and decides which copy of
 //! each process lives.
 //!
-//! Everything runs on one thread, since only the thread that seized a tracee may make requests of it. Each process of
-//! the job has a task (see `process`), and each link to a host has one. What can wait for a file system runs elsewhere
-//! (see `file_server`). Once the command is seized, the keeper has only its user's rights (see `roam_os::credentials`).
+//! The *tracing thread* does nearly everything, since only the thread that seized a tracee may make requests of it. Each
+//! process has a task there (see `process`). Link threads keep the leases and serve ordinary calls (see `link`), and what
+//! can wait for a file system runs on yet others. Once the command is seized, all of them have only the user's rights (see
+//! `roam_os::credentials`).
+//!
+//! Each module uses only those in the groups above its own.
 
-mod audience;
-mod balancing;
-mod chronicle;
-mod chute;
-mod clerks;
-mod condolence;
-mod desk;
-mod disposition;
-mod evacuation;
-mod family;
-mod file_server;
+// Parts that know nothing of a job.
+mod balancer;
 mod files;
+mod trace;
+
+mod calls;
 mod fscache;
-mod hosts;
-mod inotify;
-mod job;
-mod mailbox;
-mod mapped;
-mod obstacles;
-mod outlet;
-mod owed;
-mod placing;
-mod privileges;
-mod process;
-mod progress;
-mod questions;
+
+mod link;
+
 mod record;
-mod sharing;
-mod snapshot;
-mod stamp;
-mod transfer;
-mod views;
-mod watches;
-mod why;
+
+mod report;
+
+// All of these together.
+mod job;
+
+// What is done with a job.
+mod hosts;
+mod memory;
+
+mod placement;
+
+mod commands;
+mod process;
 
 use std::io;
 use std::rc::Rc;
@@ -87,21 +81,29 @@ fn hurry() {
     roam_os::credentials::raise_priority(-10);
 }
 
-async fn keep(job: &Rc<Job>, daemon: questions::Receiver) -> anyhow::Result<()> {
+async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
     let uid = job.spec.uid;
     std::thread::Builder::new().spawn(move || join_users_cgroup(uid))?;
-    tokio::task::spawn_local(questions::answer(job.clone(), daemon));
-    tokio::task::spawn_local(balancing::balance(job.clone()));
+    tokio::task::spawn_local(commands::answer(job.clone(), daemon));
+    tokio::task::spawn_local(placement::balance(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
     tokio::task::spawn_local(process::end_own_strays(job.clone()));
-    tokio::task::spawn_local(watches::listen(job.clone()));
+    tokio::task::spawn_local(tell_of_changed_files(job.clone()));
     tokio::select! {
         outcome = job.tracer.run_with(async || roam_faults::job_point("collecting").await) => outcome.context("waiting for the job's processes")?,
         () = job.over() => {}
     }
-    job.daemon.send(FromKeeper::Timeline(job.timeline()));
+    job.daemon.send(FromKeeper::Timeline(job.reports.whole_timeline(&job.processes)));
     job.daemon.send(FromKeeper::Finished(job.row()));
     Ok(())
+}
+
+/// Even a process that makes no calls has to come home when a file that it maps has been written to.
+async fn tell_of_changed_files(job: Rc<Job>) {
+    loop {
+        job.files.watches.next_change().await;
+        job.processes.all().iter().for_each(|record| record.wakeup.notify_one());
+    }
 }
 
 /// To be called by `roam run` once it is seized: shows the keeper the few calls that it has to know of.

@@ -3,12 +3,12 @@
 //! Whatever is queued goes out as one batch behind a preface. Batches travel in short fragments, so that the lease's
 //! lane overtakes a large write instead of waiting behind it.
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -23,27 +23,40 @@ const LAST: u32 = 1 << 30;
 const WORTHWHILE_MAJORITY: usize = 3;
 const LINGER: Duration = Duration::from_millis(1);
 
-/// Its length is bounded by its users: each thread has one call at a time, and each fetch a window.
-pub struct Outbox<T>(Rc<Lanes<T>>);
+/// Any thread may add to it. Its length is bounded by its users: each thread has one call at a time, and each fetch a window.
+pub struct Outbox<T>(Arc<Shared<T>>);
+
+struct Shared<T> {
+    lanes: Mutex<Lanes<T>>,
+    filled: Notify,
+    progressed: Notify,
+}
 
 struct Lanes<T> {
-    ordinary: RefCell<VecDeque<T>>,
+    ordinary: VecDeque<T>,
     /// Only the latest counts.
-    urgent: RefCell<Option<T>>,
-    filled: Notify,
-    /// How many ordinary messages have been written.
-    written: Cell<u64>,
-    /// How many have been queued.
-    queued: Cell<u64>,
-    progressed: Notify,
+    urgent: Option<T>,
+    /// How many ordinary messages have been queued, and how many written.
+    queued: u64,
+    written: u64,
     /// How many are about to be queued.
-    promised: Cell<usize>,
+    promised: usize,
+}
+
+impl<T> Lanes<T> {
+    fn is_empty(&self) -> bool {
+        self.ordinary.is_empty() && self.urgent.is_none()
+    }
+
+    fn should_linger(&self) -> bool {
+        self.ordinary.len() < WORTHWHILE_MAJORITY * self.promised && self.urgent.is_none()
+    }
 }
 
 impl<T> Default for Outbox<T> {
     fn default() -> Self {
-        let (ordinary, urgent, filled, written, queued, progressed, promised) = Default::default();
-        Self(Rc::new(Lanes { ordinary, urgent, filled, written, queued, progressed, promised }))
+        let lanes = Mutex::new(Lanes { ordinary: VecDeque::new(), urgent: None, queued: 0, written: 0, promised: 0 });
+        Self(Arc::new(Shared { lanes, filled: Notify::new(), progressed: Notify::new() }))
     }
 }
 
@@ -55,47 +68,47 @@ impl<T> Clone for Outbox<T> {
 
 impl<T: Serialize + DeserializeOwned> Outbox<T> {
     pub fn send(&self, message: T) {
+        let mut lanes = self.0.lanes.lock();
+        let was_empty = lanes.ordinary.is_empty();
         roam_faults::byzantine::garble(message, |message| {
-            self.0.ordinary.borrow_mut().push_back(message);
-            self.0.queued.update(|count| count + 1);
+            lanes.ordinary.push_back(message);
+            lanes.queued += 1;
         });
-        if self.len() == 1 || !self.should_linger() {
+        if was_empty || !lanes.should_linger() {
+            drop(lanes);
             self.0.filled.notify_one();
         }
     }
 
-    /// A message will be sent in a moment, just after `redeem`. Waiting for it costs less than a batch of its own would.
-    pub fn promise(&self) {
-        self.0.promised.update(|count| count + 1);
+    /// So many messages will be sent in a moment, just after `redeem`. Waiting for them costs less than a batch for each would.
+    pub fn promise(&self, count: usize) {
+        self.0.lanes.lock().promised += count;
     }
 
-    pub fn redeem(&self) {
-        self.0.promised.update(|count| count.saturating_sub(1));
-    }
-
-    fn should_linger(&self) -> bool {
-        self.len() < WORTHWHILE_MAJORITY * self.0.promised.get() && self.0.urgent.borrow().is_none()
+    pub fn redeem(&self, count: usize) {
+        let mut lanes = self.0.lanes.lock();
+        lanes.promised = lanes.promised.saturating_sub(count);
     }
 
     async fn linger(&self) {
         let company = async {
-            while self.should_linger() {
+            while self.0.lanes.lock().should_linger() {
                 self.0.filled.notified().await;
             }
         };
         if tokio::time::timeout(LINGER, company).await.is_err() {
-            self.0.promised.set(0);
+            self.0.lanes.lock().promised = 0;
         }
     }
 
     /// Overtakes everything else, and replaces an urgent message that has not left yet.
     pub fn send_urgently(&self, message: T) {
-        self.0.urgent.replace(Some(message));
+        self.0.lanes.lock().urgent = Some(message);
         self.0.filled.notify_one();
     }
 
     pub fn len(&self) -> usize {
-        self.0.ordinary.borrow().len()
+        self.0.lanes.lock().ordinary.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -104,9 +117,13 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
 
     /// Returns when all that is queued now has been written, for a sender that must not run ahead of the link.
     pub async fn passed(&self) {
-        let last = self.0.queued.get();
-        while self.0.written.get() < last {
-            self.0.progressed.notified().await;
+        let last = self.0.lanes.lock().queued;
+        loop {
+            let progressed = self.0.progressed.notified();
+            if self.0.lanes.lock().written >= last {
+                return;
+            }
+            progressed.await;
         }
     }
 
@@ -116,12 +133,15 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
             if let Err(error) = self.write_batch(&mut to, &preface).await {
                 return error;
             }
-            self.0.written.set(self.0.queued.get() - self.len() as u64);
+            {
+                let mut lanes = self.0.lanes.lock();
+                lanes.written = lanes.queued - lanes.ordinary.len() as u64;
+            }
             self.0.progressed.notify_waiters();
-            while self.is_empty() && self.0.urgent.borrow().is_none() {
+            while self.0.lanes.lock().is_empty() {
                 self.0.filled.notified().await;
             }
-            if self.should_linger() {
+            if self.0.lanes.lock().should_linger() {
                 self.linger().await;
             }
         }
@@ -134,7 +154,7 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
     ) -> io::Result<()> {
         let mut batch = Vec::with_capacity(FRAGMENT_BYTES.min(64 * self.len()));
         while batch.len() < FRAGMENT_BYTES {
-            let Some(message) = self.0.ordinary.borrow_mut().pop_front() else { break };
+            let Some(message) = self.0.lanes.lock().ordinary.pop_front() else { break };
             batch = append(batch, &message)?;
         }
         if !batch.is_empty() {
@@ -143,7 +163,8 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
         let mut fragments = batch.chunks(FRAGMENT_BYTES).peekable();
         loop {
             let mut wire = Vec::new();
-            if let Some(message) = self.0.urgent.take() {
+            let urgent = self.0.lanes.lock().urgent.take();
+            if let Some(message) = urgent {
                 fragment(&mut wire, URGENT | LAST, &append(append(Vec::new(), &preface())?, &message)?);
             }
             if let Some(bytes) = fragments.next() {
@@ -175,6 +196,11 @@ pub trait Recipient {
     fn heard(&self) {}
     fn preface(&self, _preface: Self::Preface) {}
     fn message(&self, message: Self::Message);
+
+    /// That was the last message of a batch. An error ends the link.
+    fn batch_ended(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Reads for ever.
@@ -210,12 +236,15 @@ async fn read_fragment(
             (message, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
             recipient.message(message);
         }
+        recipient.batch_ended()?;
     }
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
     use super::*;
 
     struct Lengths {

@@ -62,6 +62,22 @@ impl SharedWords {
         unsafe { AtomicU32::from_ptr(self.place(offset).cast()) }
     }
 
+    /// The other side may be writing meanwhile, so what is read can be any mixture of old and new bytes.
+    pub fn read(&self, offset: u64, into: &mut [u8]) {
+        // SAFETY: `bytes` gives that many addresses within the mapping, and no Rust reference to them exists.
+        unsafe { std::ptr::copy_nonoverlapping(self.bytes(offset, into.len()), into.as_mut_ptr(), into.len()) }
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) {
+        // SAFETY: as for `read`.
+        unsafe { std::ptr::copy_nonoverlapping(bytes.as_ptr(), self.bytes(offset, bytes.len()), bytes.len()) }
+    }
+
+    fn bytes(&self, offset: u64, len: usize) -> *mut u8 {
+        assert!((offset as usize).checked_add(len).is_some_and(|end| end <= self.len));
+        (self.start + offset as usize) as *mut u8
+    }
+
     pub fn wake(&self, offset: u64) {
         let _ = futex::wake(self.futex(offset), futex::Flags::empty(), 1);
     }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roam_abi::cpu::{Registers, SignalInfo};
@@ -26,7 +27,7 @@ const XSAVE_LIMIT: usize = 16 << 10;
 const ZOMBIE_LOOK: Duration = Duration::from_secs(1);
 
 /// Wakes the task that looks after a process.
-pub type Wakeup = Rc<Notify>;
+pub type Wakeup = Arc<Notify>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {

@@ -4,10 +4,10 @@
 //! over, by their grants), each node's link is shared among the images on it, and messages that are due arrive. A process
 //! that is away waits a round trip for each call, and a job's first process on a host waits for the job's files.
 //!
-//! [`custody`] is a simulation of its own, of the hand-off, the lease and the clock.
+//! [`handoff`] is a simulation of its own, of the hand-off, the lease and the clock.
 
-pub mod custody;
 mod daemons;
+pub mod handoff;
 mod keepers;
 pub mod night;
 mod physics;

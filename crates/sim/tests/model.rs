@@ -1,7 +1,7 @@
 //! Every order of events within small bounds, for the hand-off and for the lease.
 
 use roam_protocol::lease::{Lease, RENEWAL_NS, RoundTripTimer, SilenceTimer};
-use roam_sim::custody::{Event, Flaw, World};
+use roam_sim::handoff::{Event, Flaw, World};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const WRITES: u32 = 2;

@@ -22,7 +22,11 @@ pub mod segment {
     /// Counts the calls that have finished, so that the keeper can sleep on it.
     pub const DOORBELL: u64 = PAGE;
     pub const MAILBOXES: u64 = DOORBELL + mailbox::LEN;
-    pub const LEN: u64 = (MAILBOXES + MAX_THREADS * mailbox::LEN).next_multiple_of(PAGE);
+    /// The first threads each have a buffer for small calls here, which the keeper fills and reads without a system call.
+    pub const BUFFERS: u64 = (MAILBOXES + MAX_THREADS * mailbox::LEN).next_multiple_of(PAGE);
+    pub const BUFFER_COUNT: u64 = 128;
+    pub const BUFFER_LEN: u64 = 4 * PAGE;
+    pub const LEN: u64 = BUFFERS + BUFFER_COUNT * BUFFER_LEN;
 }
 
 /// Offsets in a mailbox, and its states.

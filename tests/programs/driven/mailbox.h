@@ -5,7 +5,7 @@
 #include <linux/futex.h>
 
 #define CODE 0x6a0000000000
-enum { MAILBOXES = PAGE + 128, SEGMENT_BYTES = 130 * PAGE, EMPTY = 0, POSTED = 1, DONE = 2 };
+enum { MAILBOXES = PAGE + 128, SEGMENT_BYTES = 642 * PAGE, EMPTY = 0, POSTED = 1, DONE = 2 };
 
 typedef struct {
     atomic_uint state;

@@ -5,7 +5,6 @@ use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -15,9 +14,9 @@ use roam_protocol::fscache::{BLOCK_BYTES, CachedFile, Grant, MOST_BLOCKS};
 use rustix::fs::{OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{ReadWriteFlags, preadv2};
 
+use super::client::CacheClient;
 use super::mounts::{Atime, Inode};
 use super::watcher::Watcher;
-use crate::hosts::Host;
 
 /// A file up to this size comes whole with its grant. Of a larger one, often only the header is read.
 const SMALL_BYTES: u64 = 8 * BLOCK_BYTES;
@@ -47,7 +46,7 @@ pub fn status_of(file: impl AsFd) -> io::Result<Status> {
     Ok(words)
 }
 
-pub fn lend(watcher: &mut Watcher, host: &Rc<Host>, process: &Task, descriptor: i32) -> anyhow::Result<Grant> {
+pub fn lend(watcher: &mut Watcher, host: &Arc<CacheClient>, process: &Task, descriptor: i32) -> anyhow::Result<Grant> {
     // Looked at before it is duplicated, since closing even a duplicate waits for a FUSE daemon.
     let inode = Inode::from(process.descriptor_status(descriptor)?);
     ensure!(inode.is_file());

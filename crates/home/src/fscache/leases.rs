@@ -1,16 +1,16 @@
 //! Who has been given which lease.
 
 use std::collections::HashMap;
-use std::rc::{Rc, Weak};
+use std::sync::{Arc, Weak};
 
-use roam_protocol::fscache::{CacheLease, ToCache};
+use roam_protocol::fscache::CacheLease;
 
-use crate::hosts::Host;
+use super::client::CacheClient;
 
 #[derive(Default)]
 pub struct CacheLeases {
     last: u64,
-    holders: HashMap<CacheLease, Vec<Weak<Host>>>,
+    holders: HashMap<CacheLease, Vec<Weak<CacheClient>>>,
 }
 
 impl CacheLeases {
@@ -28,16 +28,16 @@ impl CacheLeases {
         self.holders.values().flatten().any(|host| host.strong_count() > 0)
     }
 
-    pub fn is_held_by(&self, lease: CacheLease, host: &Rc<Host>) -> bool {
-        self.holders.get(&lease).is_some_and(|hosts| hosts.iter().any(|holder| holder.as_ptr() == Rc::as_ptr(host)))
+    pub fn is_held_by(&self, lease: CacheLease, host: &Arc<CacheClient>) -> bool {
+        self.holders.get(&lease).is_some_and(|hosts| hosts.iter().any(|holder| holder.as_ptr() == Arc::as_ptr(host)))
     }
 
-    pub fn give(&mut self, lease: CacheLease, host: &Rc<Host>) {
+    pub fn give(&mut self, lease: CacheLease, host: &Arc<CacheClient>) {
         if !self.is_held_by(lease, host)
             && let Some(hosts) = self.holders.get_mut(&lease)
         {
             hosts.retain(|holder| holder.strong_count() > 0);
-            hosts.push(Rc::downgrade(host));
+            hosts.push(Arc::downgrade(host));
         }
     }
 
@@ -45,12 +45,11 @@ impl CacheLeases {
         let mut news = HashMap::new();
         for lease in leases {
             for host in self.holders.remove(&lease).iter().flatten().filter_map(Weak::upgrade) {
-                news.entry(Rc::as_ptr(&host)).or_insert_with(|| (host, Vec::new())).1.push(lease);
+                news.entry(Arc::as_ptr(&host)).or_insert_with(|| (host, Vec::new())).1.push(lease);
             }
         }
         for (host, leases) in news.into_values() {
-            host.account.revocations.update(|count| count + 1);
-            host.lend(ToCache::Revoked(leases));
+            host.revoke(leases);
         }
     }
 

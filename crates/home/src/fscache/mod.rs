@@ -1,162 +1,153 @@
-//! Home's side of `protocol::fscache`: grants what can be leased, and revokes it when it changes.
+//! Home's side of the file cache (`protocol::fscache`): grants leases on what can be watched, and revokes them when it changes.
+//!
+//! The tracing thread grants, and every link thread looks for changes before a batch leaves. One lock covers both, and a
+//! grant or a revocation is queued for its host under that lock, so each host hears of them in their true order.
 
+mod client;
 mod files;
 mod leases;
 mod mounts;
 mod paths;
-mod provenance;
 mod reading;
+mod shared_files;
 mod watcher;
 mod written;
 
-use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
-use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use roam_os::task::{Task, borrow_descriptor};
-use roam_protocol::fscache::{
-    BLOCK_BYTES, CacheLease, CacheRequest, FromCache, Grant, MOST_BLOCKS, MOST_DESCRIPTORS, ToCache,
-};
+use roam_protocol::fscache::{CacheRequest, Grant, MOST_DESCRIPTORS, ToCache};
+use roam_protocol::link::{Order, ToHost};
 use roam_protocol::{Epoch, Pid};
 use tokio::io::unix::AsyncFd;
-use tokio::sync::Notify;
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::MissedTickBehavior;
 
+pub use self::client::CacheClient;
 use self::mounts::Inode;
 use self::paths::Rights;
-pub use self::provenance::Provenance;
 pub use self::reading::Reading;
+pub use self::shared_files::{SharedFiles, SurveyBudget};
 use self::watcher::Watcher;
-use crate::hosts::Host;
-use crate::inotify::{Client, REST};
-use crate::job::Job;
-use crate::record::Record;
+use crate::files::inotify::{Client, Inotify, PAUSE};
 
 /// For what raises no event.
 const ROUND: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
 pub struct CacheServer {
-    /// Made at the first request.
-    watcher: RefCell<Option<Watcher>>,
-    rights: RefCell<Vec<Rights>>,
-    is_stopped: Cell<bool>,
-    /// See `Provenance::survey`.
-    surveyed_until: Cell<Option<Instant>>,
+    inotify: Arc<Inotify>,
+    state: Mutex<State>,
 }
 
-/// What home has lent to one host.
 #[derive(Default)]
-pub struct Account {
-    pub revocations: Cell<u64>,
-    fetches: RefCell<VecDeque<(CacheLease, Range<u64>)>>,
-    fetched: Notify,
-}
-
-impl Account {
-    pub fn backlog(&self) -> usize {
-        self.fetches.borrow().len()
-    }
+struct State {
+    /// Made at the first request.
+    watcher: Option<Watcher>,
+    rights: Vec<Rights>,
+    is_stopped: bool,
 }
 
 impl CacheServer {
-    /// `tenant` is the process whose body on `host` has this epoch.
-    pub fn hear(&self, job: &Rc<Job>, host: &Rc<Host>, epoch: Epoch, tenant: Option<&Record>, message: FromCache) {
-        let live = tenant.filter(|record| record.facts.borrow().stay.as_ref().is_some_and(|stay| stay.epoch == epoch));
-        match (message, live) {
-            (FromCache::CacheRequest(tid, request), _) => {
-                let grant = live.and_then(|record| self.grant(job, host, record.pid, tid, request).ok());
-                host.lend(ToCache::Granted(grant.unwrap_or_default()));
-            }
-            (FromCache::Fetch(file, blocks), _) => {
-                let bytes = blocks.end.saturating_sub(blocks.start).min(MOST_BLOCKS) * BLOCK_BYTES;
-                live.inspect(|record| record.reading.borrow_mut().fetched_bytes += bytes);
-                host.account.fetches.borrow_mut().push_back((file, blocks));
-                host.account.fetched.notify_one();
-            }
-            (FromCache::Positions(positions), Some(record)) => {
-                for (descriptor, position) in positions.into_iter().take(MOST_DESCRIPTORS) {
-                    // It fails only for a deputy that is dying, and the position dies with it.
-                    let _ = seek(record.pid, descriptor, position);
-                }
-            }
-            (FromCache::Unshared(mut descriptors), Some(record)) => {
-                descriptors.truncate(MOST_DESCRIPTORS);
-                record.facts.borrow_mut().unshared = descriptors;
-            }
-            _ => {}
+    pub fn new(inotify: Arc<Inotify>) -> Self {
+        Self { inotify, state: Mutex::default() }
+    }
+
+    /// `pid` is that of the process whose thread asks, if its live body is on `host`.
+    pub fn answer(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, tid: Pid, request: CacheRequest) {
+        let mut state = self.state.lock();
+        let grant = pid.and_then(|pid| self.grant(&mut state, host, pid, tid, request).ok());
+        host.send(ToCache::Granted(grant.unwrap_or_default()));
+    }
+
+    /// Grants a file that has just been opened, without waiting for the request that most opens are followed by.
+    pub fn offer(self: &Arc<Self>, host: &Arc<CacheClient>, body: Epoch, (pid, tid): (Pid, Pid), descriptor: i32) {
+        let mut state = self.state.lock();
+        if let Ok(grant) = self.grant(&mut state, host, pid, pid, CacheRequest::File(descriptor)) {
+            host.outbox.send(ToHost::Order(body, Order::Offer(tid, Box::new(grant))));
         }
     }
 
-    /// Lends a file that has just been opened, without waiting for the request that most opens are followed by.
-    pub fn offer(&self, job: &Rc<Job>, host: &Rc<Host>, pid: Pid, descriptor: i32) -> Option<Grant> {
-        self.grant(job, host, pid, pid, CacheRequest::File(descriptor)).ok()
+    /// Revokes whatever a call that has returned by now has changed. Returns how many revocations `host` has been sent.
+    pub fn catch_up_for(&self, host: &CacheClient) -> u64 {
+        let mut state = self.state.lock();
+        state.watcher.iter_mut().for_each(Watcher::catch_up);
+        host.revocations()
     }
 
-    /// Revokes whatever a call that has returned by now has changed.
-    pub fn catch_up(&self) {
-        if let Some(watcher) = &mut *self.watcher.borrow_mut() {
-            watcher.catch_up();
-        }
-    }
-
-    /// For good: one of the job's processes could tell that its files are being lent.
+    /// For good: one of the job's processes could tell that its files are being cached.
     pub fn stop(&self) {
-        self.is_stopped.set(true);
-        if let Some(watcher) = &mut *self.watcher.borrow_mut() {
-            watcher.forget_all();
-        }
+        let mut state = self.state.lock();
+        state.is_stopped = true;
+        state.watcher.iter_mut().for_each(Watcher::forget_all);
     }
 
     /// Answers the host's fetches for ever, no faster than its link takes them.
-    pub async fn serve(&self, host: &Rc<Host>) -> io::Error {
+    pub async fn serve(&self, host: &Arc<CacheClient>) -> io::Error {
         loop {
-            let next = host.account.fetches.borrow_mut().pop_front();
-            let Some((lease, blocks)) = next else {
-                host.account.fetched.notified().await;
-                continue;
-            };
-            let file = self.watcher.borrow().as_ref().and_then(|watcher| watcher.lent_to(host, lease));
+            let (lease, blocks) = host.next_fetch().await;
+            let file = self.state.lock().watcher.as_ref().and_then(|watcher| watcher.lent_to(host, lease));
             let bytes = files::read_blocks(file, blocks.clone()).await.unwrap_or_default();
-            host.lend(ToCache::Blocks(lease, blocks, bytes.into()));
-            host.passed().await;
+            host.send(ToCache::Blocks(lease, blocks, bytes.into()));
+            host.outbox.passed().await;
         }
     }
 
     fn grant(
-        &self,
-        job: &Rc<Job>,
-        host: &Rc<Host>,
+        self: &Arc<Self>,
+        state: &mut State,
+        host: &Arc<CacheClient>,
         pid: Pid,
         tid: Pid,
         request: CacheRequest,
     ) -> anyhow::Result<Grant> {
-        anyhow::ensure!(!self.is_stopped.get());
-        let (process, watcher) = (Task::of(pid.0)?, &mut *self.watcher.borrow_mut());
-        let watcher = match watcher {
+        anyhow::ensure!(!state.is_stopped);
+        let process = Task::of(pid.0)?;
+        let watcher = match &mut state.watcher {
             Some(watcher) => watcher,
-            None => {
-                let (new, deaths) = Watcher::new(job.inotify.clone())?;
-                tokio::task::spawn_local(listen(job.clone(), deaths));
-                watcher.insert(new)
+            none => {
+                let (new, deaths) = Watcher::new(self.inotify.clone())?;
+                tokio::spawn(self.clone().listen(deaths));
+                none.insert(new)
             }
         };
         watcher.prepare(&process)?;
         let grant = match request {
             CacheRequest::File(descriptor) => files::lend(watcher, host, &process, descriptor)?,
             CacheRequest::Path { path, follows_link, rights } => {
-                let mut known = self.rights.borrow_mut();
-                paths::Asker::new(&process, tid, rights, &mut known)?.cover(watcher, &path, follows_link)
+                paths::Asker::new(&process, tid, rights, &mut state.rights)?.cover(watcher, &path, follows_link)
             }
             CacheRequest::Parent => Grant { leases: vec![watcher.lease_parent(pid)?], ..Grant::default() },
         };
         grant.leases.iter().for_each(|lease| watcher.leases.give(*lease, host));
         Ok(grant)
+    }
+
+    async fn listen(self: Arc<Self>, deaths: AsyncFd<OwnedFd>) {
+        let mut rounds = tokio::time::interval(ROUND);
+        rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let has_suspects = self.state.lock().watcher.as_ref().is_some_and(Watcher::has_suspects);
+            tokio::select! {
+                _ = rounds.tick() => self.state.lock().watcher.iter_mut().for_each(Watcher::expire),
+                () = self.inotify.filled(Client::Cache) => {}
+                Ok(mut ready) = deaths.readable() => ready.clear_ready(),
+                () = async {}, if has_suspects => {}
+            }
+            self.state.lock().watcher.iter_mut().for_each(Watcher::catch_up);
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+}
+
+/// Moves a deputy's descriptors to where the reads and seeks that its runner has answered have left them.
+pub fn set_positions(pid: Pid, positions: Vec<(i32, u64)>) {
+    for (descriptor, position) in positions.into_iter().take(MOST_DESCRIPTORS) {
+        // It fails only for a deputy that is dying, and the position dies with it.
+        let _ = seek(pid, descriptor, position);
     }
 }
 
@@ -166,20 +157,4 @@ fn seek(pid: Pid, descriptor: i32, position: u64) -> io::Result<()> {
         file.seek(SeekFrom::Start(position))?;
     }
     Ok(())
-}
-
-async fn listen(job: Rc<Job>, deaths: AsyncFd<OwnedFd>) {
-    let mut rounds = tokio::time::interval(ROUND);
-    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
-        let has_suspects = job.lender.watcher.borrow().as_ref().is_some_and(Watcher::has_suspects);
-        tokio::select! {
-            _ = rounds.tick() => job.lender.watcher.borrow_mut().iter_mut().for_each(Watcher::expire),
-            () = job.inotify.filled(Client::ToCache) => {}
-            Ok(mut ready) = deaths.readable() => ready.clear_ready(),
-            () = async {}, if has_suspects => {}
-        }
-        job.lender.catch_up();
-        tokio::time::sleep(REST).await;
-    }
 }

@@ -3,7 +3,7 @@
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 
-use super::provenance::has_input_file;
+use super::shared_files::has_input_file;
 
 /// The reads that a runner answers in the time of one forwarded call.
 const LENT_PER_FORWARDED: u64 = 8;

@@ -7,7 +7,6 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
@@ -23,12 +22,12 @@ use rustix::fs::inotify::{ReadFlags, WatchFlags};
 use rustix::process::{PidfdFlags, Resource, getrlimit, pidfd_open};
 use tokio::io::unix::AsyncFd;
 
+use super::client::CacheClient;
 use super::files::{Status, status_of};
 use super::leases::CacheLeases;
 use super::mounts::{Atime, Inode, Mounts};
 use super::written::Written;
-use crate::hosts::Host;
-use crate::inotify::{Client, Event, Inotify};
+use crate::files::inotify::{Client, Event, Inotify};
 
 /// At either limit everything is revoked, and hosts request again for what they still need.
 const MOST_WATCHES: u64 = 4096;
@@ -59,7 +58,7 @@ impl Aspect {
 
 pub struct Watcher {
     pub leases: CacheLeases,
-    inotify: Rc<Inotify>,
+    inotify: Arc<Inotify>,
     /// Over the parents.
     epoll: OwnedFd,
     mounts: Option<Mounts>,
@@ -81,7 +80,7 @@ struct Watched {
 
 impl Watcher {
     /// The descriptor is readable when a parent has died.
-    pub fn new(inotify: Rc<Inotify>) -> io::Result<(Self, AsyncFd<OwnedFd>)> {
+    pub fn new(inotify: Arc<Inotify>) -> io::Result<(Self, AsyncFd<OwnedFd>)> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let (deaths, (leases, watched, suspects, lent, parents, written)) = (epoll.try_clone()?, Default::default());
         let watcher = Self { leases, inotify, epoll, mounts: None, watched, suspects, lent, parents, written };
@@ -130,7 +129,7 @@ impl Watcher {
         Ok(lease)
     }
 
-    pub fn lent_to(&self, host: &Rc<Host>, lease: CacheLease) -> Option<Arc<File>> {
+    pub fn lent_to(&self, host: &Arc<CacheClient>, lease: CacheLease) -> Option<Arc<File>> {
         self.contents(lease).filter(|_| self.leases.is_held_by(lease, host))
     }
 
@@ -199,7 +198,7 @@ impl Watcher {
             () if has_status => TIMES | NAMES,
             () => NAMES,
         };
-        let id = self.inotify.add_local(Client::ToCache, file, ITSELF | events)?;
+        let id = self.inotify.add_local(Client::Cache, file, ITSELF | events)?;
         let watched = self.watched.entry(id).or_default();
         if has_status && watched.held.is_none() {
             match hold(file, inode, &mut self.written) {
@@ -214,7 +213,7 @@ impl Watcher {
     }
 
     fn read_events(&mut self) {
-        for Event { watch, kind, name } in self.inotify.take(Client::ToCache) {
+        for Event { watch, kind, name } in self.inotify.take(Client::Cache) {
             self.on_event(watch, kind, name.as_deref().map(Aspect::name));
         }
     }
@@ -262,7 +261,7 @@ impl Watcher {
 
     fn forget(&mut self, id: i32) {
         let Some(watched) = self.watched.remove(&id) else { return };
-        self.inotify.remove(Client::ToCache, id);
+        self.inotify.remove(Client::Cache, id);
         watched.leases.get(&Aspect::Contents).map(|lease| self.lent.remove(lease));
         self.leases.revoke(watched.leases.into_values());
     }

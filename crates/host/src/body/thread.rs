@@ -8,8 +8,8 @@ use std::rc::Rc;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::handoff::SequenceCounter;
 use roam_protocol::image::Wait;
+use roam_protocol::sequence::SequenceCounter;
 use roam_protocol::usage::Usage;
 
 use super::calls::Outstanding;

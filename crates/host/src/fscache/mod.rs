@@ -6,6 +6,7 @@ mod blocks;
 use std::cell::OnceCell;
 use std::collections::{HashSet, VecDeque};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_os::tracee::Wakeup;
 use roam_protocol::fscache::{CacheLease, Grant, ToCache};
@@ -39,7 +40,7 @@ impl FileCache {
     }
 
     pub fn wake_at_news(&mut self, wakeup: &Wakeup) {
-        if !self.waiters.iter().any(|waiter| Rc::ptr_eq(waiter, wakeup)) {
+        if !self.waiters.iter().any(|waiter| Arc::ptr_eq(waiter, wakeup)) {
             self.waiters.push(wakeup.clone());
         }
     }

@@ -141,6 +141,11 @@ impl Packet {
         Outputs(reader.pieces)
     }
 
+    /// Whether [`Packet::lay_out`] succeeds wherever the memory is there.
+    pub fn is_well_formed(&self) -> bool {
+        self.fits_at(0) && self.relative_words.iter().all(|at| *at as usize + 8 <= self.inputs.bytes.len())
+    }
+
     fn fits_at(&self, base: u64) -> bool {
         let size = u64::from(self.size);
         let mut watched = 0;

@@ -1,0 +1,333 @@
+//! Serves the ordinary calls of one host's bodies on its link's thread, without the tracing thread.
+//!
+//! A process's task *lends* its threads' slots to the link whenever it has nothing to do, and takes them back before it
+//! does anything else. So no stop, death or move is seen through while a link thread can touch them. Calls that are with
+//! the deputy simply change hands. Whatever is out of the ordinary closes the loan and wakes the task.
+//!
+//! Three things keep this in order with the rest:
+//! - A call is not served here while an earlier message of its body is on its way to the tracing thread.
+//! - No reply is queued unless the files that the job maps are known to be unchanged since the slots were lent.
+//! - Only writes skip the deputy. Their result tells the body nothing, so it cannot learn of something before the signal
+//!   that came first, which only a deputy's call would wait for.
+
+use std::collections::HashMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use roam_faults::Bug;
+use roam_image::interrupted::EINTR;
+use roam_net::channel::Outbox;
+use roam_os::tracee::Wakeup;
+use roam_protocol::link::{Call, Order, Outcome, Request, ToHost};
+use roam_protocol::marshal::{Outputs, Packet};
+use roam_protocol::usage::Usage;
+use roam_protocol::{Epoch, Pid};
+use smallvec::SmallVec;
+use tokio::sync::Notify;
+
+use super::duplicate::{Affected, Duplicate};
+use super::mailbox::Segment;
+use super::slot::{PostedCall, Slot};
+use super::tally::Tally;
+use crate::files::watches::Changes;
+use crate::trace::{privileges, transfer, views};
+
+pub struct DirectCalls {
+    bodies: Mutex<HashMap<Epoch, Body>>,
+    outbox: Outbox<ToHost>,
+    changes: Arc<Changes>,
+    /// The bodies whose deputies have finished a call.
+    finished: Mutex<Vec<Epoch>>,
+    has_finished: Notify,
+}
+
+struct Body {
+    pid: Pid,
+    /// Its messages that the tracing thread has yet to take.
+    queued: u32,
+    loan: Option<Loan>,
+}
+
+/// The slots of all of a process's threads, and what has been done with them.
+pub struct Loan {
+    pub threads: SmallVec<[LentThread; 1]>,
+    pub tally: Tally,
+    /// Set if its reads may be of files under /proc, whose text the task has to amend.
+    pub reads_views: bool,
+    /// The job's count of changed files when it was made. `None` once it is closed.
+    pub change_count: Option<u64>,
+    pub wakeup: Wakeup,
+    pub segment: Arc<Segment>,
+}
+
+pub struct LentThread {
+    pub tid: Pid,
+    pub slot: Box<Slot>,
+    pub write: Option<Write>,
+    /// By writer threads.
+    pub writes: u64,
+    pub written_bytes: u64,
+}
+
+/// A write that has been given to a writer thread, and has not been answered.
+pub enum Write {
+    UnderWay,
+    Done {
+        sequence: u64,
+        result: i64,
+    },
+    /// Nothing has happened, and the deputy thread must make it.
+    Returned(Box<Call>),
+}
+
+/// The writes of one batch of messages, until that ends.
+#[derive(Default)]
+pub struct Writes(Vec<(Arc<Duplicate>, Epoch, Call)>);
+
+impl DirectCalls {
+    pub fn new(outbox: Outbox<ToHost>, changes: Arc<Changes>) -> Self {
+        Self { bodies: Mutex::default(), outbox, changes, finished: Mutex::default(), has_finished: Notify::new() }
+    }
+
+    // What the tracing thread uses.
+
+    pub fn add(&self, epoch: Epoch, pid: Pid) {
+        self.bodies.lock().insert(epoch, Body { pid, queued: 0, loan: None });
+    }
+
+    pub fn remove(&self, epoch: Epoch) {
+        self.bodies.lock().remove(&epoch);
+    }
+
+    pub fn pid_of(&self, epoch: Epoch) -> Option<Pid> {
+        self.bodies.lock().get(&epoch).map(|body| body.pid)
+    }
+
+    pub fn list(&self) -> Vec<(Epoch, Pid)> {
+        self.bodies.lock().iter().map(|(epoch, body)| (*epoch, body.pid)).collect()
+    }
+
+    /// A message for which `note_queued` was called has been acted on, or has closed the loan.
+    pub fn note_taken(&self, epoch: Epoch) {
+        self.bodies.lock().entry(epoch).and_modify(|body| body.queued = body.queued.saturating_sub(1));
+    }
+
+    pub fn lend(self: &Arc<Self>, epoch: Epoch, loan: Loan) {
+        let direct = self.clone();
+        let listener = move || direct.note_finished(epoch);
+        let mut bodies = self.bodies.lock();
+        loan.segment.set_listener(Some(Box::new(listener)));
+        bodies.get_mut(&epoch).expect("a body is listed for as long as it has a handle").loan = Some(loan);
+    }
+
+    /// Lets no more calls be served or answered here.
+    pub fn close(&self, epoch: Epoch) {
+        self.with_loan(epoch, |loan| loan.change_count = None);
+    }
+
+    /// Closes the loan. Returns it, unless a write is under way. The end of that wakes the task.
+    pub fn take_back(&self, epoch: Epoch) -> Option<Loan> {
+        let mut bodies = self.bodies.lock();
+        let loan = bodies.get_mut(&epoch)?.loan.take_if(|loan| {
+            loan.change_count = None;
+            !loan.is_writing()
+        });
+        loan.inspect(|loan| loan.segment.set_listener(None))
+    }
+
+    pub fn with_loan<T>(&self, epoch: Epoch, work: impl FnOnce(&mut Loan) -> T) -> Option<T> {
+        self.bodies.lock().get_mut(&epoch)?.loan.as_mut().map(work)
+    }
+
+    // What the link's thread uses.
+
+    /// A message of this body is going to the tracing thread.
+    pub fn note_queued(&self, epoch: Epoch) {
+        self.bodies.lock().entry(epoch).and_modify(|body| body.queued += 1);
+    }
+
+    /// Gives the call back if it is for the tracing thread.
+    pub fn offer(&self, epoch: Epoch, call: Call, writes: &mut Writes) -> Option<Call> {
+        let mut bodies = self.bodies.lock();
+        let loan = bodies.get_mut(&epoch).filter(|body| body.queued == 0).and_then(|body| body.loan.as_mut());
+        let Some((at, loan)) = loan.and_then(|loan| Some((loan.thread_for(&call)?, loan))) else { return Some(call) };
+        let Request::Packet(packet) = &call.request else { return Some(call) };
+        if let Some(duplicate) = loan.threads[at].slot.written.duplicate_for(packet).cloned() {
+            loan.threads[at].write = Some(Write::UnderWay);
+            writes.0.push((duplicate, epoch, call));
+            return None;
+        }
+        let Some(affected) = loan.affected_if_ordinary(at, packet) else { return Some(call) };
+        let Call { sequence, withdrawals, request: Request::Packet(packet), .. } = call else { return Some(call) };
+        if affected != Affected::None {
+            loan.threads.iter_mut().for_each(|thread| thread.slot.written.forget(affected));
+        }
+        loan.tally.add(packet.nr());
+        let slot = &mut loan.threads[at].slot;
+        slot.sequence_check.admit(sequence, withdrawals);
+        slot.post(sequence, packet, None).expect("a well-formed packet that fits");
+        None
+    }
+
+    /// Hands the writes to their writer threads, which answer them.
+    pub fn start_writes(self: &Arc<Self>, Writes(mut writes): Writes) {
+        self.outbox.promise(writes.len());
+        while let Some(writer) = writes.first().map(|(duplicate, ..)| duplicate.writer.clone()) {
+            let batch: Vec<_> = writes.extract_if(.., |(other, ..)| Arc::ptr_eq(&other.writer, &writer)).collect();
+            let direct = self.clone();
+            writer.run(move |is_able| direct.write(batch, is_able));
+        }
+    }
+
+    /// Answers the calls that deputies finish, for ever.
+    pub async fn answer_calls(&self) -> std::io::Error {
+        let mut results = Vec::new();
+        loop {
+            self.has_finished.notified().await;
+            let epochs = mem::take(&mut *self.finished.lock());
+            let mut bodies = self.bodies.lock();
+            for epoch in epochs {
+                let Some(loan) = bodies.get(&epoch).and_then(|body| body.loan.as_ref()) else { continue };
+                let threads = loan.threads.iter().enumerate();
+                results.extend(threads.filter_map(|(at, thread)| Some((epoch, at, thread.slot.result()?))));
+            }
+            // Only after the results are in, since one of them may be news of a write.
+            let current = self.changes.current();
+            for (epoch, at, result) in results.drain(..) {
+                let Some(loan) = bodies.get_mut(&epoch).and_then(|body| body.loan.as_mut()) else { continue };
+                if let Some((sequence, outputs)) = loan.finish(at, result, current) {
+                    self.reply(epoch, loan.threads[at].tid, sequence, result, outputs);
+                }
+            }
+        }
+    }
+
+    fn note_finished(&self, epoch: Epoch) {
+        self.finished.lock().push(epoch);
+        self.has_finished.notify_one();
+    }
+
+    /// On a writer thread. Each duplicate is let go of before its process can be told that its write is over.
+    fn write(&self, batch: Vec<(Arc<Duplicate>, Epoch, Call)>, is_able: bool) {
+        let now = Instant::now();
+        let write = |(duplicate, epoch, call): (Arc<Duplicate>, Epoch, Call)| match &call.request {
+            Request::Packet(packet) if is_able => (duplicate.write(call.tid, packet, now), epoch, call),
+            _ => (None, epoch, call),
+        };
+        let done: Vec<_> = batch.into_iter().map(write).collect();
+        let (current, mut bodies) = (self.changes.current(), self.bodies.lock());
+        self.outbox.redeem(done.len());
+        for (result, epoch, call) in done {
+            let loan = bodies.get_mut(&epoch).and_then(|body| body.loan.as_mut());
+            let (tid, sequence) = (call.tid, call.sequence);
+            if let Some(result) = loan.and_then(|loan| loan.finish_write(call, result, current)) {
+                self.reply(epoch, tid, sequence, result, Outputs::default());
+            }
+        }
+    }
+
+    fn reply(&self, epoch: Epoch, tid: Pid, sequence: u64, result: i64, outputs: Outputs) {
+        let outcome = Outcome::Done { result, outputs };
+        self.outbox.send(ToHost::Order(epoch, Order::Reply { tid, sequence, outcome, signals: Vec::new() }));
+    }
+}
+
+impl Loan {
+    /// What writer threads have written, which the home kernel has not counted as the process's.
+    pub fn written(&self) -> Usage {
+        self.threads.iter().fold(Usage::default(), |sum, thread| sum + thread.written())
+    }
+
+    fn is_writing(&self) -> bool {
+        self.threads.iter().any(|thread| matches!(thread.write, Some(Write::UnderWay)))
+    }
+
+    /// The thread whose next call this is.
+    fn thread_for(&self, call: &Call) -> Option<usize> {
+        let at = self.threads.binary_search_by_key(&call.tid, |thread| thread.tid).ok()?;
+        let LentThread { slot, write, .. } = &self.threads[at];
+        let is_next = slot.sequence_check.clone().admit(call.sequence, call.withdrawals);
+        (self.change_count.is_some() && write.is_none() && slot.is_idle() && is_next).then_some(at)
+    }
+
+    /// `None` if the task has something to do before the call is made.
+    fn affected_if_ordinary(&self, at: usize, packet: &Packet) -> Option<Affected> {
+        let affected = Affected::by(packet);
+        let is_special = match packet.nr() as i64 {
+            libc::SYS_mmap | libc::SYS_munmap => true,
+            libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
+            _ => affected == Affected::All || affected != Affected::None && self.is_writing(),
+        };
+        (!is_special && self.threads[at].slot.is_small(packet) && packet.is_well_formed()).then_some(affected)
+    }
+
+    /// Whether the task has nothing to do before the call is answered.
+    fn is_ordinary_result(&self, slot: &Slot, PostedCall { packet, args, .. }: &PostedCall, result: i64) -> bool {
+        let (nr, is_threaded) = (packet.nr(), self.threads.len() > 1);
+        let is_special = match nr as i64 {
+            _ if result < 0 => result == EINTR,
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_mmap => true,
+            _ if views::is_read(nr) && self.reads_views => true,
+            _ if packet.as_write().is_some() && slot.written.wants_duplicate(args[0] as i32) => true,
+            _ if is_threaded && result > 0 && transfer::may_be_short(nr, args, result as u64) => true,
+            _ => privileges::may_change(nr, args) || Affected::by(packet) == Affected::All,
+        };
+        !is_special && slot.is_small(packet) && !slot.is_oversized() && !Bug::RepeatedCall.is_planted()
+    }
+
+    /// Returns the call's sequence number and outputs, unless it is left to the task.
+    fn finish(&mut self, at: usize, result: i64, current: Option<u64>) -> Option<(u64, Outputs)> {
+        let slot = &self.threads[at].slot;
+        if !self.is_current(current) || !self.is_ordinary_result(slot, slot.posted.as_ref()?, result) {
+            return self.hand_back();
+        }
+        let slot = &mut self.threads[at].slot;
+        let PostedCall { sequence, packet, args, .. } = slot.posted.take()?;
+        slot.mailbox.clear();
+        if result > 0 && packet.as_write().is_some() {
+            slot.written.note(args[0] as i32, || None);
+        }
+        self.tally.by_deputy += 1;
+        Some((sequence, slot.gather(&packet, result, None)))
+    }
+
+    /// Returns the result, unless the answer is left to the task.
+    fn finish_write(&mut self, call: Call, result: Option<i64>, current: Option<u64>) -> Option<i64> {
+        let is_current = self.is_current(current);
+        let thread = self.threads.iter_mut().find(|thread| thread.tid == call.tid)?;
+        let Some(result) = result else {
+            if let Request::Packet(packet) = &call.request {
+                thread.slot.written.close(packet.args()[0] as i32);
+            }
+            thread.write = Some(Write::Returned(Box::new(call)));
+            return self.hand_back();
+        };
+        thread.slot.sequence_check.admit(call.sequence, call.withdrawals);
+        (thread.writes, thread.written_bytes) = (thread.writes + 1, thread.written_bytes + result.max(0) as u64);
+        thread.write = (!is_current).then_some(Write::Done { sequence: call.sequence, result });
+        self.tally.add(libc::SYS_write as u64);
+        if is_current { Some(result) } else { self.hand_back() }
+    }
+
+    fn is_current(&self, current: Option<u64>) -> bool {
+        current.is_some() && self.change_count == current
+    }
+
+    fn hand_back<T>(&mut self) -> Option<T> {
+        self.change_count = None;
+        self.wakeup.notify_one();
+        None
+    }
+}
+
+impl LentThread {
+    pub fn new(tid: Pid, slot: Box<Slot>) -> Self {
+        Self { tid, slot, write: None, writes: 0, written_bytes: 0 }
+    }
+
+    pub fn written(&self) -> Usage {
+        Usage { writes: self.writes, written_bytes: self.written_bytes, ..Usage::default() }
+    }
+}

@@ -1,0 +1,10 @@
+//! How a body's call is made at home: by its deputy thread, or for a small write by a writer thread.
+//!
+//! Nothing here needs ptrace to serve an ordinary call, so link threads do that by themselves (see `direct`).
+
+pub mod direct;
+pub mod duplicate;
+pub mod mailbox;
+pub mod slot;
+pub mod tally;
+mod writers;

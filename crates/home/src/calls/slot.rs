@@ -1,0 +1,211 @@
+//! What one deputy thread works with: a mailbox, scratch memory, and the call in hand.
+
+use std::io;
+use std::ops::Range;
+
+use roam_abi::cpu::Registers;
+use roam_image::interrupted::{EINTR, is_restart};
+use roam_image::script::Script;
+use roam_image::window::Window;
+use roam_os::clock::monotonic_ns;
+use roam_os::tracee::Tracee;
+use roam_protocol::link::Call;
+use roam_protocol::marshal::{Outputs, Packet};
+use roam_protocol::sequence::SequenceCheck;
+use roam_protocol::usage::Usage;
+use roam_stub::code;
+use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE};
+
+use super::duplicate::WrittenDescriptors;
+use super::mailbox::Mailbox;
+use crate::trace::interrupted::SavedCall;
+
+/// Scratch memory starts with two stacks, each with room for one signal frame: see `process::serving::signals`.
+const STACK_BYTES: u64 = 16 << 10;
+/// Buffers up to this size need no mapping of their own. It is touched only as far as it is used.
+const USUAL_BUFFER_BYTES: u64 = (1 << 20) + (64 << 10);
+
+/// The zero flag, after a `cmpxchg`.
+const EXCHANGED: u64 = 1 << 6;
+
+pub struct Slot {
+    pub mailbox: Mailbox,
+    buffer_bytes: u64,
+    pub sequence_check: SequenceCheck,
+    pub posted: Option<PostedCall>,
+    /// A call that waits for the thread to be parked.
+    pub waiting: Option<Call>,
+    /// What is left of a call that a move interrupted. The body will make it again, and until then the thread stays
+    /// parked, so that a signal finds it still inside the call.
+    pub saved_call: Option<SavedCall>,
+    pub written: WrittenDescriptors,
+    pub told_stopped: bool,
+    /// Signal deliveries in a row that left the program no further on.
+    pub stuck: u32,
+    pub usage_on_arrival: Usage,
+}
+
+pub struct PostedCall {
+    pub sequence: u64,
+    pub packet: Packet,
+    /// As the deputy has them.
+    pub args: [u64; 6],
+    pub review: Review,
+    pub began_ns: u64,
+}
+
+/// Whether a result that looks cut short may still be taken back: see `process::stops::ignored_signals`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Review {
+    Open,
+    /// The result is kept back until the thread has stopped.
+    Doubted,
+    /// The keeper has seen the call end by itself.
+    Closed,
+}
+
+/// How far a stopped thread had come with its call.
+#[derive(Clone, Copy)]
+pub enum Progress {
+    NotBegun,
+    Interrupted(i64),
+    Done(i64),
+}
+
+impl Slot {
+    pub fn new(mailbox: Mailbox) -> Self {
+        Self {
+            mailbox,
+            buffer_bytes: USUAL_BUFFER_BYTES,
+            sequence_check: SequenceCheck::default(),
+            posted: None,
+            waiting: None,
+            saved_call: None,
+            written: WrittenDescriptors::default(),
+            told_stopped: false,
+            stuck: 0,
+            usage_on_arrival: Usage::default(),
+        }
+    }
+
+    /// Whether it has no call, made or yet to be made.
+    pub fn is_idle(&self) -> bool {
+        self.posted.is_none() && self.waiting.is_none() && self.saved_call.is_none()
+    }
+
+    pub fn has_room_for(&self, packet: &Packet) -> bool {
+        packet.size() <= self.buffer_bytes
+    }
+
+    /// Whether the packet can be posted and gathered without the tracee.
+    pub fn is_small(&self, packet: &Packet) -> bool {
+        self.mailbox.buffer_for(packet.size()).is_some()
+    }
+
+    /// Gives the thread a call. Returns its arguments, or `None` if it is malformed or the memory is not there.
+    pub fn post(&mut self, sequence: u64, packet: Packet, thread: Option<&Tracee>) -> Option<[u64; 6]> {
+        let args = match self.mailbox.buffer_for(packet.size()) {
+            Some(buffer) => packet.lay_out(buffer, &self.mailbox),
+            None => packet.lay_out(self.buffers(), &Window { thread: thread?, regions: None }),
+        }?;
+        let began_ns = monotonic_ns();
+        self.mailbox.post(packet.nr(), args);
+        self.posted = Some(PostedCall { sequence, packet, args, review: Review::Open, began_ns });
+        Some(args)
+    }
+
+    /// The result of the call that was posted, once it is there and not in doubt.
+    pub fn result(&self) -> Option<i64> {
+        self.posted.as_ref().filter(|call| call.review != Review::Doubted).and_then(|_| self.mailbox.result())
+    }
+
+    /// What the kernel wrote in a call that was posted here.
+    pub fn gather(&self, packet: &Packet, result: i64, thread: Option<&Tracee>) -> Outputs {
+        match (self.mailbox.buffer_for(packet.size()), thread) {
+            (Some(buffer), _) => packet.gather(buffer, result, &self.mailbox),
+            (None, Some(thread)) => packet.gather(self.buffers(), result, &Window { thread, regions: None }),
+            (None, None) => unreachable!("only a small call is gathered without its thread"),
+        }
+    }
+
+    pub fn signal_stack(&self) -> Range<u64> {
+        self.start() + STACK_BYTES..self.buffers()
+    }
+
+    fn buffers(&self) -> u64 {
+        self.start() + 2 * STACK_BYTES
+    }
+
+    pub fn map_scratch(&self, script: &mut Script) {
+        map(script, self.start(), 2 * STACK_BYTES + USUAL_BUFFER_BYTES);
+    }
+
+    pub fn use_signal_stack(&self, script: &mut Script) {
+        let stack = script.data(&[self.signal_stack().start, 0, STACK_BYTES]);
+        script.call(libc::SYS_sigaltstack, &[stack, 0]);
+    }
+
+    pub fn is_oversized(&self) -> bool {
+        self.buffer_bytes > USUAL_BUFFER_BYTES
+    }
+
+    /// Grows the buffers to hold `bytes`, or gives back what they had beyond the usual.
+    pub async fn resize(&mut self, thread: &Tracee, bytes: u64) -> io::Result<()> {
+        let (mut script, beyond) = (Script::default(), self.buffers() + USUAL_BUFFER_BYTES);
+        match bytes.checked_sub(USUAL_BUFFER_BYTES) {
+            Some(more @ 1..) => map(&mut script, beyond, more),
+            _ => drop(script.call(libc::SYS_munmap, &[beyond, self.start() + SCRATCH_STRIDE - beyond])),
+        }
+        self.buffer_bytes = USUAL_BUFFER_BYTES;
+        script.run(thread).await?;
+        self.buffer_bytes = bytes.max(USUAL_BUFFER_BYTES);
+        Ok(())
+    }
+
+    /// Registers with which the thread waits for its next call.
+    pub fn idle(&self, registers: Registers) -> Registers {
+        Registers { rsp: self.start() + STACK_BYTES, ..self.mailbox.serving(registers) }
+    }
+
+    /// Empties the mailbox of a stopped thread, and sends it back to waiting.
+    pub fn reset(&self, thread: &Tracee) -> io::Result<()> {
+        self.mailbox.clear();
+        thread.set_registers(self.idle(thread.registers()?))
+    }
+
+    /// Whether something waits for the thread to be parked.
+    pub fn needs_trap(&self) -> bool {
+        self.waiting.is_some() || self.posted.as_ref().is_some_and(|call| call.review == Review::Doubted)
+    }
+
+    pub fn is_open_to_review(&self) -> bool {
+        self.posted.as_ref().is_some_and(|call| call.review != Review::Closed)
+    }
+
+    pub fn review(&mut self, review: Review) {
+        self.posted.iter_mut().for_each(|call| call.review = review);
+    }
+
+    pub fn progress(&self, registers: &Registers) -> Progress {
+        let result = registers.result();
+        match self.mailbox.result() {
+            Some(result) => Progress::Done(result),
+            None if registers.rip == code::changed() && registers.eflags & EXCHANGED != 0 => Progress::Done(result),
+            None if !(code::served()..code::delivered()).contains(&registers.rip) => Progress::NotBegun,
+            None if registers.call().is_some() && (is_restart(result) || result == EINTR) => {
+                Progress::Interrupted(result)
+            }
+            None => Progress::Done(result),
+        }
+    }
+
+    fn start(&self) -> u64 {
+        SCRATCH + self.mailbox.number() * SCRATCH_STRIDE
+    }
+}
+
+fn map(script: &mut Script, start: u64, len: u64) {
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED | libc::MAP_NORESERVE;
+    script.call(libc::SYS_mmap, &[start, len, (libc::PROT_READ | libc::PROT_WRITE) as u64, flags as u64, u64::MAX, 0]);
+    script.call(libc::SYS_madvise, &[start, len, libc::MADV_DONTFORK as u64]);
+}

@@ -1,0 +1,139 @@
+//! Answers what users ask through the daemon.
+//!
+//! Some questions reach this keeper whoever has asked them, and the answers take the thread that serves the job's calls.
+//! So those are answered in rounds, with rests between them.
+
+mod why;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_net::local::{Incoming, LineReceiver};
+use roam_os::clock::now_ns;
+use roam_os::procfs::{self, Stat};
+use roam_protocol::listing::{MoveRow, ProcessRow, ProcessState};
+use roam_protocol::local::{Answer, Destination, FromKeeper, Question, ToKeeper};
+use roam_protocol::timeline::Doing;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::hosts;
+use crate::job::Job;
+use crate::placement::evacuation::Evacuation;
+use crate::record::{Mail, MoveOrder, Record};
+
+pub type Receiver = LineReceiver<ToKeeper>;
+
+/// A rest is this many times as long as the round's CPU time, so the rounds take a tenth of the keeper's thread at most.
+const REST_FACTOR: u64 = 9;
+
+pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
+    // The daemon limits the listings that each user has under way.
+    let (public, queue) = mpsc::unbounded_channel();
+    tokio::task::spawn_local(answer_in_rounds(job.clone(), queue));
+    let evacuation = Rc::<Evacuation>::default();
+    loop {
+        match daemon.recv().await {
+            Incoming::Connected => job.balancer.tell(|policy, _| policy.reconnected()),
+            Incoming::Message(ToKeeper::Advice(advice), _) => {
+                evacuation.handle(&job, &advice);
+                job.balancer.advise(advice);
+            }
+            Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
+            Incoming::Message(ToKeeper::Ask { id, question }, _) if is_public(&question) => {
+                let _ = public.send((id, question));
+            }
+            Incoming::Message(ToKeeper::Ask { id, question }, _) => {
+                let job = job.clone();
+                tokio::task::spawn_local(async move {
+                    let answer = consider(&job, question).await.unwrap_or(Answer::Unknown);
+                    job.daemon.send(FromKeeper::Answer { id, answer });
+                });
+            }
+        }
+    }
+}
+
+/// Whether another user than the job's can have it asked.
+fn is_public(question: &Question) -> bool {
+    matches!(question, Question::Job | Question::Processes | Question::Why(_))
+}
+
+/// Equal questions of a round share one answer, which is made after all of them were asked.
+async fn answer_in_rounds(job: Rc<Job>, mut queue: mpsc::UnboundedReceiver<(u64, Question)>) {
+    let (mut round, cpu_ns) = (Vec::new(), || now_ns(libc::CLOCK_THREAD_CPUTIME_ID));
+    while queue.recv_many(&mut round, usize::MAX).await > 0 {
+        let began_ns = cpu_ns();
+        while let Some((_, question)) = round.first().cloned() {
+            let answer = consider(&job, question.clone()).await.unwrap_or(Answer::Unknown);
+            for (id, _) in round.extract_if(.., |(_, other)| *other == question) {
+                job.daemon.send(FromKeeper::Answer { id, answer: answer.clone() });
+            }
+        }
+        tokio::time::sleep(Duration::from_nanos((cpu_ns() - began_ns) * REST_FACTOR)).await;
+    }
+}
+
+async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
+    Some(match question {
+        Question::Job => Answer::Job(job.row()),
+        Question::Processes => {
+            let mut rows: Vec<_> = job.processes.all().iter().map(|record| row(job, record)).collect();
+            ProcessRow::shorten_commands(&mut rows);
+            Answer::Processes(rows)
+        }
+        Question::Why(pid) => Answer::Why(why::place(job, &*job.record(pid)?)),
+        Question::Pace(pid) => Answer::Pace(why::pace(job, &*job.record(pid)?).await),
+        Question::Timeline => Answer::Timeline(job.reports.whole_timeline(&job.processes)),
+        Question::Move(pid, destination) => {
+            let asked = std::time::Instant::now();
+            let moved = move_now(job, &*job.record(pid)?, destination).await;
+            Answer::Moved(moved.map(|row| MoveRow { total_ms: asked.elapsed().as_secs_f64() * 1e3, ..row }))
+        }
+    })
+}
+
+fn row(job: &Job, record: &Record) -> ProcessRow {
+    let is_runnable = || match record.live() {
+        Some(body) => body.report.get().runnable > 0,
+        None => {
+            Stat::of_thread(record.pid.0).is_ok_and(|stat| procfs::threads_in(&['R', 't'], record.pid.0, &stat) > 0)
+        }
+    };
+    let state = match record.doing() {
+        Doing::Moving => ProcessState::Moving,
+        _ if job.tracer.is_job_stopped(record.pid.0) => ProcessState::Stopped,
+        Doing::Held => ProcessState::Held,
+        _ if is_runnable() => ProcessState::Running,
+        _ => ProcessState::Sleeping,
+    };
+    ProcessRow {
+        pid: record.pid,
+        job: job.spec.job,
+        user: job.spec.user.clone(),
+        command: procfs::command_line(record.pid.0),
+        node: job.node_of(record),
+        state,
+        cpu_seconds: record.cpu_ns() as f64 / 1e9,
+        memory_bytes: record.resident_bytes(),
+        moves: record.facts.borrow().moves,
+    }
+}
+
+async fn move_now(job: &Rc<Job>, record: &Record, destination: Destination) -> Result<MoveRow, String> {
+    let to = match destination {
+        Destination::Node(node) if Some(&node) == record.host().as_ref() => {
+            return Err(format!("it is on {node} already"));
+        }
+        Destination::Node(node) if node != *job.home() => {
+            hosts::reserve(job, Some(node), None, record.resident_bytes()).await.map(Some)
+        }
+        _ => Ok(None),
+    };
+    let (asker, outcome) = oneshot::channel();
+    if job.record(record.pid).is_some() {
+        record.post(Mail::Move(MoveOrder { to, reason: "its user moved it".to_owned(), asker: Some(asker) }));
+    } else {
+        drop(asker);
+    }
+    outcome.await.unwrap_or_else(|_| Err("it ended before it could move".to_owned()))
+}

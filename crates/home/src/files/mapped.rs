@@ -1,0 +1,95 @@
+//! The file behind one of a process's mappings, found without asking its server.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use roam_os::maps::Region;
+use roam_os::task::{cached_status, path_of};
+use roam_os::tracee::Tracee;
+use rustix::fs::{AtFlags, FileType, Statx, StatxFlags, makedev, statx};
+
+use super::server::{FileServer, FileServers};
+
+/// A file that changed more recently than this may change again without its times showing it.
+pub const SETTLED_S: i64 = 2;
+
+#[derive(Clone)]
+pub struct Mapped {
+    /// Open with `O_PATH`, which gives no rights to it. Closing that asks no server.
+    pub place: Arc<OwnedFd>,
+    pub server: Arc<FileServer>,
+}
+
+/// A file's status. Two that are equal and settled are of the same bytes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Version {
+    device: u64,
+    inode: u64,
+    pub len: u64,
+    changed: (i64, u32),
+    mode: u32,
+    owner: u32,
+}
+
+impl Mapped {
+    pub fn behind(servers: &FileServers, thread: &Tracee, region: &Region) -> io::Result<Self> {
+        let place = thread.task()?.mapped_file(&region.range)?;
+        let server = servers.of(device_of(&cached_status(&place, "")?));
+        Ok(Self { place: Arc::new(place), server })
+    }
+
+    pub fn name(&self) -> PathBuf {
+        std::fs::read_link(path_of(&self.place)).unwrap_or_default()
+    }
+
+    /// `None` if only the file's server can say.
+    pub fn local_version(&self) -> Option<Version> {
+        self.server.is_local().then(|| Version::of(&self.place, AtFlags::STATX_DONT_SYNC).ok())?
+    }
+
+    pub async fn version(&self) -> io::Result<Version> {
+        if let Some(version) = self.local_version() {
+            return Ok(version);
+        }
+        let Self { place, server } = self.clone();
+        let asking = self.server.run(move || {
+            server.learn_kind(&place);
+            Version::of(&place, AtFlags::empty())
+        });
+        self.server.unless_stalled(0, asking).await
+    }
+
+    /// Whether a shared mapping of it can be a copy. Installed files are replaced by renaming, never rewritten.
+    pub fn is_constant(&self, version: &Version) -> bool {
+        self.name().starts_with("/usr") && version.owner == 0 && version.mode & 0o022 == 0 && version.is_settled()
+    }
+}
+
+impl Version {
+    fn of(file: &OwnedFd, how: AtFlags) -> io::Result<Self> {
+        let status = statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
+        Ok(Self {
+            device: device_of(&status),
+            inode: status.stx_ino,
+            len: status.stx_size,
+            changed: (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec),
+            mode: status.stx_mode.into(),
+            owner: status.stx_uid,
+        })
+    }
+
+    pub fn is_file(&self) -> bool {
+        FileType::from_raw_mode(self.mode) == FileType::RegularFile
+    }
+
+    pub fn is_settled(&self) -> bool {
+        SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() as i64 - self.changed.0 > SETTLED_S)
+    }
+}
+
+fn device_of(status: &Statx) -> u64 {
+    makedev(status.stx_dev_major, status.stx_dev_minor)
+}

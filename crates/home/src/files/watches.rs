@@ -1,0 +1,195 @@
+//! Notices writes to files of which a body has mapped a copy. Natively, its untouched pages would show them.
+//!
+//! inotify tells of them. Where Linux has no watch to give, the file's status is compared instead, before each reply.
+
+use super::inotify::{Client, Event, Inotify};
+use super::mapped::{Mapped, SETTLED_S, Version};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+use tokio::sync::Notify;
+
+use roam_os::task::reopen;
+use roam_os::writers::may_have_writers;
+use rustix::fs::OFlags;
+use rustix::fs::inotify::{ReadFlags, WatchFlags};
+
+/// How soon a process that makes no calls is told of a write to a file that has no watch.
+const POLL: Duration = Duration::from_millis(250);
+
+pub struct Watches {
+    watched: RefCell<HashMap<i32, Weak<Watch>>>,
+    polled: RefCell<HashMap<Version, Weak<Watch>>>,
+    changes: Arc<Changes>,
+    has_changed: Notify,
+}
+
+/// Lets any thread find out whether a watched file may have changed.
+pub struct Changes {
+    inotify: Arc<Inotify>,
+    /// Rises whenever one has.
+    count: AtomicU64,
+    /// How many of inotify's events `count` takes in.
+    events: AtomicU64,
+}
+
+impl Changes {
+    /// The count with all the writes that have returned by now. `None` if the tracing thread has yet to look at some.
+    pub fn current(&self) -> Option<u64> {
+        (self.inotify.count(Client::MappedFiles) == self.events.load(SeqCst)).then(|| self.count.load(SeqCst))
+    }
+}
+
+pub struct Watch {
+    file: Mapped,
+    /// Set if its status would show a write.
+    version: Option<Version>,
+    is_polled: bool,
+    changed: Cell<bool>,
+    /// Set if whoever opens the file for writing counts as having changed it. It is of a local file system.
+    guarded: OnceCell<File>,
+}
+
+impl Watch {
+    fn new(file: &Mapped) -> Self {
+        let version = file.local_version().filter(Version::is_settled);
+        Self { file: file.clone(), version, is_polled: false, changed: Cell::new(false), guarded: OnceCell::new() }
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.changed.get()
+    }
+
+    /// Such a watch costs time before each reply, for as long as anybody holds it.
+    pub fn is_polled(&self) -> bool {
+        self.is_polled
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.file.server.is_local()
+    }
+
+    fn is_shown_unchanged(&self) -> bool {
+        self.guarded.get().is_none() && self.version.is_some() && self.version == self.file.local_version()
+    }
+}
+
+impl Watches {
+    pub fn new(inotify: Arc<Inotify>) -> Self {
+        let changes = Arc::new(Changes { inotify, count: 0.into(), events: 0.into() });
+        Self { watched: RefCell::default(), polled: RefCell::default(), changes, has_changed: Notify::new() }
+    }
+
+    /// Tells of every write from now on.
+    pub async fn watch(&self, file: &Mapped) -> io::Result<Rc<Watch>> {
+        match self.add(file, WatchFlags::MODIFY).await {
+            Err(_) if file.server.is_local() => self.poll(file).await,
+            added => added,
+        }
+    }
+
+    /// Tells even of writes through a mapping, which inotify misses. That takes a watch, and a file that has no writer now.
+    /// `on_first` is given its version if it had no guard before.
+    pub async fn guard(&self, file: &Mapped, on_first: impl FnOnce(&Version)) -> Option<Rc<Watch>> {
+        let place = file.server.is_local().then(|| file.place.clone())?;
+        let opening = file.server.run(move || {
+            let opened = reopen(place, OFlags::RDONLY | OFlags::NONBLOCK)?;
+            Ok((!may_have_writers(&opened)).then_some(opened))
+        });
+        let opened = file.server.unless_stalled(0, opening).await.ok()??;
+        let watch = self.add(file, WatchFlags::MODIFY | WatchFlags::OPEN | WatchFlags::CLOSE_WRITE).await.ok()?;
+        if watch.guarded.get().is_none() {
+            // One may have come just before the watch, and an earlier one may have left the file's times as they were.
+            if may_have_writers(&opened) {
+                return None;
+            }
+            on_first(&file.local_version()?);
+            let _ = watch.guarded.set(opened);
+        }
+        Some(watch)
+    }
+
+    async fn add(&self, file: &Mapped, events: WatchFlags) -> io::Result<Rc<Watch>> {
+        self.catch_up();
+        let adding = self.changes.inotify.add(Client::MappedFiles, (&file.place, &file.server), events);
+        let (id, mut watched) = (file.server.unless_stalled(0, adding).await?, self.watched.borrow_mut());
+        let known = watched.entry(id).or_default();
+        let watch = known.upgrade().unwrap_or_else(|| Rc::new(Watch::new(file)));
+        *known = Rc::downgrade(&watch);
+        if watched.len() == watched.capacity() {
+            for (id, _) in watched.extract_if(|_, watch| watch.strong_count() == 0) {
+                self.changes.inotify.remove(Client::MappedFiles, id);
+            }
+        }
+        Ok(watch)
+    }
+
+    /// Waits for a file that has just been written to settle.
+    async fn poll(&self, file: &Mapped) -> io::Result<Rc<Watch>> {
+        for _ in 0..=Duration::from_secs(SETTLED_S as u64 + 1).div_duration_f32(POLL) as u32 {
+            let watch = Watch { is_polled: true, ..Watch::new(file) };
+            if let Some(version) = watch.version {
+                let mut polled = self.polled.borrow_mut();
+                let watch = polled.get(&version).and_then(Weak::upgrade).unwrap_or_else(|| Rc::new(watch));
+                polled.insert(version, Rc::downgrade(&watch));
+                return Ok(watch);
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        Err(io::Error::other("it keeps changing"))
+    }
+
+    pub fn changes(&self) -> &Arc<Changes> {
+        &self.changes
+    }
+
+    /// To be compared with `Changes::current`. `None` while a file is polled, which only this thread can do.
+    pub fn change_count(&self) -> Option<u64> {
+        self.polled.borrow().is_empty().then(|| self.changes.count.load(SeqCst))
+    }
+
+    /// Takes in the writes that have returned by now.
+    pub fn catch_up(&self) {
+        let is_stale = |watch: &Weak<Watch>| !watch.upgrade().is_some_and(|watch| watch.is_shown_unchanged());
+        let mut changed: Vec<_> =
+            self.polled.borrow_mut().extract_if(|_, watch| is_stale(watch)).map(|(_, watch)| watch).collect();
+        let events = self.changes.inotify.take(Client::MappedFiles);
+        let event_count = events.len() as u64;
+        for Event { watch: id, kind, .. } in events {
+            let mut watched = self.watched.borrow_mut();
+            let has_writer = |watch: Rc<Watch>| watch.guarded.get().is_some_and(may_have_writers);
+            let ended: Vec<_> = match watched.get(&id) {
+                _ if kind.contains(ReadFlags::QUEUE_OVERFLOW) => {
+                    watched.extract_if(|_, watch| is_stale(watch)).collect()
+                }
+                Some(watch) if kind == ReadFlags::OPEN && !watch.upgrade().is_none_or(has_writer) => continue,
+                _ => watched.remove_entry(&id).into_iter().collect(),
+            };
+            for (id, watch) in ended {
+                self.changes.inotify.remove(Client::MappedFiles, id);
+                changed.push(watch);
+            }
+        }
+        if changed.iter().filter_map(Weak::upgrade).map(|watch| watch.changed.set(true)).count() > 0 {
+            self.changes.count.fetch_add(1, SeqCst);
+            self.has_changed.notify_one();
+        }
+        self.changes.events.fetch_add(event_count, SeqCst);
+    }
+
+    /// Returns when a watched file has changed.
+    pub async fn next_change(&self) {
+        loop {
+            tokio::select! {
+                () = self.has_changed.notified() => return,
+                () = self.changes.inotify.filled(Client::MappedFiles) => self.catch_up(),
+                () = tokio::time::sleep(POLL) => self.catch_up(),
+            }
+        }
+    }
+}

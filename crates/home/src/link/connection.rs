@@ -1,0 +1,169 @@
+//! One link as its link thread runs it: the connection, the lease, and the sorting of what comes in.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use parking_lot::Mutex;
+use roam_faults::Bug;
+use roam_net::channel::{self, Recipient};
+use roam_net::frame;
+use roam_net::identity::Identity;
+use roam_net::link::{self, Door, Stream};
+use roam_os::clock::monotonic_ns;
+use roam_protocol::JobKey;
+use roam_protocol::cpu::{Class, Cpu};
+use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, RoundTripTimer, SilenceTimer};
+use roam_protocol::link::{News, Preface, Purpose, ToHome, ToHost};
+use tokio::sync::mpsc;
+
+use super::host::Host;
+use super::stamp::Stamper;
+use crate::calls::direct::Writes;
+use crate::files::watches::Changes;
+use crate::fscache::CacheServer;
+
+/// No honest runner lets this many messages pile up in either direction: each thread has one call at a time.
+pub const BACKLOG_LIMIT: usize = 1 << 16;
+const WELCOME_LIMIT_BYTES: usize = 4096;
+/// Longer than a lease: no body is at stake yet, and a busy kernel can take many seconds to make namespaces.
+const WELCOME_PATIENCE: Duration = Duration::from_secs(20);
+
+/// All that link threads have of the job.
+pub struct Shared {
+    pub identity: Identity,
+    pub key: JobKey,
+    /// The CPU that the job is shown, and that of home.
+    pub shown: Cpu,
+    pub own: Class,
+    pub stamper: Mutex<Stamper>,
+    pub cache: Arc<CacheServer>,
+    pub changes: Arc<Changes>,
+}
+
+/// What a link thread passes on to the tracing thread.
+pub enum Incoming {
+    Message(ToHome),
+    /// The host has been silent for so long that no move should wait for it.
+    Doubt,
+}
+
+struct Connection {
+    shared: Arc<Shared>,
+    host: Arc<Host>,
+    incoming: mpsc::Sender<Incoming>,
+    silence: Mutex<SilenceTimer>,
+    round_trips: Mutex<RoundTripTimer>,
+    writes: Mutex<Writes>,
+    /// A message has been dropped for lack of room, so no later one may be acted on.
+    is_flooded: AtomicBool,
+}
+
+/// Returns why the link has ended.
+pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mpsc::Sender<Incoming>) -> anyhow::Error {
+    let node = host.peer.node.clone();
+    let (reader, writer) = match tokio::time::timeout(WELCOME_PATIENCE, dial(&shared, &host, number)).await {
+        Ok(Ok(stream)) => tokio::io::split(stream),
+        Ok(Err(error)) => return error,
+        Err(_) => return anyhow!("{node} did not get ready for guests within {WELCOME_PATIENCE:?}"),
+    };
+    let (silence, round_trips) = (SilenceTimer::new(monotonic_ns()).into(), RoundTripTimer::new(monotonic_ns()).into());
+    let (writes, is_flooded) = Default::default();
+    let connection = Connection { shared, host, incoming, silence, round_trips, writes, is_flooded };
+    let error = tokio::select! {
+        biased;
+        error = connection.keep_lease() => return error,
+        error = channel::read(reader, &connection) => error,
+        error = connection.host.direct.answer_calls() => error,
+        error = connection.host.outbox.write(writer, || connection.preface()) => error,
+    };
+    tracing::debug!(%node, %error, "a link broke");
+    match error.kind() {
+        io::ErrorKind::PermissionDenied => anyhow!("{node} has been revoked"),
+        io::ErrorKind::QuotaExceeded => anyhow!("{node} flooded its link"),
+        _ => anyhow!("the link to {node} broke"),
+    }
+}
+
+async fn dial(shared: &Shared, host: &Host, number: u64) -> anyhow::Result<Stream> {
+    let greet = async {
+        let mut stream = link::dial(&shared.identity, &host.peer, Door::Runner(shared.key)).await?;
+        frame::write(&mut stream, &Purpose::Link { number, cpu: shared.shown.clone() }).await?;
+        let welcome = frame::read::<Result<Class, String>>(&mut stream, WELCOME_LIMIT_BYTES).await?;
+        host.set_up(!welcome.map_err(|reason| anyhow!(reason))?.features.includes(shared.own.features));
+        anyhow::Ok(stream)
+    };
+    greet.await.with_context(|| format!("linking to {}", host.peer.node))
+}
+
+impl Connection {
+    /// The stamp comes first, so that no clock reading that it allows is later than a change that is missed.
+    fn preface(&self) -> Preface {
+        let stamp = self.shared.stamper.lock().stamp();
+        Preface { stamp, revocations: self.shared.cache.catch_up_for(&self.host.cache) }
+    }
+
+    /// Returns when the host is lost.
+    async fn keep_lease(&self) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
+            let now_ns = monotonic_ns();
+            let is_lost = self.silence.lock().is_lost(now_ns) | self.round_trips.lock().is_lost(now_ns);
+            if is_lost && !Bug::NeverLost.is_planted() {
+                let silence = Duration::from_nanos(LOST_AFTER_NS);
+                return anyhow!("{} has been silent for {silence:?}, so it is down or cut off", self.host.peer.node);
+            } else if self.silence.lock().is_doubted() {
+                self.pass_on(Incoming::Doubt);
+            }
+        }
+    }
+
+    fn pass_on(&self, incoming: Incoming) {
+        if let Incoming::Message(ToHome::News(epoch, _) | ToHome::FromCache(epoch, _)) = &incoming {
+            self.host.direct.note_queued(*epoch);
+        }
+        if self.incoming.try_send(incoming).is_err() {
+            self.is_flooded.store(true, Relaxed);
+        }
+    }
+}
+
+impl Recipient for Connection {
+    type Preface = ();
+    type Message = ToHome;
+
+    fn heard(&self) {
+        self.silence.lock().heard();
+    }
+
+    fn message(&self, message: ToHome) {
+        match message {
+            _ if self.is_flooded.load(Relaxed) => {}
+            ToHome::Renew { asked_ns, token } => {
+                let mut round_trips = self.round_trips.lock();
+                let asked_ns = round_trips.hear(token).then_some(asked_ns);
+                self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
+            }
+            ToHome::News(epoch, News::Call(call)) => {
+                if let Some(call) = self.host.direct.offer(epoch, call, &mut self.writes.lock()) {
+                    self.pass_on(Incoming::Message(ToHome::News(epoch, News::Call(call))));
+                }
+            }
+            _ => self.pass_on(Incoming::Message(message)),
+        }
+    }
+
+    fn batch_ended(&self) -> io::Result<()> {
+        self.host.direct.start_writes(std::mem::take(&mut self.writes.lock()));
+        if self.is_flooded.load(Relaxed) { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
+    }
+}
+
+/// A batch that breaks off may have begun writes, for which their processes would wait.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let _ = self.batch_ended();
+    }
+}

@@ -1,0 +1,158 @@
+//! Handles on a linked host, and on one body there.
+
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::anyhow;
+use parking_lot::Mutex;
+use roam_net::channel::Outbox;
+use roam_protocol::link::{Order, Report, ToHost};
+use roam_protocol::usage::Usage;
+use roam_protocol::views::{ProcSample, View};
+use roam_protocol::{Epoch, NodeId, Peer, Pid, migrate};
+use tokio::sync::{oneshot, watch};
+
+use crate::calls::direct::DirectCalls;
+use crate::files::watches::Changes;
+use crate::fscache::CacheClient;
+
+const LOOK_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Host {
+    pub peer: Peer,
+    pub outbox: Outbox<ToHost>,
+    pub cache: Arc<CacheClient>,
+    /// It also lists the bodies that the host has been given.
+    pub direct: Arc<DirectCalls>,
+    state: watch::Sender<State>,
+    is_weaker: AtomicBool,
+    /// Those who wait for a sample of a body, by the number of their question.
+    lookers: Mutex<HashMap<u64, (Epoch, oneshot::Sender<ProcSample>)>>,
+    /// Each reservation and each body holds a reference.
+    users: Arc<()>,
+}
+
+#[derive(Clone, PartialEq)]
+enum State {
+    Dialling,
+    Up,
+    Lost(String),
+}
+
+/// Room on a host that is linked and ready.
+pub struct ReservedHost {
+    pub host: Arc<Host>,
+    /// Zero if the room is part of the job's grant.
+    pub reservation: u64,
+    _user: Arc<()>,
+}
+
+/// One body on one host. News of it reaches its process's inbox for as long as this lasts.
+pub struct Body {
+    pub host: Arc<Host>,
+    pub epoch: Epoch,
+    /// The latest.
+    pub report: Cell<Report>,
+    usage_on_arrival: Cell<Usage>,
+    _user: Arc<()>,
+}
+
+impl Host {
+    pub(super) fn new(peer: Peer, changes: Arc<Changes>) -> Self {
+        let outbox = Outbox::default();
+        let (cache, direct) =
+            (CacheClient::new(outbox.clone()).into(), DirectCalls::new(outbox.clone(), changes).into());
+        let (is_weaker, lookers, users) = Default::default();
+        Self { peer, outbox, cache, direct, state: watch::Sender::new(State::Dialling), is_weaker, lookers, users }
+    }
+
+    pub(super) fn set_up(&self, is_weaker: bool) {
+        self.is_weaker.store(is_weaker, Relaxed);
+        self.state
+            .send_if_modified(|state| *state == State::Dialling && std::mem::replace(state, State::Up) != State::Up);
+    }
+
+    pub fn set_lost(&self, reason: String) {
+        self.state.send_replace(State::Lost(reason));
+    }
+
+    pub fn why_lost(&self) -> Option<String> {
+        if let State::Lost(reason) = &*self.state.borrow() { Some(reason.clone()) } else { None }
+    }
+
+    /// Whether its CPU lacks features that home has, and that the job has not been shown.
+    pub fn is_weaker(&self) -> bool {
+        self.is_weaker.load(Relaxed)
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.users) > 1
+    }
+
+    /// Waits until the link is up.
+    pub async fn reserved(self: Arc<Self>, reservation: u64) -> anyhow::Result<ReservedHost> {
+        let _user = self.users.clone();
+        self.state.subscribe().wait_for(|state| *state != State::Dialling).await?;
+        self.why_lost().map_or(Ok(ReservedHost { host: self, reservation, _user }), |reason| Err(anyhow!(reason)))
+    }
+
+    /// The answer to `look`.
+    pub fn seen(&self, id: u64, sample: Option<Box<ProcSample>>) {
+        if let (Some((_, looker)), Some(sample)) = (self.lookers.lock().remove(&id), sample) {
+            let _ = looker.send(*sample);
+        }
+    }
+
+    /// `id` is a number that has not been used before. The answer is `None` if the body ends first.
+    pub async fn look(&self, id: u64, epoch: Epoch, tid: Pid, view: View) -> Option<ProcSample> {
+        let (looker, sample) = oneshot::channel();
+        self.lookers.lock().insert(id, (epoch, looker));
+        self.outbox.send(ToHost::Order(epoch, Order::Look { id, tid, view }));
+        let sample = tokio::time::timeout(LOOK_PATIENCE, sample).await;
+        self.lookers.lock().remove(&id);
+        sample.ok()?.ok()
+    }
+}
+
+impl Body {
+    pub fn new(host: &Arc<Host>, epoch: Epoch, pid: Pid) -> Self {
+        host.direct.add(epoch, pid);
+        let (report, usage_on_arrival) = Default::default();
+        Self { host: host.clone(), epoch, report, usage_on_arrival, _user: host.users.clone() }
+    }
+
+    pub fn node(&self) -> &NodeId {
+        &self.host.peer.node
+    }
+
+    pub fn order(&self, order: Order) {
+        self.host.outbox.send(ToHost::Order(self.epoch, order));
+    }
+
+    /// It begins to run, having used this much so far.
+    pub fn start(&self, usage: Usage, resident_bytes: u64) {
+        self.usage_on_arrival.set(usage);
+        self.report.set(Report { usage, resident_bytes, runnable: 1, ..Report::default() });
+    }
+
+    /// What it has used here, by the given reading of its whole usage or else by its latest report.
+    pub fn used(&self, whole: Option<Usage>) -> Usage {
+        whole.unwrap_or(self.report.get().usage) - self.usage_on_arrival.get()
+    }
+}
+
+impl migrate::Body for Body {
+    fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+}
+
+impl Drop for Body {
+    fn drop(&mut self) {
+        self.host.direct.remove(self.epoch);
+        self.host.lookers.lock().retain(|_, (epoch, _)| *epoch != self.epoch);
+    }
+}

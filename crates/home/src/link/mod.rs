@@ -1,0 +1,81 @@
+//! The job's links: one to each host on which it has, or is about to have, a body.
+//!
+//! A few *link threads* share them. Each reads and writes its links, keeps their leases, and serves ordinary calls (see
+//! `calls::direct`). All other messages go to the tracing thread, in the order in which they came.
+
+mod connection;
+mod host;
+mod stamp;
+
+use std::cell::RefCell;
+use std::io;
+use std::sync::Arc;
+
+use roam_protocol::Peer;
+use roam_protocol::clock::Stamp;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+pub use self::connection::{BACKLOG_LIMIT, Incoming, Shared};
+pub use self::host::{Body, Host, ReservedHost};
+pub use self::stamp::Stamper;
+
+const MOST_THREADS: usize = 4;
+
+pub struct Links {
+    shared: Arc<Shared>,
+    /// Each link holds a reference to its thread's handle.
+    threads: RefCell<Vec<Arc<Handle>>>,
+}
+
+/// The tracing thread's end of a link. Dropping it closes the link.
+pub struct Link {
+    incoming: mpsc::Receiver<Incoming>,
+    connection: JoinSet<anyhow::Error>,
+    _thread: Arc<Handle>,
+}
+
+impl Links {
+    pub fn new(shared: Shared) -> Self {
+        Self { shared: Arc::new(shared), threads: RefCell::default() }
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.shared.stamper.lock().stamp()
+    }
+
+    /// `number` must rise from link to link.
+    pub fn open(&self, peer: Peer, number: u64) -> io::Result<(Arc<Host>, Link)> {
+        let (host, thread) = (Arc::new(Host::new(peer, self.shared.changes.clone())), self.least_used_thread()?);
+        let ((sender, incoming), mut connection) = (mpsc::channel(BACKLOG_LIMIT), JoinSet::new());
+        connection.spawn_on(connection::run(self.shared.clone(), host.clone(), number, sender), &thread);
+        Ok((host, Link { incoming, connection, _thread: thread }))
+    }
+
+    /// Half of home's cores are left to the deputies and writer threads that link threads give work to.
+    fn least_used_thread(&self) -> io::Result<Arc<Handle>> {
+        let mut threads = self.threads.borrow_mut();
+        let most = (rustix::thread::sched_getaffinity(None)?.count() as usize / 2).clamp(1, MOST_THREADS);
+        let least_used = threads.iter().min_by_key(|thread| Arc::strong_count(thread));
+        if let Some(thread) = least_used.filter(|thread| Arc::strong_count(thread) == 1 || threads.len() >= most) {
+            return Ok(thread.clone());
+        }
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let handle = Arc::new(runtime.handle().clone());
+        let run = move || runtime.block_on(std::future::pending::<()>());
+        std::thread::Builder::new().name("roam-link".to_owned()).spawn(run)?;
+        threads.push(handle.clone());
+        Ok(handle)
+    }
+}
+
+impl Link {
+    /// Fails with the reason once the link has ended, and all that came before has been taken.
+    pub async fn next(&mut self) -> anyhow::Result<Incoming> {
+        match self.incoming.recv().await {
+            Some(incoming) => Ok(incoming),
+            None => Err(self.connection.join_next().await.expect("asked only until it fails")?),
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! The memory that a process has in common with others: its family's, which is sent once, and what it shares by mapping.
+
+pub mod family;
+pub mod sharing;
+mod snapshot;
+
+pub use self::snapshot::Snapshot;

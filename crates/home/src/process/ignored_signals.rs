@@ -1,0 +1,144 @@
+//! Hides the wake-ups that only a traced process gets.
+//!
+//! The kernel drops an ignored signal at once, unless the process is traced. Then it wakes one thread, and stops whichever
+//! thread takes the signal first. If that is another one, the woken thread returns early from its call without a stop. So
+//! the keeper has to see calls end: by an exit stop, or in the deputy's mailbox (journal/ignored-signals.md).
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use roam_abi::cpu::{Registers, signal_bit};
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+
+use super::thread::{State, Threads};
+use crate::trace::disposition::{Action, Disposition};
+
+/// A few copies of a signal queue up while it is blocked. So many repeats, with no such gap between them, are a flood.
+const FLOOD_REPEATS: u32 = 16;
+const FLOOD_GAP: Duration = Duration::from_secs(1);
+
+/// What is known of the ignored signals that a process gets.
+#[derive(Default)]
+pub struct IgnoredSignals {
+    /// It has had one, or a child that will send one.
+    are_expected: bool,
+    /// Those that come faster than the keeper can discard them. Threads run with these blocked.
+    flood: u64,
+    /// How often one has been pending again at its own stop, and when that last was.
+    repeats: Option<(u32, Instant)>,
+    untraced: Rc<Untraced>,
+}
+
+/// The threads of a threaded process at home that would leave a call without a stop. Its children share this, because a
+/// child's SIGCHLD is sent at the instant at which the keeper reaps it.
+#[derive(Default)]
+struct Untraced {
+    threads: RefCell<BTreeMap<Pid, Tracee>>,
+    has_lost_child: Cell<bool>,
+}
+
+impl IgnoredSignals {
+    pub fn flood(&self) -> u64 {
+        self.flood
+    }
+
+    fn count_repeat(&mut self) -> u32 {
+        let earlier = self.repeats.filter(|(_, at)| at.elapsed() < FLOOD_GAP).map_or(0, |(count, _)| count);
+        self.repeats.insert((earlier.saturating_add(1), Instant::now())).0
+    }
+
+    pub fn expect_death_of(&self, child: &Tracee) {
+        let untraced = self.untraced.clone();
+        child.before_reaping(move || {
+            untraced.has_lost_child.set(true);
+            for thread in untraced.threads.take().into_values() {
+                // One that has just died has a status to say so.
+                let _ = thread.interrupt();
+            }
+        });
+    }
+
+    /// Its children are still there after an exec.
+    pub fn forget_program(&mut self) {
+        self.flood = 0;
+        self.untraced.threads.take();
+    }
+
+    pub fn note_stop(&mut self, threads: &mut Threads, tid: Pid) {
+        self.untraced.threads.borrow_mut().remove(&tid);
+        if self.untraced.has_lost_child.take() {
+            self.expect(threads, tid);
+        }
+    }
+
+    /// The thread has been resumed, and will not stop at its calls.
+    pub fn note_untraced(&self, threads: &Threads, tid: Pid) {
+        let thread = &threads[&tid];
+        if thread.slot.is_none() && !thread.is_held() && threads.has_rivals(thread) {
+            self.untraced.threads.borrow_mut().insert(tid, thread.tracee.clone());
+        }
+    }
+
+    /// A thread has stopped for this signal.
+    pub fn note_signal(&mut self, threads: &mut Threads, tid: Pid, signal: i32, disposition: Disposition) {
+        if disposition.action != Action::Ignore {
+            self.flood &= !signal_bit(signal);
+            return;
+        }
+        if disposition.is_pending && self.count_repeat() >= FLOOD_REPEATS {
+            self.flood |= signal_bit(signal);
+            self.trace_calls(threads, tid);
+        }
+        self.expect(threads, tid);
+    }
+
+    /// Thread `tid` is stopped after making a thread or a process.
+    pub fn note_birth(&mut self, threads: &mut Threads, tid: Pid, is_thread: bool) {
+        if !is_thread || self.are_expected {
+            self.expect(threads, tid);
+        }
+    }
+
+    /// The process has moved, and all its threads are parked. A deputy's calls need no tracing.
+    pub fn note_move(&mut self, threads: &mut Threads, leader: Pid) {
+        self.flood = 0;
+        threads.values_mut().for_each(|thread| thread.tracing.stop());
+        if self.are_expected {
+            self.expect(threads, leader);
+        }
+    }
+
+    /// A thread is leaving a call.
+    pub fn note_exit(&mut self, threads: &mut Threads, tid: Pid) -> io::Result<()> {
+        let thread = threads.at(tid)?;
+        // The thread may have set a handler, or could now do so unseen. If the flood goes on, the next signal shows it.
+        let sets_action = |registers: Registers| registers.call() == Some(libc::SYS_rt_sigaction as u64);
+        let is_last = thread.tracing.count_exit();
+        if self.flood != 0 && (is_last || sets_action(thread.tracee.registers()?)) {
+            self.flood = 0;
+            threads.interrupt(|thread| thread.tracing.has_blocked_signals());
+        }
+        Ok(())
+    }
+
+    /// The job's filter cannot tell a write to a pipe from one to a file, nor which sockets have a timeout.
+    fn expect(&mut self, threads: &mut Threads, stopped: Pid) {
+        self.are_expected = true;
+        if threads.get(&stopped).is_some_and(|thread| thread.slot.is_none() && threads.has_rivals(thread)) {
+            self.trace_calls(threads, stopped);
+        }
+    }
+
+    fn trace_calls(&mut self, threads: &mut Threads, stopped: Pid) {
+        self.untraced.threads.take();
+        threads.interrupt(|thread| {
+            let will_stop = thread.tracing.traces_calls() || thread.resumed.is_some();
+            thread.tracee.tid() != stopped.0 && !will_stop && matches!(thread.state, State::Running)
+        });
+        threads.values_mut().for_each(|thread| thread.tracing.start());
+    }
+}

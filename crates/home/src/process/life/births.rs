@@ -1,0 +1,227 @@
+//! New threads, new processes and new programs, made natively at home or for a body.
+
+use crate::hosts;
+use std::rc::Rc;
+
+use anyhow::Context;
+use roam_faults::point;
+use roam_image::script::{Script, is_error};
+use roam_os::credentials::FileCredentials;
+use roam_os::procfs;
+use roam_os::tracee::Tracee;
+use roam_os::tracer;
+use roam_protocol::Pid;
+use roam_protocol::link::{Order, Outcome};
+use roam_protocol::listing::EventKind;
+use roam_protocol::migrate::{Copies, Place};
+use roam_protocol::usage::Usage;
+
+use crate::job::Job;
+use crate::process::Process;
+use crate::process::thread::State;
+use crate::process::thread::Thread;
+use crate::record::Mail;
+use crate::record::timeline::TEXT_LIMIT_BYTES;
+use crate::trace::privileges;
+
+const VM: u64 = libc::CLONE_VM as u64;
+const THREAD: u64 = libc::CLONE_THREAD as u64;
+const PARENT: u64 = libc::CLONE_PARENT as u64;
+const CLEAR_SIGHAND: u64 = 1 << 32;
+const EXIT_SIGNAL: u64 = 0xff;
+/// The flags that mean something to a deputy. The rest are about memory and registers, and are the body's business.
+const DEPUTY_FLAGS: u64 = VM
+    | THREAD
+    | PARENT
+    | CLEAR_SIGHAND
+    | EXIT_SIGNAL
+    | (libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_SYSVSEM) as u64;
+
+pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
+    let (pid, mut process) = (job.spec.root, Process::new(job, job.spec.root, None));
+    privileges::check_first(pid, job.spec.uid)?;
+    let tracee =
+        job.tracer.seize(pid.0, &process.record.wakeup).context("tracing the command; is a debugger attached?")?;
+    FileCredentials::act_for(job.spec.uid, pid.0).context("taking on the user's credentials")?;
+    // It may have changed between the look and the seizing.
+    privileges::check_first(pid, job.spec.uid)?;
+    process.threads.insert(pid, Thread::new(tracee, pid));
+    process.record.timeline.borrow_mut().begin_program("roam run");
+    job.reports.count(|totals| totals.processes += 1);
+    process.spawn();
+    Ok(())
+}
+
+impl Process {
+    pub async fn on_birth(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let (child, registers) = (Pid(tracee.event_tid()?), tracee.registers()?);
+        let flags = match registers.orig_rax as i64 {
+            libc::SYS_clone => registers.rdi,
+            libc::SYS_clone3 => tracee.read_words::<1>(registers.rdi)?[0],
+            libc::SYS_vfork => VM,
+            _ => 0,
+        };
+        let tracing = self.thread(tid)?.tracing.for_child();
+        let mut process = self.adopt(tid, child, flags)?;
+        let newborn = process.as_mut().unwrap_or(self).thread(child)?;
+        (newborn.state, newborn.tracing) = (State::Newborn, tracing);
+        self.ignored.note_birth(&mut self.threads, tid, flags & THREAD != 0);
+        if let Some(mut process) = process {
+            process.placing.born();
+            process.shared_files = self.share_descriptors(child, process.record.is_held_here());
+            process.spawn();
+            if self.record.facts.borrow().pinned.is_none() {
+                self.family.gather(&self.job, self.pid).await;
+            }
+        } else if flags & THREAD == 0 {
+            self.share_descriptors(child, false);
+        }
+        self.proceed(tid, 0)
+    }
+
+    /// Adds a newborn to this process if it shares its memory. Otherwise returns it as a process of its own.
+    fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
+        let group = self.thread(parent)?.group;
+        self.handle_kinship(flags);
+        self.job.reports.count(|totals| totals.processes += u64::from(flags & THREAD == 0));
+        if flags & VM != 0 {
+            let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
+            if flags & THREAD == 0 {
+                self.ignored.expect_death_of(&tracee);
+            }
+            self.threads.insert(child, Thread::new(tracee, if flags & THREAD != 0 { group } else { child }));
+            return Ok(None);
+        }
+        self.job.shares_descriptors.update(|before| before || flags & libc::CLONE_FILES as u64 != 0);
+        let mut process =
+            Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
+        process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
+        self.ignored.expect_death_of(&process.thread(child)?.tracee);
+        (process.views, process.faulting) = (self.views.clone(), self.faulting);
+        process.record.facts.borrow_mut().pinned = self.pinned();
+        process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
+        process.family = self.family.fork();
+        Ok(Some(process))
+    }
+
+    /// The body wants a child. The deputy has one first, so that its PID and descriptors are real.
+    pub async fn clone_deputy(&mut self, tid: Pid, sequence: u64, flags: u64) -> anyhow::Result<()> {
+        point("fork-asked", self.pid).await;
+        let (tracee, mut script) = (self.thread(tid)?.tracee.clone(), Script::default());
+        let asked = if flags & CLEAR_SIGHAND == 0 {
+            script.attempt(libc::SYS_clone, &[flags & DEPUTY_FLAGS])
+        } else {
+            let args = script.data(&[flags & DEPUTY_FLAGS & !EXIT_SIGNAL, 0, 0, 0, flags & EXIT_SIGNAL, 0, 0, 0]);
+            script.attempt(libc::SYS_clone3, &[args, 64])
+        };
+        let (mask, result) = (tracee.mask()?, script.run(&tracee).await?.result(asked));
+        if is_error(result) {
+            self.reply(tid, sequence, Outcome::Done { result, outputs: Default::default() }, Vec::new());
+            return Ok(());
+        }
+        let child = Pid(result as i32);
+        let Some(mut process) = self.adopt(tid, child, flags)? else {
+            self.reply(tid, sequence, Outcome::Born { tid: child, epoch: None }, Vec::new());
+            if self.has_host_refused(&tracee, child).await
+                && let Some(unborn) = self.threads.remove(&child)
+            {
+                return Ok(self.undo_birth(&tracee, &unborn.tracee, flags).await?);
+            }
+            // The keeper does the waiting of a vfork, since a thread inside a real one could not be brought home.
+            self.thread(tid)?.lent_to = (flags & THREAD == 0).then_some(child);
+            return self.enlist_newborn(child, mask).await;
+        };
+        point("deputy-forked", self.pid).await;
+        let host = self.record.live().context("a deputy without a body")?.host.clone();
+        let body = hosts::new_body(&host, &process.record, self.job.next_epoch());
+        body.start(Usage::default(), self.record.resident_bytes());
+        process.record.copies.replace(Copies::new(Place::Host(body.clone())));
+        self.reply(tid, sequence, Outcome::Born { tid: child, epoch: Some(body.epoch) }, Vec::new());
+        if self.has_host_refused(&tracee, child).await {
+            let undone = self.undo_birth(&tracee, &process.any_thread()?, flags).await;
+            self.job.remove(&process.record);
+            return Ok(undone?);
+        }
+        process.deputy = self.deputy.clone();
+        process.placing.born();
+        process.cpu_watch.look_again();
+        if let Err(error) = process.enlist_newborn(child, mask).await {
+            process.fail(&error);
+        }
+        process.spawn();
+        Ok(())
+    }
+
+    pub async fn on_exec(&mut self, tid: Pid) -> anyhow::Result<()> {
+        point("exec-done", self.pid).await;
+        let tracee = self.thread(tid)?.tracee.clone();
+        let former = Pid(tracee.event_tid()?);
+        if former != tid {
+            self.job.tracer.forget(former.0);
+        }
+        if let Some(host) = self.record.host() {
+            self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
+        }
+        let was_deputy = self.thread(tid)?.slot.is_some();
+        let (mut used_away, before) =
+            (self.thread(former).map(|thread| thread.used_away).unwrap_or_default(), self.record.used_away.get());
+        let was_alone = self.threads.len() == 1;
+        self.threads.retain(|_, thread| thread.group != tid);
+        if was_deputy {
+            tracee.set_options(tracer::OPTIONS)?;
+        }
+        if tid == self.pid {
+            self.threads.insert(tid, Thread::new(tracee.clone(), tid));
+            self.end_body().await;
+            // A body's last word is of its process alone, which is also its thread's only if it had no other.
+            if was_alone {
+                used_away += self.record.used_away.get() - before;
+            }
+            return self.begin_program(tracee, used_away).await;
+        }
+        let mut process = Process::new(&self.job, tid, Some(self.pid));
+        if let Err(error) = process.begin_program(tracee, used_away).await {
+            process.fail(&error);
+        }
+        process.spawn();
+        self.take_back_memory(tid).await
+    }
+
+    async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
+        tracee.report_to(&self.record.wakeup);
+        let was_away = self.deputy.is_some();
+        let command = first_words(&tracee).unwrap_or_else(|| procfs::command_line(self.pid.0));
+        self.threads.insert(self.pid, Thread::new(tracee, self.pid));
+        self.thread(self.pid)?.used_away = used_away;
+        (self.deputy, self.recall, self.views) = Default::default();
+        self.stop_precopy();
+        self.sharing = Default::default();
+        self.ignored.forget_program();
+        self.family = Default::default();
+        self.record.facts.borrow_mut().forget_program();
+        self.record.timeline.borrow_mut().begin_program(&command);
+        self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
+        self.placing.began_program();
+        self.survey_descriptors(was_away);
+        self.show_baseline().await
+    }
+
+    /// A vfork child has exec'd or died.
+    pub async fn take_back_memory(&mut self, child: Pid) -> anyhow::Result<()> {
+        self.order(Order::End(child));
+        let lender = self.threads.iter_mut().find(|(_, thread)| thread.lent_to == Some(child));
+        let Some((&tid, thread)) = lender else { return Ok(()) };
+        thread.lent_to = None;
+        if thread.is_parked() { self.release(tid).await } else { Ok(()) }
+    }
+}
+
+/// The start of the command line of a program that has yet to run. Its stack is much cheaper to read than its /proc.
+fn first_words(thread: &Tracee) -> Option<String> {
+    let [count, first] = thread.read_words(thread.registers().ok()?.rsp).ok()?;
+    let mut bytes = [0; TEXT_LIMIT_BYTES];
+    let len @ 1.. = thread.read_some(first, &mut bytes) else { return None };
+    let words: Vec<_> = bytes[..len].split(|byte| *byte == 0).take(count as usize).collect();
+    Some(String::from_utf8_lossy(&words.join(&b' ')).into_owned())
+}

@@ -1,0 +1,200 @@
+//! The end of threads and processes, and of their bodies.
+
+use crate::link::Body;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_abi::cpu::signal_bit;
+use roam_faults::{Bug, point};
+use roam_image::script::{self, Script};
+use roam_os::tracee::{Status, Tracee};
+use roam_protocol::Pid;
+use roam_protocol::link::{News, Order, Outcome};
+use roam_protocol::listing::EventKind;
+use tokio::time::Instant;
+
+use crate::process::Process;
+use crate::process::moving::deputy;
+use crate::process::thread::State;
+use crate::record::Mail;
+
+/// How long the parent of a dead process waits for its body's last account of CPU time.
+const LAST_WORD_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The process, or the vfork child with this PID, must die of this signal whatever it had planned for it.
+pub struct FatalSignal(pub Pid, pub i32);
+
+impl Process {
+    /// Something unforeseen has failed. Unless the process is dying anyway, it cannot be trusted to go on.
+    pub fn fail(&mut self, error: &anyhow::Error) {
+        let code = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>()?.raw_os_error());
+        if code == Some(libc::ESRCH) || self.threads.are_dying() {
+            return;
+        }
+        tracing::error!(pid = %self.pid, "{error:#}");
+        if self.record.is_away() {
+            self.lose(format!("{error:#}"));
+        } else if self.record.is_lost() {
+            // It is about to end by SIGPWR, which needs a parked thread. The error may have left one in another stop.
+            for thread in self.threads.values().filter(|thread| !thread.is_parked() && !thread.tracee.has_status()) {
+                let _ = thread.tracee.resume_to_trap(0);
+            }
+        } else {
+            self.kill();
+        }
+    }
+
+    /// The body is gone, or out of reach for good.
+    pub fn lose(&mut self, reason: String) {
+        self.order(Order::End(self.pid));
+        self.job.reports.terminal.tell_of_loss(&self.job.processes, &self.record, &reason);
+        self.job.announce(EventKind::Lost, self.pid, self.record.host(), None, reason.clone());
+        self.job.reports.count(|totals| totals.lost += 1);
+        self.record.facts.borrow_mut().lost = Some(reason);
+        self.record.hold.set(None);
+        self.drop_body();
+        self.fatal_signal = Some(FatalSignal(self.pid, libc::SIGPWR));
+        if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)) {
+            self.job.balancer.tell(|policy, now| policy.lost_child(now, parent.pid));
+            parent.facts.borrow_mut().has_lost_child = true;
+            parent.post(Mail::Holding);
+        }
+    }
+
+    /// Returns when the victim has ended. A thread that waits for a disk cannot be stopped, so that may take any time.
+    pub async fn end_by_signal(&mut self, FatalSignal(victim, signal): FatalSignal) -> anyhow::Result<()> {
+        point("doomed", self.pid).await;
+        // An exec may kill the thread that is dealt the signal. The new program is then dealt it in the next round.
+        loop {
+            let _ = self.halt().await;
+            let mut groups: Vec<_> = self.threads.values().map(|thread| thread.group).collect();
+            groups.retain(|group| victim == self.pid || victim == *group);
+            groups.sort();
+            groups.dedup();
+            if groups.is_empty() {
+                return self.release_all().await;
+            }
+            for group in groups {
+                // One stopped thread is enough.
+                let Some(thread) = self.threads.values().find(|thread| thread.group == group && thread.is_parked())
+                else {
+                    continue;
+                };
+                if let Err(error) = self.deliver_fatal_signal(&thread.tracee, signal).await
+                    && !thread.tracee.is_dying()
+                {
+                    tracing::error!(pid = %group, "signal {signal} could not be dealt: {error}");
+                    kill(thread);
+                }
+                // These threads will stop only to die.
+                self.threads.values_mut().filter(|thread| thread.group == group).for_each(|thread| {
+                    thread.state = State::Running;
+                });
+            }
+        }
+    }
+
+    async fn deliver_fatal_signal(&self, tracee: &Tracee, signal: i32) -> io::Result<()> {
+        if self.deputy.is_some() {
+            let mut script = Script::default();
+            let default_action = script.room(4);
+            script.call(libc::SYS_rt_sigaction, &[signal as u64, default_action, 0, 8]);
+            script.run(tracee).await?;
+        } else {
+            // An exec that crossed the fatal signal has taken the stub away. The new program will never need its stack.
+            let (site, stack) = (deputy::call_site(tracee).map_err(io::Error::other)?, tracee.registers()?.rsp);
+            tracee.write_words(stack, &[0; 4])?;
+            script::call_at(tracee, site, libc::SYS_rt_sigaction, [signal as u64, stack, 0, 8, 0, 0]).await?;
+        }
+        tracee.set_mask(!signal_bit(signal))?;
+        tracee.signal(signal)?;
+        let mut passed = 0;
+        while tracee.resume(std::mem::take(&mut passed)).is_ok() {
+            match tracee.stop().await {
+                Ok(Status::Signal(arrived)) if arrived == signal => passed = signal,
+                Ok(_) => {}
+                Err(_) => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn kill(&self) {
+        self.threads.values().for_each(kill);
+    }
+
+    /// Only deputy threads stop here. The parent has not heard of the death, so there is time to settle the accounts.
+    pub async fn on_exiting(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        let (tracee, group) = (thread.tracee.clone(), thread.group);
+        if Bug::UnseenDeath.is_planted() {
+            tracee.resume(0)?;
+            std::future::pending::<()>().await;
+        }
+        if group == self.pid && self.own_exit(tid).is_none() {
+            self.end_body().await;
+        }
+        Ok(tracee.resume(0)?)
+    }
+
+    pub async fn on_ended(&mut self, tid: Pid, cpu_ns: u64) -> anyhow::Result<()> {
+        if let Some(sequence) = self.own_exit(tid) {
+            self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
+        }
+        if self.threads.remove(&tid).is_none_or(|thread| thread.group != tid) {
+            return Ok(());
+        }
+        self.job.reports.count(|totals| totals.finished += 1);
+        if tid != self.pid {
+            return self.take_back_memory(tid).await;
+        }
+        self.end_body().await;
+        self.placing.ended(cpu_ns);
+        self.job.reports.ended(&self.record, cpu_ns, self.pid == self.job.spec.root);
+        let away = self.record.away() + self.record.children_away();
+        if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)).filter(|_| away.cpu_ns > 0)
+        {
+            parent.children.borrow_mut().died(self.pid, away);
+        }
+        // A vfork child may outlive its parent. Its time is then all that is left to count.
+        self.record.used_away.take();
+        self.record.tally.take();
+        Ok(())
+    }
+
+    /// The sequence number of the `exit` with which this thread is ending only itself.
+    fn own_exit(&self, tid: Pid) -> Option<u64> {
+        let posted = self.threads.get(&tid)?.slot.as_ref()?.posted.as_ref()?;
+        (posted.packet.nr() == libc::SYS_exit as u64).then_some(posted.sequence)
+    }
+
+    /// Its program is over. Counts what its body has reported so far, and returns that body.
+    fn drop_body(&self) -> Option<Rc<Body>> {
+        let body = self.record.copies.borrow_mut().end();
+        body.inspect(|body| self.record.add_used_away(body.used(None)))
+    }
+
+    /// Destroys the live body, and waits a little for its final usage.
+    pub async fn end_body(&mut self) {
+        let Some(body) = self.drop_body() else { return };
+        body.order(Order::End(self.pid));
+        let deadline = Instant::now() + LAST_WORD_PATIENCE;
+        let usage = loop {
+            match self.take_answer(&[body.epoch]) {
+                Some((_, News::Ended(usage))) => break Some(usage),
+                Some((_, News::Died(_))) => break None,
+                Some(_) => {}
+                None if self.wait_for_wakeup(Some(deadline)).await => {}
+                None => break None,
+            }
+        };
+        self.record.add_used_away(body.used(usage) - body.used(None));
+        // A vfork child cannot go on without the memory that it had borrowed.
+        self.threads.values().filter(|thread| thread.group != self.pid).for_each(kill);
+    }
+}
+
+fn kill(thread: &crate::process::thread::Thread) {
+    let _ = thread.tracee.signal_process(libc::SIGKILL);
+}

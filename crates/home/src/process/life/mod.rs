@@ -1,0 +1,6 @@
+//! The beginning and the end of threads, programs and processes.
+
+pub mod births;
+pub mod deaths;
+mod failed_births;
+pub mod strays;

@@ -1,0 +1,388 @@
+//! Turning a process into its own deputy, and back. Every thread is parked throughout.
+
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use roam_abi::cpu::{PAGE, signal_bit};
+use roam_abi::table::{self, Duty, Route};
+use roam_image::memory::{self, overlaps, span};
+use roam_image::script::{self, Script};
+use roam_image::{precopy, process, thread};
+use roam_net::pages::Memory;
+use roam_os::maps::{self, Region};
+use roam_os::overcommit::Policy;
+use roam_os::procfs::{self, Fields};
+use roam_os::tracee::{Status, Tracee};
+use roam_os::tracer;
+use roam_protocol::Pid;
+use roam_protocol::image::{Backing, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
+use roam_stub::layout::{MAX_THREADS, SCRIPT, ZONE};
+use roam_stub::vdso;
+
+use crate::calls::mailbox::Segment;
+use crate::calls::slot::Slot;
+use crate::files::watches::Watch;
+use crate::memory::sharing;
+use crate::process::Process;
+use crate::process::stops::accounting;
+use crate::process::thread::State;
+use crate::trace::interrupted::{Interrupted, SavedCall};
+use crate::trace::obstacles;
+use crate::trace::privileges;
+use crate::trace::transfer::Transfer;
+
+/// Far more than a vDSO function takes, even if the clock ticks in its middle.
+const MOST_STEPS: usize = 5000;
+/// The keeper holds on to what an interrupted read has got, which can be far more than the process has memory.
+const MOST_RECEIVED_BYTES: u64 = 64 << 20;
+
+#[derive(Clone)]
+pub struct Deputy {
+    /// A `syscall` instruction outside the stub.
+    site: u64,
+    pub segment: Arc<Segment>,
+    /// The kernel's own pages.
+    vdso: Range<u64>,
+    /// What `ps` shows, which stays at home.
+    pub arguments: Range<u64>,
+    /// One for each file of which the body has a copy, with its inode.
+    pub watches: Vec<(u64, Rc<Watch>)>,
+}
+
+impl Process {
+    /// Gives the process the stub and captures it. `detach` undoes this.
+    pub async fn attach(&mut self) -> anyhow::Result<(Image, Memory)> {
+        ensure!(!self.threads.has_vfork_child(self.pid), "it is in the middle of a vfork");
+        obstacles::at_a_glance(self.pid)?;
+        privileges::check_all(&self.threads.tids(), self.job.spec.uid)?;
+        ensure!(self.received_bytes()? <= MOST_RECEIVED_BYTES, "it is in the middle of a long read");
+        self.views.take_over(self.pid)?;
+        let leader = self.thread(self.pid)?.tracee.clone();
+        let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;
+        for tid in self.threads.tids() {
+            let tracee = self.thread(tid)?.tracee.clone();
+            thread::abort_sequence(&tracee, tracee.rseq()?)?;
+            step_out_of(&tracee, &vdso).await?;
+        }
+        let segment =
+            self.job.mailboxes.install(&leader, site, &self.record.wakeup).await.context("making mailboxes")?;
+        let deputy = self.deputy.insert(Deputy {
+            site,
+            segment,
+            vdso: vdso.range.clone(),
+            arguments: 0..0,
+            watches: Vec::new(),
+        });
+        let (protection, flags) =
+            (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
+        let args = [SCRIPT.start, SCRIPT.end - SCRIPT.start, protection as u64, flags as u64, u64::MAX, 0];
+        script::call_at(&leader, site, libc::SYS_mmap, args).await?;
+
+        let state = process::capture(&leader).await?;
+        deputy.arguments = process::argument_pages(&state);
+        let mut regions = memory::regions(&leader)?;
+        regions.retain(|region| !overlaps(&region.range, &vdso.range));
+        if let Some(stack) =
+            regions.iter().find(|region| region.has_flag("gd") && overlaps(&region.range, &deputy.arguments))
+        {
+            deputy.arguments.end = stack.range.end;
+        }
+        let mut mappings = stand_in;
+        for parts in regions
+            .chunk_by(|one, next| !one.shared && !next.shared && one.inode == next.inode && one.name == next.name)
+        {
+            mappings.extend(self.describe(parts).await?);
+        }
+        mappings.sort_by_key(|mapping| mapping.range.start);
+
+        let (usage, last_readings) = (self.record.away(), self.job.links.stamp());
+        let mut image = Image {
+            pid: self.pid,
+            mappings,
+            inheritance: None,
+            revision: None,
+            vdso,
+            state,
+            threads: Vec::new(),
+            usage,
+            last_readings,
+        };
+        // The leader goes last, so that the process's time includes all that this has cost the other threads.
+        for tid in
+            self.threads.tids().into_iter().filter(|tid| *tid != image.pid).chain([image.pid]).collect::<Vec<_>>()
+        {
+            let wait = self.wait_to_carry(tid, &image.mappings)?;
+            let mut script = Script::default();
+            self.give_slot(tid, &mut script)?;
+            let (thread, used_at_home) = (self.thread(tid)?, accounting::ask_at_home(&mut script));
+            let (captured, results) = thread::capture(&thread.tracee, tid, script).await?;
+            sharing::check_thread(&thread.tracee, &captured, &image.mappings)?;
+            let [own, whole] = used_at_home(&results);
+            image.threads.insert(0, ThreadImage { wait, usage: own + thread.used_away, ..captured });
+            image.usage = usage + whole;
+        }
+        let mut pages = memory::own_pages(&leader, &image, &regions)?;
+        if let Some(precopy) = &self.transit().precopy {
+            precopy.revise(&mut image, &mut pages)?;
+        } else if !self.travels_whole {
+            let shared = self.family.share(&self.job, &leader, &mut image, &mut pages).await;
+            self.transit().snapshot =
+                shared.inspect_err(|error| tracing::debug!(pid = %self.pid, "no snapshot: {error:#}")).unwrap_or(None);
+        }
+        Ok((image, pages))
+    }
+
+    /// Takes the stub away again.
+    pub async fn detach(&mut self) -> anyhow::Result<()> {
+        self.threads.values_mut().for_each(|thread| thread.slot = None);
+        if let Some(Deputy { site, .. }) = self.deputy.take() {
+            let [start, len] = span(&ZONE);
+            script::call_at(&self.any_thread()?, site, libc::SYS_munmap, [start, len, 0, 0, 0, 0]).await?;
+        }
+        Ok(())
+    }
+
+    /// The move is committed: the process gives its memory back, and its threads start to serve.
+    pub async fn become_deputy(&mut self, image: &Image) -> anyhow::Result<()> {
+        for captured in &image.threads {
+            let thread = self.thread(captured.tid)?;
+            let (slot, mut script) = (thread.slot.as_mut().context("no slot")?, Script::default());
+            let interrupted = thread.interrupted.take().filter(|_| captured.wait.is_none());
+            slot.saved_call =
+                interrupted.map(|interrupted| SavedCall::take(interrupted, &thread.tracee)).transpose()?;
+            captured.rseq.inspect(|rseq| thread::unregister_rseq(&mut script, *rseq));
+            start_serving(&thread.tracee, slot, script).await?;
+        }
+        self.ignored.note_move(&mut self.threads, self.pid);
+        let mut script = Script::default();
+        process::set_cpu_timers(&mut script, &Default::default());
+        self.empty(image, script).await
+    }
+
+    /// For a thread or a process that a deputy has just made, with the mask that its parent really has.
+    pub async fn enlist_newborn(&mut self, tid: Pid, mask: u64) -> anyhow::Result<()> {
+        let (tracee, mut script) = (self.thread(tid)?.tracee.clone(), Script::default());
+        tracee.stop().await?;
+        self.thread(tid)?.state = State::Parked;
+        // A new process has inherited its parent's segment.
+        if tid == self.pid {
+            let deputy = self.deputy.as_mut().context("no deputy")?;
+            deputy.segment = self.job.mailboxes.install(&tracee, deputy.site, &self.record.wakeup).await?;
+        }
+        self.give_slot(tid, &mut script)?;
+        start_serving(&tracee, self.threads.slot(tid)?, script).await?;
+        tracee.set_mask(mask)?;
+        Box::pin(self.release(tid)).await
+    }
+
+    /// Maps the image's memory around the deputy's files. Returns where its pages may go; `empty` undoes this.
+    pub async fn make_room(&mut self, image: &Image) -> anyhow::Result<Memory> {
+        let (leader, deputy) = (self.any_thread()?, self.deputy.as_ref().context("no deputy")?);
+        let mut tids: Vec<_> = image.threads.iter().map(|thread| thread.tid).collect();
+        tids.sort();
+        ensure!(tids == self.threads.tids() && image.vdso.range == deputy.vdso, "the image is not of this process");
+        // `ps` must never find the arguments gone, so the stack that holds them is grown back rather than mapped anew.
+        let is_regrown = |mapping: &Mapping| {
+            mapping.traits.contains(&Trait::GrowsDown)
+                && mapping.range.end == deputy.arguments.end
+                && mapping.range.start <= deputy.arguments.start
+                && leader.grow_stack_to(mapping.range.start)
+        };
+        let (kept, fresh): (Vec<_>, Vec<_>) =
+            image.mappings.iter().partition(|mapping| mapping.backing != Backing::Anonymous || is_regrown(mapping));
+        let mut script = Script::default();
+        let precopied = image.revision.as_ref().map(|revision| revision.kept.clone()).unwrap_or_default();
+        let in_place = kept.iter().map(|mapping| mapping.range.clone()).chain([deputy.vdso.clone()]);
+        memory::unmap_all_but(&mut script, in_place.chain(precopied.iter().cloned()));
+        for mapping in kept.iter().filter(|mapping| !overlaps(&mapping.range, &deputy.vdso)) {
+            memory::refresh(&mut script, mapping);
+        }
+        precopy::extend(&mut script, &precopied, fresh)
+            .iter()
+            .for_each(|mapping| memory::map(&mut script, mapping, -1));
+        image.revision.iter().for_each(|revision| precopy::drop_pages(&mut script, revision));
+        script.run(&leader).await?;
+        let mut room = memory::room_for_pages(&leader, image)?;
+        if deputy.watches.iter().any(|(_, watch)| !watch.is_local()) {
+            let of_files = kept.iter().filter(|mapping| mapping.backing != Backing::Anonymous);
+            room.served = Some((leader.task()?.into(), of_files.map(|mapping| mapping.range.clone()).collect()));
+        }
+        Ok(room)
+    }
+
+    /// The return is committed: the deputy becomes the process again.
+    pub async fn become_process(&mut self, image: &Image) -> anyhow::Result<()> {
+        for captured in &image.threads {
+            let (is_leader, mut script) = (captured.tid == self.pid, Script::default());
+            let thread = self.thread(captured.tid)?;
+            if is_leader {
+                process::restore(&mut script, &image.state);
+            }
+            captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
+            thread::restore(&thread.tracee, captured, script).await?;
+            thread.tracee.set_options(tracer::OPTIONS)?;
+            let wait =
+                captured.wait.map(|wait| Interrupted { deadline_ns: wait.deadline_ns, ..Interrupted::default() });
+            let saved_call = thread.slot.as_mut().and_then(|slot| slot.saved_call.take());
+            thread.interrupted = saved_call.map(|rest| rest.give(&thread.tracee)).transpose()?.or(wait);
+            thread.entry.began_ns = thread.entry.began_ns.filter(|_| thread.interrupted.is_some());
+        }
+        self.detach().await?;
+        self.ignored.note_move(&mut self.threads, self.pid);
+        Ok(())
+    }
+
+    /// Drops every page but the arguments. Files stay mapped, as `lsof` expects and as a return needs.
+    pub async fn empty(&self, image: &Image, mut script: Script) -> anyhow::Result<()> {
+        let deputy = self.deputy.as_ref().context("no deputy")?;
+        let files = image
+            .mappings
+            .iter()
+            .filter(|mapping| mapping.backing != Backing::Anonymous)
+            .map(|mapping| mapping.range.clone());
+        memory::unmap_all_but(&mut script, files.clone().chain([deputy.vdso.clone(), deputy.arguments.clone()]));
+        for range in files.filter(|range| !overlaps(range, &deputy.vdso)) {
+            script.attempt(libc::SYS_madvise, &[range.start, range.end - range.start, libc::MADV_DONTNEED as u64]);
+        }
+        script.run(&self.any_thread()?).await?;
+        Ok(())
+    }
+
+    fn give_slot(&mut self, tid: Pid, script: &mut Script) -> anyhow::Result<()> {
+        let mut taken: Vec<_> =
+            self.threads.values().filter_map(|thread| Some(thread.slot.as_ref()?.mailbox.number())).collect();
+        taken.sort_unstable();
+        let number =
+            (0..MAX_THREADS).find(|number| taken.binary_search(number).is_err()).context("it has too many threads")?;
+        let slot = Slot::new(self.deputy.as_ref().context("no deputy")?.segment.mailbox(number));
+        slot.map_scratch(script);
+        self.thread(tid)?.slot = Some(Box::new(slot));
+        Ok(())
+    }
+
+    /// What its interrupted calls have read so far.
+    fn received_bytes(&self) -> io::Result<u64> {
+        let received = |thread: &crate::process::thread::Thread| {
+            let Some(interrupted) = thread.interrupted else { return Ok(0) };
+            let registers = thread.tracee.registers()?;
+            Ok(Transfer::new(&thread.tracee, registers.rax, registers.args()).received_bytes(interrupted.done))
+        };
+        self.threads.values().map(received).sum()
+    }
+
+    /// An interrupted wait on a private futex goes on in the body. Any other interrupted call goes on in the deputy.
+    fn wait_to_carry(&mut self, tid: Pid, mappings: &[Mapping]) -> anyhow::Result<Option<Wait>> {
+        let thread = self.thread(tid)?;
+        let (Some(interrupted), registers) = (thread.interrupted, thread.tracee.registers()?) else { return Ok(None) };
+        match table::route(registers.rax, &registers.args()) {
+            Route::Deputy(_) => Ok(None),
+            route if registers.rax == libc::SYS_futex as u64 && sharing::has_futex(mappings, route, registers.rdi) => {
+                Ok(None)
+            }
+            Route::Body | Route::Runner(Duty::Futex) if registers.rax == libc::SYS_futex as u64 => {
+                Ok(Some(Wait { deadline_ns: interrupted.deadline_ns }))
+            }
+            _ => bail!("it is in the middle of {}", table::name(registers.rax)),
+        }
+    }
+
+    /// The regions are neighbours with the same thing behind them, as the parts of a library are.
+    async fn describe(&mut self, regions: &[Region]) -> anyhow::Result<Vec<Mapping>> {
+        regions.iter().try_for_each(obstacles::mapping)?;
+        // A System V segment's inode is its ID, which may be 0.
+        let is_anonymous = regions[0].inode == 0 && !regions[0].shared;
+        let backing = if is_anonymous { Backing::Anonymous } else { self.backing_of(self.pid, &regions[0]).await? };
+        let describe = |region: &Region| match backing {
+            Backing::File { file, shared, .. } => {
+                memory::describe(region, Backing::File { file, offset: region.offset, shared })
+            }
+            _ => memory::describe(region, backing),
+        };
+        Ok(regions.iter().map(describe).collect())
+    }
+
+    /// A body gets a redirected copy of the vDSO's code. It may not read the data pages, which only home keeps current.
+    async fn vdso_stand_in(&self, thread: &Tracee) -> anyhow::Result<(Vec<Mapping>, Vdso, u64)> {
+        let mut regions = maps::list(thread.live_tid()?)?;
+        ensure!(!regions.iter().any(|region| overlaps(&region.range, &ZONE)), obstacles::ZONE_TAKEN);
+        regions.retain(|region| region.name == "[vdso]" || region.name.starts_with("[vvar"));
+        let (code, mut bytes) = read_vdso(thread, &regions)?;
+        ensure!(regions.is_sorted_by(|one, next| one.range.end == next.range.start), "it has rearranged its vDSO");
+        let site = code + vdso::call_site(&bytes).context(NO_VDSO)?;
+        let entries = vdso::redirect(&mut bytes).context(NO_VDSO)?;
+        let file = self.job.files.invent(&bytes)?;
+        let stand_in = |region: &Region| Mapping {
+            range: region.range.clone(),
+            protection: if region.range.start == code { region.protection } else { libc::PROT_NONE },
+            backing: Backing::File { file, offset: 0, shared: false },
+            traits: Vec::new(),
+        };
+        let range = regions[0].range.start..regions[regions.len() - 1].range.end;
+        Ok((regions.iter().map(stand_in).collect(), Vdso { range, code, entries }, site))
+    }
+}
+
+const NO_VDSO: &str = "it has no usable vDSO";
+
+/// A `syscall` instruction in a process that has no stub.
+pub fn call_site(thread: &Tracee) -> anyhow::Result<u64> {
+    let (code, bytes) = read_vdso(thread, &maps::list(thread.live_tid()?)?)?;
+    Ok(code + vdso::call_site(&bytes).context(NO_VDSO)?)
+}
+
+fn read_vdso(thread: &Tracee, regions: &[Region]) -> anyhow::Result<(u64, Vec<u8>)> {
+    let [start, len] = span(&regions.iter().find(|region| region.name == "[vdso]").context(NO_VDSO)?.range);
+    Ok((start, thread.read(start, len.min(16 * PAGE) as usize)?))
+}
+
+pub fn limits(thread: &Tracee) -> io::Result<Limits> {
+    let resources = [libc::RLIMIT_STACK, libc::RLIMIT_DATA, libc::RLIMIT_AS];
+    let [stack, data, address_space] = procfs::limits(thread.live_tid()?, resources)?.map(|limit| limit.soft);
+    let Policy { largest_bytes, map_count, .. } = Policy::read();
+    Ok(Limits { stack, data, address_space, largest_bytes, map_count })
+}
+
+async fn start_serving(thread: &Tracee, slot: &Slot, mut script: Script) -> io::Result<()> {
+    slot.use_signal_stack(&mut script);
+    script.run(thread).await?;
+    thread.set_options(tracer::OPTIONS | libc::PTRACE_O_TRACEEXIT)?;
+    slot.reset(thread)
+}
+
+/// Lets a thread finish the vDSO function that it is in, which it could not do on a host.
+async fn step_out_of(thread: &Tracee, Vdso { range: vdso, code, entries }: &Vdso) -> anyhow::Result<()> {
+    const BUSY: &str = "it is reading the clock";
+    let rip = thread.registers()?.rip;
+    if !vdso.contains(&rip) || entries.iter().any(|entry| code + entry == rip) {
+        return Ok(());
+    }
+    // A step ends in a SIGTRAP, and the kernel resets that signal's action if it is blocked or ignored.
+    let (trap, status) = (signal_bit(libc::SIGTRAP), Fields::of(thread.tid(), "status")?);
+    ensure!(["SigIgn", "SigPnd", "ShdPnd"].iter().all(|set| status.number(set, 16) & trap == 0), BUSY);
+    let (mask, mut passed) = (thread.mask()?, 0);
+    thread.set_mask(!trap)?;
+    for steps in 0.. {
+        thread.step(std::mem::take(&mut passed))?;
+        match thread.stop().await? {
+            Status::Signal(libc::SIGTRAP) if steps > MOST_STEPS || !vdso.contains(&thread.registers()?.rip) => {
+                break;
+            }
+            // It asks for CPU time, and the answer would go uncorrected here.
+            Status::Seccomp => {
+                let registers = thread.registers()?;
+                thread.set_registers(registers.before_call(registers.orig_rax))?;
+                break;
+            }
+            Status::Signal(signal) if signal != libc::SIGTRAP => passed = signal,
+            _ => {}
+        }
+    }
+    thread.set_mask(mask)?;
+    let registers = thread.registers()?;
+    thread.set_registers(registers.outside_call())?;
+    ensure!(!vdso.contains(&registers.rip), BUSY);
+    Ok(())
+}

@@ -1,0 +1,259 @@
+//! Drives the state machine of a move (`roam_protocol::migrate`), from the order to the outcome.
+//!
+//! Home, host and host to host differ only in who is frozen and who receives. Until the commit, every failure ends with
+//! the process running where it was. `steps` carries out the machine's actions, and `deputy` does their work at home.
+
+pub mod deputy;
+mod precopy;
+mod steps;
+mod transit;
+pub mod urgency;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use roam_faults::point;
+use roam_protocol::link::News;
+use roam_protocol::listing::{EventKind, MoveRow};
+use roam_protocol::migrate::{Action, Event};
+use roam_protocol::{Epoch, NodeId};
+use tokio::time::Instant;
+
+use self::transit::{Cause, Mode};
+pub use self::transit::{Recall, Transit};
+use crate::hosts;
+use crate::link::{Body, ReservedHost};
+use crate::process::Process;
+use crate::process::thread::Thread;
+use crate::record::{Hold, Mail, MoveOrder};
+use crate::trace::interrupted::Interrupted;
+
+/// How long a body waits before it asks again for a return that failed.
+const RECALL_RETRY: Duration = Duration::from_millis(100);
+/// A process that has to come home with no more memory than this is simply frozen: for a quarter of a second at 1 Gbit/s.
+const SHORT_RETURN_BYTES: u64 = 32 << 20;
+
+impl Process {
+    pub async fn consider_moving(&mut self) -> anyhow::Result<()> {
+        match self.reason_to_stay() {
+            None => self.placing.act(),
+            Some(reason_to_stay) => {
+                self.record.facts.borrow_mut().why.get_or_insert(reason_to_stay);
+                self.placing.postpone();
+                self.release_all().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What ties the process to where it is, of the things that only the keeper knows.
+    pub fn reason_to_stay(&self) -> Option<String> {
+        let any = |is_bound: fn(&Thread) -> bool| self.threads.values().any(is_bound);
+        let has_native_call =
+            any(|thread| thread.has_native_call).then(|| "it is making a call that works only at home".to_owned());
+        let lends = self.threads.has_vfork_child(self.pid).then(|| "it is in the middle of a vfork".to_owned());
+        let is_ending = self.deputy.is_some() && !self.record.is_away();
+        let is_lost = (is_ending || any(|thread| thread.tracee.is_dumping_core())).then(|| "it is ending".to_owned());
+        let pinned = self.record.facts.borrow().pin().cloned();
+        pinned.or(self.sharing.reason_to_stay(Instant::now())).or(has_native_call).or(lends).or(is_lost)
+    }
+
+    pub async fn obey(&mut self, order: MoveOrder) -> anyhow::Result<()> {
+        // One that waits for a core would gain nothing by being let run. `--shuffle 0` wants a move between two calls.
+        let waits = self.record.is_held_here() || self.job.spec.options.shuffle_ms == Some(0);
+        self.placing.answered(&order);
+        let MoveOrder { to, reason, asker } = order;
+        let cause = Cause::Order { to: to.as_ref().ok().map(|to| self.node_of(to.as_ref())), reason, asker };
+        match self.urgency.check_new_move().and(to) {
+            Ok(to) => self.begin_move(to, cause, if waits { Mode::Frozen } else { Mode::Running }).await,
+            Err(refusal) => self.conclude(cause, Err(refusal)).await,
+        }
+    }
+
+    pub async fn come_home(&mut self, recall: Recall) -> anyhow::Result<()> {
+        if !self.record.is_away() {
+            return Ok(());
+        }
+        self.record.hold.update(|hold| hold.filter(|hold| *hold == Hold::ForRoom));
+        // A thread that needs home for a call waits at that call, and meanwhile the process can take its signals.
+        let is_long = recall.native_call.is_some() && self.record.resident_bytes() > SHORT_RETURN_BYTES;
+        self.begin_move(None, Cause::Recall(recall), if is_long { Mode::Running } else { Mode::Recalled }).await
+    }
+
+    async fn begin_move(&mut self, to: Option<ReservedHost>, cause: Cause, mode: Mode) -> anyhow::Result<()> {
+        let (node, started) = (self.node_of(to.as_ref()), Instant::now());
+        let halted = async {
+            self.check_move(&node)?;
+            point("seated", self.pid).await;
+            let frozen_since = Instant::now();
+            self.halt_for_move().await?;
+            // It may have exec'd, or pinned itself, on the way to the halt.
+            self.check_move(&node).map(|from| (from, frozen_since))
+        };
+        let (from, frozen_since) = match halted.await {
+            Ok(halted) => halted,
+            Err(refusal) => return self.conclude(cause, Err(refusal)).await,
+        };
+        let (epoch, reservation) = (self.job.next_epoch(), to.as_ref().map_or(0, |to| to.reservation));
+        self.transit = Some(Box::new(Transit::new(epoch, cause, mode, from, reservation, [started, frozen_since])));
+        let next = to.map(|to| hosts::new_body(&to.host, &self.record, epoch));
+        let first = self.record.copies.borrow_mut().begin(epoch, next.into());
+        self.job.reports.update_timeline(&self.record);
+        self.drive(Some(first)).await
+    }
+
+    /// Takes the move under way further, or waits for it. Returns false if the process is running meanwhile, and the move
+    /// has nothing to do just now.
+    pub async fn advance_move(&mut self) -> anyhow::Result<bool> {
+        let Some(outcome) = self.next_event().await.transpose() else {
+            return Ok(!self.record.copies.borrow().is_in_round());
+        };
+        let action = self.report(outcome);
+        self.drive(action).await.map(|()| true)
+    }
+
+    /// Carries out actions until the move has to wait, or is over.
+    async fn drive(&mut self, mut action: Option<Action<Rc<Body>>>) -> anyhow::Result<()> {
+        let moved = loop {
+            let outcome = match action {
+                None => return Ok(()),
+                Some(Action::Settle) => self.settle().await,
+                Some(Action::Freeze) => self.freeze().await,
+                Some(Action::BeginRound) => self.begin_round().await,
+                Some(Action::Build { is_round }) => self.build(is_round).await,
+                Some(Action::SendPages) => self.send_pages().await,
+                Some(Action::Confirm) => self.confirm(),
+                Some(Action::Halt) => self.end_round().await,
+                Some(Action::Verify) => self.verify().await,
+                Some(Action::Commit { old }) => break self.commit(old).await.inspect_err(|error| self.fail(error)),
+                Some(Action::GiveUp { new, is_frozen }) => break Err(self.give_up(new, is_frozen).await),
+            };
+            action = outcome.transpose().and_then(|outcome| self.report(outcome));
+        };
+        self.record.copies.borrow_mut().finish();
+        let transit = self.transit.take().expect("a move under way");
+        let (cause, row) = transit.finish(self.pid, self.job.node_of(&self.record));
+        self.conclude(cause, moved.map(|()| row)).await
+    }
+
+    fn report(&mut self, outcome: anyhow::Result<Event>) -> Option<Action<Rc<Body>>> {
+        let event = outcome.unwrap_or_else(|error| {
+            self.transit().failure = Some(error);
+            Event::Failed
+        });
+        self.record.copies.borrow_mut().on(event)
+    }
+
+    /// Tells everybody how a move has gone, and lets the process go on.
+    async fn conclude(&mut self, cause: Cause, outcome: anyhow::Result<MoveRow>) -> anyhow::Result<()> {
+        let outcome = outcome.map_err(|refusal| format!("{refusal:#}"));
+        if let Ok(row) = &outcome {
+            self.note_moved(row, cause.reason());
+        }
+        match (cause, outcome) {
+            (Cause::Order { to, asker, .. }, outcome) => {
+                match &outcome {
+                    Ok(row) => {
+                        self.placing.moved(asker.is_some(), false);
+                        self.placing.took(Duration::from_secs_f64(row.total_ms / 1e3));
+                    }
+                    Err(refusal) => self.refuse(to, refusal.clone(), asker.is_some()),
+                }
+                let released = self.release_all().await;
+                asker.map(|asker| asker.send(outcome));
+                return released;
+            }
+            (Cause::Recall(Recall { reason, native_call }), Ok(_)) => {
+                if let Some(thread) = native_call.and_then(|tid| self.threads.get_mut(&tid)) {
+                    expect_native_call(thread).await;
+                }
+                self.placing.moved(false, true);
+                let mut facts = self.record.facts.borrow_mut();
+                (facts.recalls, facts.last_recall) = (facts.recalls + 1, Some(reason));
+            }
+            (Cause::Recall(recall), Err(refusal)) => {
+                self.refuse(Some(self.job.home().clone()), refusal, false);
+                // The body must not get an answer that only home could have given rightly.
+                self.recall = Some(recall);
+                self.wait_for_wakeup(Some(Instant::now() + RECALL_RETRY)).await;
+                self.handle_death();
+            }
+        }
+        self.release_all().await
+    }
+
+    fn note_moved(&mut self, row: &MoveRow, reason: &str) {
+        self.urgency.moved();
+        let mut facts = self.record.facts.borrow_mut();
+        (facts.moves, facts.why) = (facts.moves + 1, Some(reason.to_owned()));
+        self.job.reports.count(|totals| totals.moves += 1);
+        self.job.announce(EventKind::Moved, self.pid, Some(row.from.clone()), Some(row.to.clone()), reason.to_owned());
+    }
+
+    fn transit(&mut self) -> &mut Transit {
+        self.transit.as_mut().expect("a move under way")
+    }
+
+    fn refuse(&mut self, to: Option<NodeId>, reason: String, asked: bool) {
+        self.placing.refused();
+        let is_news = self.record.facts.borrow().why.as_ref() != Some(&reason);
+        // A vfork or a native call is over in a moment, and a death needs no explaining.
+        let is_passing = self.pinned().is_none() && self.reason_to_stay().is_some() || self.threads.are_dying();
+        if asked || is_news && !is_passing {
+            let from = self.job.node_of(&self.record);
+            self.job.announce(EventKind::Refused, self.pid, Some(from), to, reason.clone());
+        }
+        if !asked && !self.record.is_away() {
+            self.record.facts.borrow_mut().why = Some(reason);
+        }
+    }
+
+    /// Returns where it would move from.
+    pub fn check_move(&self, to: &NodeId) -> anyhow::Result<NodeId> {
+        let from = self.job.node_of(&self.record);
+        ensure!(from != *to, "it is on {to} already");
+        match self.reason_to_stay() {
+            Some(reason_to_stay) if to != self.job.home() || !self.record.is_away() => Err(anyhow!(reason_to_stay)),
+            _ => Ok(from),
+        }
+    }
+
+    /// Takes from the inbox the first news of these bodies that is not of their own making.
+    pub fn take_answer(&self, epochs: &[Epoch]) -> Option<(Epoch, News)> {
+        let mut inbox = self.record.inbox.borrow_mut();
+        let is_answer = |news: &News| !matches!(news, News::Call(_) | News::Raise(_) | News::Title { .. });
+        let at = inbox
+            .iter()
+            .position(|mail| matches!(mail, Mail::News(epoch, news) if epochs.contains(epoch) && is_answer(news)))?;
+        match inbox.remove(at)? {
+            Mail::News(epoch, news) => Some((epoch, news)),
+            _ => None,
+        }
+    }
+
+    /// While a recall keeps failing the inbox is not read, but a lost host must still be noticed.
+    fn handle_death(&mut self) {
+        let epochs: Vec<_> = self.record.live().map(|body| body.epoch).into_iter().collect();
+        while let Some((_, news)) = self.take_answer(&epochs) {
+            if let News::Died(reason) = news {
+                return self.lose(reason);
+            }
+        }
+    }
+
+    fn node_of(&self, to: Option<&ReservedHost>) -> NodeId {
+        to.map_or(self.job.home(), |to| &to.host.peer.node).clone()
+    }
+}
+
+/// The thread has come home for its next call. If a signal came first, its handler runs next, and the call will bring the
+/// process home again.
+async fn expect_native_call(thread: &mut Thread) {
+    let Ok(registers) = thread.tracee.registers() else { return };
+    thread.tracee.fault_in(registers.rip, 2).await;
+    if thread.tracee.peek(registers.rip, 2).is_ok_and(|code| code == b"\x0f\x05" || code == b"\xcd\x80") {
+        thread.interrupted.get_or_insert_with(Interrupted::default);
+        thread.has_native_call = true;
+    }
+}

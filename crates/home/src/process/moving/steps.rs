@@ -1,0 +1,298 @@
+//! The keeper's work for each action of a move, and the events that it finds for the state machine.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use roam_faults::point;
+use roam_image::script::Script;
+use roam_protocol::image::Image;
+use roam_protocol::link::{News, Order, Plan, Step, Transfer};
+use roam_protocol::migrate::{Event, Place};
+use roam_protocol::{Epoch, ranges};
+use tokio::time::Instant;
+
+use super::deputy;
+use crate::calls::slot::Progress;
+use crate::link::Body;
+use crate::process::Process;
+use crate::record::Mail;
+use crate::trace::interrupted::SavedCall;
+
+/// A host's readings pass home's only if its clock is broken, or home was suspended.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(10);
+/// So many pages go with the image, which saves a round trip and perhaps a connection. They hold up the calls on that
+/// link for 4 ms at 1 Gbit/s.
+const FEW_BYTES: u64 = 512 << 10;
+/// A host that had its pages from the start can say "ready" long after it has ceased to hear home. If it took longer than
+/// this, beside which a round trip is nothing, it is asked again.
+const FRESH: Duration = Duration::from_millis(10);
+
+/// `None` if the event that follows has to be waited for.
+pub type Outcome = anyhow::Result<Option<Event>>;
+
+impl Process {
+    /// While the process is frozen, this waits a little if there is none.
+    pub async fn next_event(&mut self) -> Outcome {
+        let (epoch, ends) = (self.transit().epoch, [self.record.live(), self.record.next()]);
+        let ends: Vec<_> = ends.into_iter().flatten().map(|body| body.epoch).collect();
+        self.check_for_failure(epoch, &ends)?;
+        if let Some(bytes) = self.transit().carried().await? {
+            if self.record.next().is_none() {
+                self.transit().note_sent(bytes);
+            }
+            return Ok(Some(Event::Carried));
+        }
+        while let Some((from, news)) = self.take_answer(&ends) {
+            if let News::Step(of, step) = news
+                && of == epoch
+            {
+                return self.on_step(from, step).await;
+            }
+        }
+        let (Some(frozen), mode) = (self.transit().frozen_since(), self.transit().mode) else {
+            return self.next_event_in_round().await;
+        };
+        ensure!(!self.threads.values().any(|thread| thread.tracee.has_final_status()), "it has ended");
+        let next_look = self.check_freeze(frozen, mode)?;
+        self.wait_for_wakeup(Some(next_look)).await;
+        Ok(None)
+    }
+
+    /// News of a death stays in the inbox.
+    fn check_for_failure(&self, epoch: Epoch, ends: &[Epoch]) -> anyhow::Result<()> {
+        let failure = |mail: &Mail| match mail {
+            Mail::News(from, _) if !ends.contains(from) => None,
+            Mail::News(_, News::Died(reason)) => Some(reason.clone()),
+            Mail::News(_, News::Step(of, Step::Failed(reason))) if *of == epoch => Some(reason.clone()),
+            _ => None,
+        };
+        self.record.inbox.borrow().iter().find_map(failure).map_or(Ok(()), |reason| Err(anyhow!(reason)))
+    }
+
+    async fn on_step(&mut self, from: Epoch, step: Step) -> Outcome {
+        let is_awaited = self.record.copies.borrow().awaited() == Some(from);
+        let (is_whole, transit) = (self.is_sent_whole(), self.transit());
+        Ok(Some(match step {
+            Step::Failed(reason) => bail!(reason),
+            _ if !is_awaited => Event::Failed,
+            Step::Frozen(image, bytes) => {
+                roam_image::memory::check(&image)?;
+                ensure!(!is_whole || image.inheritance.is_none(), "its host left pages out");
+                ensure!(image.revision.is_some() == transit.rounds.have_begun(), "its host lost track of the move");
+                return self.on_image(*image, bytes).await;
+            }
+            Step::Precopying(is_running) => {
+                is_running.then(|| transit.note_thaw());
+                Event::RoundBegun(is_running)
+            }
+            Step::Built => Event::Built,
+            Step::Ready { bytes } => {
+                transit.note_sent(bytes);
+                Event::Ready { is_fresh: transit.enclosed_at.take().is_none_or(|at| at.elapsed() <= FRESH) }
+            }
+        }))
+    }
+
+    fn is_sent_whole(&self) -> bool {
+        self.record.next().is_none() || self.travels_whole
+    }
+
+    pub async fn settle(&mut self) -> Outcome {
+        // The body would wait for ever for a call that was dropped here.
+        self.settle_each_call().await.inspect_err(|error| self.fail(error))?;
+        if !self.transit().rounds.have_begun() {
+            point("halted", self.pid).await;
+            // A call that has just been answered may have left it something that only home can serve.
+            if self.recall.is_some() {
+                self.record.copies.borrow_mut().divert_home();
+            }
+        }
+        Ok(Some(Event::Settled))
+    }
+
+    async fn settle_each_call(&mut self) -> anyhow::Result<()> {
+        for tid in self.threads.tids() {
+            let thread = self.thread(tid)?;
+            let Some(slot) = &mut thread.slot else { continue };
+            let progress = slot.progress(&thread.tracee.registers()?);
+            if let Some(interrupted) = thread.interrupted.take() {
+                slot.saved_call = Some(SavedCall::take(interrupted, &thread.tracee)?);
+            }
+            slot.reset(&thread.tracee)?;
+            slot.waiting = None;
+            match progress {
+                Progress::Done(result) if slot.posted.is_some() => self.finish(tid, result, Vec::new()).await?,
+                _ => slot.posted = None,
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn freeze(&mut self) -> Outcome {
+        if let Some(body) = self.record.live() {
+            self.threads.slots().for_each(|slot| slot.sequence_check.withdraw());
+            body.order(Order::Freeze { epoch: self.transit().epoch, whole: self.is_sent_whole() });
+            return Ok(None);
+        }
+        self.transit().is_attached = true;
+        let (image, pages) = self.attach().await?;
+        let bytes = ranges::bytes(&self.transit().pages.insert(pages).ranges);
+        self.on_image(image, bytes).await
+    }
+
+    /// `bytes` is the size of the pages that go with it.
+    async fn on_image(&mut self, image: Image, bytes: u64) -> Outcome {
+        point(if image.revision.is_some() { "frozen-again" } else { "frozen" }, self.pid).await;
+        if let Some(recall) = self.recall.as_ref().filter(|_| self.record.next().is_some()) {
+            bail!(recall.reason.clone());
+        }
+        let (wants_round, resident_bytes) = (self.wants_round(bytes), self.record.resident_bytes());
+        let (pid, transit) = (self.pid, self.transit());
+        tracing::debug!(%pid, bytes, wants_round, frozen = ?transit.frozen_since().map(|at| at.elapsed()), "an image");
+        (transit.image, transit.resident_bytes) = (Some(Rc::new(image)), resident_bytes);
+        Ok(Some(Event::Frozen { wants_round }))
+    }
+
+    pub async fn build(&mut self, is_round: bool) -> Outcome {
+        let (image, next) = (self.image()?, self.record.next());
+        if let Some(next) = &next {
+            let (limits, source) = (deputy::limits(&self.any_thread()?)?, self.job.node_of(&self.record));
+            let (transit, is_only_image) = (self.transit(), !is_round && image.revision.is_none());
+            let pages = match transit.pages.take_if(|pages| is_only_image && ranges::bytes(&pages.ranges) <= FEW_BYTES)
+            {
+                Some(few) => Some(few.pack().await?.into()),
+                None => None,
+            };
+            transit.enclosed_at = pages.is_some().then(Instant::now);
+            let (image, reservation, resident_bytes) =
+                (Image::clone(&image), transit.reservation, transit.resident_bytes);
+            let plan = Plan { image, is_precopy: is_round, limits, reservation, resident_bytes, source, pages };
+            next.order(Order::Build(Box::new(plan)));
+        } else {
+            ensure!(clock_lead(&image) < CLOCK_PATIENCE, "its clock is ahead of home's, which has to catch up first");
+            self.transit().room = Some(image.clone());
+            self.transit().pages = Some(self.make_room(&image).await?);
+        }
+        if is_round {
+            self.thaw().await?;
+        }
+        Ok(next.is_none().then_some(Event::Built))
+    }
+
+    pub async fn send_pages(&mut self) -> Outcome {
+        point("built", self.pid).await;
+        let (transport, wakeup) = (self.job.transport.clone(), self.record.wakeup.clone());
+        let (live, next, transit) = (self.record.live(), self.record.next(), self.transit());
+        transit.note_sending();
+        match (live, next, transit.pages.take()) {
+            (Some(from), Some(to), _) => from.order(Order::SendPages { to: to.host.peer.clone(), epoch: to.epoch }),
+            (None, Some(to), Some(pages)) => {
+                transit.carry(transport, to.host.peer.clone(), Transfer::Put(to.epoch), pages, wakeup)
+            }
+            (Some(from), None, Some(room)) => {
+                transit.carry(transport, from.host.peer.clone(), Transfer::Get(from.epoch), room, wakeup)
+            }
+            // They went with the image.
+            _ => return Ok(Some(Event::Carried)),
+        }
+        Ok(None)
+    }
+
+    pub fn confirm(&self) -> Outcome {
+        self.record.next().context("no destination")?.order(Order::Confirm);
+        Ok(None)
+    }
+
+    pub async fn verify(&mut self) -> Outcome {
+        let (next, lead) = (self.record.next(), clock_lead(&*self.image()?));
+        if next.is_none() && !lead.is_zero() {
+            tokio::time::sleep(lead).await;
+        }
+        point("ready", self.pid).await;
+        // A host that was lost just after it said so would take a healthy process with it.
+        next.map_or(Ok(()), |next| self.check_for_failure(next.epoch, &[next.epoch]))?;
+        Ok(Some(Event::Verified))
+    }
+
+    pub async fn commit(&mut self, old: Place<Rc<Body>>) -> anyhow::Result<()> {
+        let (image, new, was_away) = (self.image()?, self.record.live(), old.body().is_some());
+        if let Some(old) = old.body() {
+            self.record.add_used_away(old.used(Some(image.usage)));
+        }
+        if let Some(new) = &new {
+            new.start(image.usage, self.transit().resident_bytes);
+            self.travels_whole = false;
+        }
+        point("committed", self.pid).await;
+        old.body().inspect(|old| old.order(Order::End(self.pid)));
+        self.recall = None;
+        self.cpu_watch.look_again();
+        let mut threads_at_move = HashMap::new();
+        for captured in &image.threads {
+            let Some(thread) = self.threads.get_mut(&captured.tid) else { continue };
+            let slot = thread.slot.as_mut().context("no slot")?;
+            if was_away {
+                thread.used_away += captured.usage - slot.usage_on_arrival;
+            }
+            (slot.usage_on_arrival, slot.sequence_check, slot.told_stopped) =
+                (captured.usage, Default::default(), false);
+            threads_at_move.insert(captured.tid, (thread.used_away, captured.usage));
+            self.tell_job_control(captured.tid)?;
+        }
+        self.record.facts.borrow_mut().threads_at_move = threads_at_move;
+        self.record.facts.borrow_mut().at_move = image.usage;
+        self.hand_over_descriptors(was_away);
+        if let Some(new) = new {
+            new.order(Order::Run);
+            self.transit().note_thaw();
+            if !was_away {
+                self.become_deputy(&image).await?;
+            }
+        } else {
+            self.become_process(&image).await?;
+            self.transit().note_thaw();
+        }
+        point("moved", self.pid).await;
+        Ok(())
+    }
+
+    /// Returns why.
+    pub async fn give_up(&mut self, new: Place<Rc<Body>>, is_frozen: bool) -> anyhow::Error {
+        self.transit().stop_carrying().await;
+        if let Some(new) = new.body() {
+            new.order(Order::End(self.pid));
+            if let Ok(image) = self.image() {
+                self.travels_whole = image.inheritance.is_some();
+            }
+        }
+        let undone = match self.record.is_away() {
+            // The return that comes next will freeze it again, and it may not run before.
+            true if self.recall.is_some() || !is_frozen => self.clear_room(Order::Stay).await,
+            true => self.clear_room(Order::Run).await,
+            false if self.transit().is_attached => self.detach().await,
+            false => Ok(()),
+        };
+        undone.unwrap_or_else(|error| self.fail(&error));
+        self.transit().failure.take().unwrap_or_else(|| anyhow!("it has ended, or a host answered out of turn"))
+    }
+
+    /// Tells the body to go on, and takes out of the deputy what has come of it.
+    async fn clear_room(&mut self, order: Order) -> anyhow::Result<()> {
+        self.order(order);
+        let Some(image) = self.transit().room.take() else { return Ok(()) };
+        while self.halt().await.is_err() && self.record.is_away() {}
+        if self.record.is_away() { self.empty(&image, Script::default()).await } else { Ok(()) }
+    }
+
+    pub fn image(&mut self) -> anyhow::Result<Rc<Image>> {
+        self.transit().image.clone().context("no image")
+    }
+}
+
+/// How far the clock that the process has read last is ahead of home's.
+fn clock_lead(image: &Image) -> Duration {
+    let last_ns = image.last_readings.reading_ns(libc::CLOCK_MONOTONIC);
+    Duration::from_nanos(last_ns.saturating_sub(roam_os::clock::monotonic_ns()))
+}

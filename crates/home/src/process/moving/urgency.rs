@@ -1,0 +1,131 @@
+//! Keeping a move from delaying a signal, or the news that a child is lost.
+//!
+//! A move hinders a process in two ways: it slows down one that writes faster than the link, and it freezes one that
+//! cannot be copied while it runs. For a few seconds after such an event the process is not slowed, and a freeze that
+//! lasts is given up. Each signal number has that effect once until the process has moved, so that a periodic timer
+//! cannot keep it where it is.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use roam_abi::cpu::signal_bit;
+use roam_image::precopy::FULL_SPEED;
+use roam_os::procfs::Fields;
+use roam_protocol::link::Order;
+use tokio::time::Instant;
+
+use super::transit::Mode;
+use crate::process::Process;
+use crate::process::life::deaths::FatalSignal;
+use crate::process::serving::signals::may_dump_core;
+use crate::trace::disposition::Action;
+
+/// A freeze that is shorter than this is never given up. A loss is known after 7 s, and has to be seen after 10.
+const SHORT_FREEZE: Duration = Duration::from_secs(1);
+/// Nothing tells the tracer of a signal for a stopped thread, so it looks this often.
+const SIGNAL_POLL: Duration = Duration::from_millis(250);
+const REASON: &str = "it has to attend to a signal or a lost child first";
+
+#[derive(Default)]
+pub struct Urgency {
+    until: Option<Instant>,
+    /// The signals that have had their turn since the last move.
+    signals: u64,
+    /// A move was given up for the latest event.
+    has_ended_a_move: bool,
+}
+
+impl Urgency {
+    /// When the process may be slowed again, if that is yet to come.
+    pub fn until(&self) -> Option<Instant> {
+        self.until.filter(|until| *until > Instant::now())
+    }
+
+    /// A move that began at once after one was given up would leave the process no time to run.
+    pub fn check_new_move(&self) -> anyhow::Result<()> {
+        ensure!(!self.has_ended_a_move || self.until().is_none(), REASON);
+        Ok(())
+    }
+
+    pub fn moved(&mut self) {
+        self.signals = 0;
+    }
+}
+
+/// Sets of signals that wait for a parked process.
+#[derive(Default)]
+struct Pending {
+    /// Those that the process would act on in some way.
+    noticed: u64,
+    /// Those of them that end it, and leave no core.
+    fatal: u64,
+}
+
+impl Process {
+    pub fn handle_lost_child(&mut self) {
+        if std::mem::take(&mut self.record.facts.borrow_mut().has_lost_child) {
+            self.hurry();
+            // It may be waiting for room on a host that is slow to answer.
+            self.end_hold();
+        }
+    }
+
+    /// The handler of this signal is about to run.
+    pub fn hurry_for_handler(&mut self, signal: i32) {
+        if self.record.copies.borrow().is_in_round() && self.urgency.signals & signal_bit(signal) == 0 {
+            self.urgency.signals |= signal_bit(signal);
+            self.hurry();
+        }
+    }
+
+    fn hurry(&mut self) {
+        (self.urgency.until, self.urgency.has_ended_a_move) = (Some(Instant::now() + FULL_SPEED), false);
+        self.order(Order::FullSpeed);
+    }
+
+    /// Fails if the move that has kept the process frozen since then has to be given up. Otherwise says when to ask again.
+    pub fn check_freeze(&mut self, since: Instant, mode: Mode) -> anyhow::Result<Instant> {
+        if since.elapsed() < SHORT_FREEZE {
+            return Ok(since + SHORT_FREEZE);
+        }
+        let Pending { noticed, fatal } = self.pending_signals();
+        if fatal != 0 {
+            // A deputy thread may stay parked until its body calls, and would not take the signal by itself.
+            self.fatal_signal = self.record.live().map(|_| FatalSignal(self.pid, fatal.trailing_zeros() as i32 + 1));
+            bail!("it is ending");
+        }
+        self.handle_lost_child();
+        // One that cannot go on where it is would gain nothing.
+        if mode != Mode::Recalled {
+            if noticed & !self.urgency.signals != 0 {
+                self.urgency.signals |= noticed;
+                self.hurry();
+            }
+            self.urgency.has_ended_a_move = self.urgency.until().is_some();
+            ensure!(!self.urgency.has_ended_a_move, REASON);
+        }
+        Ok(Instant::now() + SIGNAL_POLL)
+    }
+
+    fn pending_signals(&self) -> Pending {
+        let (dumps_core, mut all) = (may_dump_core(self.pid).unwrap_or(true), Pending::default());
+        for (tid, thread) in self.threads.iter().filter(|(_, thread)| thread.group == self.pid) {
+            let Ok(status) = Fields::of(tid.0, "status") else { continue };
+            let pending = status.number("SigPnd", 16) | status.number("ShdPnd", 16);
+            for signal in (1..=64).filter(|signal| pending & signal_bit(*signal) != 0) {
+                let (is_noticed, is_fatal) = match Action::of(&status, signal) {
+                    _ if thread.tracee.is_job_stopped() => (signal == libc::SIGCONT, false),
+                    // Its call may be waiting for the signal, as `sigwait` and `pselect` do.
+                    _ if status.number("SigBlk", 16) & signal_bit(signal) != 0 => (thread.is_in_call(), false),
+                    Action::Ignore => (false, false),
+                    Action::Handle | Action::Stop => (true, false),
+                    Action::DumpCore => (true, !dumps_core),
+                    Action::Terminate => (true, true),
+                };
+                all.noticed |= if is_noticed { signal_bit(signal) } else { 0 };
+                all.fatal |= if is_fatal { signal_bit(signal) } else { 0 };
+            }
+        }
+        all
+    }
+}

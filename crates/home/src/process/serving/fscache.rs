@@ -1,0 +1,69 @@
+//! Follows what a process does that bears on the caching of its files: see `fscache::SharedFiles`.
+
+use roam_abi::filter::{Exposure, exposure};
+use roam_protocol::Pid;
+use roam_protocol::fscache::opens_input;
+use roam_protocol::link::Order;
+use roam_protocol::marshal::Packet;
+
+use crate::fscache::SharedFiles;
+use crate::process::Process;
+
+impl Process {
+    /// Before a newborn with these `CLONE_*` flags runs.
+    pub fn handle_kinship(&self, flags: u64) {
+        let has = |flag: i32| flags & flag as u64 != 0;
+        // A runner takes the threads of a process, and no others, to share descriptors and a working directory.
+        if [libc::CLONE_FILES, libc::CLONE_FS].iter().any(|flag| has(*flag) != has(libc::CLONE_THREAD)) {
+            self.job.cache.stop();
+        }
+    }
+
+    /// A native fork has shared all its descriptors with `child`. Returns what the child has to take as shared.
+    pub fn share_descriptors(&mut self, child: Pid, is_child_held: bool) -> SharedFiles {
+        let is_worthwhile = is_child_held || self.job.surveys.try_spend();
+        let shared_files = if is_worthwhile { SharedFiles::survey(child, &[]) } else { SharedFiles::default() };
+        // Another thread may have made a socket since the fork.
+        let is_alone = self.threads.keys().filter(|tid| **tid != child).count() == 1;
+        self.shared_files = if is_alone { shared_files.clone() } else { SharedFiles::default() };
+        shared_files
+    }
+
+    /// It has been away, or has just begun a program.
+    pub fn survey_descriptors(&mut self, was_away: bool) {
+        let unshared = std::mem::take(&mut self.record.facts.borrow_mut().unshared);
+        if was_away {
+            self.shared_files = SharedFiles::survey(self.pid, &unshared);
+        } else if !self.shared_files.is_known() && (self.record.is_held_here() || self.job.surveys.try_spend()) {
+            self.shared_files = SharedFiles::survey(self.pid, &[]);
+        }
+    }
+
+    /// A move has been committed, and the new copy has not run yet.
+    pub fn hand_over_descriptors(&mut self, was_away: bool) {
+        let unshared = match self.record.live() {
+            None => return self.survey_descriptors(true),
+            Some(_) if was_away => std::mem::take(&mut self.record.facts.borrow_mut().unshared),
+            Some(_) => self.shared_files.unshared(self.pid),
+        };
+        if !unshared.is_empty() {
+            self.order(Order::Unshared(unshared));
+        }
+    }
+
+    /// Goes just before the reply to an `open`.
+    pub fn offer_file(&self, tid: Pid, open: &Packet, descriptor: i32) {
+        let is_wanted = opens_input(open) && self.recall.is_none() && self.threads[&tid].group == self.pid;
+        let Some(body) = self.record.live().filter(|_| is_wanted) else { return };
+        self.job.cache.offer(&body.host.cache, body.epoch, (self.pid, tid), descriptor);
+    }
+
+    /// A thread is entering a call that the job's filter shows.
+    pub fn handle_exposure(&mut self, nr: u64, args: &[u64; 6]) {
+        match exposure(nr, args) {
+            Some(Exposure::Descriptors) => self.shared_files = SharedFiles::default(),
+            Some(Exposure::ToCache) => self.job.cache.stop(),
+            None => {}
+        }
+    }
+}

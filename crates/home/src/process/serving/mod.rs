@@ -1,0 +1,220 @@
+//! Calls that come from the body: each is let in once, made by the deputy thread, and answered only when it is done.
+//!
+//! This is the general path. While the task has nothing to do, a link thread serves ordinary calls in its place (`direct`).
+
+mod direct;
+mod fscache;
+mod mapped_files;
+mod shared_memory;
+pub mod signals;
+
+use crate::calls::duplicate::Affected;
+use crate::calls::slot::PostedCall;
+use crate::calls::tally::Tally;
+use anyhow::Context;
+use roam_abi::cpu::Registers;
+use roam_abi::table;
+use roam_faults::{Bug, point};
+use roam_image::script::is_error;
+use roam_os::maps::Index;
+use roam_protocol::Pid;
+use roam_protocol::link::{Call, Order, Outcome, Request, Signal};
+use roam_protocol::marshal::{MAX_SIZE, Packet};
+use roam_stub::code;
+
+use crate::process::Process;
+use crate::process::moving::Recall;
+use crate::process::moving::deputy;
+use crate::trace::obstacles;
+use crate::trace::privileges;
+
+impl Process {
+    pub async fn on_call(&mut self, call: Call) -> anyhow::Result<()> {
+        if matches!(&call.request, Request::Packet(packet) if packet.nr() == libc::SYS_execve as u64) {
+            point("exec-asked", self.pid).await;
+        }
+        let (tid, is_held) = (call.tid, self.record.is_held_here());
+        let call = self.consider_access(call);
+        let copies_view = match &call.request {
+            Request::Packet(packet) => self.check_copy(tid, packet.nr(), packet.args()),
+            _ => Ok(()),
+        };
+        // The thread may have been killed while its call was on the way.
+        let Some(thread) = self.threads.get_mut(&tid) else { return Ok(()) };
+        let is_parked = thread.is_parked();
+        let slot = thread.slot.as_mut().context("a call for a thread that is not away")?;
+        if !slot.sequence_check.admit(call.sequence, call.withdrawals) {
+            return Ok(());
+        }
+        anyhow::ensure!(slot.posted.is_none() && slot.waiting.is_none(), "a thread made two calls at once");
+        if let Err(obstacle) = copies_view {
+            self.recall = Some(Recall { reason: obstacle.to_string(), native_call: Some(tid) });
+            return Ok(());
+        }
+        match call.request {
+            Request::GoHome { reason, is_call } => {
+                self.recall = Some(Recall { reason, native_call: is_call.then_some(tid) })
+            }
+            Request::CannotShare(reason) => self.stop_sharing(reason),
+            Request::Packet(packet)
+                if !is_held && !is_parked && slot.saved_call.is_none() && slot.has_room_for(&packet) =>
+            {
+                self.post(tid, call.sequence, packet)?
+            }
+            _ => {
+                slot.waiting = Some(call);
+                if is_parked {
+                    return self.release(tid).await;
+                } else if !is_held {
+                    thread.tracee.interrupt()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what needs the deputy thread parked.
+    pub async fn serve_parked(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let (is_held, tracee) = (self.record.is_held_here(), self.thread(tid)?.tracee.clone());
+        let slot = self.threads.slot(tid)?;
+        let Some(Call { sequence, request, .. }) = slot.waiting.take_if(|_| !is_held) else {
+            if slot.posted.is_none() && slot.is_oversized() {
+                slot.resize(&tracee, 0).await?;
+            }
+            return Ok(());
+        };
+        let Request::Packet(packet) = request else {
+            slot.saved_call = None;
+            return match request {
+                Request::Fault(info) => self.on_fault(tid, info).await,
+                Request::Clone { flags } => {
+                    self.count(|tally| tally.add(libc::SYS_clone as u64));
+                    self.clone_deputy(tid, sequence, flags).await
+                }
+                _ => Ok(()),
+            };
+        };
+        if !slot.has_room_for(&packet) && slot.resize(&tracee, packet.size().min(MAX_SIZE)).await.is_err() {
+            let reason = format!("it called {} with more data than its deputy has room for", table::name(packet.nr()));
+            self.recall = Some(Recall { reason, native_call: Some(tid) });
+            return Ok(());
+        }
+        self.post(tid, sequence, packet)
+    }
+
+    fn post(&mut self, tid: Pid, sequence: u64, packet: Packet) -> anyhow::Result<()> {
+        // So that a close is the last one if it would be natively.
+        self.close_duplicates(Affected::by(&packet));
+        let (thread, nr) = (self.threads.at(tid)?, packet.nr());
+        let slot = thread.slot.as_mut().context("no slot")?;
+        let began_ns = roam_os::clock::monotonic_ns();
+        let args = slot.post(sequence, packet, Some(&thread.tracee)).context("a malformed call")?;
+        tracing::trace!(%tid, call = table::name(nr), ?args);
+        let is_resumed = slot.saved_call.is_some();
+        if is_resumed {
+            let mut registers = Registers { rax: nr, rip: code::serving(), ..slot.idle(thread.tracee.registers()?) };
+            registers.set_args(args);
+            thread.tracee.set_registers(registers)?;
+            thread.interrupted = slot.saved_call.take().map(|rest| rest.give(&thread.tracee)).transpose()?;
+        } else {
+            thread.entry.began_ns = Some(began_ns);
+            self.count(|tally| tally.add(nr));
+        }
+        self.placing.call_begun(is_resumed);
+        Ok(())
+    }
+
+    fn count(&self, change: impl FnOnce(&mut Tally)) {
+        let mut tally = self.record.tally.get();
+        change(&mut tally);
+        self.record.tally.set(tally);
+    }
+
+    pub async fn on_result(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
+        let has_rivals = self.threads.len() > 1;
+        if self.thread(tid)?.doubts_result(result, has_rivals)? {
+            return Ok(());
+        }
+        self.threads.slot(tid)?.mailbox.clear();
+        if Bug::RepeatedCall.is_planted()
+            && self.job.next_number().is_multiple_of(100)
+            && let Some(call) =
+                self.threads.slot(tid)?.posted.take_if(|call| call.packet.nr() == libc::SYS_write as u64)
+        {
+            return self.post(tid, call.sequence, call.packet);
+        }
+        self.finish(tid, result, Vec::new()).await?;
+        if self.threads.slot(tid)?.is_oversized() {
+            self.thread(tid)?.tracee.interrupt()?;
+        }
+        Ok(())
+    }
+
+    /// Answers the call in hand. Its signals arrive with the answer, as they do natively.
+    pub async fn finish(&mut self, tid: Pid, result: i64, signals: Vec<Signal>) -> anyhow::Result<()> {
+        let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
+        let PostedCall { sequence, packet, args, .. } = slot.posted.take().context("no call in hand")?;
+        tracing::trace!(%tid, call = table::name(packet.nr()), result);
+        let result = match self.amend_call(tid, packet.nr(), args, result).await {
+            Ok(result) => result,
+            Err(obstacle) => return self.redo_at_home(tid, &obstacle, signals),
+        };
+        let outputs = self.threads.slot(tid)?.gather(&packet, result, Some(&tracee));
+        // What was gathered from a dying deputy may be incomplete, and the body must not act on it.
+        tracee.live_tid()?;
+        self.note_write(tid, &packet, result);
+        self.count(|tally| tally.by_deputy += 1);
+        let mut outcome = Outcome::Done { result, outputs };
+        match packet.nr() as i64 {
+            _ if is_error(result) => {}
+            libc::SYS_mmap => {
+                let region = Index::open(tid.0)?.at(result as u64).context("a mapping that is not there")?;
+                match self.outcome_of_map(tid, region).await {
+                    Ok(mapped) => outcome = mapped,
+                    // The deputy's mapping goes with the rest of what the body does not have.
+                    Err(obstacle) => return self.redo_at_home(tid, &obstacle, signals),
+                }
+            }
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
+                self.recall_for(obstacles::descriptor(self.pid, &tracee.task()?, result as i32));
+                self.offer_file(tid, &packet, result as i32);
+            }
+            nr if privileges::may_change(nr as u64, &args) => {
+                self.recall_for(privileges::check(tid, self.job.spec.uid))
+            }
+            libc::SYS_setrlimit | libc::SYS_prlimit64 if self.threads[&tid].group == self.pid => {
+                self.handle_limits()?
+            }
+            _ => {}
+        }
+        self.reply(tid, sequence, outcome, signals);
+        Ok(())
+    }
+
+    pub fn reply(&mut self, tid: Pid, sequence: u64, outcome: Outcome, signals: Vec<Signal>) {
+        self.check_copies();
+        self.order(Order::Reply { tid, sequence, outcome, signals });
+        if !self.halting && !self.threads.has_vfork_child(self.pid) {
+            self.placing.call_answered();
+        }
+    }
+
+    /// Withdraws the call in hand, of which nothing remains.
+    fn redo_at_home(&mut self, tid: Pid, obstacle: &anyhow::Error, signals: Vec<Signal>) -> anyhow::Result<()> {
+        self.recall = Some(Recall { reason: format!("{obstacle:#}"), native_call: signals.is_empty().then_some(tid) });
+        Ok(self.send_signals(tid, signals)?)
+    }
+
+    pub fn handle_limits(&mut self) -> anyhow::Result<()> {
+        self.close_duplicates(Affected::All);
+        self.order(Order::Limits(deputy::limits(&self.any_thread()?)?));
+        self.cpu_watch.look_again();
+        Ok(())
+    }
+
+    fn recall_for(&mut self, check: anyhow::Result<()>) {
+        if let Err(obstacle) = check {
+            self.recall = Some(Recall { reason: obstacle.to_string(), native_call: None });
+        }
+    }
+}

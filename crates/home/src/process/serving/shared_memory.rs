@@ -1,0 +1,93 @@
+//! Which memory stays with the deputy because others can see or change it, and a body's use of that memory.
+
+use anyhow::{Context, bail, ensure};
+use roam_os::maps::{self, Region};
+use roam_protocol::Pid;
+use roam_protocol::image::{Backing, Rights};
+use roam_protocol::link::{Call, Outcome, Request};
+use roam_protocol::marshal::Packet;
+use tokio::time::Instant;
+
+use crate::files;
+use crate::memory::sharing;
+use crate::process::Process;
+use crate::process::moving::Recall;
+use crate::trace::obstacles;
+
+/// About what a move adds to the CPU time of a body, which is no computing of its own.
+const MOVE_CPU_NS: u64 = 2_000_000;
+
+impl Process {
+    /// Turns an access into a call for the deputy thread, or into a reason to come home. Leaves other calls as they are.
+    pub fn consider_access(&mut self, call: Call) -> Call {
+        let Request::Access(access) = &call.request else { return call };
+        if let Ok(slot) = self.threads.slot(call.tid) {
+            // The thread has gone on to other things.
+            slot.saved_call = None;
+        }
+        self.placing.accesses_shared_memory();
+        let request = match self.sharing.affords(access, self.computed_away_ns()) {
+            true => Request::Packet(Packet::of_access(access, call.tid)),
+            false => Request::CannotShare(sharing::HEAVY.to_owned()),
+        };
+        Call { request, ..call }
+    }
+
+    pub fn stop_sharing(&mut self, reason: String) {
+        self.sharing.stay(&reason, Instant::now(), self.computed_away_ns());
+        self.recall = Some(Recall { reason, native_call: None });
+    }
+
+    fn computed_away_ns(&self) -> u64 {
+        self.record.away().cpu_ns.saturating_sub(self.record.facts.borrow().moves * MOVE_CPU_NS)
+    }
+
+    /// The page is not there, so the instruction has to fault natively. If the deputy's fault has reset a signal that was
+    /// blocked or ignored, it has only done what that one is about to.
+    pub fn on_access_fault(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
+        slot.posted = None;
+        slot.reset(&tracee)?;
+        tracee.resume_to_trap(0)?;
+        self.stop_sharing("it is about to fault in shared memory".to_owned());
+        Ok(())
+    }
+
+    /// What a body gets for a region that has an inode or is shared. It must be one of `maps::detailed`.
+    pub async fn backing_of(&mut self, tid: Pid, region: &Region) -> anyhow::Result<Backing> {
+        let (tracee, may_write) = (self.thread(tid)?.tracee.clone(), region.has_flag("mw"));
+        let file = self.job.files.behind(&tracee, region).context("looking at a file that it maps")?;
+        let mut guard = None;
+        if region.shared {
+            let version = file.version().await.with_context(|| format!("looking at {}", file.name().display()))?;
+            ensure!(version.is_file(), "it maps {}, which is not a plain file", file.name().display());
+            let is_constant = !may_write && file.is_constant(&version);
+            // A file that has just changed may well do so again, and then a copy would only bring the process home.
+            let is_worth_copying = version.is_settled() || self.sharing.has_stayed();
+            if !may_write && !is_constant && is_worth_copying && version.len <= files::LARGEST_BYTES {
+                guard = self.job.files.guard(&file).await;
+            }
+            if !is_constant && guard.is_none() {
+                return Ok(Backing::Shared(Rights { protection: region.protection, may_write }));
+            }
+        }
+        let file = self.copy_of(&file, region).await?;
+        // If a writer has come meanwhile, the copy has another watch, which is no guard.
+        ensure!(!guard.is_some_and(|guard| guard.has_changed()), "it maps a file that has changed");
+        Ok(Backing::File { file, offset: region.offset, shared: region.shared })
+    }
+
+    /// What the body should put where the deputy thread has just mapped `region`.
+    pub async fn outcome_of_map(&mut self, tid: Pid, mut region: Region) -> anyhow::Result<Outcome> {
+        if region.shared {
+            let detailed = maps::detailed(tid.0)?.into_iter().find(|other| other.range == region.range);
+            region = detailed.context("a mapping that is not there")?;
+            obstacles::mapping(&region)?;
+        }
+        match self.backing_of(tid, &region).await? {
+            Backing::File { file, .. } => Ok(Outcome::Mapped(file)),
+            Backing::Shared(rights) => Ok(Outcome::Shared(rights)),
+            Backing::Anonymous => bail!("it maps private memory through its deputy"),
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Signals for a process that is away.
+//!
+//! The keeper never decides what a signal does. It lets the home kernel deliver it to the deputy thread, and traps before
+//! the first instruction of a handler that is not there. The kernel has by then ignored, stopped or killed, or else
+//! changed the mask and pushed a frame, from which the keeper reads all that the body needs to do the same.
+
+use std::io;
+
+use roam_abi::cpu::{Registers, SignalInfo, frame, signal_bit};
+use roam_abi::errno::ERESTARTSYS;
+use roam_image::interrupted::{EINTR, after_handler};
+use roam_image::script::Script;
+use roam_os::procfs::{self, Fields};
+use roam_os::tracee::{Status, Tracee};
+use roam_protocol::Pid;
+use roam_protocol::link::{Order, Signal};
+use roam_stub::code;
+
+use crate::calls::slot::{Progress, Slot};
+use crate::process::Process;
+use crate::process::life::deaths::FatalSignal;
+use crate::process::moving::Recall;
+use crate::process::stops;
+use crate::process::thread::State;
+use crate::record::Mail;
+use crate::trace::disposition::{Action, Disposition};
+
+/// Handlers that are nested in one go. More simply come in the next.
+pub const MOST_AT_ONCE: usize = 64;
+const CORE: &str = "it is about to dump core";
+/// After this many deliveries in a row that let the program get nowhere, its signals are faster than its link.
+const STORM: u32 = 500;
+
+impl Process {
+    pub async fn on_deputy_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        // No handler will run. Those that queued up while its host was silent take two stops each, and would delay its end.
+        if self.record.is_lost() {
+            tracee.set_mask(u64::MAX)?;
+            return Ok(tracee.resume_to_trap(0)?);
+        }
+        let disposition = Disposition::of(&tracee, signal)?;
+        if self.record.is_away() && disposition.action == Action::DumpCore && may_dump_core(tid)? {
+            return self.take_signal_home(tid, signal).await;
+        }
+        self.note_signal(tid, signal, disposition);
+        let (registers, slot) = (tracee.registers()?, self.threads.slot(tid)?);
+        let progress = slot.progress(&registers);
+        if (code::access()..code::access_end()).contains(&registers.rip) && tracee.signal_info()?.is_fault() {
+            return self.on_access_fault(tid);
+        }
+        let Some(first) = deliver(&tracee, slot, signal).await? else {
+            tracee.set_registers(registers)?;
+            self.thread(tid)?.park()?;
+            return self.release(tid).await;
+        };
+        let result = match progress {
+            _ if slot.posted.is_none() => None,
+            Progress::NotBegun => None,
+            Progress::Interrupted(code) => after_handler(code, first.restarts),
+            Progress::Done(result) => Some(result),
+        };
+        let signals = deliver_pending(&tracee, slot, vec![first]).await?;
+        let is_stuck = slot.waiting.is_some()
+            || slot
+                .posted
+                .as_ref()
+                .is_some_and(|call| result.is_none() || call.packet.nr() == libc::SYS_rt_sigprocmask as u64);
+        slot.stuck = if is_stuck { slot.stuck + 1 } else { 0 };
+        if slot.stuck == STORM {
+            self.recall = Some(Recall {
+                reason: "it gets signals faster than its link carries them".to_owned(),
+                native_call: None,
+            });
+        }
+        self.thread(tid)?.state = State::Parked;
+        self.placing.signalled();
+        if self.record.is_held_away() {
+            self.placing.wake();
+            self.record.post(Mail::Holding);
+        }
+        match result {
+            Some(result) => self.finish(tid, result, signals).await?,
+            None => self.send_signals(tid, signals)?,
+        }
+        self.release(tid).await
+    }
+
+    /// A deputy's core would be of no use. The signal goes back into its queue, and is taken once the process is home.
+    async fn take_signal_home(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let mask = tracee.mask()?;
+        tracee.set_mask(u64::MAX)?;
+        tracee.resume_to_trap(signal)?;
+        tracee.stop().await?;
+        tracee.set_mask(mask)?;
+        self.order(Order::Pause);
+        (self.halting, self.recall) = (true, Some(Recall { reason: CORE.to_owned(), native_call: None }));
+        Ok(self.thread(tid)?.park()?)
+    }
+
+    /// An instruction of the body's has raised a signal. The thread is parked.
+    pub async fn on_fault(&mut self, tid: Pid, info: SignalInfo) -> anyhow::Result<()> {
+        let (thread, signal) = (self.thread(tid)?, info.signal());
+        let (tracee, group) = (thread.tracee.clone(), thread.group);
+        anyhow::ensure!(info.is_fault(), "a fault that is none");
+        let handled = Fields::of(tid.0, "status")?.number("SigCgt", 16) & !tracee.mask()?;
+        if let Some(body) = self.record.live().filter(|body| signal == libc::SIGILL && body.host.is_weaker()) {
+            // A program that was built for its home's CPU does not ask what there is.
+            let reason = format!("it uses an instruction that {} does not have", body.node());
+            self.pin(reason.clone());
+            self.recall = Some(Recall { reason, native_call: None });
+        } else if handled & signal_bit(signal) != 0 {
+            let mut script = Script::default();
+            let details = script.data(&info.0);
+            script.call(libc::SYS_rt_tgsigqueueinfo, &[group.0 as u64, tid.0 as u64, signal as u64, details]);
+            script.run(&tracee).await?;
+            let signals = deliver_pending(&tracee, self.threads.slot(tid)?, Vec::new()).await?;
+            self.send_signals(tid, signals)?;
+        } else if !may_dump_core(tid)? {
+            self.fatal_signal = Some(FatalSignal(group, signal));
+        } else {
+            self.recall = Some(Recall { reason: CORE.to_owned(), native_call: None });
+        }
+        Ok(())
+    }
+
+    /// Any call of the thread's that has not been answered is withdrawn by this, on both sides.
+    pub fn send_signals(&mut self, tid: Pid, signals: Vec<Signal>) -> io::Result<()> {
+        let slot = self.threads.slot(tid)?;
+        (slot.posted, slot.waiting) = (None, None);
+        slot.sequence_check.withdraw();
+        self.check_copies();
+        self.order(Order::Signals { tid, signals });
+        Ok(())
+    }
+}
+
+pub fn may_dump_core(tid: Pid) -> io::Result<bool> {
+    Ok(procfs::limits(tid.0, [libc::RLIMIT_CORE])?[0].soft != 0)
+}
+
+/// Takes a thread from a signal's stop to a trap. Returns the signal if a handler is to run.
+async fn deliver(thread: &Tracee, slot: &Slot, signal: i32) -> io::Result<Option<Signal>> {
+    stops::disguise_cpu_timer(thread, signal)?;
+    let info = thread.signal_info()?;
+    // The thread poses as being in a restartable call, so that the frame shows whether the handler has SA_RESTART.
+    let idle = slot.idle(thread.registers()?);
+    thread.set_registers(Registers { orig_rax: 0, rax: -ERESTARTSYS as u64, ..idle })?;
+    thread.resume_to_trap(signal)?;
+    thread.stop().await?;
+    let entered = thread.registers()?;
+    if entered.rsp == idle.rsp {
+        thread.set_registers(idle)?;
+        return Ok(None);
+    }
+    let word = |offset| thread.read_words::<1>(entered.rsp + offset).map(|[word]| word);
+    Ok(Some(Signal {
+        info,
+        handler: entered.rip,
+        restorer: word(frame::RESTORER)?,
+        mask: word(frame::MASK)?,
+        restarts: word(frame::RAX)? != EINTR as u64,
+        on_signal_stack: slot.signal_stack().contains(&entered.rsp),
+    }))
+}
+
+/// Natively, no instruction runs while an unblocked signal is pending, so all such signals must travel together.
+/// Leaves the thread parked, with an empty mailbox.
+async fn deliver_pending(thread: &Tracee, slot: &Slot, mut signals: Vec<Signal>) -> io::Result<Vec<Signal>> {
+    // Ignored signals count too, since a flood of them never ends.
+    for _ in (signals.len()..MOST_AT_ONCE).take_while(|_| !thread.is_job_stopped()) {
+        thread.set_registers(slot.idle(thread.registers()?).at(code::halt()))?;
+        thread.resume(0)?;
+        match thread.stop().await? {
+            Status::Signal(signal) => signals.extend(deliver(thread, slot, signal).await?),
+            Status::Seccomp => break,
+            _ => {}
+        }
+    }
+    slot.reset(thread)?;
+    Ok(signals)
+}

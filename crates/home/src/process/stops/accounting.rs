@@ -1,0 +1,143 @@
+//! Adds the time spent away to what the home kernel says about CPU time.
+//!
+//! The job's filter shows these calls whether a native thread or a deputy makes them, so one correction serves both.
+
+use std::io;
+
+use roam_image::script::{Results, Script, call_at};
+use roam_os::procfs::TICK_NS;
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use roam_protocol::usage::{Rusage, Usage};
+
+use crate::process::Process;
+use crate::process::thread::Thread;
+
+const NS_PER_S: u64 = 1_000_000_000;
+
+pub fn asks_usage(nr: u64, args: &[u64; 6]) -> bool {
+    match nr as i64 {
+        libc::SYS_getrusage | libc::SYS_times | libc::SYS_clock_gettime => true,
+        libc::SYS_wait4 => args[3] != 0,
+        libc::SYS_waitid => args[4] != 0,
+        _ => false,
+    }
+}
+
+/// Asks what the home kernel has counted for the thread that runs the script, and for its process.
+pub fn ask_at_home(script: &mut Script) -> impl Fn(&Results) -> [Usage; 2] + use<> {
+    let asked =
+        [(libc::RUSAGE_THREAD, libc::CLOCK_THREAD_CPUTIME_ID), (libc::RUSAGE_SELF, libc::CLOCK_PROCESS_CPUTIME_ID)];
+    let rooms = asked.map(|(who, clock)| {
+        let (rusage, time) = (script.room(18), script.room(2));
+        script.call(libc::SYS_getrusage, &[who as u64, rusage]);
+        script.call(libc::SYS_clock_gettime, &[clock as u64, time]);
+        (rusage, time)
+    });
+    move |results| {
+        rooms.map(|(rusage, time)| {
+            let [seconds, ns] = results.words(time);
+            Usage::from_rusage(&results.words(rusage), seconds * NS_PER_S + ns)
+        })
+    }
+}
+
+/// Has a thread that is leaving a call make `getrusage` from the same instruction. `None` if it has no stack to spare.
+async fn rusage_at_home(thread: &Tracee, who: i32) -> io::Result<Option<Rusage>> {
+    let registers = thread.registers()?;
+    let (site, room) = (registers.before_call(0).rip, registers.spare_stack(size_of::<Rusage>() as u64));
+    let Ok(before) = thread.read(room, size_of::<Rusage>()) else { return Ok(None) };
+    let asked = call_at(thread, site, libc::SYS_getrusage, [who as u64, room, 0, 0, 0, 0]).await;
+    let rusage = asked.and_then(|_| thread.read_words(room)).ok();
+    thread.write_some(room, &before);
+    Ok(rusage)
+}
+
+impl Process {
+    /// For a thread that is leaving a call for which `asks_usage` held.
+    pub async fn correct_usage(&mut self, tid: Pid) -> io::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let registers = tracee.registers()?;
+        let (args, result) = (registers.args(), registers.result());
+        if registers.call() == Some(libc::SYS_times as u64) && result >= 0 && args[0] != 0 {
+            return self.correct_times(tid, args[0]).await;
+        }
+        let children = || self.record.children_away();
+        let add_rusage =
+            |address, away: Usage| tracee.write_words(address, &away.added_to(tracee.read_words(address)?));
+        // The kernel has just written there, so this fails only if the program has unmapped it since.
+        let _ = match registers.orig_rax as i64 {
+            _ if result < 0 => Ok(()),
+            libc::SYS_getrusage => match args[0] as i32 {
+                libc::RUSAGE_CHILDREN => tracee.read_words(args[1]).and_then(|at_home| {
+                    let at_home = self.record.children.borrow().without_intermediates(at_home);
+                    tracee.write_words(args[1], &children().added_to(at_home))
+                }),
+                libc::RUSAGE_THREAD => add_rusage(args[1], self.thread_away(tid)),
+                _ => add_rusage(args[1], self.process_away(self.threads[&tid].group)),
+            },
+            libc::SYS_wait4 => add_rusage(args[3], self.child_away(Pid(result as i32))),
+            libc::SYS_waitid => tracee
+                .read_words::<3>(args[2])
+                .and_then(|info| add_rusage(args[4], self.child_away(Pid(info[2] as i32)))),
+            libc::SYS_clock_gettime => tracee.read_words(args[1]).and_then(|[seconds, ns]| {
+                let ns = ns.saturating_add(self.clock_away_ns(tid, args[0] as i32));
+                tracee.write_words(args[1], &[seconds + ns / NS_PER_S, ns % NS_PER_S])
+            }),
+            _ => Ok(()),
+        };
+        Ok(())
+    }
+
+    /// Adding ticks would round twice, and give one fewer than the process or its child has already read. So the thread is
+    /// made to ask for the microseconds.
+    async fn correct_times(&mut self, tid: Pid, address: u64) -> io::Result<()> {
+        let Thread { tracee, group, .. } = &self.threads[&tid];
+        // The runner fills in a body's own time.
+        let own = if self.record.is_away() { Usage::default() } else { self.process_away(*group) };
+        let (children, has_intermediate) =
+            (self.record.children_away(), self.record.children.borrow().has_intermediate());
+        let halves = [
+            (own.cpu_ns > 0, libc::RUSAGE_SELF, own),
+            (children.cpu_ns > 0 || has_intermediate, libc::RUSAGE_CHILDREN, children),
+        ];
+        for (address, (_, who, away)) in (address..).step_by(16).zip(halves).filter(|(_, (is_wrong, ..))| *is_wrong) {
+            let Some(mut at_home) = rusage_at_home(tracee, who).await? else { continue };
+            if who == libc::RUSAGE_CHILDREN {
+                at_home = self.record.children.borrow().without_intermediates(at_home);
+            }
+            let sum = Usage::from_rusage(&at_home, 0) + away;
+            // The kernel has just written there, so this fails only if the program has unmapped it since.
+            let _ = tracee.write_words(address, &[sum.user_ns / TICK_NS, sum.system_ns / TICK_NS]);
+        }
+        // The calls have used up any trap that was due, as for a job-control stop.
+        if halves.iter().any(|(is_wrong, ..)| *is_wrong) { tracee.interrupt() } else { Ok(()) }
+    }
+
+    fn clock_away_ns(&self, tid: Pid, clock: i32) -> u64 {
+        let Some(clock) = roam_abi::cpu::CpuClock::from_id(clock) else { return 0 };
+        let away = match (clock.per_thread, clock.of) {
+            (true, 0) => self.thread_away(tid),
+            (true, other) => self.thread_away(Pid(other)),
+            (false, 0) => self.process_away(self.threads[&tid].group),
+            (false, other) => self.process_away(Pid(other)),
+        };
+        if clock.user_only { away.user_ns } else { away.cpu_ns }
+    }
+
+    fn thread_away(&self, tid: Pid) -> Usage {
+        self.threads.get(&tid).map(|thread| thread.used_away).unwrap_or_default()
+    }
+
+    fn process_away(&self, pid: Pid) -> Usage {
+        self.job.record(pid).map(|record| record.away()).unwrap_or_default()
+    }
+
+    /// With its own children's, as `wait4` reports it.
+    fn child_away(&self, pid: Pid) -> Usage {
+        let Some(child) = self.job.record(pid) else {
+            return self.record.children.borrow().unreaped_away(pid).unwrap_or_default();
+        };
+        child.away() + child.children_away()
+    }
+}

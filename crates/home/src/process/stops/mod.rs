@@ -1,0 +1,249 @@
+//! What the keeper does at each kind of ptrace stop. A deputy thread is treated like any other wherever that works.
+
+pub mod accounting;
+pub mod baseline;
+mod parking;
+pub mod views;
+
+use crate::calls::duplicate::Affected;
+use roam_abi::table::{self, Route};
+use roam_abi::{cpu::SignalInfo, filter, waits};
+use roam_os::clock::monotonic_ns;
+use roam_os::procfs::Fields;
+use roam_os::tracee::Status;
+use roam_protocol::Pid;
+use roam_stub::code;
+
+use crate::calls::slot::Review;
+use crate::process::Process;
+use crate::process::kills::Kill;
+use crate::process::thread::State;
+use crate::trace::disposition::{Action, Disposition};
+use crate::trace::interrupted::{Entry, Interrupted};
+
+impl Process {
+    pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
+        tracing::trace!(%tid, ?status);
+        // A stop comes before a death, a move, and all else that is out of the ordinary.
+        self.close_duplicates(Affected::All);
+        self.ignored.note_stop(&mut self.threads, tid);
+        let (flood, has_rivals, thread) = (self.ignored.flood(), self.threads.len() > 1, self.threads.at(tid)?);
+        let before = std::mem::replace(&mut thread.state, State::Running);
+        if !status.is_final() {
+            thread.tracing.unblock(&thread.tracee)?;
+            if let Some(interrupted) = thread.tracing.take_rewound(&thread.tracee, status)? {
+                thread.resume_call(interrupted, flood)?;
+                return self.proceed(tid, 0);
+            }
+        }
+        if let State::Held(held) = &before
+            && !status.is_final()
+            && thread.restore(held, status)?
+        {
+            self.end_hold();
+        }
+        if matches!(status, Status::Trap | Status::GroupStop | Status::Signal(_)) {
+            self.thread(tid)?.reopen_call(has_rivals)?;
+        }
+        let thread = &self.threads[&tid];
+        let is_leaving = thread.slot.is_none() && self.halting;
+        match status {
+            // Natively no instruction comes before the signal, but a body's would. The signal's own stop will do.
+            Status::Trap if is_leaving && self.has_signal_to_take(tid) => self.resume(tid, 0),
+            Status::Trap if matches!(before, State::Newborn) && !self.halting && !self.record.is_held_here() => {
+                self.resume(tid, 0)
+            }
+            Status::Trap | Status::GroupStop => {
+                self.thread(tid)?.park()?;
+                self.release(tid).await
+            }
+            Status::Signal(signal) if thread.slot.is_some() => self.on_deputy_signal(tid, signal).await,
+            Status::Signal(libc::SIGSEGV) if self.is_at_cpuid(tid) => self.on_cpuid(tid).await,
+            Status::Signal(signal) => self.on_signal(tid, signal),
+            Status::Seccomp if thread.tracee.filter_data()? != filter::OWN_STOP => self.deny_call(tid),
+            Status::Seccomp => self.on_watched_call(tid).await,
+            Status::Syscall if thread.tracee.is_entering_call()? => {
+                self.trace_budget.spent_calls += u64::from(self.is_followed());
+                self.thread(tid)?.note_entry();
+                self.proceed(tid, 0)
+            }
+            Status::Syscall => self.on_call_exit(tid).await,
+            Status::Birth => self.on_birth(tid).await,
+            Status::Exec => self.on_exec(tid).await,
+            Status::Exiting => self.on_exiting(tid).await,
+            Status::Ended { cpu_ns } => self.on_ended(tid, cpu_ns).await,
+        }
+    }
+
+    /// A thread has stopped for this signal.
+    pub fn note_signal(&mut self, tid: Pid, signal: i32, disposition: Disposition) {
+        if disposition.action == Action::Handle {
+            self.hurry_for_handler(signal);
+        }
+        self.ignored.note_signal(&mut self.threads, tid, signal, disposition);
+    }
+
+    fn has_signal_to_take(&self, tid: Pid) -> bool {
+        let Ok(status) = Fields::of(tid.0, "status") else { return false };
+        // Another thread might take one of the process's first, and this one would then not stop again.
+        let shared = if self.threads.len() == 1 { status.number("ShdPnd", 16) } else { 0 };
+        (status.number("SigPnd", 16) | shared) & !status.number("SigBlk", 16) & !self.ignored.flood() != 0
+    }
+
+    fn on_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
+        let tracee = thread.tracee.clone();
+        disguise_cpu_timer(&tracee, signal)?;
+        let disposition = Disposition::of(&tracee, signal)?;
+        if disposition.action == Action::DumpCore {
+            return Ok(tracee.resume_to_dump_core(signal)?);
+        }
+        self.note_signal(tid, signal, disposition);
+        // If no handler runs, the call has to go on as if it had never been woken. The trap will tell.
+        if Interrupted::of(&tracee, &tracee.registers()?, Entry::default()).is_some() {
+            tracee.interrupt()?;
+        }
+        if is_held && disposition.action == Action::Handle {
+            self.end_hold();
+        }
+        self.proceed(tid, signal)
+    }
+
+    /// The process's own filter refers this call to a tracer. Natively it has none, and then the call fails.
+    fn deny_call(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = &self.thread(tid)?.tracee;
+        let mut registers = tracee.registers()?.outside_call();
+        registers.rax = -i64::from(libc::ENOSYS) as u64;
+        tracee.set_registers(registers)?;
+        self.proceed(tid, 0)
+    }
+
+    /// The thread is entering one of the few calls that the job's filter shows.
+    async fn on_watched_call(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let (has_rivals, thread) = (self.threads.len() > 1, self.thread(tid)?);
+        let registers = thread.tracee.registers()?;
+        let (nr, args) = (registers.call().unwrap_or(registers.orig_rax), registers.args());
+        let is_native = thread.tracee.is_in_native_call()?;
+        if is_native && waits::is_watched(nr, &args) && thread.resumed.is_none() {
+            Entry::fault_in(&thread.tracee, nr, &registers).await;
+            thread.entry.note(&thread.tracee, nr, &args);
+            thread.needs_exit_stop = has_rivals;
+        }
+        if !is_native {
+            self.pin("it makes 32-bit system calls".to_owned());
+        } else if let Route::Pin(reason) = table::route(nr, &args) {
+            self.pin(format!("it called {}, which {reason}", table::name(nr)));
+            // It may want a userfaultfd of its own on the same pages.
+            self.stop_precopy();
+        } else if nr == libc::SYS_prctl as u64 {
+            self.job.has_subreaper.set(true);
+        } else if accounting::asks_usage(nr, &args) {
+            thread.asks_usage = true;
+        } else if nr == libc::SYS_prlimit64 as u64 {
+            thread.needs_exit_stop = true;
+        } else if nr == libc::SYS_rt_sigtimedwait as u64 {
+            let [signals] = thread.tracee.read_words(args[0]).unwrap_or_default();
+            self.record.facts.borrow_mut().awaited_signals |= signals;
+        } else if nr == libc::SYS_kill as u64 {
+            self.thread(tid)?.kill = Kill::foresee(&self.job, tid, &args);
+        } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
+            anyhow::bail!("a thread ran into the stub's end");
+        }
+        if is_native && nr == libc::SYS_waitid as u64 && args[0] as u32 == libc::P_PIDFD {
+            self.collect_child(tid, args[1] as i32);
+        }
+        self.note_for_baseline(tid, nr, &args);
+        self.handle_exposure(nr, &args);
+        self.before_reach(tid, nr, &args).await;
+        self.proceed(tid, 0)
+    }
+
+    /// A pidfd is readable as soon as its process has died, but the parent can reap that only after the tracer has.
+    fn collect_child(&self, tid: Pid, pidfd: i32) {
+        if let Ok(child @ 1..) = Fields::of(tid.0, &format!("fdinfo/{pidfd}")).map(|info| info.number("Pid", 10)) {
+            self.job.tracer.collect(child as i32);
+        }
+    }
+
+    async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.finish_foreign_return(tid)?;
+        self.ignored.note_exit(&mut self.threads, tid)?;
+        let thread = self.thread(tid)?;
+        (thread.has_native_call, thread.needs_exit_stop) = (false, false);
+        let resumed = thread.resumed.take();
+        let was_native = resumed.is_none();
+        if let Some(resumed) = resumed {
+            if resumed.is_expired {
+                thread.tracee.interrupt()?;
+            }
+            if resumed.leave(&thread.tracee)? {
+                thread.slot.iter_mut().for_each(|slot| slot.review(Review::Closed));
+            }
+        }
+        let tracee = thread.tracee.clone();
+        if std::mem::take(&mut thread.asks_usage) {
+            self.correct_usage(tid).await?;
+        }
+        if self.deputy.is_none() {
+            self.amend_native_call(tid).await?;
+        }
+        let thread = self.thread(tid)?;
+        if let Some(mut kill) = thread.kill.take()
+            && tracee.registers()?.result() == 0
+        {
+            kill.start_waiting();
+            thread.kill = Some(kill);
+            return Ok(thread.park()?);
+        }
+        let must_park = self.halting || was_native && self.record.is_held_here();
+        let (thread, registers) = (self.thread(tid)?, tracee.registers()?);
+        thread.entry.began_ns.get_or_insert_with(monotonic_ns);
+        match Interrupted::of(&tracee, &registers, thread.entry).filter(|_| !thread.is_idling(&registers)) {
+            None if thread.slot.is_none() => thread.entry.began_ns = None,
+            Some(interrupted) if !must_park => {
+                if interrupted.explains(&registers) {
+                    thread.tracing.rewind(&tracee, registers, interrupted)?;
+                }
+                // A trap would come before the signal that cut the call short, and the signal would never be taken.
+                return self.resume(tid, 0);
+            }
+            _ => {}
+        }
+        self.proceed(tid, 0)
+    }
+
+    /// Lets a thread go on from a stop at which it cannot be parked.
+    pub fn proceed(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let (halting, is_held, thread) = (self.halting, self.record.is_held_here(), self.thread(tid)?);
+        let has_business = thread.slot.as_ref().map_or(is_held && thread.resumed.is_none(), |slot| slot.needs_trap());
+        // Any stop uses up an earlier interrupt.
+        if halting || has_business {
+            thread.tracee.interrupt()?;
+        }
+        self.resume(tid, signal)
+    }
+
+    /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
+    pub fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let (flood, is_followed, thread) = (self.ignored.flood(), self.is_followed(), self.thread(tid)?);
+        let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;
+        let needs_finishing = thread.asks_usage || thread.needs_exit_stop || thread.foreign_frame.is_some();
+        let is_traced = thread.tracing.traces_calls() && !thread.is_held();
+        if thread.resumed.is_some() || thread.kill.is_some() || needs_finishing || is_followed || is_traced {
+            return Ok(thread.tracee.resume_to_call(signal)?);
+        }
+        thread.tracee.resume(signal)?;
+        self.ignored.note_untraced(&self.threads, tid);
+        Ok(())
+    }
+}
+
+/// A CPU timer that expired on a host is raised by the keeper, but the program must see it come from the kernel.
+pub fn disguise_cpu_timer(thread: &roam_os::tracee::Tracee, signal: i32) -> std::io::Result<()> {
+    if matches!(signal, libc::SIGVTALRM | libc::SIGPROF | libc::SIGXCPU)
+        && thread.signal_info()?.sender() == std::process::id() as i32
+    {
+        thread.set_signal_info(SignalInfo::from_kernel(signal))?;
+    }
+    Ok(())
+}

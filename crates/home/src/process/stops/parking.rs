@@ -1,0 +1,173 @@
+//! Parking all of a process's threads, and letting them go again unless something still keeps them.
+
+use crate::process::moving::deputy;
+use crate::record::Mail;
+use crate::trace::interrupted::Entry;
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use roam_os::tracee::Status;
+use roam_protocol::Pid;
+use roam_protocol::link::Order;
+use tokio::time::Instant;
+
+use crate::calls::slot::Review;
+use crate::process::Process;
+use crate::process::serving::signals::MOST_AT_ONCE;
+use crate::process::thread::State;
+
+/// A thread that does not stop within this is waiting for a disk or a network file system.
+const HALT_PATIENCE: Duration = Duration::from_secs(2);
+/// That time is counted in spells, so that a pause of home itself uses up only one.
+const HALT_SPELLS: u32 = 10;
+
+impl Process {
+    /// Parks every thread. They stay so until `release_all`.
+    pub async fn halt(&mut self) -> anyhow::Result<()> {
+        self.halting = true;
+        self.threads.interrupt(|thread| !thread.is_parked());
+        self.await_halt().await
+    }
+
+    async fn await_halt(&mut self) -> anyhow::Result<()> {
+        let (mut deadline, mut spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, 0);
+        loop {
+            if let Some((tid, status)) = self.threads.next_status() {
+                if let Err(error) = self.on_status(tid, status).await {
+                    self.fail(&error);
+                }
+            } else if self.threads.values().all(|thread| thread.is_parked()) {
+                ensure!(!self.threads.is_empty(), "it has ended");
+                return Ok(());
+            } else if !self.wait_for_wakeup(Some(deadline)).await {
+                (deadline, spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, spells + 1);
+                ensure!(spells < HALT_SPELLS, "it is in a call that cannot be interrupted");
+            }
+        }
+    }
+
+    /// Halts, with no thread left between a signal's arrival and its handler. A body would run on without the signal,
+    /// and `raise` would return too soon.
+    pub async fn halt_for_move(&mut self) -> anyhow::Result<()> {
+        self.halt().await?;
+        for _ in 0..MOST_AT_ONCE {
+            let Some(thread) = self.threads.values_mut().find(|thread| thread.is_due_a_signal()) else { break };
+            // No other thread can take the signal, so this one stops for it before its next instruction.
+            thread.state = State::Running;
+            thread.tracee.resume(0)?;
+            self.await_halt().await?;
+            if self.recall.is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn release_all(&mut self) -> anyhow::Result<()> {
+        self.halting = false;
+        let mut outcome = Ok(());
+        for tid in self.threads.tids() {
+            let thread = self.thread(tid)?;
+            let is_waiting = thread.is_held() || thread.slot.as_ref().is_some_and(|slot| slot.waiting.is_some());
+            if thread.is_parked() {
+                outcome = outcome.and(self.release(tid).await);
+            } else if is_waiting {
+                let _ = thread.tracee.interrupt();
+            }
+        }
+        outcome
+    }
+
+    /// Lets a parked thread go on, unless something still keeps it.
+    pub async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.tell_job_control(tid)?;
+        self.thread(tid)?.kill = None;
+        if self.halting || self.thread(tid)?.lent_to.is_some() {
+            return Ok(());
+        }
+        if !self.thread(tid)?.tracee.is_job_stopped() && self.thread(tid)?.slot.is_some() {
+            self.serve_parked(tid).await?;
+        }
+        let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
+        if thread.tracee.is_job_stopped() {
+            thread.state = State::Running;
+            // Only a trap can be listened at. From any other stop, get to one first.
+            return Ok(thread.tracee.listen().or_else(|_| thread.tracee.resume_to_trap(0))?);
+        }
+        if thread.lent_to.is_some() || thread.slot.as_ref().is_some_and(|slot| slot.saved_call.is_some()) {
+            return Ok(());
+        }
+        thread.state = State::Running;
+        if let Some(interrupted) = thread.interrupted {
+            let registers = thread.tracee.registers()?;
+            let Some(result) = interrupted.expired(registers.rax) else { return self.reenter(tid).await };
+            thread.tracee.set_registers(registers.after_call(result))?;
+            (thread.interrupted, thread.entry.began_ns, thread.has_native_call) = (None, None, false);
+            thread.slot.iter_mut().for_each(|slot| slot.review(Review::Closed));
+        }
+        if is_held && thread.slot.is_none() {
+            let (site, is_alone) = (deputy::call_site(&thread.tracee).context("holding it")?, self.threads.len() == 1);
+            self.thread(tid)?.hold(site, is_alone)?;
+        }
+        self.resume(tid, 0)
+    }
+
+    /// Stops the process or lets it go on, wherever it is, as the job's policy now wants.
+    pub async fn hold_or_release(&mut self) -> anyhow::Result<()> {
+        self.placing.follow_policy();
+        self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?;
+        if !self.record.is_held_here() {
+            return self.release_all().await;
+        }
+        self.threads.interrupt(|thread| !thread.is_parked() && !thread.is_held());
+        Ok(())
+    }
+
+    /// It has a signal to deal with, which should not have to wait for a core.
+    pub fn end_hold(&self) {
+        self.placing.wake();
+        // Its other threads are held too.
+        self.record.post(Mail::Holding);
+    }
+
+    /// A body thread stops and continues with its deputy thread, and stops while its process is held.
+    pub fn tell_job_control(&mut self, tid: Pid) -> io::Result<()> {
+        let job_stopped = self.thread(tid)?.tracee.is_job_stopped();
+        self.placing.set_job_stopped(job_stopped);
+        let stopped = job_stopped || self.record.is_held_away();
+        let thread = self.thread(tid)?;
+        if thread.slot.as_mut().is_some_and(|slot| std::mem::replace(&mut slot.told_stopped, stopped) != stopped) {
+            self.order(Order::JobStopped { tid, stopped });
+        }
+        Ok(())
+    }
+
+    /// Puts a thread back inside the call that it was taken out of. Signals wait until it is in: one whose handler ran
+    /// just before would leave a `pause` asleep for ever.
+    async fn reenter(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
+        let (tracee, mut signal) = (thread.tracee.clone(), 0);
+        let registers = tracee.registers()?;
+        Entry::fault_in(&tracee, registers.rax, &registers).await;
+        let mask = tracee.mask()?;
+        tracee.set_mask(u64::MAX)?;
+        loop {
+            tracee.resume_to_call(std::mem::take(&mut signal))?;
+            match tracee.stop().await? {
+                Status::Syscall if tracee.registers()?.call().is_some() => break,
+                Status::Signal(arrived) => signal = arrived,
+                Status::GroupStop => {
+                    tracee.set_mask(mask)?;
+                    self.tell_job_control(tid)?;
+                    return Ok(tracee.listen()?);
+                }
+                _ => {}
+            }
+        }
+        tracee.set_mask(mask)?;
+        let interrupted = thread.interrupted.take().unwrap_or_default();
+        thread.enter_rest_of_call(interrupted, flood)?;
+        self.resume(tid, 0)
+    }
+}

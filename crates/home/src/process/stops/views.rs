@@ -1,0 +1,207 @@
+//! What a process learns of itself, and of the job's other processes, through /proc and the calls that reach into one.
+//!
+//! The keeper sees every call of a deputy. At home it sees opens and reads only while it *follows* a process, stopping
+//! it at each call. That is dear, so it follows only those that have computed away, and only within a budget.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use roam_abi::cpu::Registers;
+use roam_os::procfs::TICK_NS;
+use roam_protocol::Pid;
+use roam_protocol::usage::Usage;
+use roam_protocol::views::{Amendment, Counts, ProcSample, View};
+use roam_stub::layout::ZONE;
+use tokio::sync::oneshot;
+
+use crate::process::Process;
+use crate::record::{Mail, MoveOrder, Record};
+use crate::trace::views::{self, ProcFile, Read, Unread};
+
+/// A followed call costs about 70 µs, so this keeps following below 2% of the process's life.
+const LIFE_FOR_EACH_CALL: Duration = Duration::from_millis(5);
+/// These cost about as much as the move that earns them.
+const CALLS_FOR_EACH_MOVE: u64 = 100;
+
+pub struct TraceBudget {
+    since: Instant,
+    pub spent_calls: u64,
+}
+
+impl TraceBudget {
+    pub fn new() -> Self {
+        Self { since: Instant::now(), spent_calls: 0 }
+    }
+}
+
+impl Process {
+    pub fn is_followed(&self) -> bool {
+        let earned = || self.trace_budget.since.elapsed().div_duration_f32(LIFE_FOR_EACH_CALL) as u64;
+        self.deputy.is_none()
+            && !self.record.is_held_here()
+            && (self.record.used_away.get().cpu_ns >= TICK_NS || self.views.has_bookmarks())
+            && self.trace_budget.spent_calls < CALLS_FOR_EACH_MOVE * self.record.facts.borrow().moves + earned()
+    }
+
+    /// For a native thread that is leaving a call.
+    pub async fn amend_native_call(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let registers = tracee.registers()?;
+        let Some(nr) = registers.call() else { return Ok(()) };
+        // The kernel's own answer is the best that is left.
+        let amended = self.amend_call(tid, nr, registers.args(), registers.result()).await;
+        match amended.ok().filter(|result| *result != registers.result()) {
+            Some(result) => Ok(tracee.set_registers(Registers { rax: result as u64, ..registers })?),
+            None => Ok(()),
+        }
+    }
+
+    /// The result that a finished call would have had natively. After an error, it must be made again at home.
+    pub async fn amend_call(&mut self, tid: Pid, nr: u64, args: [u64; 6], result: i64) -> anyhow::Result<i64> {
+        let may_read = self.views.is_reader || self.deputy.is_none();
+        match nr as i64 {
+            _ if result < 0 => {}
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => match ProcFile::behind(tid, result as i32) {
+                Some(ProcFile { view: Some(_), .. }) => self.views.is_reader = true,
+                Some(ProcFile { pid, .. }) => self.force_home(pid).await,
+                None => {}
+            },
+            libc::SYS_prlimit64 if args[0] as i32 != 0 && args[2] != 0 => {
+                let target = views::process_of(Pid(args[0] as i32)).and_then(|pid| self.job.record(pid));
+                target.inspect(|target| target.post(Mail::Limited));
+            }
+            _ if may_read && views::is_read(nr) => {
+                if let Some(file) = ProcFile::behind(tid, args[0] as i32) {
+                    return Ok(self.amend_read(tid, file, nr, args, result as u64).await?.unwrap_or(result));
+                }
+            }
+            _ => {}
+        }
+        Ok(result)
+    }
+
+    /// Says why a deputy may not make this call, if it would copy a view without reading it.
+    pub fn check_copy(&self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
+        let source = match nr as i64 {
+            libc::SYS_sendfile if self.views.is_reader => args[1],
+            libc::SYS_splice if self.views.is_reader => args[0],
+            _ => return Ok(()),
+        };
+        match ProcFile::behind(tid, source as i32).filter(|file| file.pid == self.pid) {
+            Some(file) => bail!("it is copying {}", file.path.display()),
+            None => Ok(()),
+        }
+    }
+
+    /// For a native thread that is entering a call, which may reach into another process's memory.
+    pub async fn before_reach(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
+        let target = match nr as i64 {
+            libc::SYS_process_vm_readv | libc::SYS_process_vm_writev | libc::SYS_get_robust_list => args[0] as i32,
+            libc::SYS_process_madvise | libc::SYS_pidfd_getfd => {
+                roam_os::procfs::Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32))
+                    .map_or(0, |info| info.number("Pid", 10) as i32)
+            }
+            _ => return,
+        };
+        if let Some(pid) = views::process_of(Pid(target)) {
+            self.force_home(pid).await;
+        }
+    }
+
+    /// Brings another process of the job home until its next exec.
+    async fn force_home(&mut self, pid: Pid) {
+        let Some(record) = self.job.record(pid).filter(|_| pid != self.pid) else { return };
+        let reason = "it has its memory read or written by another process".to_owned();
+        record.facts.borrow_mut().needed_at_home = Some(reason.clone());
+        if !record.is_away() && !record.is_moving() {
+            return;
+        }
+        let (asker, arrived) = oneshot::channel();
+        record.post(Mail::Move(MoveOrder { to: Ok(None), reason, asker: Some(asker) }));
+        // Two processes must not wait for each other. The one that was asked first goes on.
+        if self.record.facts.borrow().needed_at_home.is_none() || self.deputy.is_none() {
+            let _ = arrived.await;
+        }
+    }
+
+    async fn amend_read(
+        &mut self,
+        tid: Pid,
+        file: ProcFile,
+        nr: u64,
+        args: [u64; 6],
+        len: u64,
+    ) -> anyhow::Result<Option<i64>> {
+        let is_own = self.threads.contains_key(&file.tid);
+        let subject = if is_own { Some(self.record.clone()) } else { self.job.record(file.pid) };
+        let (Some(view), Some(subject)) = (file.view, subject) else { return Ok(None) };
+        let thread = self.thread(tid)?;
+        let (reader, group) = (thread.tracee.clone(), thread.group);
+        let Ok(read) = Read::of(&reader, group, nr, args, len) else { return Ok(None) };
+        let rest = match self.views.resume(read.descriptor, &file.path, read.position) {
+            Some(rest) => rest,
+            // The kernel has the right text, or the rest of one that it began.
+            None if !subject.is_away() && (!view.has_counters() || read.position > 0) => return Ok(None),
+            None => {
+                match self
+                    .compose(tid, &subject, &file, view)
+                    .await
+                    .and_then(|text| Ok(Unread::of(text, read.position)?))
+                {
+                    Ok(rest) => rest,
+                    Err(error) if is_own && self.deputy.is_some() => {
+                        read.seek(0)?;
+                        return Err(error.context(format!("it is reading {}", file.path.display())));
+                    }
+                    Err(_) => return Ok(None),
+                }
+            }
+        };
+        Ok(Some(read.redo(&reader, file.path, rest, &mut self.views)?))
+    }
+
+    async fn compose(&self, reader: Pid, subject: &Rc<Record>, file: &ProcFile, view: View) -> anyhow::Result<Vec<u8>> {
+        let sample = if view == View::Io { None } else { self.look(subject, file.tid, view).await? };
+        let facts = subject.facts.borrow();
+        let (away, at_least) = facts.threads_at_move.get(&file.tid).copied().unwrap_or_default();
+        let away = self.threads.get(&file.tid).map_or(away, |thread| thread.used_away);
+        let (process, thread) = match &sample {
+            Some(sample) => (Counts::Told(sample.process), Counts::Told(sample.thread)),
+            None => (
+                Counts::Added { away: subject.away() + subject.written_directly(), at_least: facts.at_move },
+                Counts::Added { away, at_least },
+            ),
+        };
+        let is_vfork_child = file.pid != subject.pid;
+        let has_children = !(is_vfork_child || file.is_of_thread && view == View::Io);
+        let amendment = Amendment {
+            own: if file.is_of_thread || is_vfork_child { thread } else { process },
+            thread,
+            children_away: if has_children { subject.children_away() } else { Usage::default() },
+            is_reading: file.tid == reader,
+            is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
+        };
+        Ok(view.compose(file.read_for(reader, view)?, sample.as_ref(), &amendment, &ZONE))
+    }
+
+    /// `None` if the process is at home.
+    async fn look(&self, subject: &Record, tid: Pid, view: View) -> anyhow::Result<Option<ProcSample>> {
+        while let Some((host, epoch)) = subject.live().map(|body| (body.host.clone(), body.epoch)) {
+            let sample = host.look(self.job.next_number(), epoch, tid, view).await;
+            // Another process may have moved meanwhile.
+            if subject.is_live(epoch) {
+                return sample.map(Some).context("its host could not show it");
+            }
+        }
+        Ok(None)
+    }
+
+    /// Keeps what `ps` shows of the deputy up to date.
+    pub fn retitle(&self, address: u64, title: &[u8]) -> std::io::Result<()> {
+        if self.deputy.as_ref().is_some_and(|deputy| deputy.arguments.contains(&address)) {
+            self.any_thread()?.write_some(address, title);
+        }
+        Ok(())
+    }
+}

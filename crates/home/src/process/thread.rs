@@ -1,0 +1,297 @@
+//! One traced thread, and how to stop it and let it go again so that it cannot tell.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{Deref, DerefMut};
+
+use roam_abi::cpu::{Registers, signal_bit};
+use roam_abi::waits;
+use roam_image::interrupted::{EINTR, is_restart};
+use roam_image::vectors::ForeignFrame;
+use roam_os::clock::monotonic_ns;
+use roam_os::procfs::Fields;
+use roam_os::tracee::{Status, Tracee, gone};
+use roam_protocol::Pid;
+use roam_protocol::usage::Usage;
+use roam_stub::code;
+
+use super::kills::Kill;
+use crate::calls::slot::{Progress, Review, Slot};
+use crate::trace::call_tracing::CallTracing;
+use crate::trace::interrupted::{Entry, Interrupted, Resumed};
+
+/// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
+/// they must not wait until the child has a core.
+const URGENT: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM];
+
+/// Everything that runs in one memory: a process's threads, and any vfork child that borrows it.
+#[derive(Default)]
+pub struct Threads(BTreeMap<Pid, Thread>);
+
+pub enum State {
+    /// Born at home, and yet to report its first stop, at which it is in no call.
+    Newborn,
+    /// Or in a stop that is being dealt with.
+    Running,
+    /// In a ptrace stop, with registers that are outside any call.
+    Parked,
+    /// It sleeps in `pause` rather than in a ptrace stop, so it is listed and takes signals as usual.
+    Held(Box<Held>),
+}
+
+/// What a held thread gets back at its next stop.
+pub struct Held {
+    registers: Registers,
+    /// Its own mask, if it sleeps with a smaller one.
+    mask: Option<u64>,
+}
+
+pub struct Thread {
+    pub tracee: Tracee,
+    /// The process's own PID, or that of a vfork child.
+    pub group: Pid,
+    pub state: State,
+    /// The call that it has been taken out of, and is to go back into.
+    pub interrupted: Option<Interrupted>,
+    /// The same once it is back in.
+    pub resumed: Option<Resumed>,
+    pub entry: Entry,
+    /// Its call asks for CPU time, so the answer needs correcting.
+    pub asks_usage: bool,
+    /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or a wake-up may cut it short.
+    pub needs_exit_stop: bool,
+    pub tracing: CallTracing,
+    pub kill: Option<Kill>,
+    /// It is returning from a handler that began on another kind of CPU.
+    pub foreign_frame: Option<ForeignFrame>,
+    /// It came home to make its next call.
+    pub has_native_call: bool,
+    /// Stays parked until this vfork child is done with the memory.
+    pub lent_to: Option<Pid>,
+    /// Signals that have ended a hold although it blocks them. Each does so once.
+    woken_by: u64,
+    /// Set in a deputy, except while its task sleeps and a link thread has the slots.
+    pub slot: Option<Box<Slot>>,
+    pub used_away: Usage,
+}
+
+impl Deref for Threads {
+    type Target = BTreeMap<Pid, Thread>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Threads {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+impl Threads {
+    /// Fails as ptrace does for a thread that is gone.
+    pub fn at(&mut self, tid: Pid) -> io::Result<&mut Thread> {
+        self.0.get_mut(&tid).ok_or_else(gone)
+    }
+
+    pub fn slot(&mut self, tid: Pid) -> io::Result<&mut Slot> {
+        self.at(tid)?.slot.as_deref_mut().ok_or_else(gone)
+    }
+
+    pub fn slots(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.0.values_mut().filter_map(|thread| thread.slot.as_deref_mut())
+    }
+
+    pub fn tids(&self) -> Vec<Pid> {
+        self.keys().copied().collect()
+    }
+
+    pub fn next_status(&self) -> Option<(Pid, Status)> {
+        self.iter().find_map(|(tid, thread)| Some((*tid, thread.tracee.take_status()?)))
+    }
+
+    pub fn finished_call(&self) -> Option<(Pid, i64)> {
+        self.iter().find_map(|(tid, thread)| Some((*tid, thread.slot.as_ref()?.result()?)))
+    }
+
+    pub fn interrupt(&self, which: impl Fn(&Thread) -> bool) {
+        for thread in self.values().filter(|thread| which(thread)) {
+            // One that has just died has a status to say so.
+            let _ = thread.tracee.interrupt();
+        }
+    }
+
+    /// Whether another thread could take a signal that woke this one. A vfork child could not.
+    pub fn has_rivals(&self, thread: &Thread) -> bool {
+        self.values().filter(|other| other.group == thread.group).nth(1).is_some()
+    }
+
+    pub fn has_vfork_child(&self, process: Pid) -> bool {
+        self.values().any(|thread| thread.group != process)
+    }
+
+    pub fn are_dying(&self) -> bool {
+        self.values().all(|thread| thread.tracee.is_dying())
+    }
+}
+
+impl Thread {
+    pub fn new(tracee: Tracee, group: Pid) -> Self {
+        Self {
+            tracee,
+            group,
+            state: State::Running,
+            interrupted: None,
+            resumed: None,
+            entry: Entry::default(),
+            asks_usage: false,
+            needs_exit_stop: false,
+            tracing: CallTracing::default(),
+            kill: None,
+            foreign_frame: None,
+            has_native_call: false,
+            lent_to: None,
+            woken_by: 0,
+            slot: None,
+            used_away: Usage::default(),
+        }
+    }
+
+    pub fn is_parked(&self) -> bool {
+        matches!(self.state, State::Parked)
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.state, State::Held(_))
+    }
+
+    /// Whether it is to go back into a call that it was taken out of.
+    pub fn is_in_call(&self) -> bool {
+        self.interrupted.is_some() || self.slot.as_ref().is_some_and(|slot| slot.saved_call.is_some())
+    }
+
+    /// Takes a thread that has trapped out of whatever call it was in, and notes what that call owes it.
+    pub fn park(&mut self) -> io::Result<()> {
+        let registers = waits::without_restart_call(self.tracee.registers()?);
+        if let Some(nr) = registers.call() {
+            self.entry.began_ns.get_or_insert_with(monotonic_ns);
+            let interrupted =
+                Interrupted::of(&self.tracee, &registers, self.entry).filter(|_| !self.is_idling(&registers));
+            if interrupted.is_some() {
+                self.entry.unwrite_time_left(&self.tracee, nr, &registers.args());
+            }
+            let is_undone = interrupted.is_some() || is_restart(registers.result());
+            self.tracee.set_registers(if is_undone { registers.before_call(nr) } else { registers.outside_call() })?;
+            self.interrupted = interrupted;
+        }
+        if self.interrupted.is_none() && self.slot.is_none() {
+            self.entry.began_ns = None;
+        }
+        self.state = State::Parked;
+        Ok(())
+    }
+
+    /// For a thread that is entering again the call whose exit it was wound back from.
+    pub fn resume_call(&mut self, interrupted: Interrupted, flood: u64) -> io::Result<()> {
+        let registers = self.tracee.registers()?;
+        self.entry.unwrite_time_left(&self.tracee, registers.orig_rax, &registers.args());
+        self.enter_rest_of_call(interrupted, flood)
+    }
+
+    /// Changes the call that the thread is entering into what is left of it.
+    pub fn enter_rest_of_call(&mut self, interrupted: Interrupted, flood: u64) -> io::Result<()> {
+        let registers = self.tracee.registers()?;
+        self.entry.note(&self.tracee, registers.orig_rax, &registers.args());
+        self.entry.deadline_ns = interrupted.deadline_ns.or(self.entry.deadline_ns);
+        self.resumed = Some(interrupted.enter(&self.tracee, flood)?);
+        Ok(())
+    }
+
+    /// Whether its call is the stub's own rather than the program's.
+    pub fn is_idling(&self, registers: &Registers) -> bool {
+        self.slot.is_some() && registers.rip != code::served()
+    }
+
+    /// A thread that is to go back into a call takes its signals there.
+    pub fn is_due_a_signal(&self) -> bool {
+        let has_one = |status: Fields| {
+            (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !status.number("SigBlk", 16) != 0
+        };
+        let can_run = !self.is_in_call() && self.lent_to.is_none() && !self.tracee.is_job_stopped();
+        can_run && Fields::of(self.tracee.tid(), "status").is_ok_and(has_one)
+    }
+
+    /// A thread is entering a call afresh.
+    pub fn note_entry(&mut self) {
+        // Unless the exit is seen too, this time would be taken for that of a later call.
+        if self.tracing.traces_calls() && self.slot.is_none() {
+            self.entry.began_ns = Some(monotonic_ns());
+        }
+    }
+
+    /// Sets a stopped thread to sleep at `site`, which is a `syscall` instruction. Only one that is alone has its mask
+    /// changed, since among several threads masks decide which gets a signal.
+    pub fn hold(&mut self, site: u64, is_alone: bool) -> io::Result<()> {
+        let tracee = &self.tracee;
+        roam_image::thread::abort_sequence(tracee, tracee.rseq()?)?;
+        if self.woken_by != 0 {
+            let status = Fields::of(tracee.tid(), "status")?;
+            self.woken_by &= status.number("SigPnd", 16) | status.number("ShdPnd", 16);
+        }
+        let (registers, mask) = (tracee.registers()?, tracee.mask()?);
+        let unblocked = mask & !self.woken_by & URGENT.into_iter().map(signal_bit).sum::<u64>();
+        let is_changed = is_alone && unblocked != 0;
+        self.state = State::Held(Box::new(Held { registers, mask: is_changed.then_some(mask) }));
+        if is_changed {
+            tracee.set_mask(mask & !unblocked)?;
+        }
+        tracee.set_registers(Registers { rax: libc::SYS_pause as u64, ..registers.at(site) })
+    }
+
+    /// A held thread has stopped. Returns true if that is for a signal that it blocks, which the kernel will put back in
+    /// its queue, and for which the hold has to end.
+    pub fn restore(&mut self, held: &Held, status: Status) -> io::Result<bool> {
+        self.tracee.set_registers(held.registers)?;
+        let Some(mask) = held.mask else { return Ok(false) };
+        self.tracee.set_mask(mask)?;
+        let blocked = if let Status::Signal(signal) = status { mask & signal_bit(signal) } else { 0 };
+        self.woken_by |= blocked;
+        Ok(blocked != 0)
+    }
+
+    /// Says whether the deputy thread's result may be the work of a wake-up. If so, it is reopened at the thread's next stop.
+    pub fn doubts_result(&mut self, result: i64, has_rivals: bool) -> io::Result<bool> {
+        if self.is_parked() || self.exit_if_cut(Registers::default(), result, has_rivals).is_none() {
+            return Ok(false);
+        }
+        self.tracee.interrupt()?;
+        self.slot.iter_mut().for_each(|slot| slot.review(Review::Doubted));
+        Ok(true)
+    }
+
+    /// Puts a deputy thread that has trapped back at the exit of its call, if it left that early and unseen.
+    pub fn reopen_call(&mut self, has_rivals: bool) -> io::Result<()> {
+        let Some(slot) = self.slot.as_mut().filter(|slot| slot.is_open_to_review()) else { return Ok(()) };
+        slot.review(Review::Open);
+        let registers = self.tracee.registers()?;
+        let (Progress::Done(result), idle) = (slot.progress(&registers), slot.idle(registers)) else { return Ok(()) };
+        let Some(leaving) = self.exit_if_cut(idle, result, has_rivals) else { return Ok(()) };
+        self.tracee.set_registers(leaving)?;
+        self.slot.iter().for_each(|slot| slot.mailbox.post(leaving.orig_rax, leaving.args()));
+        Ok(())
+    }
+
+    /// The registers with which a deputy thread left the call in hand, if that may have been cut short. Had a handler been the
+    /// cause, the call would have been answered at the signal's stop.
+    fn exit_if_cut(&self, idle: Registers, result: i64, has_rivals: bool) -> Option<Registers> {
+        let call = self.slot.as_ref().filter(|slot| slot.is_open_to_review())?.posted.as_ref()?;
+        (result == EINTR || result > 0 && has_rivals).then_some(())?;
+        let (orig_rax, rax, rcx) = (call.packet.nr(), result as u64, code::served());
+        let mut leaving = Registers { orig_rax, rax, rcx, ..idle.at(code::served()) };
+        leaving.set_args(call.args);
+        Interrupted::of(&self.tracee, &leaving, self.entry)
+            .filter(|interrupted| interrupted.explains(&leaving))
+            .map(|_| leaving)
+    }
+}

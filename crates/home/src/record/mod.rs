@@ -1,0 +1,225 @@
+//! The part of a process that the rest of the keeper can see and write to: where it is, what it has used, and its inbox.
+
+mod children;
+mod sample;
+mod table;
+pub mod timeline;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{HashMap, VecDeque};
+use std::rc::Rc;
+
+use roam_os::clock::{self, Cpu};
+use roam_os::procfs::Stat;
+use roam_os::tracee::Wakeup;
+use roam_protocol::link::News;
+use roam_protocol::listing::MoveRow;
+use roam_protocol::migrate::{Copies, Place};
+use roam_protocol::timeline::Doing;
+use roam_protocol::usage::Usage;
+use roam_protocol::{Epoch, NodeId, Pid};
+use tokio::sync::oneshot;
+
+use self::children::Children;
+use self::sample::Sampler;
+pub use self::table::Processes;
+use self::timeline::{ProcessTimeline, Standing};
+use crate::calls::direct::Loan;
+use crate::calls::tally::Tally;
+use crate::fscache::Reading;
+use crate::link::{Body, ReservedHost};
+
+pub struct Record {
+    pub pid: Pid,
+    pub parent: Option<Pid>,
+    pub wakeup: Wakeup,
+    pub inbox: RefCell<VecDeque<Mail>>,
+    /// Where it lives, and any move under way. Only its own task changes this.
+    pub copies: RefCell<Copies<Rc<Body>>>,
+    pub hold: Cell<Option<Hold>>,
+    pub facts: RefCell<Facts>,
+    /// By bodies that are over, and by writer threads.
+    pub used_away: Cell<Usage>,
+    pub children: RefCell<Children>,
+    /// See `calls` for the present count.
+    pub tally: Cell<Tally>,
+    pub reading: RefCell<Reading>,
+    pub timeline: RefCell<ProcessTimeline>,
+    sampler: Sampler,
+}
+
+/// Why a runnable process is kept from running.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Hold {
+    /// Until the scheduler has room for it. At home its threads sleep, and away its runner keeps them parked.
+    ForRoom,
+    /// Until the move that its job's options ask for. Away it runs on, but its calls wait.
+    ForMove,
+}
+
+pub enum Mail {
+    News(Epoch, News),
+    Move(MoveOrder),
+    /// Another process has changed its resource limits.
+    Limited,
+    /// The job's policy has changed its mind on whether the process is held.
+    Holding,
+    /// Nobody has reported the birth of this child of its own.
+    Stray(Pid),
+}
+
+pub struct MoveOrder {
+    /// `None` for home. An error is the refusal that came instead.
+    pub to: anyhow::Result<Option<ReservedHost>>,
+    pub reason: String,
+    /// The user who is waiting for the outcome.
+    pub asker: Option<oneshot::Sender<Result<MoveRow, String>>>,
+}
+
+#[derive(Default)]
+pub struct Facts {
+    pub moves: u64,
+    /// Why it has been lost with its host.
+    pub lost: Option<String>,
+    /// A child was lost with its host, and this process's task has yet to hear of that.
+    pub has_lost_child: bool,
+    /// Why it is where it is, as a clause.
+    pub why: Option<String>,
+    /// Why it must stay at home until its next exec.
+    pub pinned: Option<String>,
+    /// How often it has had to come home since its last exec, and the latest reason.
+    pub recalls: u64,
+    pub last_recall: Option<String>,
+    /// Why another process needs it at home until its next exec.
+    pub needed_at_home: Option<String>,
+    /// The signals that it has waited for with `sigtimedwait` since its last exec.
+    pub awaited_signals: u64,
+    /// The descriptors that its last body shared with no other process.
+    pub unshared: Vec<i32>,
+    /// All that it had used at its latest move.
+    pub at_move: Usage,
+    /// For each thread at that move, what it had used away and in all.
+    pub threads_at_move: HashMap<Pid, (Usage, Usage)>,
+}
+
+impl Facts {
+    pub fn forget_program(&mut self) {
+        (self.why, self.pinned, self.needed_at_home, self.recalls, self.last_recall) = Default::default();
+        self.awaited_signals = 0;
+    }
+
+    /// Why it cannot leave home before its next exec.
+    pub fn pin(&self) -> Option<&String> {
+        self.pinned.as_ref().or(self.needed_at_home.as_ref())
+    }
+}
+
+impl Record {
+    fn new(pid: Pid, parent: Option<Pid>) -> Self {
+        let (wakeup, inbox, hold, facts, used_away, children, tally, reading, timeline, sampler) = Default::default();
+        let copies = Copies::new(Place::Home).into();
+        Self { pid, parent, wakeup, inbox, copies, hold, facts, used_away, children, tally, reading, timeline, sampler }
+    }
+
+    pub fn post(&self, mail: Mail) {
+        // No later call may overtake it.
+        self.live().inspect(|body| body.host.direct.close(body.epoch));
+        self.inbox.borrow_mut().push_back(mail);
+        self.wakeup.notify_one();
+    }
+
+    /// The body that lives, unless it is at home.
+    pub fn live(&self) -> Option<Rc<Body>> {
+        self.copies.borrow().live().cloned()
+    }
+
+    /// The body that a move is making.
+    pub fn next(&self) -> Option<Rc<Body>> {
+        self.copies.borrow().next().cloned()
+    }
+
+    pub fn is_live(&self, epoch: Epoch) -> bool {
+        self.copies.borrow().is_live(epoch)
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.copies.borrow().live().is_some()
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.copies.borrow().moving().is_some()
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.facts.borrow().lost.is_some()
+    }
+
+    pub fn host(&self) -> Option<NodeId> {
+        self.live().map(|body| body.node().clone())
+    }
+
+    /// Whether the keeper is to keep its threads, or its calls, from going on.
+    pub fn is_held_here(&self) -> bool {
+        self.hold.get().is_some() && !self.is_held_away()
+    }
+
+    /// Whether its runner is to keep it parked.
+    pub fn is_held_away(&self) -> bool {
+        self.hold.get() == Some(Hold::ForRoom) && self.is_away()
+    }
+
+    pub fn doing(&self) -> Doing {
+        match self.hold.get() {
+            _ if self.is_moving() => Doing::Moving,
+            Some(Hold::ForMove) if self.is_away() => Doing::Running,
+            Some(_) => Doing::Held,
+            None => Doing::Running,
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        (self.doing(), self.copies.borrow().live().map(|body| body.epoch))
+    }
+
+    /// All the use that the home kernel has not seen.
+    pub fn away(&self) -> Usage {
+        self.used_away.get() + self.live().map(|body| body.used(None)).unwrap_or_default()
+    }
+
+    pub fn add_used_away(&self, usage: Usage) {
+        self.used_away.update(|before| before + usage);
+    }
+
+    pub fn children_away(&self) -> Usage {
+        self.children.borrow_mut().reaped_away()
+    }
+
+    pub fn cpu_ns_at_home(&self) -> u64 {
+        clock::process_cpu_ns(self.pid.0, Cpu::Total).unwrap_or(0)
+    }
+
+    /// Wherever it was spent.
+    pub fn cpu_ns(&self) -> u64 {
+        self.cpu_ns_at_home().saturating_add(self.away().cpu_ns)
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        match self.live() {
+            Some(body) => body.report.get().resident_bytes,
+            None => Stat::of_thread(self.pid.0).map_or(0, |stat| stat.resident_bytes()),
+        }
+    }
+
+    pub fn calls(&self) -> Tally {
+        self.of_loan(|loan| loan.tally).unwrap_or(self.tally.get())
+    }
+
+    /// What has not been added to `used_away` yet.
+    pub fn written_directly(&self) -> Usage {
+        self.of_loan(|loan| loan.written()).unwrap_or_default()
+    }
+
+    fn of_loan<T>(&self, question: impl FnOnce(&mut Loan) -> T) -> Option<T> {
+        self.live().and_then(|body| body.host.direct.with_loan(body.epoch, question))
+    }
+}

@@ -1,0 +1,99 @@
+//! Telling a user that a process is lost, and where and why.
+//!
+//! The job's own descriptors are never touched, so its files and pipes get nothing of roam's. The line goes to the
+//! process's controlling terminal, as one from `write`(1) would, and to nobody if it has none.
+
+use roam_protocol::local::KeeperSpec;
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use roam_os::procfs::Stat;
+use roam_os::task::{Task, cached_status, reopen};
+use roam_protocol::link::News;
+use roam_protocol::listing::printable;
+use roam_protocol::{NodeId, Pid};
+use rustix::fs::{FileType, OFlags, major, makedev, minor};
+
+use crate::record::{Mail, Processes, Record};
+
+/// One line speaks for all that a host takes with it within this time.
+const SAME_EVENT: Duration = Duration::from_secs(2);
+/// After so many, the user has got the idea.
+const LINE_LIMIT: usize = 10;
+const REASON_LIMIT_BYTES: usize = 300;
+const PSEUDO_TERMINALS: u32 = 136;
+const CONSOLES: u32 = 4;
+
+pub struct Terminal {
+    job: u64,
+    is_quiet: bool,
+    told: RefCell<Vec<(NodeId, Instant)>>,
+}
+
+impl Terminal {
+    pub fn new(spec: &KeeperSpec) -> Self {
+        Self { job: spec.job, is_quiet: spec.options.quiet, told: RefCell::default() }
+    }
+
+    /// To be called while the process is still listed on its host.
+    pub fn tell_of_loss(&self, processes: &Processes, record: &Record, reason: &str) {
+        let (mut told, Some(host)) = (self.told.borrow_mut(), record.host()) else { return };
+        let is_told = told.iter().any(|(node, when)| *node == host && when.elapsed() < SAME_EVENT);
+        if self.is_quiet || is_told || told.len() == LINE_LIMIT {
+            return;
+        }
+        told.push((host.clone(), Instant::now()));
+        let is_next = |other: &Record| {
+            let has_died = |mail: &Mail| matches!(mail, Mail::News(_, News::Died(_)));
+            other.pid != record.pid && other.host().as_ref() == Some(&host) && other.inbox.borrow().iter().any(has_died)
+        };
+        let others = match processes.all().iter().filter(|other| is_next(other)).count() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        let (timeline, reason) = (record.timeline.borrow(), &reason[..reason.floor_char_boundary(REASON_LIMIT_BYTES)]);
+        let sequel = if told.len() == LINE_LIMIT { "From now on, see" } else { "See" };
+        let line = format!(
+            "roam: job {} lost process {} ({}){others} on {host}: {reason}. {sequel} `roam events --lost`.",
+            self.job,
+            record.pid,
+            timeline.command()
+        );
+        let line = format!("\r{}\r\n", printable(&line));
+        if let Err(error) = terminal(record.pid).and_then(|mut it| it.write(line.as_bytes())) {
+            tracing::debug!(%error, "no terminal was told of a loss");
+        }
+    }
+
+    /// Tells the job's terminal that the job needs more memory than any node has for it.
+    pub fn warn_of_memory(&self, processes: &Processes) {
+        let line = format!(
+            "\rroam: job {} does not fit: no node has the memory that its processes need. See `roam why`.\r\n",
+            self.job
+        );
+        let first = processes.all().first().map(|record| record.pid).filter(|_| !self.is_quiet);
+        if let Some(Err(error)) = first.map(|pid| terminal(pid)?.write(line.as_bytes())) {
+            tracing::debug!(%error, "no terminal was told of a lack of memory");
+        }
+    }
+}
+
+/// The process's root may have another terminal of that name, so this opens nothing until it has seen the very device.
+fn terminal(pid: Pid) -> io::Result<File> {
+    let (task, device) = (Task::of(pid.0)?, Stat::of_thread(pid.0)?.field(7));
+    let path = match major(device) {
+        PSEUDO_TERMINALS => format!("/dev/pts/{}", minor(device)),
+        CONSOLES => format!("/dev/tty{}", minor(device)),
+        _ => return Err(io::ErrorKind::NotFound.into()),
+    };
+    let found = task.open(&format!("root{path}"), OFlags::PATH)?;
+    let status = cached_status(&found, "")?;
+    let is_device = FileType::from_raw_mode(status.stx_mode.into()) == FileType::CharacterDevice;
+    if !is_device || makedev(status.stx_rdev_major, status.stx_rdev_minor) != device {
+        return Err(io::ErrorKind::NotFound.into());
+    }
+    // A terminal that is stopped or full must not hold up the loss.
+    reopen(found, OFlags::WRONLY | OFlags::NONBLOCK)
+}

@@ -1,0 +1,99 @@
+//! For how long one thread stops at each of its calls, so that a wake-up by an ignored signal can be hidden from it.
+
+use std::io;
+
+use roam_abi::cpu::{Registers, signal_bit};
+use roam_abi::waits;
+use roam_image::interrupted::{EINTR, is_restart};
+use roam_os::tracee::{Status, Tracee};
+
+use super::interrupted::Interrupted;
+
+/// For how many calls a thread is traced after a sign that ignored signals are about. They cost some 10 ms together.
+const TRACED_CALLS: u32 = 256;
+
+/// The result of a call that has yet to be made.
+const ENTERING: i64 = -(libc::ENOSYS as i64);
+
+#[derive(Default)]
+pub struct CallTracing {
+    /// How many more of its calls stop at their entry and exit.
+    traced_calls: u32,
+    /// Signals that the keeper has blocked and the program has not. They are unblocked at every stop.
+    blocked: u64,
+    /// The same for the stretch that ended with its latest stop.
+    was_blocked: u64,
+    /// It has been wound back from the exit of a call that was cut short, and had these registers there.
+    rewound: Option<Box<(Registers, Interrupted)>>,
+}
+
+impl CallTracing {
+    /// A child is born with its parent's mask.
+    pub fn for_child(&self) -> Self {
+        Self { blocked: self.was_blocked, ..Self::default() }
+    }
+
+    pub fn start(&mut self) {
+        self.traced_calls = TRACED_CALLS;
+    }
+
+    pub fn stop(&mut self) {
+        self.traced_calls = 0;
+    }
+
+    /// Returns true if that was the last call to be traced.
+    pub fn count_exit(&mut self) -> bool {
+        self.traced_calls = self.traced_calls.saturating_sub(1);
+        self.traced_calls == 0
+    }
+
+    pub fn has_blocked_signals(&self) -> bool {
+        self.blocked != 0
+    }
+
+    /// Lets a thread that is about to be resumed get on in spite of a flood. Returns the signal that is still to be passed.
+    pub fn block_flood(&mut self, tracee: &Tracee, flood: u64, signal: i32) -> io::Result<i32> {
+        // A handler's frame must hold the program's own mask.
+        if flood == 0 || self.traced_calls == 0 || signal != 0 && flood & signal_bit(signal) == 0 {
+            return Ok(signal);
+        }
+        let registers = self.rewound.as_ref().map_or_else(|| tracee.registers(), |rewound| Ok(rewound.0))?;
+        let result = registers.result();
+        let is_unfinished = result == ENTERING || result == EINTR || is_restart(result);
+        if is_unfinished && registers.call().is_some_and(|nr| waits::uses_mask(nr, &registers.args())) {
+            return Ok(0);
+        }
+        let mask = tracee.mask()?;
+        self.blocked = flood & !mask;
+        tracee.set_mask(mask | flood).map(|()| 0)
+    }
+
+    pub fn traces_calls(&self) -> bool {
+        self.traced_calls > 0 || self.rewound.is_some()
+    }
+
+    /// Gives a stopped thread its own mask back.
+    pub fn unblock(&mut self, thread: &Tracee) -> io::Result<()> {
+        self.was_blocked = std::mem::take(&mut self.blocked);
+        match self.was_blocked {
+            0 => Ok(()),
+            blocked => thread.set_mask(thread.mask()? & !blocked),
+        }
+    }
+
+    /// For a thread that is leaving a call that was cut short. It is not yet known whether it will find a signal to take,
+    /// so it is set to make the call again, and [`Self::take_rewound`] undoes that if any other stop comes first.
+    pub fn rewind(&mut self, thread: &Tracee, leaving: Registers, interrupted: Interrupted) -> io::Result<()> {
+        self.rewound = Some(Box::new((leaving, interrupted)));
+        thread.set_registers(leaving.before_call(leaving.orig_rax))
+    }
+
+    /// Returns what is left of the call, if the thread has come back to it.
+    pub fn take_rewound(&mut self, thread: &Tracee, status: Status) -> io::Result<Option<Interrupted>> {
+        match self.rewound.take().map(|rewound| *rewound) {
+            Some((_, interrupted)) if status == Status::Syscall => Ok(Some(interrupted)),
+            Some((leaving, _)) => thread.set_registers(leaving).map(|()| None),
+            None => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! What has to be known of a traced thread or process, and done to it, that needs no knowledge of its job.
+
+pub mod call_tracing;
+pub mod disposition;
+pub mod interrupted;
+pub mod obstacles;
+pub mod privileges;
+pub mod transfer;
+pub mod views;

@@ -1,0 +1,65 @@
+//! What keeps a process at home: state that a body could not have exactly. Each error completes "it stays because".
+
+use std::fs;
+
+use anyhow::{bail, ensure};
+use roam_image::memory::overlaps;
+use roam_os::maps::{self, Region};
+use roam_os::procfs::{Fields, Stat};
+use roam_os::task::Task;
+use roam_protocol::Pid;
+use roam_stub::layout::ZONE;
+
+use super::views::ProcFile;
+
+const MAPPING_FLAGS: [(&str, &str); 7] = [
+    ("io", "it maps a device"),
+    ("pf", "it maps a device"),
+    ("ht", "it maps reserved huge pages"),
+    ("ss", "it has a shadow stack"),
+    ("sl", "it has sealed memory"),
+    ("gu", "it has guard regions"),
+    ("um", "it handles its own page faults"),
+];
+
+/// What can be seen without stopping the process.
+pub fn at_a_glance(Pid(pid): Pid) -> anyhow::Result<()> {
+    let (task, regions) = (Task::of(pid)?, maps::list(pid)?);
+    ensure!(
+        !regions.iter().any(|region| overlaps(&region.range, &ZONE) && region.range.start < ZONE.start),
+        ZONE_TAKEN
+    );
+    ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
+    for kind in ["pid", "pid_for_children", "ipc", "time", "user"] {
+        let (its, own) = (task.read_link(&format!("ns/{kind}")), fs::read_link(format!("/proc/self/ns/{kind}")));
+        ensure!(its.ok() == own.ok(), "it is in a namespace of its own");
+    }
+    let timers = Fields::of(pid, "timers")?;
+    ensure!(
+        !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),
+        "it has a timer on a CPU clock"
+    );
+    task.descriptors()?.try_for_each(|number| descriptor(Pid(pid), &task, number))
+}
+
+pub const ZONE_TAKEN: &str = "it uses the addresses that roam needs";
+
+/// `task` is one of the process's threads.
+pub fn descriptor(pid: Pid, task: &Task, number: i32) -> anyhow::Result<()> {
+    let target = task.read_link(&format!("fd/{number}")).unwrap_or_default();
+    if ProcFile::at(target.clone()).is_some_and(|file| file.pid == pid && file.view.is_none()) {
+        bail!("it is reading {}", target.display());
+    }
+    let kind = target.to_str().and_then(|target| target.strip_prefix("anon_inode:"));
+    if let Some(kind @ ("[io_uring]" | "[userfaultfd]" | "[perf_event]" | "kvm-vm")) = kind {
+        bail!("it has a descriptor for {}", kind.trim_matches(['[', ']']));
+    }
+    Ok(())
+}
+
+pub fn mapping(region: &Region) -> anyhow::Result<()> {
+    match MAPPING_FLAGS.iter().find(|(flag, _)| region.has_flag(flag)) {
+        Some((_, reason)) => bail!(*reason),
+        None => Ok(()),
+    }
+}

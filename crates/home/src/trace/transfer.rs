@@ -1,0 +1,302 @@
+//! Calls that return a short count when they are woken: which they are, and how to make the rest of one.
+//!
+//! `done` counts bytes, or messages for `sendmmsg` and `recvmmsg`.
+
+// The calls keep the names that the C library gives them.
+#![allow(non_upper_case_globals)]
+
+use std::io;
+use std::mem::offset_of;
+use std::os::fd::OwnedFd;
+
+use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS_splice};
+use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
+use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
+use roam_abi::cpu::{PAGE, words_of};
+use roam_os::procfs::Fields;
+use roam_os::tracee::Tracee;
+use roam_protocol::marshal::MAX_SIZE;
+use rustix::event::{PollFd, PollFlags};
+use rustix::fs::{FileType, Statx};
+use rustix::net::SocketType;
+use rustix::net::sockopt::{self, Timeout};
+
+/// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals between pages.
+const MEMORY_DEVICES: u32 = 1;
+/// The kernel's `MAX_RW_COUNT`.
+const MOST_BYTES: u64 = (1 << 31) - PAGE;
+const MOST_VECTORS: u64 = libc::UIO_MAXIOV as u64;
+const MESSAGE_LEN: u64 = size_of::<mmsghdr>() as u64;
+
+/// An address and a length.
+type Buffer = (u64, u64);
+
+/// A call as one thread makes it.
+#[derive(Clone, Copy)]
+pub struct Transfer<'a> {
+    pub thread: &'a Tracee,
+    pub nr: i64,
+    pub args: [u64; 6],
+}
+
+/// A part of the thread's memory that a call writes to.
+struct Output {
+    buffers: Vec<Buffer>,
+    filled: u64,
+}
+
+/// Whether a call that has returned `done` may have stopped short, as far as its arguments alone can tell.
+pub fn may_be_short(nr: u64, args: &[u64; 6], done: u64) -> bool {
+    match nr as i64 {
+        SYS_read | SYS_pread64 | SYS_write | SYS_sendto | SYS_recvfrom | SYS_getdents64 => done < args[2],
+        SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev2 | SYS_sendmsg | SYS_recvmsg => true,
+        SYS_getrandom | SYS_sendfile | SYS_copy_file_range | SYS_splice | SYS_sendmmsg | SYS_recvmmsg => true,
+        _ => false,
+    }
+}
+
+impl<'a> Transfer<'a> {
+    pub fn new(thread: &'a Tracee, nr: u64, args: [u64; 6]) -> Self {
+        Self { thread, nr: nr as i64, args }
+    }
+
+    /// Whether the call, left alone, would have gone on.
+    pub fn is_short(self, done: u64) -> bool {
+        self.rest(done).is_some() && self.waits_for_all(done)
+    }
+
+    /// A call that transfers the rest of the buffer in which byte `done` lies.
+    pub fn rest(self, done: u64) -> Option<Self> {
+        let mut args = self.args;
+        let left = |count: u64, most| count.min(most).checked_sub(done).filter(|left| *left > 0);
+        match self.nr {
+            // The kernel has moved the offsets on by itself.
+            SYS_sendfile => args[3] = left(args[3], MOST_BYTES)?,
+            SYS_copy_file_range => args[4] = left(args[4], MOST_BYTES)?,
+            // Once it has moved something, it no longer waits for its pipe.
+            SYS_splice => {
+                (args[4], args[5]) = (left(args[4], MOST_BYTES)?, args[5] | u64::from(libc::SPLICE_F_NONBLOCK))
+            }
+            SYS_sendmmsg | SYS_recvmmsg => {
+                args[2] = left(u64::from(args[2] as u32), MOST_VECTORS)?;
+                args[1] = args[1].wrapping_add(done * MESSAGE_LEN);
+            }
+            _ => {
+                let mut skipped = 0u64;
+                let (start, len) = self.buffers()?.into_iter().find_map(|(start, len)| {
+                    let into = done - skipped;
+                    skipped = skipped.saturating_add(len);
+                    (into < len).then(|| (start.wrapping_add(into), len - into))
+                })?;
+                return Some(self.of_one_buffer(start, len.min(left(u64::MAX, MOST_BYTES)?)));
+            }
+        }
+        Some(Self { args, ..self })
+    }
+
+    fn of_one_buffer(self, start: u64, len: u64) -> Self {
+        let nr = match self.nr {
+            SYS_getrandom => return Self { args: [start, len, self.args[2], 0, 0, 0], ..self },
+            SYS_getdents64 => SYS_getdents64,
+            SYS_recvfrom | SYS_recvmsg => SYS_recvfrom,
+            SYS_sendto | SYS_sendmsg => SYS_sendto,
+            SYS_write | SYS_writev | SYS_pwritev2 => SYS_write,
+            _ => SYS_read,
+        };
+        Self { nr, args: [self.args[0], start, len, self.flags() as u64, 0, 0], ..self }
+    }
+
+    /// For the rest of a transfer. A socket raises SIGPIPE, or connects, only in a call that has sent nothing yet.
+    pub fn continuing(mut self) -> Self {
+        if self.nr == SYS_sendto || self.nr == SYS_write && self.socket().is_some() {
+            self.args[3] = (self.flags() & !libc::MSG_FASTOPEN | libc::MSG_NOSIGNAL) as u64;
+            self.nr = SYS_sendto;
+        }
+        self
+    }
+
+    /// The most that `received` can be.
+    pub fn received_bytes(self, done: u64) -> u64 {
+        self.outputs(done).iter().map(|output| output.filled).sum()
+    }
+
+    /// What the call has written to the thread's memory so far. That is never more than a forwarded call may carry.
+    pub fn received(self, done: u64) -> io::Result<Vec<Vec<u8>>> {
+        let outputs = self.outputs(done);
+        if outputs.iter().map(|output| output.filled).sum::<u64>() > MAX_SIZE {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        let gather = |Output { buffers, filled }| {
+            let mut bytes = Vec::new();
+            for (start, len) in buffers {
+                let len = len.min(filled - bytes.len() as u64) as usize;
+                bytes.extend(if len == 0 { Vec::new() } else { self.thread.peek(start, len)? });
+            }
+            Ok(bytes)
+        };
+        outputs.into_iter().map(gather).collect()
+    }
+
+    /// Puts what another thread has `received` from the same call into this one's buffers.
+    pub fn take_over(self, done: u64, received: &[Vec<u8>]) {
+        for (output, mut bytes) in self.outputs(done).into_iter().zip(received.iter().map(Vec::as_slice)) {
+            for (start, len) in output.buffers {
+                let part = bytes.split_off(..bytes.len().min(len as usize)).unwrap_or_default();
+                self.thread.write_some(start, part);
+            }
+        }
+    }
+
+    pub fn socket_timeout_ns(self) -> Option<u64> {
+        let direction = match self.nr {
+            SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg => Timeout::Recv,
+            SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg | SYS_sendmmsg => Timeout::Send,
+            SYS_splice if self.socket().is_none() => return self.as_write_to(self.args[2]).socket_timeout_ns(),
+            libc::SYS_accept | libc::SYS_accept4 | SYS_splice => Timeout::Recv,
+            libc::SYS_connect | SYS_sendfile => Timeout::Send,
+            _ => return None,
+        };
+        sockopt::socket_timeout(self.socket()?, direction).ok()??.as_nanos().try_into().ok()
+    }
+
+    fn buffers(self) -> Option<Vec<Buffer>> {
+        let [first, start, len, offset, _, flags] = self.args;
+        match self.nr {
+            SYS_getrandom => Some(vec![(first, start)]),
+            SYS_read | SYS_pread64 | SYS_write | SYS_sendto | SYS_recvfrom | SYS_getdents64 => Some(vec![(start, len)]),
+            SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev => self.vectors(start, len),
+            SYS_pwritev2 if offset == u64::MAX && flags as i32 == 0 => self.vectors(start, len),
+            SYS_sendmsg | SYS_recvmsg => {
+                let [_, _, vectors, count, control] = self.thread.read_words(start).ok()?;
+                // Descriptors that came with the rest would be lost.
+                self.vectors(vectors, count).filter(|_| self.nr == SYS_sendmsg || control == 0)
+            }
+            _ => None,
+        }
+    }
+
+    fn vectors(self, address: u64, count: u64) -> Option<Vec<Buffer>> {
+        let bytes = self.thread.read(address, count.min(MOST_VECTORS) as usize * size_of::<libc::iovec>()).ok()?;
+        let mut words = words_of(&bytes);
+        Some(std::iter::from_fn(|| words.next().zip(words.next())).collect())
+    }
+
+    fn outputs(self, done: u64) -> Vec<Output> {
+        let offset = |arg: usize| Output::whole(self.args[arg], size_of::<libc::off_t>() as u64);
+        match self.nr {
+            _ if done == 0 => Vec::new(),
+            SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg => Vec::new(),
+            SYS_sendfile => vec![offset(2)],
+            SYS_copy_file_range | SYS_splice => vec![offset(1), offset(3)],
+            SYS_sendmmsg | SYS_recvmmsg => {
+                (0..done).flat_map(|index| self.outputs_of_message(self.args[1] + index * MESSAGE_LEN)).collect()
+            }
+            _ => vec![Output { buffers: self.buffers().unwrap_or_default(), filled: done }],
+        }
+    }
+
+    fn outputs_of_message(self, header: u64) -> Vec<Output> {
+        let field = |offset: usize, len| Output::whole(header + offset as u64, len);
+        let mut outputs = vec![field(offset_of!(mmsghdr, msg_len), 4)];
+        if self.nr == SYS_recvmmsg {
+            let [name, name_len, vectors, count, control, control_len, _, len] =
+                self.thread.read_words(header).unwrap_or_default();
+            outputs.extend([
+                field(offset_of!(msghdr, msg_namelen), 4),
+                field(offset_of!(msghdr, msg_controllen), 8),
+                field(offset_of!(msghdr, msg_flags), 4),
+                Output::whole(name, u64::from(name_len as u32).min(size_of::<libc::sockaddr_storage>() as u64)),
+                Output::whole(control, control_len.min(MOST_BYTES)),
+                Output { buffers: self.vectors(vectors, count).unwrap_or_default(), filled: u64::from(len as u32) },
+            ]);
+        }
+        outputs
+    }
+
+    fn flags(self) -> i32 {
+        match self.nr {
+            SYS_sendto | SYS_recvfrom | SYS_sendmmsg | SYS_recvmmsg => self.args[3] as i32,
+            SYS_sendmsg | SYS_recvmsg => self.args[2] as i32,
+            _ => 0,
+        }
+    }
+
+    /// Whether this transfer, left alone, returns only when it is complete. The cheap tests come first.
+    fn waits_for_all(self, done: u64) -> bool {
+        let (tid, descriptor, flags) = (self.thread.tid(), self.args[0] as i32, self.flags());
+        let blocks = || {
+            let info = || Fields::of(tid, &format!("fdinfo/{descriptor}"));
+            flags & libc::MSG_DONTWAIT == 0
+                && info().is_ok_and(|info| info.number("flags", 8) as i32 & libc::O_NONBLOCK == 0)
+        };
+        let sound_socket = || self.socket().filter(|socket| blocks() && !has_error(socket));
+        let is_stream = |socket| sockopt::socket_type(socket) == Ok(SocketType::STREAM);
+        match self.nr {
+            // A copy that stopped at the end of its source may itself have moved that end.
+            SYS_copy_file_range if self.is_same_file(self.args[2]) => false,
+            SYS_sendfile if self.is_same_file(self.args[1]) => false,
+            SYS_getrandom | SYS_getdents64 | SYS_copy_file_range => true,
+            // Out of a pipe, it goes on until that is empty. Into one, it takes only what is at hand.
+            SYS_splice => match self.as_write_to(self.args[2]) {
+                target if target.socket().is_some() => target.waits_for_all(done),
+                target => target.file().is_ok_and(|file| kind_of(file).is_file()),
+            },
+            SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => {
+                let is_memory = |file: Statx| kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES;
+                let is_one_buffer = matches!(self.nr, SYS_read | SYS_pread64);
+                (!is_one_buffer || done.is_multiple_of(PAGE)) && self.file().is_ok_and(is_memory)
+            }
+            SYS_recvfrom | SYS_recvmsg => {
+                flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL
+                    && sound_socket().is_some_and(is_stream)
+            }
+            // When it is woken it leaves ERESTARTSYS as the socket's error, which its rest has to use up.
+            SYS_recvmmsg => flags & libc::MSG_WAITFORONE == 0 && blocks(),
+            // On a stream, the last message may have gone only in part.
+            SYS_sendmmsg => sound_socket().is_some_and(|socket| !is_stream(socket)),
+            _ => match self.file().map(kind_of) {
+                Ok(kind) if kind.is_socket() => sound_socket().is_some(),
+                Ok(kind) if self.nr == SYS_sendfile => kind.is_file(),
+                Ok(kind) => (kind.is_fifo() || kind.is_char_device()) && blocks(),
+                Err(_) => false,
+            },
+        }
+    }
+
+    fn is_same_file(self, other: u64) -> bool {
+        let identity = |call: Self| call.file().ok().map(|file| (file.stx_dev_major, file.stx_dev_minor, file.stx_ino));
+        identity(self) == identity(self.as_write_to(other))
+    }
+
+    /// For asking about a call's second descriptor.
+    fn as_write_to(self, descriptor: u64) -> Self {
+        Self { nr: SYS_write, args: [descriptor, 0, 0, 0, 0, 0], ..self }
+    }
+
+    fn file(self) -> io::Result<Statx> {
+        self.thread.task()?.descriptor_status(self.args[0] as i32)
+    }
+
+    /// A duplicate of the call's descriptor, if it is a socket.
+    fn socket(self) -> Option<OwnedFd> {
+        let (tid, descriptor) = (self.thread.tid(), self.args[0] as i32);
+        self.file().ok().filter(|file| kind_of(*file).is_socket())?;
+        roam_os::task::borrow_descriptor(Fields::of(tid, "status").ok()?.number("Tgid", 10) as i32, descriptor).ok()
+    }
+}
+
+impl Output {
+    fn whole(start: u64, len: u64) -> Self {
+        Self { buffers: Vec::from_iter((start != 0).then_some((start, len))), filled: len }
+    }
+}
+
+fn kind_of(file: Statx) -> FileType {
+    FileType::from_raw_mode(file.stx_mode.into())
+}
+
+/// An error that has ended a transfer is for the program's next call to find.
+fn has_error(socket: &OwnedFd) -> bool {
+    let mut polled = [PollFd::new(socket, PollFlags::empty())];
+    rustix::event::poll(&mut polled, Some(&Default::default())).is_ok() && polled[0].revents().contains(PollFlags::ERR)
+}
