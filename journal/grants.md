@@ -102,7 +102,7 @@ At home a job reused memory that one of its processes had freed, which the node 
 A storm found the opposite mistake. One sibling had doubled its memory, so all were expected to, and fitted no host for ever. That guess now lapses after 10 s of work
 without growth. Behind it was another: a full host grants exactly what was asked, and the job wanted one byte more.
 
-**Late growth of all at once is not solved.** Processes of an unknown size that share a node grow side by side until it is full, and then none can finish. That kills one at
+**Late growth of all at once was not solved** until [guests could go to the disk](memory.md). Processes of an unknown size that share a node grow side by side until it is full, and then none can finish. That kills one at
 home in about a tenth of the runs of one case. Two cures were tried on 30 machines at once, and neither was kept. Counting a process that is still loading its libraries as a full
 core admitted fewer, and 36 of 38 runs failed, probably because they then grew in step and none showed its size first. Making room at home for a returning process left 10 of 31 failing.
 

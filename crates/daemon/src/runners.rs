@@ -168,9 +168,9 @@ impl Daemon {
                         });
                         self.measure_memory();
                     }
-                    FromRunner::NeedsMemory => {
+                    FromRunner::NeedsMemory { least_bytes } => {
                         self.measure_memory();
-                        self.placing.tell(|placer| placer.ledger.grow(key));
+                        self.placing.tell(|placer| placer.ledger.grow(key, least_bytes));
                     }
                 }
             }

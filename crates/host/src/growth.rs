@@ -2,12 +2,17 @@
 //!
 //! A body that reached a cgroup's limit would be killed, or could not be stopped for a move. So the runner looks often
 //! enough to stop it well before. It then asks the daemon for more. If there is none, its home moves the body elsewhere.
+//!
+//! If home cannot, bodies that grew side by side would all stay half grown for ever. So the smallest go to the disk, and the
+//! largest goes on first. It is the likeliest to finish in the memory that there is, and frees the most when it has.
 
-use std::time::Duration;
+use std::cmp::Reverse;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use roam_protocol::local::{FromRunner, Terms};
 
-use crate::session::Session;
+use crate::session::{LONG_PAUSE, Session, Slot};
 
 /// Many cores that all fill huge pages.
 const FASTEST_BYTES_PER_SECOND: f64 = 20e9;
@@ -15,37 +20,117 @@ const FASTEST_BYTES_PER_SECOND: f64 = 20e9;
 const PAUSES: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(250));
 /// Bodies that share a core begin to grow one after another, and each is seen only once it has.
 const WHILE_OVERRUNNING: Duration = Duration::from_millis(1);
+/// By then its home has begun to move a paused body, if it has a place for it.
+const DISK_AFTER: Duration = Duration::from_secs(1);
+/// Less than this is not worth the disk, is not taken for growth, and is no room in which to go on.
+const TRIFLE_BYTES: u64 = 8 << 20;
+
+struct Guard<'a> {
+    session: &'a Session,
+    /// When the daemon was last asked for more.
+    asked: Option<Instant>,
+    /// Since when the job has been over its limit.
+    over_since: Option<Instant>,
+    used_bytes: u64,
+    /// Since when it has not grown beyond this size.
+    steady: (Instant, u64),
+}
 
 pub async fn guard(session: &Session) -> anyhow::Result<()> {
-    let (runner, mut asked_for, mut before_bytes) = (&session.runner, None, 0);
-    let mut terms = runner.terms.subscribe();
+    let mut guard = Guard { session, asked: None, over_since: None, used_bytes: 0, steady: (Instant::now(), 0) };
+    let mut terms = session.runner.terms.subscribe();
     loop {
-        let to_come = session.slots.borrow().values().map(|slot| slot.bytes_to_come()).fold(0, u64::saturating_add);
-        let Terms { limit_bytes, harmless_bytes, .. } = *terms.borrow_and_update();
-        let limit_bytes = limit_bytes.saturating_sub(to_come);
-        let used_bytes = runner.cgroup.memory_used_if_above(limit_bytes).unwrap_or(0);
-        if used_bytes <= limit_bytes {
-            session.slots.borrow().values().for_each(|slot| slot.set_paused(false));
-            asked_for = None;
-        } else {
-            session.slots.borrow().values().filter(|slot| slot.is_growing()).for_each(|slot| slot.set_paused(true));
-            if asked_for.is_none_or(|at: tokio::time::Instant| at.elapsed() >= PAUSES.1) {
-                runner.daemon.send(FromRunner::NeedsMemory);
-                asked_for = Some(tokio::time::Instant::now());
-            }
-        }
-        let room_bytes = limit_bytes.saturating_add(harmless_bytes).saturating_sub(used_bytes);
-        let pause = Duration::from_secs_f64(room_bytes as f64 / FASTEST_BYTES_PER_SECOND);
-        let is_overrunning = used_bytes > limit_bytes.max(std::mem::replace(&mut before_bytes, used_bytes));
-        let pause = match session.slots.borrow().is_empty() {
-            true => PAUSES.1,
-            false if is_overrunning => WHILE_OVERRUNNING,
-            false => pause.clamp(PAUSES.0, PAUSES.1),
-        };
+        let pause = guard.look(*terms.borrow_and_update());
         tokio::select! {
             () = tokio::time::sleep(pause) => {}
             _ = terms.changed() => {}
             () = session.guests_changed.notified() => {}
+        }
+    }
+}
+
+impl Guard<'_> {
+    /// Returns how soon to look again.
+    fn look(&mut self, terms: Terms) -> Duration {
+        let slots: Vec<Rc<Slot>> = self.session.slots.borrow().values().cloned().collect();
+        let paused = slots.iter().filter(|slot| slot.pause_length().is_some()).count();
+        let limit_bytes = slots.iter().map(|slot| slot.bytes_to_come()).fold(terms.limit_bytes, u64::saturating_sub);
+        let exact_from = if paused > 0 { 0 } else { limit_bytes };
+        let used_bytes = self.session.runner.cgroup.memory_used_if_above(exact_from).unwrap_or(0);
+        let is_overrunning = used_bytes > limit_bytes.max(std::mem::replace(&mut self.used_bytes, used_bytes));
+        self.steady = match self.steady {
+            (since, bytes) if used_bytes <= bytes + TRIFLE_BYTES => (since, bytes.min(used_bytes)),
+            _ => (Instant::now(), used_bytes),
+        };
+        if let Some(room_bytes) = limit_bytes.checked_sub(used_bytes) {
+            self.over_since = None;
+            self.resume(&slots, room_bytes, terms.must_page_out);
+        } else {
+            slots.iter().filter(|slot| slot.is_growing()).for_each(|slot| slot.pause());
+            if self.over_since.is_none() {
+                (self.over_since, self.asked) = (Some(Instant::now()), None);
+            }
+            self.ask(0);
+        }
+        if !slots.iter().any(|slot| slot.is_paging_out()) {
+            self.victim(&slots, terms.must_page_out).inspect(|slot| slot.page_out());
+        }
+
+        let room_bytes = limit_bytes.saturating_add(terms.harmless_bytes).saturating_sub(used_bytes);
+        let time_to_fill = Duration::from_secs_f64(room_bytes as f64 / FASTEST_BYTES_PER_SECOND);
+        match () {
+            () if slots.is_empty() => PAUSES.1,
+            () if is_overrunning => WHILE_OVERRUNNING,
+            () if slots.iter().all(|slot| slot.pause_length().is_some()) => LONG_PAUSE,
+            () => time_to_fill.clamp(PAUSES.0, PAUSES.1),
+        }
+    }
+
+    /// Bodies that the daemon had nothing for go on only once the others have stopped growing: the largest first, and as many
+    /// as could double in the room that there is.
+    fn resume(&mut self, slots: &[Rc<Slot>], mut room_bytes: u64, must_page_out: bool) {
+        let paused = slots.iter().filter(|slot| slot.pause_length().is_some() && !slot.is_paging_out());
+        let (mut waiting, brief): (Vec<_>, Vec<_>) = paused.partition(|slot| slot.is_waiting_for_room());
+        brief.into_iter().for_each(|slot| slot.resume());
+        waiting.retain(|slot| !must_page_out || slot.disk_bytes() == 0);
+        if self.steady.0.elapsed() < PAUSES.1 || slots.iter().any(|slot| slot.is_paging_out()) {
+            return;
+        }
+        waiting.sort_by_cached_key(|slot| Reverse(slot.bytes()));
+        let mut least_missing = None;
+        for slot in waiting {
+            let needed_bytes = if slot.disk_bytes() > 0 { slot.disk_bytes() + TRIFLE_BYTES } else { 0 };
+            if needed_bytes > room_bytes {
+                least_missing = Some(needed_bytes);
+                continue;
+            }
+            slot.resume();
+            self.steady.0 = Instant::now();
+            let Some(rest) = room_bytes.checked_sub(needed_bytes + slot.bytes()) else { return };
+            room_bytes = rest;
+        }
+        least_missing.inspect(|bytes| self.ask(*bytes));
+    }
+
+    /// The body that should go to the disk now: the largest for the owner, or the smallest for its siblings.
+    fn victim<'a>(&self, slots: &'a [Rc<Slot>], must_page_out: bool) -> Option<&'a Rc<Slot>> {
+        let candidates = || slots.iter().filter(|slot| slot.may_page_out() && slot.bytes() >= TRIFLE_BYTES);
+        if must_page_out {
+            return candidates()
+                .max_by_key(|slot| (!slot.is_leaving.get(), slot.bytes().saturating_sub(slot.disk_bytes())));
+        }
+        let has_waited = |slot: &Rc<Slot>| slot.pause_length().is_some_and(|length| length >= DISK_AFTER);
+        let is_stuck = self.over_since.is_some_and(|since| since.elapsed() >= LONG_PAUSE)
+            && slots.iter().any(has_waited)
+            && !slots.iter().any(|slot| slot.is_leaving.get());
+        is_stuck.then_some(())?;
+        candidates().filter(|slot| has_waited(slot) || slot.is_stopped.get()).min_by_key(|slot| slot.bytes())
+    }
+
+    fn ask(&mut self, least_bytes: u64) {
+        if self.asked.is_none_or(|at| at.elapsed() >= PAUSES.1) {
+            self.session.runner.daemon.send(FromRunner::NeedsMemory { least_bytes });
+            self.asked = Some(Instant::now());
         }
     }
 }

@@ -270,6 +270,8 @@ pub struct Report {
     pub is_loading: bool,
     /// The job has had no memory left there since the last report, and this body wants more.
     pub is_paused: bool,
+    /// The part of `resident_bytes` that is on the host's disk instead.
+    pub disk_bytes: u64,
 }
 
 /// What a connection for pages is asked to do next.

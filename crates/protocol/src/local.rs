@@ -212,8 +212,8 @@ pub enum FromRunner {
     /// How many bodies the runner has now, and the reservations of those that have yet to run. Sent when either changes,
     /// and on reconnecting.
     Guests { count: u32, arriving: Vec<u64> },
-    /// Its bodies have outgrown their limit, and are paused.
-    NeedsMemory,
+    /// Its bodies are paused. They have outgrown their limit, or one needs `least_bytes` to come back from the disk.
+    NeedsMemory { least_bytes: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -230,6 +230,8 @@ pub struct Terms {
     pub limit_bytes: u64,
     /// Roughly by how much they could pass that before it harms anyone.
     pub harmless_bytes: u64,
+    /// The node's owner cannot wait for the bodies to be moved, so they go to the disk.
+    pub must_page_out: bool,
     /// The node's owner is using every core, so that even sending guests away must take little.
     pub is_gentle: bool,
     /// The part of a core that the runner itself may use for calls, while other users' guests want to run. Never zero.

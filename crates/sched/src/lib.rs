@@ -23,6 +23,8 @@ const RENEWAL: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_millis(100);
 /// What a link is taken to carry, for rough estimates of how long a move takes: 1 Gbit/s.
 const LINK_BYTES_PER_SECOND: f32 = 100e6;
+/// How fast a core can fill huge pages. Memory is looked at often enough for that.
+const FILL_BYTES_PER_CORE_SECOND: f32 = 8e9;
 
 /// Moves an average towards a new measurement that covers `interval`.
 fn smooth(average: &mut f32, value: f32, interval: Duration, over: Duration) {

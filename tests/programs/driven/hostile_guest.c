@@ -109,6 +109,7 @@ int main(int argc, char **argv) {
     if (strcmp(argv[1], "writes") == 0) write_together(64, 16 * MB);
     if (strcmp(argv[1], "files") == 0) map_files();
     while (strcmp(argv[1], "memory") == 0) OK(mmap(NULL, MB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0));
+    if (strcmp(argv[1], "memory-at-once") == 0) OK(mmap(NULL, 600 * MB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0));
     dprintf(STDOUT_FILENO, "ready %d\n", getpid());
     getchar();
 }

@@ -3,6 +3,7 @@
 use roam_tests::{Job, Lab, Node, PATIENCE, Value, wait_until};
 
 use super::set;
+use crate::placement::disk::Stranded;
 use crate::placement::{spinners, start_spinners};
 
 /// A job with one process at home and one on n1, and n2 idle.
@@ -36,6 +37,20 @@ fn guests_leave_outside_their_hours() {
     set(desktop, &hours(-2, 2));
     lab.node(2).exec(&["roam", "drain"]).ok();
     wait_until("it to come back", PATIENCE, || spinners(home, "running") == ["n0", "n1"]);
+}
+
+#[test]
+fn a_guest_with_nowhere_to_go_is_on_the_disk_within_a_minute() {
+    let lab = Stranded::lab();
+    let (stranded, desktop) = (Stranded::start(&lab), lab.node(1));
+    let time = |offset| desktop.shell(&format!("date -d '{offset} hours' +%H:%M")).ok();
+    set(desktop, &format!("hours = [\"{}-{}\"]", time(2), time(4)));
+    let is_on_disk = || lab.node(0).exec(&["roam", "why", &stranded.pid.to_string()]).ok().contains("host's disk");
+    wait_until("the disk", roam_tests::seconds(60), is_on_disk);
+    stranded.wait_for_disk(&lab);
+    stranded.guest.send("go\n");
+    set(desktop, &format!("hours = [\"{}-{}\"]", time(-2), time(2)));
+    assert_eq!(stranded.guest.next_line(), "intact after 0 signals");
 }
 
 /// A lab has no logind, so a script gives its answers. `make check-package` has the real one.

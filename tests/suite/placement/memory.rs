@@ -27,7 +27,7 @@ fn count_on(home: Node, node: &str) -> usize {
 }
 
 #[track_caller]
-fn assert_no_kills(lab: &Lab) {
+pub fn assert_no_kills(lab: &Lab) {
     assert!(lab.nodes().all(|node| node.status()["out_of_memory_kills"] == 0));
 }
 
@@ -95,6 +95,65 @@ print(state.count(b'y'))
     assert_eq!(job.wait_at_most(seconds(300)).ok(), ["0"; 12].join("\n"));
     assert_no_kills(&lab);
     assert!(total(home, "cpu_seconds_away") > total(home, "cpu_seconds") / 3.0, "{:?}", home.jobs());
+}
+
+#[test]
+fn guests_that_fill_a_host_half_grown_finish_one_after_another() {
+    const IN_STEP: &str = "
+import os
+for _ in range(4):
+    if os.fork() == 0:
+        memory = [b'x' * (150 << 20)]
+        os.write(1, b'ready 0\\n')
+        os.read(0, 1)
+        memory += [b'x' * (1 << 20) for _ in range(400)]
+        os._exit(sum(part.count(b'x') for part in memory) != 550 << 20)
+print(*(os.wait()[1] for _ in range(4)))
+";
+    let lab = Lab::builder(2).memory("1G").up();
+    let home = lab.node(0);
+    home.write("in_step.py", IN_STEP);
+    home.install(&program("hold_memory"));
+    let ballast = home.spawn("exec hold_memory 900");
+    ballast.ready();
+    let job = home.run_on(1, "/usr/bin/python3 in_step.py");
+    (0..4).for_each(|_| _ = job.ready());
+    job.close_input();
+    assert_eq!(job.next_line(), "0 0 0 0");
+    assert_no_kills(&lab);
+}
+
+/// Home has no room for any of them to finish in until a host has taken the others.
+#[test]
+fn processes_that_fill_their_home_half_grown_wait_for_a_host() {
+    const IN_STEP: &str = "
+import mmap, os
+for _ in range(3):
+    if os.fork() == 0:
+        os.write(1, b'ready 0\\n')
+        os.read(0, 1)
+        memory = mmap.mmap(-1, 700 << 20, mmap.MAP_PRIVATE)
+        memory.madvise(mmap.MADV_HUGEPAGE)
+        for at in range(0, len(memory), 4096):
+            memory[at] = 1
+        os._exit(0)
+print(*(os.wait()[1] for _ in range(3)))
+";
+    let lab = Lab::builder(2).memory("1G").automatic().up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    host.exec(&["roam", "drain"]).ok();
+    home.write("in_step.py", IN_STEP);
+    let job = home.run("", "/usr/bin/python3 in_step.py");
+    (0..3).for_each(|_| _ = job.ready());
+    job.close_input();
+    let has_waited = |row: &roam_tests::Value| {
+        let why = home.exec(&["roam", "why", &row["pid"].to_string()]).stdout;
+        why.contains("lacks memory") && !why.contains("waited 0 s")
+    };
+    wait_until("all to be held", PATIENCE, || home.ps().into_iter().filter(has_waited).count() == 3);
+    host.exec(&["roam", "undrain"]).ok();
+    assert_eq!(job.next_line(), "0 0 0");
+    assert_no_kills(&lab);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Jobs that spread by themselves.
 
+pub mod disk;
 mod holding;
 mod memory;
 mod owner;

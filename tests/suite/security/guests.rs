@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use roam_tests::{Job, Lab, Node, Process, SIGKILL, program};
+use roam_tests::{Job, Lab, Node, Process, SIGKILL, SIGPWR, Value, program};
 
 use super::status;
 
@@ -65,19 +65,42 @@ fn an_honest_guest_that_needs_more_pids_goes_home() {
     assert!(home.last_travel().reasons_for_home.iter().any(|reason| reason.contains("PIDs")));
 }
 
-#[test]
-fn a_guest_that_takes_all_memory_is_sent_home_and_dies_there() {
+/// Runs a guest beside an owner who has most of the host's memory, and checks that the owner and the daemon are unharmed.
+fn beside_an_owner(mode: &str) -> (Lab, Option<i32>) {
     let lab = Lab::builder(2).memory("1G").node_memory(1, "512M").up();
     let (home, host) = (lab.node(0), lab.node(1));
-    [home, host].iter().for_each(|node| node.install(&program("hostile_guest")));
+    home.install(&program("hostile_guest"));
     host.install(&program("hold_memory"));
     let (owner, daemon) = (host.spawn("exec hold_memory 300"), named(host, "roam daemon").pid);
     owner.ready();
 
-    assert_eq!(home.run_on(1, "hostile_guest memory").wait().signal(), Some(SIGKILL));
-    assert_eq!(host.status()["out_of_memory_kills"], 0);
+    let signal = home.run_on(1, &format!("hostile_guest {mode}")).wait().signal();
     owner.assert_intact();
     assert_eq!(named(host, "roam daemon").pid, daemon);
+    (lab, signal)
+}
+
+fn kills(lab: &Lab) -> Vec<Option<u64>> {
+    lab.nodes().map(|node| node.status()["out_of_memory_kills"].as_u64()).collect()
+}
+
+#[test]
+fn a_guest_that_takes_all_memory_is_sent_home_and_dies_there() {
+    let (lab, signal) = beside_an_owner("memory");
+    assert_eq!((signal, kills(&lab)), (Some(SIGKILL), vec![Some(1), Some(0)]));
+    let events = lab.node(0).events();
+    let is_return = |event: &&Value| event["kind"] == "moved" && event["from"] == "n1" && event["to"] == "n0";
+    assert!(
+        events.iter().filter(is_return).any(|event| event["reason"] == "its node was short of memory"),
+        "{events:?}"
+    );
+}
+
+/// No stop interrupts such a call, so the kernel has to choose. The owner's program is the larger.
+#[test]
+fn a_guest_that_takes_all_memory_in_one_call_dies_alone() {
+    let (lab, signal) = beside_an_owner("memory-at-once");
+    assert_eq!((signal, kills(&lab)), (Some(SIGPWR), vec![Some(0), Some(1)]));
 }
 
 #[test]

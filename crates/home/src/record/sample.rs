@@ -36,6 +36,7 @@ impl Record {
                 queued: time(report.queued_ns),
                 is_loading: report.is_loading,
                 is_paused: report.is_paused,
+                disk_bytes: report.disk_bytes,
             };
         }
         let (away, at) = (self.away(), time(clock::monotonic_ns()));

@@ -5,6 +5,7 @@
 
 mod calls;
 mod moves;
+mod paging;
 mod parking;
 mod shared_memory;
 mod signals;
@@ -31,6 +32,7 @@ use self::calls::allocations::Allocations;
 use self::calls::descriptors::Descriptors;
 use self::moves::Departure;
 pub use self::moves::build;
+use self::paging::PageFile;
 use self::thread::Thread;
 use crate::session::{BodyHandle, Meter, Session};
 use crate::transfer::Template;
@@ -51,6 +53,8 @@ struct Body {
     descriptors: Descriptors,
     phase: Phase,
     departure: Option<Box<Departure>>,
+    /// While some of its memory is on the disk.
+    page_file: Option<PageFile>,
     /// Until then a pre-copy does not slow it down.
     full_speed_until: Instant,
     /// Its threads have been parked because of `must_suspend`.
@@ -86,6 +90,7 @@ impl Body {
             descriptors: Descriptors::default(),
             phase: Phase::Arriving,
             departure: None,
+            page_file: None,
             full_speed_until: Instant::now(),
             is_suspended: false,
             execing: None,
@@ -97,6 +102,7 @@ impl Body {
             if let Err(error) = self.turn().await {
                 self.handle.last_word = Some(News::Died(self.explain(&error)));
             }
+            self.handle.is_leaving.set(self.departure.is_some());
         }
     }
 
@@ -129,6 +135,8 @@ impl Body {
         } else if let Some((tid, notice)) = self.next_stalled().or_else(|| self.next_notice()) {
             self.session.pace.note_call();
             self.on_call(tid, notice).await
+        } else if self.has_paging_to_do() {
+            self.page().await
         } else if self.departure.is_some() {
             self.keep_pace().await
         } else {
@@ -176,6 +184,7 @@ impl Body {
             }
             Order::JobStopped { tid, stopped } => {
                 self.thread(tid)?.job_stopped = stopped;
+                self.handle.is_stopped.set(stopped);
                 if stopped { self.park(tid).await } else { self.release(tid).await }
             }
             Order::Look { id, tid, view } => {

@@ -216,7 +216,8 @@ impl Sandbox {
         self.names.borrow().get(last_name(&region.name)).copied()
     }
 
-    async fn pass_in(&self, file: File) -> anyhow::Result<i32> {
+    /// Returns its descriptor there, which stays open until a body closes it.
+    pub async fn pass_in(&self, file: File) -> anyhow::Result<i32> {
         let (_turn, mut script) = (self.turn.lock().await, Script::default());
         if self.open.borrow().len() > MOST_FILES_OPEN {
             for (_, unused) in self.open.borrow_mut().extract_if(|_, opened| Rc::strong_count(opened) == 1) {

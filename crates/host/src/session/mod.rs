@@ -29,8 +29,7 @@ use self::alarms::Alarms;
 pub use self::clock::Clock;
 pub use self::meter::{Meter, Tally};
 use self::pace::Pace;
-use self::slot::Slot;
-pub use self::slot::{Arrival, BodyHandle};
+pub use self::slot::{Arrival, BodyHandle, LONG_PAUSE, OnDisk, Slot};
 use crate::fscache::FileCache;
 use crate::limits::Backlog;
 use crate::runner::Runner;
@@ -42,7 +41,7 @@ pub struct Session {
     pub outbox: Outbox<ToHome>,
     pub sandbox: Sandbox,
     pub fetcher: Fetcher,
-    files: MappedFiles,
+    pub files: MappedFiles,
     pub templates: Templates,
     pub clock: Clock,
     pub alarms: Alarms,

@@ -14,7 +14,9 @@ use roam_protocol::link::{News, Order, Report};
 use super::{Meter, Session};
 
 /// A daemon that has more memory to grant does so well within this time.
-const LONG_PAUSE: Duration = Duration::from_millis(100);
+pub const LONG_PAUSE: Duration = Duration::from_millis(100);
+/// A body that has put all that it can on the disk, or has been refused, is not tried again for this long.
+const PAGING_RETRY: Duration = Duration::from_secs(10);
 
 pub struct Slot {
     pub epoch: Epoch,
@@ -22,7 +24,12 @@ pub struct Slot {
     pub meter: RefCell<Option<Meter>>,
     /// Until the body first runs.
     pub arrival: Cell<Option<Arrival>>,
-    paused_since: Cell<Option<Instant>>,
+    /// Whether it is being moved away, and whether its job or a signal has stopped it.
+    pub is_leaving: Cell<bool>,
+    pub is_stopped: Cell<bool>,
+    pub on_disk: Cell<Option<OnDisk>>,
+    pause: Cell<Option<Pause>>,
+    paging_ended: Cell<Option<Instant>>,
     /// A reply that tells of a forked child brings the child's handle.
     orders: RefCell<VecDeque<(Order, Option<BodyHandle>)>>,
 }
@@ -31,6 +38,20 @@ pub struct Slot {
 pub struct Arrival {
     pub reservation: u64,
     pub bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct OnDisk {
+    pub bytes: u64,
+    /// The body's size, in memory and on the disk together.
+    pub whole_bytes: u64,
+}
+
+/// The body may take no more memory.
+#[derive(Clone, Copy)]
+struct Pause {
+    since: Instant,
+    pages_out: bool,
 }
 
 impl Slot {
@@ -54,30 +75,80 @@ impl Slot {
     }
 
     pub fn report(&self, per_call: CoreTimes) -> Option<Report> {
-        let is_paused = self.paused_since.get().is_some_and(|since| since.elapsed() >= LONG_PAUSE);
-        Some(Report { is_paused, ..self.meter.borrow_mut().as_mut()?.report(per_call) })
+        let report = self.meter.borrow_mut().as_mut()?.report(per_call);
+        let resident_bytes = self.on_disk.get().map_or(report.resident_bytes, |on_disk| on_disk.whole_bytes);
+        Some(Report { is_paused: self.is_waiting_for_room(), disk_bytes: self.disk_bytes(), resident_bytes, ..report })
     }
 
-    /// The memory that is on its way here, and that no pause can hold back.
+    /// Its size, in memory and on the disk together.
+    pub fn bytes(&self) -> u64 {
+        let resident = || self.meter.borrow().as_ref().map_or(0, Meter::resident_bytes);
+        self.on_disk.get().map_or_else(resident, |on_disk| on_disk.whole_bytes)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.on_disk.get().map_or(0, |on_disk| on_disk.bytes)
+    }
+
+    /// The memory that is on its way here: from another node, which no pause can hold back, or from the disk.
     pub fn bytes_to_come(&self) -> u64 {
-        let arrived = || self.meter.borrow().as_ref().map_or(0, Meter::resident_bytes);
-        self.arrival.get().map_or(0, |arrival| arrival.bytes.saturating_sub(arrived()))
+        let from_disk = if self.pause.get().is_none() { self.disk_bytes() } else { 0 };
+        self.arrival.get().map_or(from_disk, |arrival| arrival.bytes.saturating_sub(self.bytes()))
     }
 
     pub fn is_growing(&self) -> bool {
-        !self.is_paused() && self.arrival.get().is_none() && self.meter.borrow().as_ref().is_some_and(Meter::is_growing)
+        let has_faults = || self.meter.borrow().as_ref().is_some_and(Meter::is_growing);
+        self.pause.get().is_none() && self.arrival.get().is_none() && (self.on_disk.get().is_some() || has_faults())
     }
 
     /// Whether the body must not run, for lack of memory.
     pub fn is_paused(&self) -> bool {
-        self.paused_since.get().is_some()
+        self.pause.get().is_some() || self.on_disk.get().is_some()
     }
 
-    pub fn set_paused(&self, is_paused: bool) {
-        if is_paused != self.is_paused() {
-            self.paused_since.set(is_paused.then(Instant::now));
-            self.wakeup.notify_one();
-        }
+    /// `None` also for a body that is coming back from the disk.
+    pub fn pause_length(&self) -> Option<Duration> {
+        self.pause.get().map(|pause| pause.since.elapsed())
+    }
+
+    /// Whether it is paused for more than the moment that the daemon takes to answer.
+    pub fn is_waiting_for_room(&self) -> bool {
+        self.on_disk.get().is_some() || self.pause_length().is_some_and(|length| length >= LONG_PAUSE)
+    }
+
+    pub fn is_paging_out(&self) -> bool {
+        self.pause.get().is_some_and(|pause| pause.pages_out)
+    }
+
+    pub fn may_page_out(&self) -> bool {
+        self.arrival.get().is_none() && self.paging_ended.get().is_none_or(|at| at.elapsed() >= PAGING_RETRY)
+    }
+
+    pub fn pause(&self) {
+        self.set_pause(false);
+    }
+
+    pub fn page_out(&self) {
+        self.set_pause(true);
+    }
+
+    /// No more can be written to the disk, or read from it, for now.
+    pub fn end_paging(&self) {
+        self.paging_ended.set(Some(Instant::now()));
+        self.set_pause(false);
+    }
+
+    /// What it has on the disk comes back first.
+    pub fn resume(&self) {
+        self.pause.set(None);
+        self.paging_ended.set(self.paging_ended.get().filter(|_| self.on_disk.get().is_none()));
+        self.wakeup.notify_one();
+    }
+
+    fn set_pause(&self, pages_out: bool) {
+        let since = self.pause.get().map_or_else(Instant::now, |pause| pause.since);
+        self.pause.set(Some(Pause { since, pages_out }));
+        self.wakeup.notify_one();
     }
 
     pub fn tell_title(&self, session: &Session) {
@@ -96,8 +167,19 @@ pub struct BodyHandle {
 
 impl BodyHandle {
     pub fn open(session: &Rc<Session>, epoch: Epoch) -> Self {
-        let (wakeup, meter, arrival, paused_since, orders) = Default::default();
-        let slot = Rc::new(Slot { epoch, wakeup, meter, arrival, paused_since, orders });
+        let (wakeup, meter, arrival, is_leaving, is_stopped, on_disk, pause, paging_ended, orders) = Default::default();
+        let slot = Rc::new(Slot {
+            epoch,
+            wakeup,
+            meter,
+            arrival,
+            is_leaving,
+            is_stopped,
+            on_disk,
+            pause,
+            paging_ended,
+            orders,
+        });
         let displaced = session.slots.borrow_mut().insert(epoch, slot.clone());
         drop(displaced);
         Self { session: session.clone(), last_word: None, slot }

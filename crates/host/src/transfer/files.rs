@@ -1,4 +1,4 @@
-//! Copies of the files that bodies map.
+//! Copies of the files that bodies map, and room for the memory of those that are paged out.
 //!
 //! Those that every user at home may read are named by their contents, and shared by all the runners of a node. Nothing
 //! on the disk is taken on trust: such a file is used only after its hash has been checked. Any other copy never has a
@@ -6,10 +6,10 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -69,6 +69,30 @@ impl MappedFiles {
         Ok(read_only)
     }
 
+    /// A file without a name, for the memory of a body.
+    pub fn create_page_file(&self) -> anyhow::Result<File> {
+        const IN_MEMORY: [i64; 2] = [libc::TMPFS_MAGIC, 0x8584_58f6];
+        self.make_folder()?;
+        let is_disk = !IN_MEMORY.contains(&rustix::fs::statfs(&self.folder)?.f_type);
+        ensure!(is_disk, "{} is itself in memory", self.folder.display());
+        Ok(self.create_private()?)
+    }
+
+    /// Such a file counts against its user's share of the disk, with the size that was last given under its name.
+    pub fn count_page_file(&self, name: &str, bytes: u64) -> io::Result<()> {
+        self.holdings.set(name, bytes)
+    }
+
+    /// For bytes that have been counted, and are about to be written.
+    pub fn make_room_for_pages(&self, bytes: u64) -> anyhow::Result<()> {
+        make_room(&self.folder, bytes, self.holdings.users_bytes()?)
+    }
+
+    fn create_private(&self) -> io::Result<File> {
+        let file = tempfile::tempfile_in(&self.folder)?;
+        file.set_permissions(Permissions::from_mode(0o600)).map(|()| file)
+    }
+
     fn take_kept(&self, id: FileId) -> Option<Arc<Blob>> {
         let mut kept = self.kept.borrow_mut();
         kept.iter().position(|blob| blob.id == id).and_then(|at| kept.remove(at))
@@ -77,7 +101,7 @@ impl MappedFiles {
     async fn obtain(&self, fetcher: &Fetcher, id: FileId) -> anyhow::Result<Arc<Blob>> {
         self.make_folder()?;
         if id.audience != Audience::Everyone {
-            return self.fetch(fetcher, id, || tempfile::tempfile_in(&self.folder)).await;
+            return self.fetch(fetcher, id, || self.create_private()).await;
         }
         let path = self.folder.join(id.to_string());
         if let Ok(blob) = check(&path, id).await {

@@ -67,6 +67,11 @@ impl Holdings {
     fn note(&self, id: FileId, len: u64) -> io::Result<()> {
         let name =
             if id.audience == Audience::Everyone { id.to_string() } else { self.secret.hash_one(id).to_string() };
+        self.set(&name, len)
+    }
+
+    /// `name` has no space in it, and is not used by another link for other contents.
+    pub fn set(&self, name: &str, len: u64) -> io::Result<()> {
         self.list()?.write_all(format!("{name} {len}\n").as_bytes())
     }
 

@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roam_protocol::local::Destination;
-use roam_protocol::placement::Pressure;
 
 use super::claims::Sites;
 use super::process::{Process, Role};
+use super::stall::Urgency;
 use super::table::Table;
 use super::{Order, Reason};
 
-/// Stops processes that would fill a node. They go on, there or elsewhere, when there is room.
+/// Stops processes that would fill their home, and those that are known not to fit where they are. They go on, there or
+/// elsewhere, when there is room. A host pauses by itself the guests that would fill it.
 /// Returns whether one has to go on although home is full, since it is all that the job has.
 pub(super) fn save_memory(now: Duration, table: &mut Table, sites: &Sites, orders: &mut Vec<Order>) -> bool {
-    let is_working = |process: &&Process| process.role == Role::Worker && process.held_for().is_none();
+    let is_working = |process: &&Process| process.role == Role::Worker && !process.lacks_room();
     let is_alone = table.processes.values().filter(is_working).nth(1).is_none();
     let (mut cannot_fit, mut chosen) = (false, Vec::new());
     let mut immature: BTreeMap<&Destination, Vec<(u64, u64, u64)>> = BTreeMap::new();
@@ -22,12 +23,17 @@ pub(super) fn save_memory(now: Duration, table: &mut Table, sites: &Sites, order
         table.processes.iter().filter(|(_, process)| process.is_running() && now >= process.awake_until)
     {
         let site = &sites[&process.place];
+        let is_essential = process.urgency >= Some(Urgency::Essential);
         // A launcher counts too: each child that it adds may hold a copy of its memory.
         let swells = process.meter.is_growing || (process.is_launcher(now) && process.meter.is_runnable());
-        if swells && site.pressure().is_some_and(|(pressure, _)| pressure == Pressure::Memory) {
-            let goes_on = process.is_essential && process.is_home() && (is_alone || !site.is_out_of_memory());
-            cannot_fit |= goes_on && site.is_out_of_memory();
+        if swells && process.is_home() && site.is_out_of_memory() {
+            let goes_on = process.urgency == Some(Urgency::LastResort) && is_alone;
+            cannot_fit |= goes_on;
             chosen.extend((!goes_on).then_some(birth));
+        } else if is_essential {
+            // To hold it would only have it released again.
+        } else if swells && process.is_home() && site.pressure().is_some() {
+            chosen.push(birth);
         } else if site.missing_bytes() > 0 && process.is_busy() {
             immature.entry(&process.place).or_default().push((
                 process.meter.own_bytes(),

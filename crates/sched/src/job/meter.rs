@@ -43,6 +43,8 @@ pub struct Sample {
     pub is_loading: bool,
     /// Its host has paused it for lack of memory.
     pub is_paused: bool,
+    /// The part of `resident_bytes` that its host has put on the disk.
+    pub disk_bytes: u64,
 }
 
 pub(super) struct Meter {
@@ -99,7 +101,7 @@ impl Meter {
     /// It runs in a new place or after a hold, and is taken to fill so many cores until it shows otherwise.
     pub fn restart(&mut self, cores: f32) {
         (self.rate, self.latest_rate, self.load, self.waiting) = (cores, cores, cores, 0.0);
-        (self.has_baseline, self.is_growing, self.last.is_paused) = (false, false, false);
+        (self.has_baseline, self.is_growing, self.last.is_paused, self.last.disk_bytes) = (false, false, false, 0);
     }
 
     pub fn forked(&mut self) {
@@ -181,6 +183,10 @@ impl Meter {
 
     pub fn is_paused(&self) -> bool {
         self.last.is_paused
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.last.disk_bytes.min(self.last.resident_bytes)
     }
 
     pub fn resident_bytes(&self) -> u64 {

@@ -30,7 +30,7 @@ use stall::Stall;
 use table::{HomeRoom, Table};
 pub use why::Reason;
 
-use crate::TICK;
+use crate::{FILL_BYTES_PER_CORE_SECOND, TICK};
 
 /// How often processes at home are sampled while something is about to happen to one.
 const FAST_TICK: Duration = Duration::from_millis(12);
@@ -311,7 +311,11 @@ impl Scheduler {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
         }
         let is_urgent = time_slicing::resume(now, &mut self.table, &mut orders) | self.table.needs_watching(now);
-        self.tick_period = if is_urgent && self.mode.spreads() { FAST_TICK } else { TICK };
+        self.tick_period = match () {
+            () if !self.mode.spreads() => TICK,
+            () if is_urgent => FAST_TICK,
+            () => self.time_to_fill_home().clamp(FAST_TICK, TICK),
+        };
         let is_growing = self
             .table
             .processes
@@ -325,6 +329,16 @@ impl Scheduler {
         self.announce(now, &mut orders);
         self.tell(now, lack, &mut orders);
         orders
+    }
+
+    /// How soon the processes at home could have taken all that the job may have there.
+    fn time_to_fill_home(&self) -> Duration {
+        let running = self.table.processes.values().filter(|process| process.is_home() && process.is_running());
+        let threads: f32 =
+            running.filter(|process| process.role != Role::Parent).map(|process| process.meter.demand().max(1.0)).sum();
+        let bytes_per_second = FILL_BYTES_PER_CORE_SECOND * threads.min(self.home_slots as f32);
+        Duration::try_from_secs_f32(self.sites[&Destination::Home].room_bytes() as f32 / bytes_per_second)
+            .unwrap_or(TICK)
     }
 
     fn count_usage(&mut self, now: Duration) {

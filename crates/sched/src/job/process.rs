@@ -8,6 +8,7 @@ use roam_protocol::local::Destination;
 use super::Reason;
 use super::kinds::{KindId, Kinds};
 use super::meter::Meter;
+use super::stall::Urgency;
 use crate::LINK_BYTES_PER_SECOND;
 
 /// Such an image takes about as long to send as to set up, and does not queue behind larger ones.
@@ -70,8 +71,8 @@ pub(super) struct Process {
     pub starts_own_kind: bool,
     /// A signal has stopped it, so a core is of no use to it.
     pub is_stopped: bool,
-    /// It may use a node's last memory, since the job cannot go on otherwise.
-    pub is_essential: bool,
+    /// The terms on which it was last started, if that was to break a stall.
+    pub urgency: Option<Urgency>,
     /// A host has paused it, and it was ordered away for that.
     pub has_outgrown_host: bool,
     pub stays_until: Duration,
@@ -106,7 +107,7 @@ impl Process {
             last_fork: None,
             starts_own_kind: false,
             is_stopped: false,
-            is_essential: false,
+            urgency: None,
             has_outgrown_host: false,
             stays_until: now,
             awake_until: now,

@@ -56,6 +56,8 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
             _ => {}
         }
     }
+    // The furthest grown is the likeliest to finish in the memory that is left, and frees the most.
+    begun.sort_by_key(|waiting: &Waiting| std::cmp::Reverse(table.processes[&waiting.birth].meter.own_bytes()));
     let mut oversubscribed: Vec<_> =
         oversubscribed.into_iter().map(|(place, processes)| (&sites[place], processes)).collect();
     oversubscribed.sort_by(|(one, _), (other, _)| one.speed().total_cmp(&other.speed()));

@@ -134,14 +134,14 @@ impl Refill<'_> {
             if is_held {
                 self.stall.end(self.now);
             }
-            self.start(waiting, place, false);
+            self.start(waiting, place, None);
             return true;
         }
         let bytes = self.size(process).bytes;
         let Some(urgency) = self.stall.allows(bytes).filter(|_| is_held) else { return false };
         let Some(place) = self.urgent_place(process, waiting.reason, phase, urgency) else { return false };
         self.stall.spend(bytes);
-        self.start(waiting, place, urgency >= Urgency::Essential);
+        self.start(waiting, place, Some(urgency));
         true
     }
 
@@ -256,9 +256,10 @@ impl Refill<'_> {
         let fits_as_it_is = || site.spare_bytes(true) > bytes - process.likely_growth_bytes(&self.table.kinds);
         let has_memory = match urgency {
             None | Some(Urgency::Doubtful) => site.pressure().is_none() && site.spare_bytes(false) >= bytes.max(1),
-            Some(Urgency::Essential) => site.spare_bytes(true) > bytes,
+            Some(Urgency::Alone) if is_home => fits_as_it_is(),
+            Some(Urgency::Essential | Urgency::Alone) => site.spare_bytes(true) > bytes,
             Some(Urgency::Desperate) => fits_as_it_is(),
-            Some(Urgency::Alone) => is_home && (is_here || fits_as_it_is()),
+            Some(Urgency::LastResort) => (is_home && is_here) || fits_as_it_is(),
         };
         can_get_there && has_link && has_cores && has_memory
     }
@@ -279,13 +280,13 @@ impl Refill<'_> {
     }
 
     /// Keeps the place for the process, and sends it there unless that place's link is full.
-    fn start(&mut self, Waiting { birth, reason }: Waiting, place: Destination, is_essential: bool) {
+    fn start(&mut self, Waiting { birth, reason }: Waiting, place: Destination, urgency: Option<Urgency>) {
         let lengths = self.table.lengths();
         let (Some(process), kinds) = (self.table.processes.get_mut(&birth), &self.table.kinds) else { return };
         let to = &mut self.sites.entry(place.clone()).or_default().usage;
         let has_link = to.receiving.has_room_for(process);
         to.expect(&place, process, kinds, lengths);
-        process.is_essential = is_essential;
+        process.urgency = urgency;
         process.has_outgrown_host |= process.meter.is_paused();
         if process.place == place {
             process.run(kinds);

@@ -61,9 +61,13 @@ pub(super) struct Usage {
     /// The CPU seconds that they have left, or their number while nothing is known of that.
     pub work: f32,
     bytes: u64,
+    /// What those on their way will bring, and no hold can stop.
+    arriving_bytes: u64,
     /// What the busy ones are expected to add to that, and the sleeping ones.
     growth_bytes: u64,
     sleepers_growth_bytes: u64,
+    /// What they have on the disk. That is not claimed, or two jobs could each hold half of what either needs.
+    disk_bytes: u64,
     /// The cores that held processes could use there without a move.
     held: f32,
     /// The images that are leaving, the same with those that this decision has in mind, and those that are coming.
@@ -91,7 +95,8 @@ impl Usage {
     /// Counts a process that is here, whatever it is doing.
     pub fn count(&mut self, process: &Process, kinds: &Kinds, lengths: Lengths) {
         self.processes += 1;
-        self.bytes = self.bytes.saturating_add(process.bytes_at(&process.place));
+        let disk_bytes = process.meter.disk_bytes();
+        self.bytes = self.bytes.saturating_add(process.bytes_at(&process.place).saturating_sub(disk_bytes));
         if process.uses_core() {
             let meter = &process.meter;
             self.rate += meter.rate;
@@ -101,7 +106,9 @@ impl Usage {
         } else if process.held_for().is_some() && !process.is_stopped && !process.is_home() {
             self.held += process.threads(kinds);
         }
-        if process.is_busy() || (process.role == Role::OnProbation && process.is_running()) {
+        if disk_bytes > 0 {
+            self.disk_bytes = self.disk_bytes.saturating_add(disk_bytes);
+        } else if process.is_busy() || (process.role == Role::OnProbation && process.is_running()) {
             self.growth_bytes = self.growth_bytes.saturating_add(process.growth_bytes(kinds));
         } else if process.role == Role::Worker && process.is_running() {
             self.sleepers_growth_bytes = self.sleepers_growth_bytes.saturating_add(process.growth_bytes(kinds));
@@ -116,6 +123,7 @@ impl Usage {
         self.growth_bytes = self.growth_bytes.saturating_add(bytes_needed(process, place, kinds));
         if process.place != *place {
             self.processes += 1;
+            self.arriving_bytes = self.arriving_bytes.saturating_add(process.bytes_at(place));
             self.receiving.add(process);
         }
     }
@@ -227,9 +235,12 @@ impl Site {
 
     /// The memory left for further processes. `is_essential` takes the node's last, and what sleepers might need.
     pub fn spare_bytes(&self, is_essential: bool) -> u64 {
-        let Usage { bytes, growth_bytes, sleepers_growth_bytes, .. } = self.usage;
-        let (granted, kept) =
-            if is_essential { (self.grant.most_bytes, 0) } else { (self.grant.bytes, sleepers_growth_bytes) };
+        let Usage { bytes, growth_bytes, sleepers_growth_bytes, disk_bytes, .. } = self.usage;
+        let (granted, kept) = if is_essential {
+            (self.grant.most_bytes, 0)
+        } else {
+            (self.grant.bytes, sleepers_growth_bytes.saturating_add(disk_bytes))
+        };
         let limit = if granted == 0 { 0 } else { granted.saturating_add(self.granted_on_bytes) };
         [bytes, growth_bytes, kept].into_iter().fold(limit, u64::saturating_sub)
     }
@@ -240,8 +251,16 @@ impl Site {
         if self.is_short { self.usage.bytes.saturating_add(self.usage.growth_bytes).saturating_sub(limit) } else { 0 }
     }
 
+    /// What is left of the node's last memory by the job's own count, which does not wait for the node's next answer.
+    pub fn room_bytes(&self) -> u64 {
+        let limit =
+            if self.grant.most_bytes == 0 { 0 } else { self.grant.most_bytes.saturating_add(self.granted_on_bytes) };
+        limit.saturating_sub(self.usage.bytes.saturating_add(self.usage.arriving_bytes))
+    }
+
+    /// A claim that was refused says nothing of that.
     pub fn is_out_of_memory(&self) -> bool {
-        self.grant.most_bytes == 0
+        self.room_bytes() == 0 && (self.grant.most_bytes > 0 || self.grant.pressure.is_some())
     }
 
     /// The cores that it has asked for, and may get in a moment.

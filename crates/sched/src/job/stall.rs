@@ -25,10 +25,12 @@ pub(super) enum Urgency {
     Doubtful,
     /// In a node's last memory.
     Essential,
+    /// Also at home if there is any memory at all, since the job has no other worker that is not held.
+    Alone,
     /// Wherever there is any memory at all.
     Desperate,
-    /// At home in any case: the job has no other worker, and never does less than it would without roam.
-    Alone,
+    /// At home even if that is full, and the kernel may kill it there. Without roam the job would be no better off.
+    LastResort,
 }
 
 #[derive(Default)]
@@ -61,14 +63,16 @@ impl Stall {
 
     pub fn check(&mut self, now: Duration, table: &Table, cores: u32) {
         let is_active = |process: &&Process| match process.state {
-            State::Running if process.is_stopped || process.meter.is_paused() => false,
+            State::Running if process.is_stopped => false,
             State::Running => matches!(process.role, Role::Worker | Role::OnProbation),
             State::Moving { .. } => true,
             State::Held { .. } => process.uses_core(),
         };
         let active = || table.processes.values().filter(is_active);
-        let busy =
-            || active().filter(|process| process.is_busy() || process.role != Role::Worker || !process.is_running());
+        let is_busy = |process: &&Process| {
+            !process.is_running() || (!process.meter.is_paused() && (process.is_busy() || process.role != Role::Worker))
+        };
+        let busy = || active().filter(is_busy);
         let (busy, polling) = (busy().count(), busy().filter(|process| process.meter.is_polling).count());
         if busy > 0 {
             self.last_busy = now;
@@ -82,9 +86,16 @@ impl Stall {
         if now >= self.since + delay {
             self.credit_bytes += rate * f64::from(cores.max(1)) * interval.as_secs_f64();
         }
+        let is_alone = active().next().is_none();
+        // While several have begun, a host may yet take some of them. Those that are away would have filled home long ago.
+        let is_hopeless = || {
+            let workers = || table.processes.values().filter(|process| process.role == Role::Worker);
+            workers().nth(1).is_none() || (self.is_stuck() && workers().all(Process::is_home))
+        };
         self.urgency = match () {
-            () if active().next().is_none() => Some(Urgency::Alone),
+            () if is_alone && is_hopeless() => Some(Urgency::LastResort),
             () if asleep_for >= ASLEEP.1 => Some(Urgency::Desperate),
+            () if is_alone => Some(Urgency::Alone),
             () if asleep_for >= ASLEEP.0 => Some(Urgency::Essential),
             () => (busy > 0).then_some(urgency),
         };

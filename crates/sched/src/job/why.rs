@@ -73,6 +73,12 @@ impl Scheduler {
             () if !process.may_move(now) => "a move is not yet worth its cost",
             () => "no reachable node has an idle core",
         };
-        Some(format!("{} {obstacle}", if is_held { "it is held, since" } else { "it would leave, but" }))
+        Some(match process.meter.disk_bytes().div_ceil(1 << 20) {
+            _ if is_held => format!("it is held, since {obstacle}"),
+            0 => format!("it would leave, but {obstacle}"),
+            megabytes => {
+                format!("it is paused, with {megabytes} MB on its host's disk, and would leave, but {obstacle}")
+            }
+        })
     }
 }

@@ -97,8 +97,16 @@ impl Capacity {
     /// Whether the owner's reserve will be in use by the time that the guests could have left, with half of the link.
     pub fn owner_needs_memory(&self) -> bool {
         let seconds = (2.0 * self.guest_bytes as f32 / LINK_BYTES_PER_SECOND).min(LONGEST_FORECAST_SECONDS);
-        let coming_bytes = (self.growth[0].min(self.growth[1]) * seconds) as u64;
-        self.available_bytes < self.limits.reserve_bytes.saturating_add(coming_bytes)
+        self.available_in(seconds) < self.limits.reserve_bytes
+    }
+
+    /// Whether half of the reserve will be in use within a second. Moves have then been too slow, or found no room.
+    pub fn owner_is_nearly_out(&self) -> bool {
+        self.available_in(1.0) < self.limits.reserve_bytes / 2
+    }
+
+    fn available_in(&self, seconds: f32) -> u64 {
+        self.available_bytes.saturating_sub((self.growth[0].min(self.growth[1]) * seconds) as u64)
     }
 
     /// What guests may yet be granted. A tenth of their limit never is, which leaves time to pause one that grows.

@@ -16,6 +16,8 @@ const RESERVATION_LIFE: Duration = Duration::from_secs(10);
 const MOST_RESERVATIONS: usize = 4096;
 /// With less than this, a process that grows would only be paused again.
 const LEAST_GROWTH_BYTES: u64 = 4 << 20;
+/// Guests that are still here when a person has been for this long go to the disk, and so are out of the way within a minute.
+const TIME_TO_LEAVE: Duration = Duration::from_secs(40);
 const MOST_TENANTS: usize = 8192;
 
 /// What one job has of the node.
@@ -35,7 +37,7 @@ pub struct Ledger {
     capacity: Capacity,
     /// Root's or the settings' reason to send guests away.
     drain: Option<Pressure>,
-    owner_is_present: bool,
+    owner_present_for: Option<Duration>,
     tenants: BTreeMap<JobKey, Tenant>,
     reservations: BTreeMap<u64, Reservation>,
     next_reservation: u64,
@@ -69,7 +71,7 @@ impl Ledger {
             node,
             capacity: Capacity::new(limits),
             drain: None,
-            owner_is_present: false,
+            owner_present_for: None,
             tenants: BTreeMap::new(),
             reservations: BTreeMap::new(),
             next_reservation: first_reservation,
@@ -84,12 +86,13 @@ impl Ledger {
 
     /// Whether a person has closed the desktop, by being there or by the hours that they have set.
     pub fn set_owner_present(&mut self, is_present: bool) {
-        self.owner_is_present = is_present;
+        self.owner_present_for = is_present.then(|| self.owner_present_for.unwrap_or_default());
         self.settle();
     }
 
     pub(super) fn tick(&mut self, now: Duration, interval: Duration, own_load: f32, workers_cpu: Duration) {
         self.capacity.tick(interval, own_load, workers_cpu);
+        self.owner_present_for = self.owner_present_for.map(|time| time + interval);
         self.reservations.retain(|_, reservation| now < reservation.until);
         self.tenants.retain(|key, tenant| {
             if tenant.renewed.take_if(|renewed| now >= *renewed + 3 * RENEWAL).is_some() {
@@ -156,12 +159,16 @@ impl Ledger {
         (asked + plentiful / u64::from(slots.max(1) + 1) * u64::from(cores), most)
     }
 
-    /// A job's guests have outgrown its grant, and are paused. It may double, within half of what is free.
-    pub fn grow(&mut self, key: JobKey) {
-        let more = self.free_memory_bytes() / 2;
-        if let Some(tenant) = self.tenants.get_mut(&key).filter(|_| more >= LEAST_GROWTH_BYTES) {
-            tenant.limit_bytes =
-                tenant.limit_bytes.max(tenant.used_bytes + more.min(tenant.used_bytes + LEAST_GROWTH_BYTES));
+    /// A job's guests are paused. Its memory may double, within half of what is free, or grow by `least_bytes` if that is free.
+    pub fn grow(&mut self, key: JobKey, least_bytes: u64) {
+        let free_bytes = self.free_memory_bytes();
+        let Some(tenant) = self.tenants.get_mut(&key) else { return };
+        let more = match least_bytes {
+            0 => (free_bytes / 2).min(tenant.used_bytes + LEAST_GROWTH_BYTES),
+            _ => least_bytes,
+        };
+        if (LEAST_GROWTH_BYTES..=free_bytes + tenant.promised_bytes()).contains(&more) {
+            tenant.limit_bytes = tenant.limit_bytes.max(tenant.used_bytes + more);
         }
     }
 
@@ -172,6 +179,7 @@ impl Ledger {
         Terms {
             limit_bytes: reserved.fold(granted, u64::saturating_add),
             harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
+            must_page_out: self.capacity.owner_is_nearly_out() || self.owner_present_for >= Some(TIME_TO_LEAVE),
             is_gentle: self.owner_needs_every_core(),
             runner_cores: None,
         }
@@ -305,7 +313,7 @@ impl Ledger {
     fn pressure(&self) -> Option<Pressure> {
         // On a node that is home to a job, the load may be that job's keeper's, which is no reason to close.
         let is_home = self.tenants.values().any(|tenant| tenant.home == self.node);
-        let is_in_use = self.owner_is_present || (self.capacity.is_swamped() && !is_home);
+        let is_in_use = self.owner_present_for.is_some() || (self.capacity.is_swamped() && !is_home);
         let memory = self.capacity.owner_needs_memory().then_some(Pressure::Memory);
         self.drain.or(memory).or(is_in_use.then_some(Pressure::Owner))
     }

@@ -46,6 +46,13 @@ pub(super) struct Outstanding {
     left_ns: Option<u64>,
 }
 
+impl Outstanding {
+    /// Whether its answer will change the body's mappings, or copy them for a child.
+    pub fn changes_mappings(&self) -> bool {
+        matches!(self.then, Then::Map(_) | Then::Unmap(_) | Then::Clone(_))
+    }
+}
+
 /// What is left to do here when home has done its part.
 pub(super) enum Then {
     /// No reply is expected: a signal, a freeze or the end will come instead.

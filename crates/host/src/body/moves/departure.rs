@@ -50,7 +50,7 @@ impl Body {
         let captured = self.capture().await.and_then(|(mut image, mut pages)| {
             match &precopy {
                 Some(precopy) => precopy.revise(&mut image, &mut pages)?,
-                None if whole => {}
+                None if whole || self.page_file.is_some() => {}
                 None => self.leave_out_inheritance(&mut image, &mut pages),
             }
             Ok((image, pages))
@@ -94,7 +94,10 @@ impl Body {
         let is_frozen = matches!(self.phase, Phase::Frozen);
         let mut departure = self.departure.take().filter(|_| is_frozen).context("home thawed a running body")?;
         let (leader, runner) = (self.tracee(self.pid)?, self.session.runner.clone());
-        if departure.precopy.is_none() {
+        if self.page_file.is_some() {
+            // It will not run in any case.
+            departure.precopy = None;
+        } else if departure.precopy.is_none() {
             departure.precopy = runner.watchdog.hurry(Precopy::begin(&leader)).await.ok();
         }
         let Departure { image, pages, precopy, .. } = &mut *departure;
@@ -169,7 +172,8 @@ impl Body {
             });
         }
         threads.sort_by_key(|thread| thread.tid != self.pid);
-        let regions = memory::regions(&leader)?;
+        let mut regions = memory::regions(&leader)?;
+        self.page_file.iter().for_each(|page_file| page_file.restore_regions(&mut regions));
         let mappings = regions.iter().map(|region| self.describe(region)).collect::<anyhow::Result<_>>()?;
         let (usage, last_readings) = (self.meter(Meter::all), self.session.clock.last_readings());
         let image = Image {
@@ -183,7 +187,11 @@ impl Body {
             usage,
             last_readings,
         };
-        let pages = memory::own_pages(&leader, &image, &regions)?;
+        let mut pages = memory::own_pages(&leader, &image, &regions)?;
+        if let Some(page_file) = &self.page_file {
+            pages.ranges =
+                ranges::intersect(&ranges::union(&pages.ranges, &page_file.pages()), &memory::private(&image));
+        }
         Ok((image, pages))
     }
 

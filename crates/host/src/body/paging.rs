@@ -1,0 +1,307 @@
+//! Putting a paused body's memory on the host's disk, and bringing it back.
+//!
+//! Each chunk is written to a file that has no name, and is then replaced by a private mapping of that file. So the memory
+//! still reads and writes as before, and a reply, a signal frame or a move needs no special care. But the program could tell
+//! the difference, by `madvise` or `mremap`, so it stays parked until every chunk is anonymous again.
+//!
+//! A mapping goes from its end downwards, and keeps its first page. It comes back by growing that page with `mremap`, and
+//! so has all its flags again, and no seam.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use roam_abi::cpu::PAGE;
+use roam_image::memory::{self, span};
+use roam_image::script::{self, Script};
+use roam_os::maps::{self, Region};
+use roam_os::tracee::Tracee;
+use roam_protocol::ranges::{self, Ranges};
+
+use super::Body;
+use super::calls::Outstanding;
+use crate::session::{OnDisk, Session};
+
+/// The body's task does about this much between two orders.
+const STEP_BYTES: u64 = 16 << 20;
+/// A mapping with less memory than this stays as it is.
+const LEAST_BYTES: u64 = 64 << 10;
+/// Stacks that grow by themselves, and memory that the program has locked, or that a fork or the kernel may wipe.
+const STAYING_FLAGS: [&str; 4] = ["gd", "lo", "wf", "dp"];
+
+pub(super) struct PageFile {
+    session: Rc<Session>,
+    /// What it is counted under, among its user's files.
+    name: String,
+    file: Arc<File>,
+    /// All that can go, in the order in which it does. The first `on_disk` have gone.
+    chunks: Vec<Chunk>,
+    on_disk: usize,
+    /// The body's size before any had.
+    whole_bytes: u64,
+}
+
+#[derive(Clone)]
+struct Chunk {
+    span: Range<u64>,
+    /// Where `span` begins in the file.
+    offset: u64,
+    /// The pages that have contents. The rest is zeros, and a hole in the file.
+    pages: Ranges,
+    protection: i32,
+}
+
+impl PageFile {
+    fn new(session: &Rc<Session>, name: String, body: &Tracee, whole_bytes: u64) -> anyhow::Result<Self> {
+        let (pagemap, mut chunks, mut offset) = (body.task()?.pagemap()?, Vec::new(), 0);
+        let can_go = |region: &Region| {
+            region.inode == 0 && region.has_own_pages && !STAYING_FLAGS.iter().any(|flag| region.has_flag(flag))
+        };
+        for region in memory::regions(body)?.into_iter().filter(can_go) {
+            let movable = region.range.start + PAGE..region.range.end;
+            let pages = maps::own_pages(&pagemap, movable.clone(), true)?;
+            for span in divide(movable, &pages).into_iter().rev().filter(|_| ranges::bytes(&pages) >= LEAST_BYTES) {
+                let pages = ranges::intersect(std::slice::from_ref(&span), &pages);
+                let next_offset = offset + (span.end - span.start);
+                chunks.push(Chunk { span, offset, pages, protection: region.protection });
+                offset = next_offset;
+            }
+        }
+        let file = Arc::new(session.files.create_page_file()?);
+        Ok(Self { session: session.clone(), name, file, chunks, on_disk: 0, whole_bytes })
+    }
+
+    /// Makes the body's `regions` what they were before it was paged out.
+    pub fn restore_regions(&self, regions: &mut Vec<Region>) {
+        let mut spans: Ranges = self.chunks[..self.on_disk].iter().map(|chunk| chunk.span.clone()).collect();
+        spans.sort_by_key(|span| span.start);
+        regions.dedup_by(|region, before| {
+            let is_chunk = !ranges::intersect(std::slice::from_ref(&region.range), &spans).is_empty();
+            if is_chunk {
+                (before.range.end, before.has_own_pages) = (region.range.end, true);
+            }
+            is_chunk
+        });
+    }
+
+    /// The pages that are on the disk. They can be read from the body all the same.
+    pub fn pages(&self) -> Ranges {
+        let mut pages: Ranges = self.chunks[..self.on_disk].iter().flat_map(|chunk| chunk.pages.clone()).collect();
+        pages.sort_by_key(|range| range.start);
+        pages
+    }
+
+    fn on_disk(&self) -> Option<OnDisk> {
+        let bytes = bytes_of(&self.chunks[..self.on_disk]);
+        (self.on_disk > 0).then_some(OnDisk { bytes, whole_bytes: self.whole_bytes })
+    }
+
+    /// Writes to the file the pages that the body has of its own in these chunks, and waits until the disk has them.
+    async fn save(&mut self, body: &Tracee, step: Range<usize>) -> anyhow::Result<()> {
+        let (task, mut parts) = (body.task()?, Vec::new());
+        let (pagemap, memory, file) = (task.pagemap()?, task.memory()?, self.file.clone());
+        for (index, chunk) in self.chunks.iter_mut().enumerate().take(step.end).skip(step.start) {
+            let pages = maps::own_pages(&pagemap, chunk.span.clone(), index >= self.on_disk)?;
+            chunk.pages = ranges::union(&chunk.pages, &pages);
+            parts
+                .extend(pages.iter().map(|pages| (pages.start, chunk.offset_of(pages.start), pages.end - pages.start)));
+        }
+        let write = move || {
+            copy(&memory, &file, parts)?;
+            file.sync_data()?;
+            Ok::<_, io::Error>(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
+        };
+        Ok(tokio::task::spawn_blocking(write).await??)
+    }
+
+    /// Fills these chunks, which are anonymous and empty.
+    async fn load(&self, body: &Tracee, step: Range<usize>) -> anyhow::Result<()> {
+        let (memory, file, mut parts) = (body.task()?.memory()?, self.file.clone(), Vec::new());
+        for chunk in &self.chunks[step.clone()] {
+            parts.extend(
+                chunk.pages.iter().map(|pages| (chunk.offset_of(pages.start), pages.start, pages.end - pages.start)),
+            );
+        }
+        let len = self.chunks[step.start].offset;
+        Ok(tokio::task::spawn_blocking(move || copy(&file, &memory, parts).and_then(|()| file.set_len(len))).await??)
+    }
+}
+
+impl Drop for PageFile {
+    fn drop(&mut self) {
+        let _ = self.session.files.count_page_file(&self.name, 0);
+    }
+}
+
+impl Chunk {
+    fn offset_of(&self, address: u64) -> u64 {
+        self.offset + (address - self.span.start)
+    }
+}
+
+impl Body {
+    /// Whether there is memory to write to the disk or to read from it. Neither is done across a change of the mappings,
+    /// and nothing comes back under a move that is reading it.
+    pub(super) fn has_paging_to_do(&self) -> bool {
+        let is_settled =
+            || !self.threads.values().any(|thread| thread.call().is_some_and(Outstanding::changes_mappings));
+        match self.handle.is_paging_out() {
+            true => is_settled(),
+            false => self.page_file.is_some() && self.handle.pause_length().is_none() && self.departure.is_none(),
+        }
+    }
+
+    /// Does one step of that, on a parked body. An error means that memory is lost.
+    pub(super) async fn page(&mut self) -> anyhow::Result<()> {
+        let runner = self.session.runner.clone();
+        let outcome = match self.handle.is_paging_out() {
+            true => self.page_out().await,
+            false => self.page_in().await,
+        };
+        let on_disk = self.page_file.as_ref().and_then(PageFile::on_disk);
+        self.page_file.take_if(|_| on_disk.is_none());
+        self.handle.on_disk.set(on_disk);
+        if let Err(refusal) = outcome? {
+            tracing::info!(pid = %self.pid, home = %runner.spec.home, "a guest cannot use the disk: {refusal:#}");
+            self.handle.end_paging();
+        }
+        Ok(())
+    }
+
+    /// The inner error leaves the body unharmed.
+    async fn page_out(&mut self) -> anyhow::Result<anyhow::Result<()>> {
+        let (body, session) = (self.tracee(self.pid)?, self.session.clone());
+        let (step, descriptor) = match self.prepare_page_out(&body).await {
+            Ok(Some(prepared)) => prepared,
+            Ok(None) => {
+                self.handle.end_paging();
+                return Ok(Ok(()));
+            }
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let page_file = self.page_file.as_mut().context("no page file")?;
+        // One at a time, since the chunks on the disk must be the first ones.
+        let mut outcome = Ok(());
+        for chunk in &page_file.chunks[step] {
+            let ([start, len], protection) = (span(&chunk.span), (chunk.protection & !libc::PROT_EXEC) as u64);
+            let flags = (libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE) as u64;
+            let args = [start, len, protection, flags, descriptor as u64, chunk.offset];
+            if script::is_error(session.runner.watchdog.hurry(Script::one(&body, libc::SYS_mmap, &args)).await?) {
+                ensure!(self.regions.at(start).is_some(), "its host unmapped some of its memory");
+                outcome = Err(anyhow::anyhow!("it has too many mappings"));
+                break;
+            }
+            page_file.on_disk += 1;
+        }
+        Script::one(&body, libc::SYS_close, &[descriptor as u64]).await?;
+        Ok(outcome)
+    }
+
+    /// Saves the next chunks, if any are left, and opens the file in the sandbox.
+    async fn prepare_page_out(&mut self, body: &Tracee) -> anyhow::Result<Option<(Range<usize>, i32)>> {
+        ensure!(!self.allocations.is_doubtful(0), "its host might refuse to map its memory again");
+        let (session, name) = (&self.session, format!("pages-{}-{}", std::process::id(), self.handle.epoch.0));
+        let page_file = match &mut self.page_file {
+            Some(page_file) => page_file,
+            none => none.insert(PageFile::new(session, name, body, self.handle.bytes())?),
+        };
+        let step = page_file.on_disk..page_file.on_disk + step_len(page_file.chunks[page_file.on_disk..].iter());
+        if step.is_empty() {
+            return Ok(None);
+        }
+        session.files.count_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.end]))?;
+        session.files.make_room_for_pages(bytes_of(&page_file.chunks[step.clone()]))?;
+        let last = &page_file.chunks[step.end - 1];
+        // An earlier attempt may have left pages there.
+        page_file.file.set_len(page_file.chunks[step.start].offset)?;
+        page_file.file.set_len(last.offset_of(last.span.end))?;
+        page_file.save(body, step.clone()).await?;
+        let read_only = File::open(format!("/proc/self/fd/{}", page_file.file.as_raw_fd()))?;
+        Ok(Some((step, session.runner.watchdog.hurry(session.sandbox.pass_in(read_only)).await?)))
+    }
+
+    async fn page_in(&mut self) -> anyhow::Result<anyhow::Result<()>> {
+        let (body, session) = (self.tracee(self.pid)?, self.session.clone());
+        let page_file = self.page_file.as_mut().context("no page file")?;
+        let step = page_file.on_disk - step_len(page_file.chunks[..page_file.on_disk].iter().rev())..page_file.on_disk;
+        // Replies and signal frames have been written to private copies of some pages.
+        if let Err(refusal) = page_file.save(&body, step.clone()).await {
+            return Ok(Err(refusal));
+        }
+        let mut script = Script::default();
+        for [start, len] in page_file.chunks[step.clone()].iter().rev().map(|chunk| span(&chunk.span)) {
+            script.call(libc::SYS_munmap, &[start, len]);
+            script.call(libc::SYS_mremap, &[start - PAGE, PAGE, len + PAGE, 0]);
+        }
+        session.runner.watchdog.hurry(script.run(&body)).await?;
+        page_file.load(&body, step.clone()).await.context("reading its memory from the disk")?;
+        page_file.on_disk = step.start;
+        let _ = session.files.count_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.start]));
+        Ok(Ok(()))
+    }
+}
+
+/// Cuts `whole` into spans that each have [`STEP_BYTES`] of `pages` at most.
+fn divide(whole: Range<u64>, pages: &[Range<u64>]) -> Ranges {
+    let (mut spans, mut start, mut room) = (Ranges::new(), whole.start, STEP_BYTES);
+    for mut run in pages.iter().cloned() {
+        while run.end - run.start > room {
+            run.start += room;
+            spans.push(start..run.start);
+            (start, room) = (run.start, STEP_BYTES);
+        }
+        room -= run.end - run.start;
+    }
+    spans.push(start..whole.end);
+    spans
+}
+
+/// How many of these chunks make one step.
+fn step_len<'a>(chunks: impl Iterator<Item = &'a Chunk>) -> usize {
+    let mut bytes = 0;
+    chunks
+        .take_while(|chunk| {
+            let before = bytes;
+            bytes += ranges::bytes(&chunk.pages);
+            before < STEP_BYTES
+        })
+        .count()
+}
+
+fn bytes_of(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| ranges::bytes(&chunk.pages)).sum()
+}
+
+/// Each part is an offset in `from`, one in `to`, and a length.
+fn copy(from: &File, to: &File, parts: Vec<(u64, u64, u64)>) -> io::Result<()> {
+    const PIECE_BYTES: u64 = 256 << 10;
+    let mut buffer = vec![0; PIECE_BYTES as usize];
+    for (source, target, len) in parts {
+        for done in (0..len).step_by(PIECE_BYTES as usize) {
+            let piece = &mut buffer[..(len - done).min(PIECE_BYTES) as usize];
+            from.read_exact_at(piece, source + done)?;
+            to.write_all_at(piece, target + done)?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spans_cover_a_mapping_and_none_has_more_than_a_step_of_pages() {
+        let (whole, step) = (PAGE..100 * STEP_BYTES, STEP_BYTES);
+        let pages = [step..2 * step, 5 * step..7 * step + PAGE, 50 * step..51 * step];
+        let spans = divide(whole.clone(), &pages);
+        assert_eq!(ranges::union(&spans, &[]), [whole]);
+        let sizes = spans.iter().map(|span| ranges::bytes(&ranges::intersect(std::slice::from_ref(span), &pages)));
+        assert_eq!(sizes.collect::<Vec<_>>(), [step, step, step, step, PAGE]);
+    }
+}
