@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Raise this when a message keeps its layout and changes its meaning.
-const MEANING: u8 = 1;
+const MEANING: u8 = 2;
 /// All the code in these counts: the call table, the stub and the marshalling.
 const AGREED_CODE: [&str; 3] = ["../abi/src", "../stub/src", "../protocol/src/marshal"];
 /// In these, only the types that can be sent.

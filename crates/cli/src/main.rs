@@ -4,6 +4,7 @@ mod client;
 mod doctor;
 mod journal;
 mod listings;
+mod lossy_log;
 mod manual;
 mod run;
 mod service;

@@ -10,6 +10,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::journal;
+use crate::lossy_log::LossyLog;
 
 /// `EX_CONFIG`, after which the unit does not start the daemon again.
 const MISCONFIGURED: u8 = 78;
@@ -37,7 +38,7 @@ pub fn detach<Spec: DeserializeOwned>(name: &str) -> Result<Spec> {
 fn log_to_stderr(origin: String) -> Result<()> {
     let filter = std::env::var("ROAM_LOG").ok().filter(|filter| !filter.is_empty()).unwrap_or_else(|| "info".into());
     let filter: Targets = filter.parse().context("$ROAM_LOG should be like `debug` or `info,roam_home=trace`")?;
-    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    let lines = tracing_subscriber::fmt::layer().with_writer(|| LossyLog);
     let lines =
         if journal::takes_stderr() { lines.event_format(journal::Format(origin)).boxed() } else { lines.boxed() };
     tracing_subscriber::registry().with(lines).with(filter).init();

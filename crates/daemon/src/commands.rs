@@ -10,7 +10,7 @@ use roam_net::local::{Reader, Writer};
 use roam_protocol::listing::{Event, JobRow, ProcessRow};
 use roam_protocol::local::{Answer, Destination, KeeperSpec, Question, Reply, Request, RunOptions};
 use roam_protocol::{JobKey, Pid};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::nodes::POLL_LIMIT;
 use crate::quotas::{Claim, Resource};
@@ -18,11 +18,16 @@ use crate::{Daemon, explain, spawn};
 
 /// A listing leaves out a keeper that is silent for this long.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for the keeper of another user's job, which that user may be keeping busy. It counts from the first listing
+/// that the keeper left unanswered, so later ones do not wait at all.
+const OTHERS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The process at the other end of the socket, as the kernel tells it.
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub uid: u32,
+    /// The user ID to which its use of the node is charged.
+    pub account: u32,
     pub pid: i32,
 }
 
@@ -81,15 +86,17 @@ impl Daemon {
             Request::Overview { everyone, first } => Ok(Reply::Overview(self.overview(caller, everyone, first).await)),
             Request::Timeline(job) => self.timeline(caller, job).await.map(Reply::Timeline),
             Request::Run { command, options } => self.run(caller, &claim, command, options).await,
-            Request::Processes => Ok(self.processes().await),
-            Request::Jobs => Ok(Reply::Jobs(self.jobs().await.into_iter().map(|(_, row)| row).collect())),
+            Request::Processes => Ok(self.processes(caller).await),
+            Request::Jobs => Ok(Reply::Jobs(self.jobs(caller).await.into_iter().map(|(_, row)| row).collect())),
             Request::Move(pid, destination) => self.move_process(caller, &claim, pid, destination).await,
             Request::Why(pid) => self.why(caller, pid).await.map(Reply::Why),
             Request::Nodes => Ok(Reply::Nodes(self.nodes(POLL_LIMIT).await)),
             Request::Drain(_) | Request::Vacate if caller.uid != 0 => {
                 Err("only root can drain or undrain a node; use sudo".into())
             }
-            Request::Drain(draining) => self.drain(draining).map(|()| Reply::Done).map_err(|error| explain(&error)),
+            Request::Drain(draining) => {
+                self.drain(draining).await.map(|()| Reply::Done).map_err(|error| explain(&error))
+            }
             Request::Vacate => self.vacate().await.map(|()| Reply::Done).map_err(|error| explain(&error)),
         };
         send_reply(&mut writer, reply).await
@@ -118,8 +125,13 @@ impl Daemon {
             .map(|()| Reply::Seized { shows_baseline: self.spec.shown.faults })
     }
 
-    async fn processes(&self) -> Reply {
-        let answers = self.ask_all(Question::Processes).collect::<Vec<_>>().await.into_iter().flatten();
+    async fn processes(&self, caller: Caller) -> Reply {
+        let answers = self
+            .ask_all(Question::Processes, |job| job.uid == caller.uid)
+            .collect::<Vec<_>>()
+            .await
+            .into_iter()
+            .flatten();
         let lists =
             answers.filter_map(|(_, answer)| if let Answer::Processes(rows) = answer { Some(rows) } else { None });
         let mut rows: Vec<_> = lists.flatten().collect();
@@ -129,9 +141,9 @@ impl Daemon {
     }
 
     /// Each with its user's ID.
-    pub async fn jobs(&self) -> Vec<(u32, JobRow)> {
+    pub async fn jobs(&self, caller: Caller) -> Vec<(u32, JobRow)> {
         // Each keeper either answers, which renews its row, or ends, which leaves its last word in the history.
-        self.ask_all(Question::Job).count().await;
+        self.ask_all(Question::Job, |job| job.uid == caller.uid).count().await;
         let (keepers, history) = (self.keepers.borrow(), self.history.borrow());
         let rows: BTreeMap<_, _> =
             keepers.rows().chain(history.finished()).map(|(uid, row)| (row.job, (uid, row.clone()))).collect();
@@ -162,7 +174,13 @@ impl Daemon {
     pub async fn locate(&self, caller: Caller, pid: Pid) -> Result<(JobKey, String), String> {
         // The first that knows it settles the matter, so that no other job's keeper is waited for.
         let knows = |answer: &Option<(_, Answer)>| std::future::ready(matches!(answer, Some((_, Answer::Why(_)))));
-        match self.ask_all(Question::Why(pid)).filter(knows).next().await.flatten() {
+        match self
+            .ask_all(Question::Why(pid), |job| caller.uid == 0 || job.uid == caller.uid)
+            .filter(knows)
+            .next()
+            .await
+            .flatten()
+        {
             Some((job, _)) if caller.uid != 0 && caller.uid != job.uid => {
                 Err(format!("process {pid} belongs to another user, {}; only that user or root may do this", job.user))
             }
@@ -172,12 +190,20 @@ impl Daemon {
     }
 
     /// Each keeper's answer as it comes, or `None` for one that gives none.
-    fn ask_all(&self, question: Question) -> impl Stream<Item = Option<(Rc<KeeperSpec>, Answer)>> + Unpin {
+    fn ask_all(
+        &self,
+        question: Question,
+        is_callers: impl Fn(&KeeperSpec) -> bool,
+    ) -> impl Stream<Item = Option<(Rc<KeeperSpec>, Answer)>> + Unpin {
         let ask = |job: Rc<KeeperSpec>| {
-            let answer = timeout(ANSWER_TIMEOUT, self.ask_keeper(job.key, question.clone()));
+            let silent_since = self.keepers.borrow_mut().begin_waiting(job.key);
+            let deadline =
+                if is_callers(&job) { Instant::now() + ANSWER_TIMEOUT } else { silent_since + OTHERS_TIMEOUT };
+            let answer = timeout_at(deadline, self.ask_keeper(job.key, question.clone()));
             async move { Some((job, answer.await.ok()??)) }
         };
-        self.keepers.borrow().specs().into_iter().map(ask).collect::<FuturesUnordered<_>>()
+        let jobs = self.keepers.borrow().specs();
+        jobs.into_iter().map(ask).collect::<FuturesUnordered<_>>()
     }
 
     async fn follow_events(&self, caller: Caller, claim: &Claim, writer: &mut Writer) -> io::Result<()> {

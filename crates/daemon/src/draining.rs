@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use roam_protocol::placement::Pressure;
 use tokio::time::sleep;
 
@@ -13,14 +13,13 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 const SLOW_BYTES_PER_SECOND: u64 = 12 << 20;
 
 impl Daemon {
-    pub fn drain(&self, draining: bool) -> Result<()> {
+    pub async fn drain(&self, draining: bool) -> Result<()> {
         if let (false, Some(lack)) = (draining, &self.cannot_host) {
             bail!("{lack}");
         }
-        self.state.set_draining(draining)?;
         self.placing.tell(|placer| placer.ledger.set_drain(draining.then_some(Pressure::Drain)));
         tracing::info!(draining, "root has said whether to drain");
-        Ok(())
+        self.state.set_draining(draining).await.context("it is done, but will not outlast this daemon")
     }
 
     /// Returns when the guests have gone. Unlike a drain, this is forgotten by the next daemon.

@@ -6,8 +6,14 @@ pub struct FairLog<T> {
     limit: usize,
     /// In order of arrival, each with its user's ID.
     entries: BTreeMap<u64, (u32, T)>,
+    /// By account.
     shares: HashMap<u32, Share>,
     arrivals: u64,
+}
+
+pub struct User {
+    pub uid: u32,
+    pub account: u32,
 }
 
 #[derive(Default)]
@@ -23,10 +29,10 @@ impl<T> FairLog<T> {
         Self { limit, entries: BTreeMap::new(), shares: HashMap::new(), arrivals: 0 }
     }
 
-    pub fn push(&mut self, uid: u32, entry: T, size: usize) {
+    pub fn push(&mut self, User { uid, account }: User, entry: T, size: usize) {
         self.arrivals += 1;
         self.entries.insert(self.arrivals, (uid, entry));
-        let share = self.shares.entry(uid).or_default();
+        let share = self.shares.entry(account).or_default();
         share.entries.push_back((self.arrivals, size));
         share.size += size;
         while self.shares.values().map(|share| share.size).sum::<usize>() > self.limit {
@@ -59,9 +65,9 @@ mod tests {
     #[test]
     fn a_flood_pushes_out_only_its_own_users_entries() {
         let mut log = FairLog::new(4);
-        log.push(1, 0, 1);
-        (1..100).for_each(|entry| log.push(2, entry, 1));
-        log.push(3, 100, 5);
-        assert_eq!(log.iter().collect::<Vec<_>>(), [(1, &0), (2, &97), (2, &98), (2, &99)]);
+        log.push(User { uid: 1, account: 1 }, 0, 1);
+        (1..100).for_each(|entry| log.push(User { uid: 1000 + entry, account: 2 }, entry, 1));
+        log.push(User { uid: 3, account: 3 }, 100, 5);
+        assert_eq!(log.iter().collect::<Vec<_>>(), [(1, &0), (1097, &97), (1098, &98), (1099, &99)]);
     }
 }

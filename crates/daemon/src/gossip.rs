@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::floods::{Exempt, FloodFilter};
 use crate::seeds;
 use crate::{Daemon, Settings};
 
@@ -72,6 +73,7 @@ pub struct Gossip {
     pub members: RefCell<Members>,
     pub random: RefCell<SmallRng>,
     socket: UdpSocket,
+    floods: Rc<FloodFilter>,
     seal: RefCell<Seal>,
     /// The nodes that a listing is waiting for.
     polled: RefCell<Vec<NodeId>>,
@@ -87,6 +89,7 @@ impl Gossip {
         Ok(Gossip {
             members: RefCell::new(Members::new(own, u64::from_le_bytes(roam_net::random_bytes()))),
             random: RefCell::new(SmallRng::from_seed(roam_net::random_bytes())),
+            floods: FloodFilter::new(&socket, Exempt::DatagramsFrom(settings.port()))?,
             socket,
             seal: RefCell::new(Seal::new(identity)),
             polled: RefCell::default(),
@@ -212,7 +215,10 @@ impl Daemon {
                     self.gossip.send_sealed(from, &self.gossip.seal.borrow().name_protocol(&own));
                 }
             }
-            Opened::Nothing => tracing::debug!(%from, "a datagram was not from this cluster, or not fresh"),
+            Opened::Nothing => {
+                self.gossip.floods.count(from.ip());
+                tracing::debug!(%from, "a datagram was not from this cluster, or not fresh");
+            }
         }
     }
 

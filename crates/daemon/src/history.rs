@@ -1,10 +1,11 @@
 //! What has happened to this home's jobs lately. Everything is kept, and given out, with its user's ID.
 
 use roam_protocol::listing::{Event, EventKind, JobRow};
+use roam_protocol::local::KeeperSpec;
 use roam_protocol::timeline::Timeline;
 use tokio::sync::broadcast;
 
-use crate::fair_log::FairLog;
+use crate::fair_log::{FairLog, User};
 use crate::metrics::Totals;
 
 const EVENT_LIMIT: usize = 20_000;
@@ -42,19 +43,19 @@ impl Default for History {
 }
 
 impl History {
-    pub fn record(&mut self, uid: u32, mut event: Event) {
+    pub fn record(&mut self, spec: &KeeperSpec, mut event: Event) {
         event.reason = event.reason[..event.reason.floor_char_boundary(REASON_LIMIT_BYTES)].to_owned();
         self.totals.count(&event);
         if let Event { kind: EventKind::Lost, job, pid, from: Some(host), reason, .. } = &event {
             tracing::warn!(job, %pid, %host, reason, "a process was lost");
         }
-        if self.followers.as_ref().is_some_and(|followers| followers.send((uid, event.clone())).is_err()) {
+        if self.followers.as_ref().is_some_and(|followers| followers.send((spec.uid, event.clone())).is_err()) {
             self.followers = None;
         }
         if event.kind == EventKind::Lost {
-            self.losses.push(uid, event.clone(), 1);
+            self.losses.push(whose(spec), event.clone(), 1);
         }
-        self.events.push(uid, event, 1);
+        self.events.push(whose(spec), event, 1);
     }
 
     pub fn events(&self) -> impl DoubleEndedIterator<Item = (u32, &Event)> {
@@ -65,10 +66,10 @@ impl History {
         self.losses.iter()
     }
 
-    pub fn keep_timeline(&mut self, uid: u32, timeline: Timeline) {
+    pub fn keep_timeline(&mut self, spec: &KeeperSpec, timeline: Timeline) {
         // No more of them are kept than of their jobs.
         let bytes = timeline.bytes().max(TIMELINE_LIMIT_BYTES / FINISHED_JOB_LIMIT);
-        self.timelines.push(uid, timeline, bytes);
+        self.timelines.push(whose(spec), timeline, bytes);
     }
 
     pub fn timelines(&self) -> impl Iterator<Item = (u32, &Timeline)> {
@@ -80,14 +81,18 @@ impl History {
         self.followers.get_or_insert_with(|| broadcast::Sender::new(FOLLOWER_LAG_LIMIT)).subscribe()
     }
 
-    pub fn finish(&mut self, uid: u32, row: JobRow) {
+    pub fn finish(&mut self, spec: &KeeperSpec, row: JobRow) {
         self.totals.add(&row);
         let JobRow { job, user, processes, lost, moves, .. } = &row;
         tracing::info!(job, user, processes, lost, moves, cpu_seconds = row.cpu_seconds.round(), "a job has ended");
-        self.finished.push(uid, JobRow { running: false, ..row }, 1);
+        self.finished.push(whose(spec), JobRow { running: false, ..row }, 1);
     }
 
     pub fn finished(&self) -> impl Iterator<Item = (u32, &JobRow)> {
         self.finished.iter()
     }
+}
+
+fn whose(job: &KeeperSpec) -> User {
+    User { uid: job.uid, account: job.key.uid() }
 }

@@ -13,6 +13,7 @@ use roam_protocol::placement::Need;
 use roam_protocol::{JobKey, Pid};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
+use tokio::time::Instant;
 
 use crate::commands::Caller;
 use crate::quotas::{Claim, Resource};
@@ -37,6 +38,8 @@ struct Keeper {
     spec: Rc<KeeperSpec>,
     outbox: mpsc::Sender<ToKeeper>,
     questions: HashMap<u64, oneshot::Sender<Answer>>,
+    /// When a listing first waited for it, if it has answered nothing since.
+    silent_since: Option<Instant>,
     /// The job as it was last described.
     row: JobRow,
 }
@@ -48,6 +51,13 @@ impl Keepers {
 
     pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
+    }
+
+    /// Notes that a listing waits for this keeper, and says since when any has in vain.
+    pub fn begin_waiting(&mut self, key: JobKey) -> Instant {
+        self.connected
+            .get_mut(&key)
+            .map_or_else(Instant::now, |keeper| *keeper.silent_since.get_or_insert_with(Instant::now))
     }
 
     /// Each with its user's ID.
@@ -66,10 +76,10 @@ impl Daemon {
         options: RunOptions,
     ) -> Result<(), String> {
         let job = self.state.next_job().await.map_err(|error| explain(&error))?;
-        let user = claim.user_name().await;
+        let user = self.users.name(caller.account).await;
         let spec = KeeperSpec {
             node: self.spec.clone(),
-            key: JobKey::new(roam_net::random_bytes(), caller.uid),
+            key: JobKey::new(roam_net::random_bytes(), caller.account),
             job,
             root: Pid(caller.pid),
             uid: caller.uid,
@@ -120,12 +130,14 @@ impl Daemon {
         mut writer: Writer,
     ) -> io::Result<()> {
         let spec = Rc::new(spec);
+        self.state.note_job(spec.job);
         let inherited = self.keepers.borrow().starting.get(&spec.key).map(|start| start.claim.clone());
-        let _claim = inherited.unwrap_or_else(|| Rc::new(self.quotas.charge(spec.uid, Resource::Job)));
+        let _claim = inherited.unwrap_or_else(|| Rc::new(self.quotas.charge(spec.key.uid(), Resource::Job)));
         let (outbox, mut unsent) = mpsc::channel(OUTBOX_LIMIT);
         let (user, command) = (spec.user.clone(), spec.command.clone());
         let row = JobRow { job: spec.job, user, command, processes: 1, running: true, ..JobRow::default() };
-        let keeper = Keeper { spec: spec.clone(), outbox: outbox.clone(), questions: HashMap::new(), row };
+        let keeper =
+            Keeper { spec: spec.clone(), outbox: outbox.clone(), questions: HashMap::new(), silent_since: None, row };
         self.keepers.borrow_mut().connected.insert(spec.key, keeper);
 
         // A failed write must not end the reading: a keeper that has exited has left its last word in the socket.
@@ -145,14 +157,18 @@ impl Daemon {
         self.placing.tell(|placer| placer.end_job(spec.key));
         let keeper = self.keepers.borrow_mut().connected.remove(&spec.key);
         match (ended, keeper) {
-            (Ok(row), _) => self.history.borrow_mut().finish(spec.uid, row),
+            (Ok(row), _) => self.history.borrow_mut().finish(&spec, JobRow { user: self.user_of(&spec), ..row }),
             (Err(error), Some(keeper)) => {
                 tracing::warn!(job = spec.job, %error, "a keeper ended before its job");
-                self.history.borrow_mut().finish(spec.uid, keeper.row);
+                self.history.borrow_mut().finish(&spec, keeper.row);
             }
             (Err(_), None) => {}
         }
         Ok(())
+    }
+
+    fn user_of(&self, job: &KeeperSpec) -> String {
+        self.users.mend_name(job.key.uid(), &job.user)
     }
 
     fn hear_keeper(self: &Rc<Self>, job: &KeeperSpec, message: FromKeeper, outbox: &mpsc::Sender<ToKeeper>) {
@@ -172,7 +188,7 @@ impl Daemon {
             }
             FromKeeper::Need(need) => {
                 let need = Need { home_cpu: self.placing.machine.borrow().in_slots(need.home_cpu), ..need };
-                self.placing.tell(|placer| placer.set_need(key, &job.user, need));
+                self.placing.tell(|placer| placer.set_need(key, &self.user_of(job), need));
             }
             FromKeeper::Lost(host) => self.placing.tell(|placer| placer.lost(self.now(), &host)),
             FromKeeper::Avoid(host) => self.placing.tell(|placer| placer.avoid(self.now(), &host)),
@@ -180,9 +196,18 @@ impl Daemon {
                 let node = if let Destination::Node(host) = place { host } else { self.node().clone() };
                 spawn_local(self.clone().pass_on_claim(key, node, claim));
             }
-            FromKeeper::Event(event) => self.history.borrow_mut().record(job.uid, event),
-            FromKeeper::Answer { id, answer } => {
+            FromKeeper::Event(event) => self.history.borrow_mut().record(job, event),
+            FromKeeper::Answer { id, mut answer } => {
+                match &mut answer {
+                    Answer::Job(row) => row.user = self.user_of(job),
+                    Answer::Processes(rows) => {
+                        let user = self.user_of(job);
+                        rows.iter_mut().for_each(|row| row.user.clone_from(&user));
+                    }
+                    _ => {}
+                }
                 if let Some(keeper) = self.keepers.borrow_mut().connected.get_mut(&key) {
+                    keeper.silent_since = None;
                     if let Answer::Job(row) = &answer {
                         keeper.row = row.clone();
                     }
@@ -191,8 +216,8 @@ impl Daemon {
                     }
                 }
             }
-            FromKeeper::Timeline(timeline) => self.history.borrow_mut().keep_timeline(job.uid, timeline),
-            FromKeeper::Finished(row) => self.history.borrow_mut().finish(job.uid, row),
+            FromKeeper::Timeline(timeline) => self.history.borrow_mut().keep_timeline(job, timeline),
+            FromKeeper::Finished(row) => self.history.borrow_mut().finish(job, row),
         }
     }
 }

@@ -9,13 +9,13 @@ pub mod doctor;
 mod draining;
 mod enrolment;
 mod fair_log;
+mod floods;
 mod gossip;
 mod grants;
 mod guests;
 mod history;
 mod keepers;
 mod kernel;
-mod lobby;
 mod machine;
 mod metrics;
 mod nodes;
@@ -23,6 +23,7 @@ mod owner;
 mod peers;
 mod placing;
 mod ports;
+mod pre_auth;
 mod quotas;
 mod roster;
 mod runners;
@@ -35,6 +36,7 @@ mod systemd;
 mod trouble;
 mod trust;
 mod upgrade;
+mod users;
 mod watching;
 mod written;
 
@@ -76,6 +78,7 @@ struct Daemon {
     peers: peers::Peers,
     placing: placing::Placing,
     quotas: quotas::Quotas,
+    users: users::Users,
     keepers: RefCell<keepers::Keepers>,
     runners: RefCell<runners::Runners>,
     history: RefCell<history::History>,
@@ -116,6 +119,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     upgrade::reap_inherited_children();
     let identity = Identity::load(&settings.identity())
         .context("this node is in no cluster; found one with `roam init`, or `roam join` one")?;
+    identity.read_files_in_background();
     let node = identity.node().clone();
     if let Some(name) = &settings.name {
         ensure!(*name == node.0, "this node is set to be called {name}, but its certificate is for {node}");
@@ -123,7 +127,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let state = state::State::open(&settings.state())?;
     cache::prepare(&settings.cache())?;
     let ports = ports::Ports::open(&settings, inherited)?;
-    let listeners = server::Listeners::bind(&settings, ports.peers()?)?;
+    let listeners = server::Listeners::bind(&settings, &identity, ports.peers()?)?;
     let generation = state.next_generation()?;
     let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));
     let (cpu, shown) = settings.cpus();
@@ -152,6 +156,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
         )?,
         cannot_host,
         quotas: quotas::Quotas::default(),
+        users: users::Users::new(),
         keepers: RefCell::default(),
         runners: RefCell::default(),
         history: RefCell::default(),
@@ -166,7 +171,9 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     spawn_local(daemon.clone().keep_certificate());
     spawn_local(daemon.clone().watch_owner());
     if let Some(listener) = ports.metrics()? {
-        spawn_local(daemon.clone().serve_metrics(listener));
+        spawn_local(
+            daemon.clone().serve_metrics(server::FilteredListener::new(listener, floods::Exempt::Established)?),
+        );
     }
     spawn_local(daemon.clone().place());
     spawn_local(daemon.clone().gossip());

@@ -10,13 +10,12 @@ use std::time::Duration;
 use roam_net::version::Protocol;
 use roam_protocol::listing::{Event, EventKind, JobRow, NodeState};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::lobby::Source;
-use crate::server::accept_all;
+use crate::server::{FilteredListener, accept_all};
 use crate::{Daemon, trouble};
 
 const REQUEST_LIMIT_BYTES: u64 = 16 << 10;
@@ -52,8 +51,8 @@ impl Totals {
 }
 
 impl Daemon {
-    pub async fn serve_metrics(self: Rc<Self>, listener: TcpListener) {
-        let accept = async || listener.accept().await.map(|(socket, from)| (Source::address(from.ip()), socket));
+    pub async fn serve_metrics(self: Rc<Self>, listener: FilteredListener) {
+        let accept = async || listener.accept().await;
         let disk = Arc::new(Mutex::new(self.settings.cache()));
         accept_all(accept, |socket, place| {
             let (daemon, disk) = (self.clone(), disk.clone());

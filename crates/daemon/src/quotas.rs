@@ -1,24 +1,21 @@
-//! What each user holds of the daemon, and how much more it may take.
+//! What each user holds of the daemon, and how much more it may take. A user is an account, in the sense of `users`.
 //!
 //! One rule covers every resource: a user may take one more while holding fewer than are left. So one user gets half at
 //! most, the next half of the rest, and a newcomer finds room. Root is neither limited nor counted, and the totals leave
 //! descriptors over for it.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
 
 use rustix::process::{Resource::Nofile, getrlimit};
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio::task::{spawn_local, yield_now};
-use tokio::time::timeout;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::yield_now;
 
-const ROOT: u32 = 0;
+use crate::users::ROOT;
+
 /// A listing can take megabytes, which are kept until its command has read them.
 const LISTINGS_AT_ONCE: usize = 8;
-/// A job whose user's name takes longer to look up is listed under the user's number.
-const NAME_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub enum Resource {
@@ -42,7 +39,6 @@ struct User {
     uid: u32,
     held: Counts,
     listings: Semaphore,
-    name: OnceCell<watch::Receiver<Option<String>>>,
 }
 
 #[derive(Default)]
@@ -107,7 +103,7 @@ impl Quotas {
         let mut users = self.users.borrow_mut();
         users.get(&uid).and_then(Weak::upgrade).unwrap_or_else(|| {
             let listings = Semaphore::new(LISTINGS_AT_ONCE);
-            let user = Rc::new(User { uid, held: Counts::default(), listings, name: OnceCell::new() });
+            let user = Rc::new(User { uid, held: Counts::default(), listings });
             users.retain(|_, user| user.strong_count() > 0);
             users.insert(uid, Rc::downgrade(&user));
             user
@@ -124,12 +120,6 @@ impl Claim {
         turn
     }
 
-    pub async fn user_name(&self) -> String {
-        let mut name = self.user.name.get_or_init(|| self.user.clone().look_up_name()).clone();
-        let found = timeout(NAME_PATIENCE, name.wait_for(Option::is_some)).await;
-        found.ok().and_then(|name| name.ok()?.clone()).unwrap_or_else(|| self.user.uid.to_string())
-    }
-
     fn update_counts(&self, change: fn(usize) -> usize) {
         if self.user.uid != ROOT {
             [&self.user.held, &self.held_by_all].iter().for_each(|counts| counts.of(self.resource).update(change));
@@ -140,22 +130,6 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         self.update_counts(|count| count - 1);
-    }
-}
-
-impl User {
-    /// A directory server may take any time to answer, so this has a thread of its own. The user is kept meanwhile, so
-    /// that it never has two.
-    fn look_up_name(self: Rc<Self>) -> watch::Receiver<Option<String>> {
-        let (uid, (sender, name)) = (self.uid, watch::channel(None));
-        let look_up = move || uzers::get_user_by_uid(uid).map(|user| user.name().to_string_lossy().into_owned());
-        let _ = std::thread::Builder::new().spawn(move || sender.send(look_up()));
-        let mut outcome = name.clone();
-        spawn_local(async move {
-            let _ = outcome.changed().await;
-            drop(self);
-        });
-        name
     }
 }
 

@@ -9,7 +9,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use roam_protocol::{NodeId, Peer};
-use tokio::task::spawn_blocking;
 
 use crate::Daemon;
 
@@ -21,7 +20,7 @@ type Roster = BTreeMap<NodeId, SocketAddr>;
 
 impl Daemon {
     pub async fn keep_roster(self: Rc<Self>) {
-        let (path, mut count) = (self.settings.state().join(FILE), 0);
+        let mut count = 0;
         loop {
             tokio::time::sleep(self.now().clamp(PERIODS.0, PERIODS.1)).await;
             let met: Roster = {
@@ -29,10 +28,10 @@ impl Daemon {
                 members.others().map(|known| (known.member.node.clone(), known.member.address)).collect()
             };
             if met.len() != count {
-                let (path, new_count) = (path.clone(), met.len());
-                let add = move || write(&path, &read(&path).into_iter().chain(met).collect());
+                let new_count = met.len();
+                let add = move |state: &Path| write(&state.join(FILE), &read(state).into_iter().chain(met).collect());
                 // On a full disk the old list stays, and this is tried again.
-                if let Ok(Ok(())) = spawn_blocking(add).await {
+                if let Some(Ok(())) = self.state.on_disk(add).await {
                     count = new_count;
                 }
             }
@@ -41,8 +40,7 @@ impl Daemon {
 
     /// Where an earlier daemon knew this node to be.
     pub async fn recall_member(&self, node: &NodeId) -> Option<Peer> {
-        let path = self.settings.state().join(FILE);
-        let address = *spawn_blocking(move || read(&path)).await.ok()?.get(node)?;
+        let address = *self.state.on_disk(read).await?.get(node)?;
         Some(Peer { node: node.clone(), address })
     }
 }
@@ -52,8 +50,8 @@ pub fn forget(state: &Path) {
     let _ = fs::remove_file(state.join(FILE));
 }
 
-fn read(path: &Path) -> Roster {
-    fs::read(path).ok().and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default()
+fn read(state: &Path) -> Roster {
+    fs::read(state.join(FILE)).ok().and_then(|text| serde_json::from_slice(&text).ok()).unwrap_or_default()
 }
 
 fn write(path: &Path, roster: &Roster) -> std::io::Result<()> {

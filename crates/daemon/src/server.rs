@@ -8,16 +8,19 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use roam_net::identity::Identity;
 use roam_net::link::{self, Knock, Tag};
-use roam_net::local::{self, Greeting};
+use roam_net::local::{self, Greeting, Reader, Writer};
 use roam_net::version::Protocol;
 use roam_protocol::local::{Hello, Request};
-use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::net::unix::UCred;
+use tokio::net::{TcpListener, TcpStream, UnixListener};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::commands::{Caller, resource_for, send_reply};
-use crate::lobby::{Lobby, Place, Source};
+use crate::floods::{Exempt, FloodFilter};
+use crate::pre_auth::{Place, PreAuth, Source};
 use crate::{Daemon, Settings};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
@@ -27,12 +30,31 @@ const REUNION: Duration = Duration::from_millis(400);
 
 pub struct Listeners {
     local: UnixListener,
-    remote: TcpListener,
+    remote: FilteredListener,
     open_from: Instant,
 }
 
+pub struct FilteredListener {
+    listener: TcpListener,
+    floods: Rc<FloodFilter>,
+}
+
+impl FilteredListener {
+    pub fn new(listener: TcpListener, exempt: Exempt) -> io::Result<Self> {
+        Ok(Self { floods: FloodFilter::new(&listener, exempt)?, listener })
+    }
+
+    pub async fn accept(&self) -> io::Result<(Source, TcpStream)> {
+        let (socket, from) = self.listener.accept().await?;
+        self.floods.count(from.ip());
+        Ok((Source::address(from.ip()), socket))
+    }
+}
+
 impl Listeners {
-    pub fn bind(settings: &Settings, remote: TcpListener) -> Result<Listeners> {
+    pub fn bind(settings: &Settings, identity: &Identity, remote: TcpListener) -> Result<Listeners> {
+        let (offset, mark) = link::mark_of_members(identity);
+        let remote = FilteredListener::new(remote, Exempt::SynWith(offset, mark))?;
         let path = settings.socket();
         // In one step, so that a command never finds the socket missing, or closed to it.
         let (restarted, draft) = (path.exists(), path.with_extension("new"));
@@ -54,9 +76,13 @@ impl Listeners {
 impl Daemon {
     pub async fn serve(self: Rc<Self>, listeners: Listeners) {
         let Listeners { local, remote, open_from } = listeners;
-        let user =
-            async || local.accept().await.and_then(|(socket, _)| Ok((Source::User(socket.peer_cred()?.uid()), socket)));
-        let peer = async || remote.accept().await.map(|(socket, address)| (Source::address(address.ip()), socket));
+        let user = async || {
+            let (socket, _) = local.accept().await?;
+            let (credentials, halves) = (socket.peer_cred(), local::split_refusing_descriptors(socket)?);
+            let credentials = credentials?;
+            Ok((Source::User(self.users.last_known_account(credentials.uid())), (credentials, halves)))
+        };
+        let peer = async || remote.accept().await;
         let local = accept_all(user, |socket, place| self.clone().greet_local(socket, place, open_from));
         let remote = async {
             sleep_until(open_from).await;
@@ -65,11 +91,14 @@ impl Daemon {
         tokio::join!(local, remote);
     }
 
-    async fn greet_local(self: Rc<Self>, socket: UnixStream, place: Place, open: Instant) -> io::Result<()> {
-        let credentials = socket.peer_cred()?;
-        let caller = Caller { uid: credentials.uid(), pid: credentials.pid().unwrap_or(0) };
-        let (mut reader, mut writer) = local::split(socket);
-        reader.discard_descriptors();
+    async fn greet_local(
+        self: Rc<Self>,
+        (credentials, (mut reader, mut writer)): (UCred, (Reader, Writer)),
+        place: Place,
+        open: Instant,
+    ) -> io::Result<()> {
+        let (uid, pid) = (credentials.uid(), credentials.pid().unwrap_or(0));
+        let caller = Caller { uid, account: self.users.account(uid).await, pid };
         let (greeting, _): (Greeting, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
         let share = if greeting.is_command { Some(self.versions.admit_command().await) } else { None };
         if greeting.protocol != Protocol::own() && (greeting.is_command || caller.uid == 0) {
@@ -82,7 +111,7 @@ impl Daemon {
         match hello {
             Hello::Command(request) => {
                 let _share = share.filter(|_| !matches!(request, Request::Events { follow: true }));
-                let claim = match self.quotas.claim(caller.uid, resource_for(&request)) {
+                let claim = match self.quotas.claim(caller.account, resource_for(&request)) {
                     Ok(claim) => Rc::new(claim),
                     Err(refusal) => return send_reply(&mut writer, Err(refusal)).await,
                 };
@@ -126,17 +155,17 @@ pub async fn accept_all<Socket, Greet>(
 ) where
     Greet: Future<Output = io::Result<()>> + 'static,
 {
-    let lobby = Lobby::default();
+    let pre_auth = PreAuth::default();
     loop {
-        lobby.make_room().await;
+        pre_auth.make_room().await;
         match accept().await {
             Ok((source, socket)) => {
-                let (place, turned_out) = lobby.enter(source);
+                let (place, evicted) = pre_auth.enter(source);
                 let served = greet(socket, place);
                 spawn_local(async {
                     tokio::select! {
                         ended = served => drop(ended.inspect_err(|error| tracing::debug!(%error, "a connection ended"))),
-                        Ok(()) = turned_out => tracing::debug!("a silent connection was closed to make room"),
+                        Ok(()) = evicted => tracing::debug!("a silent connection was closed to make room"),
                     }
                 });
             }

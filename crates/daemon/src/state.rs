@@ -1,20 +1,28 @@
 //! The little that a daemon remembers from the one before it.
 
+use std::cell::Cell;
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 const DRAINING_FILE: &str = "draining";
+/// How long a job or a command waits for the disk before it goes on without.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct State {
     folder: PathBuf,
-    jobs: Arc<Mutex<Counter>>,
+    last_job: Cell<u64>,
+    jobs: Arc<Counter>,
+    /// Keeps writes in order, and a disk that hangs from taking more than one thread.
+    turn: Arc<Mutex<()>>,
 }
 
 impl State {
@@ -23,14 +31,33 @@ impl State {
         fs::create_dir_all(folder).with_context(|| format!("making {}", folder.display()))?;
         let jobs = Counter::open(&folder.join("last-job"))?;
         jobs.0.try_lock().map_err(|_| anyhow!("another daemon is using {}; stop it first", folder.display()))?;
-        Ok(State { folder: folder.to_owned(), jobs: Arc::new(Mutex::new(jobs)) })
+        Ok(State {
+            folder: folder.to_owned(),
+            last_job: jobs.last()?.into(),
+            jobs: Arc::new(jobs),
+            turn: Arc::default(),
+        })
     }
 
+    /// Has another thread work on the folder. `None` if the disk is too slow, and then the work may or may not be done.
+    pub async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Path) -> T + Send + 'static) -> Option<T> {
+        let in_turn = async {
+            let (turn, folder) = (self.turn.clone().lock_owned().await, self.folder.clone());
+            spawn_blocking(move || (work(&folder), turn).0).await.ok()
+        };
+        timeout(PATIENCE, in_turn).await.ok()?
+    }
+
+    /// A number that a hung disk has not saved may be used again after a restart, if its job has ended.
     pub async fn next_job(&self) -> Result<u64> {
-        let jobs = self.jobs.clone().lock_owned().await;
-        spawn_blocking(move || jobs.advance(1))
-            .await?
-            .with_context(|| format!("numbering the job in {}", self.folder.display()))
+        let (job, jobs) = (self.last_job.get() + 1, self.jobs.clone());
+        self.note_job(job);
+        let saved = self.on_disk(move |_| jobs.advance(job)).await.transpose();
+        saved.map(|_| job).with_context(|| format!("numbering the job in {}", self.folder.display()))
+    }
+
+    pub fn note_job(&self, job: u64) {
+        self.last_job.update(|last| last.max(job));
     }
 
     /// A number above that of every earlier daemon of this node, if its clock or its state has held. If not, gossip tells it.
@@ -43,14 +70,18 @@ impl State {
         self.folder.join(DRAINING_FILE).exists()
     }
 
-    pub fn set_draining(&self, draining: bool) -> Result<()> {
+    pub async fn set_draining(&self, draining: bool) -> Result<()> {
         let path = self.folder.join(DRAINING_FILE);
-        let changed = match (draining, self.is_draining()) {
+        let changing = format!("changing {}", path.display());
+        let change = move |_: &Path| match (draining, path.exists()) {
             (true, false) => fs::write(&path, ""),
             (false, true) => fs::remove_file(&path),
             _ => Ok(()),
         };
-        changed.with_context(|| format!("changing {}", path.display()))
+        self.on_disk(change)
+            .await
+            .unwrap_or_else(|| Err(io::Error::other("its disk does not answer")))
+            .context(changing)
     }
 }
 
@@ -67,11 +98,14 @@ impl Counter {
         file.map(Counter).with_context(|| format!("opening {}", path.display()))
     }
 
-    fn advance(&self, at_least: u64) -> Result<u64> {
+    fn last(&self) -> Result<u64> {
         let mut text = [0; 20];
         let length = self.0.read_at(&mut text, 0)?;
-        let last: u64 = String::from_utf8_lossy(&text[..length]).trim().parse().unwrap_or(0);
-        let next = at_least.max(last + 1);
+        Ok(String::from_utf8_lossy(&text[..length]).trim().parse().unwrap_or(0))
+    }
+
+    fn advance(&self, at_least: u64) -> Result<u64> {
+        let next = at_least.max(self.last()? + 1);
         self.0.write_all_at(format!("{next:20}\n").as_bytes(), 0)?;
         Ok(next)
     }

@@ -13,6 +13,7 @@ use roam_net::identity::Identity;
 use roam_net::link::{self, Door, Tag};
 use roam_net::{charter, enrolment, frame};
 use roam_protocol::{NodeId, Peer};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::{Daemon, explain};
@@ -101,7 +102,8 @@ impl Daemon {
         };
         match timeout(FETCH_PATIENCE, fetch).await {
             Ok(Ok(charter)) => {
-                if let Err(error) = self.identity.register().adopt(charter) {
+                let identity = self.identity.clone();
+                if let Ok(Err(error)) = spawn_blocking(move || identity.register().adopt(charter)).await {
                     tracing::warn!(node = ?peer.node.0, "taking up its charter: {error:#}");
                 }
                 self.heed_charter();

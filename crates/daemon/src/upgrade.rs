@@ -146,7 +146,7 @@ impl Daemon {
     ) -> io::Result<()> {
         if is_command {
             // Until it is read, a descriptor counts against root, whose other programs may then be refused to pass any.
-            let claim = self.quotas.claim(caller.uid, Resource::Command).map_err(io::Error::other)?;
+            let claim = self.quotas.claim(caller.account, Resource::Command).map_err(io::Error::other)?;
             let _turn = claim.listing_turn().await;
             writer.send(&(), Some(File::open("/proc/self/exe")?.as_fd())).await?;
             writer.wait_until_read().await;

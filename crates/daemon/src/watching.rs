@@ -19,7 +19,8 @@ const ENDED_JOBS_PER_SCREEN: usize = 5;
 
 impl Daemon {
     pub async fn overview(&self, caller: Caller, everyone: bool, first: bool) -> Overview {
-        let (nodes, jobs) = tokio::join!(self.nodes(if first { POLL_LIMIT } else { POLLS_PER_SCREEN }), self.jobs());
+        let (nodes, jobs) =
+            tokio::join!(self.nodes(if first { POLL_LIMIT } else { POLLS_PER_SCREEN }), self.jobs(caller));
         let chosen = jobs.into_iter().rev().filter(|(uid, _)| everyone || *uid == caller.uid).map(|(_, job)| job);
         let (mut jobs, ended): (Vec<JobRow>, Vec<JobRow>) = chosen.partition(|job| job.running);
         jobs.extend(ended.into_iter().take(ENDED_JOBS_PER_SCREEN));

@@ -82,7 +82,7 @@ fn hurry() {
 }
 
 async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
-    let uid = job.spec.uid;
+    let uid = job.spec.key.uid();
     std::thread::Builder::new().spawn(move || join_users_cgroup(uid))?;
     tokio::task::spawn_local(commands::answer(job.clone(), daemon));
     tokio::task::spawn_local(placement::balance(job.clone()));

@@ -17,6 +17,7 @@ use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use crate::enrolment::credentials::{SECRET, write_file};
+use crate::reread::Rereader;
 
 const REVOCATION_LIMIT: usize = 4096;
 /// A signed charter with that many fits in this.
@@ -128,7 +129,10 @@ impl SignedCharter {
 pub struct Register {
     path: PathBuf,
     authority: CertificateDer<'static>,
-    copy: Mutex<Copy>,
+    copy: Arc<Mutex<Copy>>,
+    /// Held while the file is written, so that an earlier edition never replaces a later one.
+    saving: Mutex<()>,
+    pub(crate) rereader: Rereader,
 }
 
 struct Copy {
@@ -143,7 +147,13 @@ impl Register {
     pub(crate) fn open(path: PathBuf, authority: CertificateDer<'static>) -> Result<Self> {
         let (version, signed) = (version_of(&path), SignedCharter::load(&path)?);
         let copy = Copy { charter: Arc::new(signed.read()?), signed, looked: Instant::now(), version };
-        Ok(Self { path, authority, copy: Mutex::new(copy) })
+        Ok(Self {
+            path,
+            authority,
+            copy: Arc::new(Mutex::new(copy)),
+            saving: Mutex::default(),
+            rereader: Rereader::default(),
+        })
     }
 
     pub fn current(&self) -> Arc<Charter> {
@@ -155,29 +165,38 @@ impl Register {
     }
 
     /// Takes up a charter from another node, if it is genuine and newer. It holds here even if it cannot be saved.
+    /// This waits for the disk.
     pub fn adopt(&self, signed: SignedCharter) -> Result<()> {
-        let (charter, bytes) = (signed.verify(&self.authority)?, signed.to_bytes());
+        let charter = signed.verify(&self.authority)?;
         let is_newer = self.fresh().advance(signed, charter);
         if is_newer {
-            write_file(&self.path, SECRET, &bytes)?;
+            let _saving = self.saving.lock().expect("never poisoned");
+            write_file(&self.path, SECRET, &self.signed().to_bytes())?;
         }
         Ok(())
     }
 
     fn fresh(&self) -> MutexGuard<'_, Copy> {
-        let mut copy = self.copy.lock().expect("never poisoned");
-        if copy.looked.elapsed() >= FRESH {
-            copy.looked = Instant::now();
-            let version = version_of(&self.path);
-            if version != copy.version
-                && let Ok(signed) = SignedCharter::load(&self.path)
+        let lock = || self.copy.lock().expect("never poisoned");
+        let mut copy = lock();
+        if copy.looked.elapsed() < FRESH {
+            return copy;
+        }
+        copy.looked = Instant::now();
+        let (known, path, shared) = (copy.version, self.path.clone(), self.copy.clone());
+        drop(copy);
+        self.rereader.run(move || {
+            let version = version_of(&path);
+            if version != known
+                && let Ok(signed) = SignedCharter::load(&path)
                 && let Ok(charter) = signed.read()
             {
+                let mut copy = shared.lock().expect("never poisoned");
                 copy.version = version;
                 copy.advance(signed, charter);
             }
-        }
-        copy
+        });
+        lock()
     }
 }
 

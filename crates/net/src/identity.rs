@@ -72,15 +72,24 @@ impl Identity {
 
     /// A job may outlast its node's certificate, so each process looks for the next by itself.
     pub(crate) fn tls(&self) -> Tls {
-        let mut tls = self.tls.lock().expect("never poisoned");
-        if tls.term.as_ref().is_some_and(Term::is_due)
-            && let Ok(certificate) = read_pem(&self.folder.join(CERTIFICATE_FILE))
-            && Term::of(&certificate) != tls.term
-            && let Ok(renewed) = Tls::new(&self.folder, certificate)
-        {
-            *tls = renewed;
+        let current = || self.tls.lock().expect("never poisoned").clone();
+        if let Some(term) = current().term.filter(Term::is_due) {
+            let (folder, tls) = (self.folder.clone(), self.tls.clone());
+            self.register.rereader.run(move || {
+                if let Ok(certificate) = read_pem(&folder.join(CERTIFICATE_FILE))
+                    && Term::of(&certificate) != Some(term)
+                    && let Ok(renewed) = Tls::new(&folder, certificate)
+                {
+                    *tls.lock().expect("never poisoned") = renewed;
+                }
+            });
         }
-        tls.clone()
+        current()
+    }
+
+    /// From now on the current runtime's blocking threads look for a new charter or certificate.
+    pub fn read_files_in_background(&self) {
+        self.register.rereader.use_threads(tokio::runtime::Handle::current());
     }
 
     pub fn register(&self) -> &Register {

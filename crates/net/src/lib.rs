@@ -11,6 +11,7 @@ pub mod link;
 pub mod local;
 pub mod pages;
 pub mod relay;
+mod reread;
 pub mod seal;
 pub mod version;
 

@@ -1,6 +1,8 @@
 //! Connections between nodes. A node has one port, so a connection first knocks in the clear on the door of the
 //! daemon or of a job's runner. The daemon passes the latter on before TLS begins, and such links outlive it.
 //! Each knock has a tag that only those with business there can make. Anyone else is not even shown a certificate.
+//!
+//! A member's connection also has the cluster's tag in its SYN, by which a kernel can tell it from a flood.
 
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
@@ -8,6 +10,8 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use roam_protocol::{JobKey, NodeId, Peer};
+use rustix::io::Errno;
+use rustix::net::{SendFlags, sendto};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -21,11 +25,16 @@ use crate::version::Protocol;
 /// An authenticated, encrypted connection. It buffers, so flush after writing.
 pub type Stream = tokio_rustls::TlsStream<Guarded>;
 
+type Preamble = [u8; PREAMBLE_BYTES];
+
 /// Of the knock itself. The protocol that follows is bound into the tags.
 const VERSION: u8 = 1;
 const MAGIC: &[u8; 4] = b"roam";
 const TAG_BYTES: usize = 16;
 const PREAMBLE_BYTES: usize = MAGIC.len() + 2 + TAG_BYTES;
+
+/// The kind of a preamble that only carries the cluster's tag, and is followed by the knock.
+const MEMBER_PREFIX: u8 = 5;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Little may wait unsent in the kernel, so that an urgent message is not stuck behind bulk data.
@@ -111,28 +120,33 @@ pub async fn dial(identity: &Identity, peer: &Peer, door: Door) -> io::Result<St
 
 async fn dial_once(identity: &Identity, peer: &Peer, door: Door) -> io::Result<Stream> {
     let name = identity::server_name(&peer.node)?;
-    let mut tcp = connect(peer.address).await?;
-    let asked = match door {
-        Door::Daemon => Knock::Daemon(Tag::of_daemons(identity)),
-        Door::Charter => Knock::Charter(Tag::of_cluster(identity)),
-        Door::Renewal => Knock::Renewal(Tag::of_cluster(identity)),
-        Door::Runner(key) => Knock::Runner(key.into()),
+    let cluster = Tag::of_cluster(identity);
+    // Nodes of other protocols must understand the knocks that have the cluster's tag themselves.
+    let (first, second) = match door {
+        Door::Daemon => (preamble(MEMBER_PREFIX, cluster), Some(Knock::Daemon(Tag::of_daemons(identity)))),
+        Door::Runner(key) => (preamble(MEMBER_PREFIX, cluster), Some(Knock::Runner(key.into()))),
+        Door::Charter => (Knock::Charter(cluster).preamble(), None),
+        Door::Renewal => (Knock::Renewal(cluster).preamble(), None),
     };
-    knock(&mut tcp, asked).await?;
+    let mut tcp = connect(peer.address, first).await?;
+    if let Some(second) = second {
+        knock(&mut tcp, second).await?;
+    }
     let socket = Guarded::new(tcp, identity.register.clone());
     Ok(identify(TlsConnector::from(identity.tls().client).connect(name, socket).await?.into())?.0)
 }
 
 /// TCP repeats a first packet only after a second, and a node that is flooded drops many. So further connections are
-/// begun meanwhile, and the first to be made is used.
-async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+/// begun meanwhile, and the first to be made is used. `opening` has been sent on it.
+async fn connect(address: SocketAddr, opening: Preamble) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();
     loop {
         // A firewall may treat a socket by its owner.
         let socket =
             roam_os::credentials::as_node(if address.is_ipv4() { TcpSocket::new_v4 } else { TcpSocket::new_v6 })?;
         tune(&socket)?;
-        attempts.spawn(socket.connect(address));
+        // Some firewalls drop a SYN that has data.
+        attempts.spawn(attempt(socket, address, opening, attempts.len().is_multiple_of(2)));
         let may_add = attempts.len() < MOST_ATTEMPTS;
         tokio::select! {
             biased;
@@ -142,21 +156,59 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     }
 }
 
-pub(crate) async fn knock(tcp: &mut TcpStream, knock: Knock) -> io::Result<()> {
-    let (kind, Tag(tag)) = match knock {
-        Knock::Daemon(tag) => (0, tag),
-        Knock::Runner(tag) => (1, tag),
-        Knock::Invitation(tag) => (2, tag),
-        Knock::Charter(tag) => (3, tag),
-        Knock::Renewal(tag) => (4, tag),
+async fn attempt(socket: TcpSocket, address: SocketAddr, opening: Preamble, in_syn: bool) -> io::Result<TcpStream> {
+    let flags = SendFlags::from_bits_retain(libc::MSG_FASTOPEN as u32) | SendFlags::NOSIGNAL;
+    let may_send = in_syn && roam_os::sockets::allow_data_in_syn(socket.as_fd()).is_ok();
+    let (mut tcp, sent) = match may_send.then(|| sendto(&socket, &opening, flags, &address)) {
+        // An administrator can turn this off.
+        None | Some(Err(Errno::OPNOTSUPP)) => (socket.connect(address).await?, 0),
+        Some(begun) => {
+            let sent = if begun == Err(Errno::INPROGRESS) { 0 } else { begun? };
+            let tcp = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+            tcp.writable().await?;
+            tcp.take_error()?.map_or(Ok((tcp, sent)), Err)?
+        }
     };
-    tcp.write_all(&[&MAGIC[..], &[VERSION, kind], &tag].concat()).await
+    tcp.write_all(&opening[sent..]).await?;
+    Ok(tcp)
 }
 
-/// Reads the preamble of a new connection, and not a byte more.
+pub(crate) async fn knock(tcp: &mut TcpStream, knock: Knock) -> io::Result<()> {
+    tcp.write_all(&knock.preamble()).await
+}
+
+impl Knock {
+    fn preamble(self) -> Preamble {
+        match self {
+            Self::Daemon(tag) => preamble(0, tag),
+            Self::Runner(tag) => preamble(1, tag),
+            Self::Invitation(tag) => preamble(2, tag),
+            Self::Charter(tag) => preamble(3, tag),
+            Self::Renewal(tag) => preamble(4, tag),
+        }
+    }
+}
+
+fn preamble(kind: u8, Tag(tag): Tag) -> Preamble {
+    [&MAGIC[..], &[VERSION, kind], &tag].concat().try_into().expect("its length is fixed")
+}
+
+/// What a member's SYN carries, and where in its data.
+pub fn mark_of_members(identity: &Identity) -> (usize, [u8; TAG_BYTES]) {
+    (PREAMBLE_BYTES - TAG_BYTES, Tag::of_cluster(identity).0)
+}
+
+/// Reads the knock of a new connection, and not a byte more.
 pub async fn read_knock(mut tcp: TcpStream) -> io::Result<(Knock, OwnedFd)> {
     let mut preamble = [0; PREAMBLE_BYTES];
-    in_time(tcp.read_exact(&mut preamble)).await?;
+    let read = async {
+        tcp.read_exact(&mut preamble).await?;
+        if preamble.starts_with(&[&MAGIC[..], &[VERSION, MEMBER_PREFIX]].concat()) {
+            tcp.read_exact(&mut preamble).await?;
+        }
+        Ok(())
+    };
+    in_time(read).await?;
     let [m0, m1, m2, m3, version, kind, tag @ ..] = preamble;
     let refuse = |reason: String| Err(io::Error::new(io::ErrorKind::InvalidData, reason));
     let knock = match (&[m0, m1, m2, m3], version, kind) {

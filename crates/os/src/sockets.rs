@@ -1,8 +1,11 @@
 //! The socket options that `rustix` lacks.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
+
+pub use roam_abi::filter::Instruction;
 
 /// Since Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
@@ -24,6 +27,49 @@ pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
     if_known(set(socket, libc::SOL_SOCKET, SO_PASSRIGHTS, 0))
 }
 
+/// Whether anyone can send a descriptor to this unix socket.
+pub fn accepts_descriptors(socket: BorrowedFd) -> bool {
+    let (mut value, mut length) = (1u32, size_of::<u32>() as libc::socklen_t);
+    // SAFETY: the pointers describe `value`. A kernel that lacks the option leaves it as it is.
+    unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, SO_PASSRIGHTS, (&raw mut value).cast(), &mut length)
+    };
+    value != 0
+}
+
+/// Closes a unix socket that may have unread descriptors. One of them may be a socket with `SO_LINGER`, for which the
+/// kernel makes any thread wait but one that is exiting. So the last reference goes with such a thread.
+pub fn close_without_lingering(socket: OwnedFd) {
+    let here = Arc::new(Barrier::new(2));
+    let there = here.clone();
+    let closer = std::thread::Builder::new().spawn(move || {
+        // SAFETY: this thread uses no descriptor afterwards, and the tables of the others stay as they are.
+        unsafe { libc::unshare(libc::CLONE_FILES) };
+        there.wait();
+        there.wait();
+    });
+    if closer.is_ok() {
+        here.wait();
+        drop(socket);
+        here.wait();
+    }
+}
+
+/// Lets `MSG_FASTOPEN` put data in the first packet to any peer. One that does not take it there gets it again later.
+pub fn allow_data_in_syn(socket: BorrowedFd) -> io::Result<()> {
+    set(socket, libc::IPPROTO_TCP, libc::TCP_FASTOPEN_NO_COOKIE, 1)
+}
+
+/// Has the kernel drop the packets for which this classic BPF program returns 0. It replaces any earlier one.
+pub fn attach_filter(socket: BorrowedFd, filter: &[Instruction]) -> io::Result<()> {
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_ptr().cast_mut().cast() };
+    set(socket, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, program)
+}
+
+pub fn detach_filter(socket: BorrowedFd) -> io::Result<()> {
+    set(socket, libc::SOL_SOCKET, libc::SO_DETACH_FILTER, 0)
+}
+
 /// Whether a unix socket's peer is yet to read something that it was sent.
 pub fn has_unread(socket: BorrowedFd) -> bool {
     let mut bytes: libc::c_int = 0;
@@ -38,9 +84,10 @@ fn if_known(outcome: io::Result<()>) -> io::Result<()> {
     }
 }
 
-fn set(socket: BorrowedFd, level: libc::c_int, option: libc::c_int, value: u32) -> io::Result<()> {
+fn set<T>(socket: BorrowedFd, level: libc::c_int, option: libc::c_int, value: T) -> io::Result<()> {
     let length = size_of_val(&value) as libc::socklen_t;
-    // SAFETY: the pointer and the length describe `value`, which outlives the call and is only read.
+    // SAFETY: the pointer and the length describe `value`, which outlives the call, as does anything that it points
+    // to. Both are only read.
     let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), length) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -37,6 +37,7 @@ impl JobKey {
         Self(bytes)
     }
 
+    /// The user whose shares the job draws on. For a job of a subordinate ID, that is the ID's owner.
     pub fn uid(self) -> u32 {
         let [.., a, b, c, d] = self.0;
         u32::from_le_bytes([a, b, c, d])

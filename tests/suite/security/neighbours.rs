@@ -230,7 +230,6 @@ while True: pass";
 }
 
 #[test]
-#[ignore = "a known issue: moves take up to 0.93 s, which is too close to the limit"]
 fn a_flood_of_connections_from_home_does_not_delay_its_moves() {
     const FLOOD: &str = "import collections, itertools, socket, struct, sys
 held = collections.deque(maxlen=900)
@@ -239,11 +238,26 @@ for count in itertools.count():
     line.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0))
     line.connect_ex((sys.argv[1], 7626)); held.append(line)
     if count == 10000: print('flooding', flush=True)";
+    moves_are_prompt_during(FLOOD);
+}
+
+#[test]
+fn a_flood_of_datagrams_from_home_does_not_delay_its_moves() {
+    const FLOOD: &str = "import itertools, os, socket, sys
+line, noise = socket.socket(type=socket.SOCK_DGRAM), os.urandom(1400 * 40)
+line.setsockopt(socket.SOL_UDP, 103, 1400) # UDP_SEGMENT: forty datagrams in one call
+for count in itertools.count():
+    line.sendto(noise, (sys.argv[1], 7626))
+    if count == 1000: print('flooding', flush=True)";
+    moves_are_prompt_during(FLOOD);
+}
+
+fn moves_are_prompt_during(flood: &str) {
     let lab = Lab::builder(2).node_cpus(0, 3).up();
     let home = lab.node(0);
     let row = home.nodes().into_iter().find(|row| row["name"] == "n1").expect("the host");
     let address = row["address"].as_str().and_then(|address| address.split(':').next()).expect("its address");
-    let floods = [(); 3].map(|()| home.command_as(MALLORY, &["python3", "-W", "ignore", "-c", FLOOD, address]).spawn());
+    let floods = [(); 3].map(|()| home.command_as(MALLORY, &["python3", "-W", "ignore", "-c", flood, address]).spawn());
     floods.iter().for_each(|flood| drop(flood.line_starting("flooding")));
     let first_move = |_| {
         let job = home.command_as(ALICE, &["roam", "run", "bash", "-c", "echo ready $$; read"]).spawn();
@@ -251,8 +265,12 @@ for count in itertools.count():
         home.move_to(pid, "n1");
         began.elapsed()
     };
+    let daemon = lab.node(1).daemon();
+    let (began, before) = (Instant::now(), cpu_seconds(&daemon));
     let times: Vec<_> = (0..15).map(first_move).collect();
-    println!("{times:.0?}");
+    let share = (cpu_seconds(&daemon) - before) / began.elapsed().as_secs_f64();
+    println!("{times:.0?}, and the host's daemon computed for {share:.2} of the time");
+    assert!(share < 0.2);
     // A connection whose first packet is dropped takes a second.
     assert!(times.iter().all(|time| *time < seconds(1)));
 }
@@ -278,4 +296,22 @@ memory = mmap.mmap(-1, 100 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); os.writ
     wait_until("the kernel to step in", PATIENCE, || host.status()["out_of_memory_kills"] != 0);
     host.shell(&format!("kill -CONT {daemon}")).ok();
     steady.assert_intact();
+}
+
+#[test]
+fn a_file_that_is_refused_for_its_size_evicts_nothing() {
+    const MAP: &str = "import mmap, os
+file = os.open('/tmp/large', os.O_CREAT | os.O_RDWR, 0o600); os.ftruncate(file, 60 << 20); os.close(file)
+memory = mmap.mmap(os.open('/tmp/large', os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print('ready', os.getpid(), flush=True); input()";
+    let lab = Lab::with_nodes(2);
+    let (home, host) = (lab.node(0), lab.node(1));
+    host.shell(
+        "mount -t tmpfs -o size=100M small /var/cache/roam; mkdir -m 700 /var/cache/roam/files
+         head -c 5M /dev/zero >/var/cache/roam/files/unused",
+    )
+    .ok();
+    let job = home.command_as(MALLORY, &["roam", "run", "python3", "-c", MAP]).spawn();
+    assert!(home.mover(job.ready(), "n1").finish().failure().contains("/var/cache/roam"));
+    host.shell("test -e /var/cache/roam/files/unused").ok();
 }

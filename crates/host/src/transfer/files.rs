@@ -60,6 +60,8 @@ impl MappedFiles {
             }
         };
         let read_only = File::open(format!("/proc/self/fd/{}", blob.file().as_raw_fd()))?;
+        // It lasts as long as any descriptor or mapping of this, and tells all runners that removing the file frees nothing.
+        let _ = read_only.try_lock_shared();
         if is_relayed(&blob) || id.audience != Audience::Everyone {
             let mut kept = self.kept.borrow_mut();
             fetcher.offer(&blob);
@@ -165,15 +167,24 @@ fn open_if_intact(path: &Path, id: FileId) -> io::Result<Blob> {
     Ok(blob)
 }
 
-/// Removes the files that were used longest ago. A body that maps one keeps it, so only the disk can say what is free.
+/// Removes the unused files that were used longest ago.
 ///
 /// As much must stay free as the user will then hold. So one user gets half at most, and the next half of the rest.
 fn make_room(folder: &Path, bytes: u64, users_bytes: u64) -> anyhow::Result<()> {
     ensure!(bytes <= LIMIT_BYTES, "it is larger than a host's cache");
-    let fits = |spare_bytes: u64| {
+    let fits = |spare_bytes: u64, freed_bytes: u64| {
         let disk = rustix::fs::statvfs(folder)?;
         let reserve_bytes = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR);
-        io::Result::Ok(disk.f_bavail * disk.f_frsize >= spare_bytes.saturating_add(reserve_bytes + bytes))
+        io::Result::Ok(disk.f_bavail * disk.f_frsize + freed_bytes >= spare_bytes.saturating_add(reserve_bytes + bytes))
+    };
+    let check = |freed_bytes| {
+        ensure!(fits(0, freed_bytes)?, "the disk with {} is nearly full", folder.display());
+        ensure!(
+            fits(users_bytes, freed_bytes)?,
+            "its user's files would take more than half of the room for {}",
+            folder.display()
+        );
+        Ok(())
     };
     let describe =
         |entry: fs::DirEntry| entry.metadata().ok().map(|status| (status.mtime(), status.len(), entry.path()));
@@ -183,14 +194,18 @@ fn make_room(folder: &Path, bytes: u64, users_bytes: u64) -> anyhow::Result<()> 
     // A partial file that was written to lately belongs to a fetch that is under way.
     let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |now| now.as_secs() as i64);
     files.retain(|(written_s, _, path)| path.extension().is_none() || now_s - written_s > 600);
+    if total <= LIMIT_BYTES && fits(users_bytes, 0)? {
+        return Ok(());
+    }
+    files.retain(|(_, _, path)| File::open(path).is_ok_and(|file| file.try_lock().is_ok()));
+    // A file that will be refused anyway must not cost others their copies.
+    check(files.iter().map(|(_, len, _)| len).sum())?;
     for (_, len, path) in files {
-        if total <= LIMIT_BYTES && fits(users_bytes)? {
+        if total <= LIMIT_BYTES && fits(users_bytes, 0)? {
             break;
         } else if fs::remove_file(path).is_ok() {
             total -= len;
         }
     }
-    ensure!(fits(0)?, "the disk with {} is nearly full", folder.display());
-    ensure!(fits(users_bytes)?, "its user's files would take more than half of the room for {}", folder.display());
-    Ok(())
+    check(0)
 }

@@ -18,6 +18,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
+use tokio::sync::Mutex;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -102,8 +103,11 @@ async fn apply(mut stream: TlsStream<TcpStream>, inviter: &str, token: &Token, n
 
 /// Answers a connection that knocked with an invitation's `tag`. Returns the new member.
 pub async fn admit(identity: &Identity, tag: Tag, socket: OwnedFd, seeds: Vec<SocketAddr>) -> Result<NodeId> {
-    let authority = Authority::open(&identity.folder)?;
-    ensure!(authority.has_invited(tag), "its token is unknown");
+    // Anyone can ask for this, so a disk that hangs must not take a thread for each.
+    static TURN: Mutex<()> = Mutex::const_new(());
+    let (turn, folder) = (TURN.lock().await, identity.folder.clone());
+    let look = move || (Authority::open(&folder).map(|it| it.has_invited(tag).then_some(it)), turn).0;
+    let authority = tokio::task::spawn_blocking(look).await??.context("its token is unknown")?;
     let mut stream = in_time(TlsAcceptor::from(identity.tls().porter).accept(link::adopt(socket)?)).await?;
     let application: Application = in_time(frame::read(&mut stream, APPLICATION_LIMIT_BYTES)).await?;
     let node = application.node.clone();

@@ -64,9 +64,12 @@ pub async fn renew(identity: &Identity, first: Option<&Peer>) -> Result<()> {
         None => reissue(identity, identity.node().clone()).await?,
     };
     let (path, new) = (identity.folder.join(CERTIFICATE_FILE), CertificateDer::from_pem_slice(pem.as_bytes())?);
-    ensure!(Fingerprint::of(&new) == Fingerprint::of(&read_pem(&path)?), "the new certificate is another node's");
-    ensure!(Term::of(&new).is_some_and(|term| !term.is_due()), "the first machine's clock is behind this one's");
-    Ok(spawn_blocking(move || write_file(&path, PUBLIC, pem.as_bytes())).await??)
+    let install = move || {
+        ensure!(Fingerprint::of(&new) == Fingerprint::of(&read_pem(&path)?), "the new certificate is another node's");
+        ensure!(Term::of(&new).is_some_and(|term| !term.is_due()), "the first machine's clock is behind this one's");
+        Ok(write_file(&path, PUBLIC, pem.as_bytes())?)
+    };
+    spawn_blocking(install).await?
 }
 
 /// Answers a member that has knocked for a renewal.

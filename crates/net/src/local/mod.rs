@@ -6,7 +6,7 @@ mod socket;
 pub use line::{Incoming, Line, LineReceiver, LineSender, keeper_line, runner_line};
 use roam_protocol::local::Hello;
 use serde::{Deserialize, Serialize};
-pub use socket::{Reader, Writer, receive, split};
+pub use socket::{Reader, Writer, receive, split, split_refusing_descriptors};
 
 use crate::frame;
 use crate::version::Protocol;

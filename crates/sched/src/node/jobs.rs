@@ -56,6 +56,8 @@ impl Jobs {
         // FNV-1a, since all nodes must agree and the standard hasher may change between releases.
         let user = user.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
         let job = self.jobs.entry(key).or_insert(Job { user, need, hosts: BTreeSet::new(), told: None });
+        // Its name may have been found only now.
+        job.user = user;
         self.workers_cpu += need.home_cpu.saturating_sub(std::mem::replace(&mut job.need, need).home_cpu);
     }
 

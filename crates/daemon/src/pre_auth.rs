@@ -30,7 +30,7 @@ impl Source {
         Self::Address(if address.to_canonical().is_loopback() { Ipv4Addr::LOCALHOST.into() } else { address })
     }
 
-    /// In a full lobby, a source with more places than this may lose its oldest. A command speaks as soon as it has
+    /// When all places are taken, a source with more places than this may lose its oldest. A command speaks as soon as it has
     /// connected, whereas a node needs some round trips.
     fn safe_places(self) -> usize {
         match self {
@@ -42,7 +42,7 @@ impl Source {
 }
 
 #[derive(Clone, Default)]
-pub struct Lobby(Rc<Shared>);
+pub struct PreAuth(Rc<Shared>);
 
 #[derive(Default)]
 struct Shared {
@@ -54,36 +54,36 @@ struct Shared {
 
 /// Dropped once the connection has said who it is.
 pub struct Place {
-    lobby: Lobby,
+    pre_auth: PreAuth,
     source: Source,
     number: u64,
 }
 
-impl Lobby {
+impl PreAuth {
     pub async fn make_room(&self) {
         if self.is_full() {
             // Those that were let in last may have spoken already.
             tokio::task::yield_now().await;
             // Several at a time, or a flood would be accepted at one connection for each turn of the runtime.
-            let _ = self.is_full() && (0..limit() / 16).all(|_| self.turn_one_out());
+            let _ = self.is_full() && (0..limit() / 16).all(|_| self.evict_one());
         }
-        while self.is_full() && !self.turn_one_out() {
+        while self.is_full() && !self.evict_one() {
             self.0.freed.notified().await;
         }
     }
 
-    /// The receiver yields if the connection is turned out, and fails if it leaves by itself.
+    /// The receiver yields if the connection is evicted, and fails if it leaves by itself.
     pub fn enter(&self, source: Source) -> (Place, oneshot::Receiver<()>) {
-        let (number, (sender, turned_out)) = (self.0.arrivals.replace(self.0.arrivals.get() + 1), oneshot::channel());
+        let (number, (sender, evicted)) = (self.0.arrivals.replace(self.0.arrivals.get() + 1), oneshot::channel());
         self.0.places.borrow_mut().entry(source).or_default().insert(number, sender);
-        (Place { lobby: self.clone(), source, number }, turned_out)
+        (Place { pre_auth: self.clone(), source, number }, evicted)
     }
 
     fn is_full(&self) -> bool {
         self.0.places.borrow().values().map(BTreeMap::len).sum::<usize>() >= limit()
     }
 
-    fn turn_one_out(&self) -> bool {
+    fn evict_one(&self) -> bool {
         let places = self.0.places.borrow();
         let greedy = places.iter().filter(|(source, held)| held.len() > source.safe_places());
         let greediest = greedy.max_by_key(|(_, held)| held.len());
@@ -105,17 +105,17 @@ impl Place {
     /// From now on it does not compete with the silent connections from its address.
     pub fn count_as_member(&mut self) {
         if let Source::Address(address) = self.source
-            && let Some(sender) = self.lobby.vacate(self.source, self.number)
+            && let Some(sender) = self.pre_auth.vacate(self.source, self.number)
         {
             self.source = Source::Member(address);
-            self.lobby.0.places.borrow_mut().entry(self.source).or_default().insert(self.number, sender);
+            self.pre_auth.0.places.borrow_mut().entry(self.source).or_default().insert(self.number, sender);
         }
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.lobby.vacate(self.source, self.number);
-        self.lobby.0.freed.notify_one();
+        self.pre_auth.vacate(self.source, self.number);
+        self.pre_auth.0.freed.notify_one();
     }
 }
