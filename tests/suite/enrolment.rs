@@ -164,11 +164,11 @@ hello = ssl.MemoryBIO()
 try: ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), hello, server_hostname='n0.node.roam').do_handshake()
 except ssl.SSLWantReadError: hello = hello.read()
 udp = socket.socket(type=socket.SOCK_DGRAM)
-for length in range(0, 1500, 50): udp.sendto(os.urandom(length) + bytes(2), (sys.argv[1], 7626))
+for length in range(0, 1500, 50): udp.sendto(os.urandom(length) + bytes(2), (sys.argv[1], 326))
 answered = 0
 for version in range(8):
     for door in range(4):
-        tcp = socket.create_connection((sys.argv[1], 7626))
+        tcp = socket.create_connection((sys.argv[1], 326))
         tcp.sendall(b'roam' + bytes([version, door]) + bytes(16) + hello)
         try: answered += len(tcp.recv(4096))
         except ConnectionResetError: pass

@@ -37,7 +37,7 @@ pub struct Settings {
     /// The address at which other nodes reach this one [default: the one that leads to the peers]
     #[arg(long)]
     pub address: Option<IpAddr>,
-    /// For TCP and UDP [default: 7626]
+    /// For TCP and UDP [default: 326]
     #[arg(long)]
     pub port: Option<u16>,
     /// How many processes can compute here at once [default: one for each core]

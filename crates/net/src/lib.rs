@@ -17,8 +17,8 @@ pub mod version;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 
-/// The daemon's port, for TCP and for gossip.
-pub const PORT: u16 = 7626;
+/// The daemon's port, for TCP and for gossip. Only root can bind it, so no user can take it while the daemon is stopped.
+pub const PORT: u16 = 326;
 
 /// Bytes from the kernel's random source.
 pub fn random_bytes<const N: usize>() -> [u8; N] {

@@ -42,7 +42,7 @@ fn each_fault_of_the_machine_is_named_with_its_remedy() {
     assert_finds(node, &format!("{own_etc}; rm node.pem"), &["certificate", "roam join"]);
     assert_finds(node, &format!("{own_etc}; {other_authority}"), &["certificate", "not good", "new token"]);
     assert_finds(node, no_daemon, &["daemon", "systemctl start roam"]);
-    assert_finds(node, no_daemon, &["ports", "UDP port 7626 is in use"]);
+    assert_finds(node, no_daemon, &["ports", "UDP port 326 is in use"]);
     assert_finds(node, full_disk, &["/var/lib/roam is full", "free some"]);
     for (options, fault) in [("noexec", "noexec"), ("ro", "read-only"), ("size=4k", "full"), ("nr_inodes=1", "full")] {
         let unfit_cache = format!("mount -t tmpfs -o {options} none /var/cache/roam");
@@ -57,14 +57,14 @@ fn a_firewall_is_found_from_both_sides() {
     let lab = Lab::with_nodes(2);
     let (open, walled) = (lab.node(0), lab.node(1));
     let block = |transport: &str| {
-        let chain = format!("chain input {{ type filter hook input priority 0; {transport} dport 7626 reject; }}");
+        let chain = format!("chain input {{ type filter hook input priority 0; {transport} dport 326 reject; }}");
         walled.exec(&["nft", &format!("flush ruleset; table inet wall {{ {chain}; }}")]).ok();
     };
     block("tcp");
-    assert_finds(open, "", &["no TCP reaches n1", "open TCP port 7626 there"]);
-    assert_finds(walled, "", &["cannot be called by n0", "open TCP port 7626 here"]);
+    assert_finds(open, "", &["no TCP reaches n1", "open TCP port 326 there"]);
+    assert_finds(walled, "", &["cannot be called by n0", "open TCP port 326 here"]);
     block("udp");
     wait_until("n1 to hear nothing", PATIENCE, || walled.nodes()[0]["state"] == "down");
-    assert_finds(walled, "", &["no gossip reaches n0", "open UDP port 7626"]);
-    assert_finds(open, "", &["no gossip reaches n1", "open UDP port 7626"]);
+    assert_finds(walled, "", &["no gossip reaches n0", "open UDP port 326"]);
+    assert_finds(open, "", &["no gossip reaches n1", "open UDP port 326"]);
 }

@@ -42,8 +42,8 @@ fn a_bad_setting_is_named() {
 fn a_port_in_use_is_named() {
     let lab = Lab::with_nodes(1);
     let node = lab.node(0);
-    assert_says(&daemon(node, "", ""), &["TCP port 7626 is in use", "set another `port`"]);
-    assert!(node.shell("ss -tlnp sport 7626").ok().contains("roam"));
+    assert_says(&daemon(node, "", ""), &["TCP port 326 is in use", "set another `port`"]);
+    assert!(node.shell("ss -tlnp sport 326").ok().contains("roam"));
 
     let squat =
         "import socket as s; u = s.socket(type=s.SOCK_DGRAM); u.bind(('', 7000)); t = s.create_server(('', 7001))";

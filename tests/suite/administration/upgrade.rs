@@ -60,11 +60,14 @@ fn no_user_can_take_a_port_during_a_reload() {
     const SQUAT: &str = "import socket
 print('ready 0', flush=True)
 while True:
-    for kind, port in (socket.SOCK_STREAM, 7626), (socket.SOCK_DGRAM, 7626), (socket.SOCK_STREAM, 7627):
+    for kind, port in (socket.SOCK_STREAM, 326), (socket.SOCK_DGRAM, 326), (socket.SOCK_STREAM, 7627):
         try: held = socket.socket(type=kind); held.bind(('', port)); print('took', port, flush=True); input()
         except OSError: pass";
     let lab = Lab::builder(1).node_cpus(0, 2).up();
     let node = lab.node(0);
+    // As if the port were a high one. The setting is the node's own.
+    node.shell("echo 0 >/proc/sys/net/ipv4/ip_unprivileged_port_start").ok();
+    assert!(node.exec(&["roam", "doctor"]).stdout.contains("any user can take port 326"));
     let squatter = node.command_as(1001, &["python3", "-c", SQUAT]).spawn();
     squatter.ready();
     for number in 2..8 {
@@ -73,6 +76,17 @@ while True:
         assert!(!squatter.stdout().contains("took"), "{}", squatter.stdout());
     }
     node.run("", "true").wait().ok();
+}
+
+#[test]
+fn no_user_can_take_the_port_of_a_daemon_that_is_not_running() {
+    const SQUAT: &str = "import os, socket, sys; os.setuid(1001); socket.socket().bind(('', int(sys.argv[1])))";
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    let row = node.nodes().remove(0);
+    let port = row["address"].as_str().and_then(|address| address.rsplit(':').next()).expect("its port");
+    // A new network namespace has no daemon.
+    assert!(node.exec(&["unshare", "--net", "python3", "-c", SQUAT, port]).failure().contains("Permission denied"));
 }
 
 /// With a stand-in for systemd, which keeps what it is given as `FileDescriptorStoreMax` has it do.

@@ -233,7 +233,7 @@ socket.create_connection((sys.argv[1], int(sys.argv[2]))).send(b'roam\\1\\2' + b
     wait_until("the drain to be heard of", PATIENCE, || state_seen() == "draining");
 
     let _identity = hang("/etc/roam");
-    other.exec(&["python3", "-c", INVITED, &node.address(), "7626"]).ok();
+    other.exec(&["python3", "-c", INVITED, &node.address(), "326"]).ok();
     // Each takes longer than the daemon trusts its copy of the charter.
     roam(&["undrain"]).failure();
     roam(&["undrain"]).failure();

@@ -236,7 +236,7 @@ held = collections.deque(maxlen=900)
 for count in itertools.count():
     line = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
     line.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0))
-    line.connect_ex((sys.argv[1], 7626)); held.append(line)
+    line.connect_ex((sys.argv[1], 326)); held.append(line)
     if count == 10000: print('flooding', flush=True)";
     moves_are_prompt_during(FLOOD);
 }
@@ -247,7 +247,7 @@ fn a_flood_of_datagrams_from_home_does_not_delay_its_moves() {
 line, noise = socket.socket(type=socket.SOCK_DGRAM), os.urandom(1400 * 40)
 line.setsockopt(socket.SOL_UDP, 103, 1400) # UDP_SEGMENT: forty datagrams in one call
 for count in itertools.count():
-    line.sendto(noise, (sys.argv[1], 7626))
+    line.sendto(noise, (sys.argv[1], 326))
     if count == 1000: print('flooding', flush=True)";
     moves_are_prompt_during(FLOOD);
 }

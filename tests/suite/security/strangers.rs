@@ -6,7 +6,7 @@ use roam_tests::Lab;
 const HOLD: &str = "
 import selectors, socket, sys
 watch = selectors.DefaultSelector()
-def connect(): watch.register(socket.create_connection((sys.argv[1], 7626)), selectors.EVENT_READ)
+def connect(): watch.register(socket.create_connection((sys.argv[1], 326)), selectors.EVENT_READ)
 for _ in range(900): connect()
 print('ready 0', flush=True)
 while True:

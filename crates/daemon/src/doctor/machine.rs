@@ -110,6 +110,13 @@ pub async fn ports(found: &mut Findings, settings: &Settings, daemon_runs: bool)
             _ => {}
         }
     }
+    let first_open = std::fs::read_to_string("/proc/sys/net/ipv4/ip_unprivileged_port_start").unwrap_or_default();
+    if let Some(first_open) = first_open.trim().parse().ok().filter(|first| address.port() >= *first) {
+        found.warn(format!(
+            "any user can take port {} while the daemon is stopped; set a `port` below net.ipv4.ip_unprivileged_port_start, which is {first_open}",
+            address.port()
+        ));
+    }
     if let Some(metrics) = settings.metrics() {
         match TcpListener::bind(metrics) {
             Ok(_) if daemon_runs => found.warn(format!("there are no metrics at {metrics}; restart the daemon")),
