@@ -38,7 +38,7 @@ pub(crate) struct Tls {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     /// For those who come with an invitation, and have no certificate yet.
-    pub porter: Arc<ServerConfig>,
+    pub for_newcomers: Arc<ServerConfig>,
     term: Option<Term>,
 }
 
@@ -117,18 +117,18 @@ impl Tls {
             .context("the node's key does not go with its certificate")?;
         let server = ServerConfig::builder_with_provider(provider.clone());
         let server = server.with_protocol_versions(&[&rustls::version::TLS13])?;
-        let mut porter =
+        let mut for_newcomers =
             server.clone().with_no_client_auth().with_single_cert(vec![certificate.clone()], key.clone_key())?;
         let mut server = server
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(vec![certificate], key)?;
         // Each job's links end in processes of their own, so a ticket would never be used.
         client.resumption = rustls::client::Resumption::disabled();
-        (server.send_tls13_tickets, porter.send_tls13_tickets) = (0, 0);
+        (server.send_tls13_tickets, for_newcomers.send_tls13_tickets) = (0, 0);
         // The node's name would travel in the clear.
         client.enable_sni = false;
-        let (client, server, porter) = (Arc::new(client), Arc::new(server), Arc::new(porter));
-        Ok(Tls { client, server, porter, term })
+        let (client, server, for_newcomers) = (Arc::new(client), Arc::new(server), Arc::new(for_newcomers));
+        Ok(Tls { client, server, for_newcomers, term })
     }
 }
 

@@ -61,8 +61,8 @@ impl PageTransport {
 
     /// Returns the bytes carried. Dropping the future ends the transfer, though a piece may still be landing.
     pub async fn carry(&self, peer: Peer, transfer: Transfer, memory: Arc<Memory>) -> io::Result<u64> {
-        let (carrier, mut task) = (self.clone(), JoinSet::new());
-        task.spawn_on(async move { carrier.ask(&peer, &transfer, &memory).await }, self.thread());
+        let (transport, mut task) = (self.clone(), JoinSet::new());
+        task.spawn_on(async move { transport.ask(&peer, &transfer, &memory).await }, self.thread());
         task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
     }
 

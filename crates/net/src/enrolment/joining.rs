@@ -108,7 +108,7 @@ pub async fn admit(identity: &Identity, tag: Tag, socket: OwnedFd, seeds: Vec<So
     let (turn, folder) = (TURN.lock().await, identity.folder.clone());
     let look = move || (Authority::open(&folder).map(|it| it.has_invited(tag).then_some(it)), turn).0;
     let authority = tokio::task::spawn_blocking(look).await??.context("its token is unknown")?;
-    let mut stream = in_time(TlsAcceptor::from(identity.tls().porter).accept(link::adopt(socket)?)).await?;
+    let mut stream = in_time(TlsAcceptor::from(identity.tls().for_newcomers).accept(link::adopt(socket)?)).await?;
     let application: Application = in_time(frame::read(&mut stream, APPLICATION_LIMIT_BYTES)).await?;
     let node = application.node.clone();
     let credentials = tokio::task::spawn_blocking(move || authority.redeem(&application)).await?;

@@ -19,13 +19,13 @@ impl Door {
         (Door(listener), cluster.authority.invite(addresses, Duration::from_hours(1)).unwrap())
     }
 
-    /// Has `porter` answer one attempt to join, and returns the newcomer's complaint.
-    async fn attempt(&self, porter: &Identity, token: &Token, node: &str) -> Option<String> {
+    /// Has `inviter` answer one attempt to join, and returns the newcomer's complaint.
+    async fn attempt(&self, inviter: &Identity, token: &Token, node: &str) -> Option<String> {
         let folder = tempfile::tempdir().unwrap();
         let admit = async {
             let knock = link::read_knock(self.0.accept().await.unwrap().0).await.unwrap();
             let (Knock::Invitation(tag), socket) = knock else { panic!("{knock:?}") };
-            enrolment::admit(porter, tag, socket, Vec::new()).await
+            enrolment::admit(inviter, tag, socket, Vec::new()).await
         };
         let node = name(node);
         let (joined, admitted) = tokio::join!(enrolment::join(token, &node, folder.path()), admit);
