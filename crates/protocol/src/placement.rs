@@ -15,6 +15,8 @@ pub struct Report {
     pub version: u64,
     pub state: NodeState,
     pub slots: u32,
+    /// The cores that other programs leave for jobs, granted or not.
+    pub cores: u32,
     /// The same for all nodes whose CPUs are of one class.
     pub cpu: u32,
     /// The cores that are granted, or used by other programs.

@@ -87,6 +87,17 @@ fn a_newcomer_gets_its_share_and_gives_it_back() {
 }
 
 #[test]
+fn a_newcomer_starts_no_process_on_a_core_that_it_cannot_keep() {
+    for mut world in (1..=20).map(|seed| World::new(Cluster { loss: 0.1, ..Cluster::of(8, seed) })) {
+        world.start(0, "ada", Workload::endless(200));
+        world.run_for(2.0);
+        world.start(1, "bo", Workload::endless(50));
+        world.run_for(10.0);
+        assert_eq!((0..8).filter(|&node| world.jobs[1].running_on(node) > 0).count(), 4);
+    }
+}
+
+#[test]
 fn more_jobs_do_not_give_a_researcher_more_cores() {
     for mut world in worlds(12) {
         for home in 0..3 {

@@ -43,7 +43,7 @@ fn on_offer(vacancy: &Vacancy, entitled: u32) -> u32 {
 }
 
 fn entitlement(now: Duration, sites: &Sites, outlook: &Outlook) -> u32 {
-    outlook.share.saturating_sub(sites.values().map(|site| site.cores() + site.cores_coming(now)).sum())
+    outlook.share.saturating_sub(sites.values().map(|site| site.cores_expected(now)).sum())
 }
 
 /// Whether a process of this size will probably have cores of its own in a moment.

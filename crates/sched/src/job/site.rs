@@ -263,10 +263,15 @@ impl Site {
         self.room_bytes() == 0 && (self.grant.most_bytes > 0 || self.grant.pressure.is_some())
     }
 
-    /// The cores that it has asked for, and may get in a moment.
-    pub fn cores_coming(&self, now: Duration) -> u32 {
+    /// The cores that it has, with those that it has asked for and may get in a moment.
+    pub fn cores_expected(&self, now: Duration) -> u32 {
         let is_likely = self.open_on_bytes.is_some() && now < self.claimed + RENEWAL / 2;
-        if is_likely { self.claim.cores.saturating_sub(self.cores().max(self.cores_needed())) } else { 0 }
+        if is_likely { self.claim.cores.max(self.cores()) } else { self.cores() }
+    }
+
+    /// Those of them that are not yet granted, and would be for further processes.
+    pub fn cores_coming(&self, now: Duration) -> u32 {
+        self.cores_expected(now).saturating_sub(self.cores().max(self.cores_needed()))
     }
 
     /// One claim is open at a time, so that answers cannot overtake each other. The daemon answers within seconds or never.

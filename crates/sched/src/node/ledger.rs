@@ -264,6 +264,11 @@ impl Ledger {
         self.capacity.other_load() + self.tenants.values().map(|tenant| tenant.cores as f32).sum::<f32>()
     }
 
+    /// Those that it has granted or would.
+    pub(super) fn cores(&self) -> u32 {
+        self.tenants.values().map(|tenant| tenant.cores).sum::<u32>() + self.spare_cores()
+    }
+
     pub fn spare_cores(&self) -> u32 {
         let all = self.capacity.cores().saturating_sub(self.tenants.values().map(|tenant| tenant.cores).sum());
         let for_guests = self.limits().guest_slots().saturating_sub(self.guest_jobs().map(|(_, _, cores)| cores).sum());

@@ -104,7 +104,7 @@ impl Node {
         let has_cores = self.report(now).spare_cores > 0 || self.report.borrowed_cores > 0;
         let invites = has_cores && now >= self.next_invitation;
         if (invites || !self.jobs.is_empty()) && now >= self.shares_due {
-            self.shares = Shares::of(self.peer_reports.homes(now));
+            self.shares = Shares::of(self.peer_reports.homes(now), self.peer_reports.cores());
             self.shares_due = now + SHARES_PAUSE_PER_HOME * self.shares.len().saturating_sub(1) as u32;
         }
         if invites {
@@ -224,6 +224,7 @@ fn describe(ledger: &Ledger, node: NodeId, version: u64, cpu: u32) -> Report {
         version,
         state: ledger.state(),
         slots: ledger.limits().guest_slots(),
+        cores: ledger.cores(),
         cpu,
         load: (ledger.load() * 4.0).round() / 4.0,
         guests: ledger.guest_count(),

@@ -14,13 +14,15 @@ const REPAIRS: usize = 6;
 /// The most of a digest that goes to all but homes with waiting work. It bounds the traffic of a cluster without work.
 const LESSER_BYTES: usize = 400;
 /// A report without its name and demands.
-const BARE_BYTES: usize = 35;
+const BARE_BYTES: usize = 37;
 
 #[derive(Default)]
 pub struct PeerReports {
     entries: BTreeMap<NodeId, Entry>,
     /// The short list: nodes that have jobs.
     homes: BTreeSet<NodeId>,
+    /// The sum over all reports.
+    cores: u64,
     repaired_up_to: Option<NodeId>,
     /// Classes of CPU on which this home's jobs cannot run. One refusal speaks for a whole class.
     misfits: BTreeSet<u32>,
@@ -60,9 +62,9 @@ impl PeerReports {
         }
         let node = report.node.clone();
         let urgency = self.get(&node).map_or(Urgency::Other, Urgency::of).min(Urgency::of(&report));
-        if report.demands.is_empty() {
-            self.homes.remove(&node);
-        } else {
+        self.forget(&node);
+        self.cores += u64::from(report.cores);
+        if !report.demands.is_empty() {
             self.homes.insert(node.clone());
         }
         self.entries.insert(node, Entry { report, heard: now, times_told: 0, urgency });
@@ -77,7 +79,7 @@ impl PeerReports {
     }
 
     pub fn forget(&mut self, node: &NodeId) {
-        self.entries.remove(node);
+        self.cores -= self.entries.remove(node).map_or(0, |entry| entry.report.cores.into());
         self.homes.remove(node);
     }
 
@@ -88,6 +90,11 @@ impl PeerReports {
 
     pub fn may_fit(&self, report: &Report) -> bool {
         !self.misfits.contains(&report.cpu)
+    }
+
+    /// All the cores that the cluster has for jobs.
+    pub(super) fn cores(&self) -> u64 {
+        self.cores
     }
 
     pub fn get(&self, node: &NodeId) -> Option<&Report> {

@@ -13,7 +13,10 @@ pub(super) struct Shares(Vec<(NodeId, Demand, f32)>);
 
 impl Shares {
     /// Divides the cores among researchers, and each researcher's part among their homes.
-    pub fn of<'a>(homes: impl Iterator<Item = &'a Report>) -> Shares {
+    ///
+    /// Only cores that are granted count, since the rest may be of no use to these jobs. But a core that has just changed hands
+    /// is in both jobs' demands until the loser's next report comes, so there are never taken to be more than `cluster_cores`.
+    pub fn of<'a>(homes: impl Iterator<Item = &'a Report>, cluster_cores: u64) -> Shares {
         let mut by_user: BTreeMap<u32, Vec<(&NodeId, Demand)>> = BTreeMap::new();
         for report in homes {
             report
@@ -22,7 +25,8 @@ impl Shares {
                 .for_each(|demand| by_user.entry(demand.user).or_default().push((&report.node, *demand)));
         }
         let wanted = |(_, demand): &(&NodeId, Demand)| demand.cores as f32 + demand.waiting as f32;
-        let granted = by_user.values().flatten().map(|(_, demand)| demand.cores as f32).sum();
+        let granted =
+            by_user.values().flatten().map(|(_, demand)| demand.cores as f32).sum::<f32>().min(cluster_cores as f32);
         let parts = divide(granted, by_user.values().map(|homes| (homes.iter().map(wanted).sum(), 1.0)));
         let mut shares = Vec::new();
         for (homes, part) in by_user.values().zip(parts) {
