@@ -15,6 +15,7 @@ std::arch::global_asm!(
     doorbell = const segment::DOORBELL,
     state = const mailbox::STATE,
     call = const mailbox::CALL,
+    polled = const mailbox::POLLED,
     result = const mailbox::RESULT,
     posted = const mailbox::POSTED,
     done = const mailbox::DONE,

@@ -35,6 +35,8 @@ pub mod mailbox {
     /// The number, then six arguments.
     pub const CALL: u64 = 8;
     pub const RESULT: u64 = 64;
+    /// While this is not zero, the keeper will look for the result by itself, and the doorbell is not rung.
+    pub const POLLED: u64 = 72;
     pub const LEN: u64 = 128;
 
     pub const EMPTY: u32 = 0;

@@ -179,8 +179,12 @@ site serving
     syscall
 site served
     mov [rbx + {result}], rax
-    mov dword ptr [rbx + {state}], {done}
+    # An exchange, so that the keeper cannot both miss this and be missed in the next line.
+    mov edx, {done}
+    xchg [rbx + {state}], edx
 site delivered
+    cmp dword ptr [rbx + {polled}], 0
+    jne roam_stub_serve
     lea rdi, [rip + roam_stub_start + {doorbell}]
     lock inc dword ptr [rdi]
     mov eax, {futex}

@@ -13,7 +13,7 @@
 use std::collections::HashMap;
 use std::mem;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use roam_faults::Bug;
@@ -34,13 +34,21 @@ use super::tally::Tally;
 use crate::files::watches::Changes;
 use crate::trace::{privileges, transfer, views};
 
+/// A doorbell costs more than all the rest of a call. So when a batch brings this many calls, their results are looked for
+/// a moment later instead. Calls that come singly are never delayed.
+const POLLED_FROM: usize = 8;
+const POLL_DELAY: Duration = Duration::from_micros(500);
+
 pub struct DirectCalls {
     bodies: Mutex<HashMap<Epoch, Body>>,
     outbox: Outbox<ToHost>,
     changes: Arc<Changes>,
-    /// The bodies whose deputies have finished a call.
+    /// The bodies whose deputies may have finished a call.
     finished: Mutex<Vec<Epoch>>,
     has_finished: Notify,
+    /// Those whose deputies will not ring for the calls that they have.
+    polled: Mutex<Vec<Epoch>>,
+    has_polled: Notify,
 }
 
 struct Body {
@@ -82,13 +90,17 @@ pub enum Write {
     Returned(Box<Call>),
 }
 
-/// The writes of one batch of messages, until that ends.
+/// What has been begun for one batch of messages, until that ends.
 #[derive(Default)]
-pub struct Writes(Vec<(Arc<Duplicate>, Epoch, Call)>);
+pub struct Batch {
+    writes: Vec<(Arc<Duplicate>, Epoch, Call)>,
+    posted: Vec<Epoch>,
+}
 
 impl DirectCalls {
     pub fn new(outbox: Outbox<ToHost>, changes: Arc<Changes>) -> Self {
-        Self { bodies: Mutex::default(), outbox, changes, finished: Mutex::default(), has_finished: Notify::new() }
+        let (bodies, finished, has_finished, polled, has_polled) = Default::default();
+        Self { bodies, outbox, changes, finished, has_finished, polled, has_polled }
     }
 
     // What the tracing thread uses.
@@ -134,7 +146,10 @@ impl DirectCalls {
             loan.change_count = None;
             !loan.is_writing()
         });
-        loan.inspect(|loan| loan.segment.set_listener(None))
+        loan.inspect(|loan| {
+            loan.segment.set_listener(None);
+            loan.stop_polling();
+        })
     }
 
     pub fn with_loan<T>(&self, epoch: Epoch, work: impl FnOnce(&mut Loan) -> T) -> Option<T> {
@@ -149,14 +164,14 @@ impl DirectCalls {
     }
 
     /// Gives the call back if it is for the tracing thread.
-    pub fn offer(&self, epoch: Epoch, call: Call, writes: &mut Writes) -> Option<Call> {
+    pub fn offer(&self, epoch: Epoch, call: Call, batch: &mut Batch) -> Option<Call> {
         let mut bodies = self.bodies.lock();
         let loan = bodies.get_mut(&epoch).filter(|body| body.queued == 0).and_then(|body| body.loan.as_mut());
         let Some((at, loan)) = loan.and_then(|loan| Some((loan.thread_for(&call)?, loan))) else { return Some(call) };
         let Request::Packet(packet) = &call.request else { return Some(call) };
         if let Some(duplicate) = loan.threads[at].slot.written.duplicate_for(packet).cloned() {
             loan.threads[at].write = Some(Write::UnderWay);
-            writes.0.push((duplicate, epoch, call));
+            batch.writes.push((duplicate, epoch, call));
             return None;
         }
         let Some(affected) = loan.affected_if_ordinary(at, packet) else { return Some(call) };
@@ -167,12 +182,20 @@ impl DirectCalls {
         loan.tally.add(packet.nr());
         let slot = &mut loan.threads[at].slot;
         slot.sequence_check.admit(sequence, withdrawals);
+        slot.mailbox.set_polled(true);
         slot.post(sequence, packet, None).expect("a well-formed packet that fits");
+        batch.posted.push(epoch);
         None
     }
 
-    /// Hands the writes to their writer threads, which answer them.
-    pub fn start_writes(self: &Arc<Self>, Writes(mut writes): Writes) {
+    /// Hands its writes to their writer threads, which answer them, and sees to it that its other calls are heard of.
+    pub fn end_batch(self: &Arc<Self>, Batch { mut writes, posted }: Batch) {
+        if posted.len() >= POLLED_FROM {
+            self.polled.lock().extend(posted);
+            self.has_polled.notify_one();
+        } else if !posted.is_empty() {
+            self.stop_polling(posted);
+        }
         self.outbox.promise(writes.len());
         while let Some(writer) = writes.first().map(|(duplicate, ..)| duplicate.writer.clone()) {
             let batch: Vec<_> = writes.extract_if(.., |(other, ..)| Arc::ptr_eq(&other.writer, &writer)).collect();
@@ -182,7 +205,30 @@ impl DirectCalls {
     }
 
     /// Answers the calls that deputies finish, for ever.
-    pub async fn answer_calls(&self) -> std::io::Error {
+    pub async fn serve(&self) -> std::io::Error {
+        let poll = async {
+            loop {
+                self.has_polled.notified().await;
+                let epochs = mem::take(&mut *self.polled.lock());
+                tokio::time::sleep(POLL_DELAY).await;
+                self.stop_polling(epochs);
+            }
+        };
+        tokio::select! {
+            error = poll => error,
+            error = self.answer_calls() => error,
+        }
+    }
+
+    fn stop_polling(&self, epochs: Vec<Epoch>) {
+        for epoch in epochs {
+            if self.with_loan(epoch, |loan| loan.stop_polling()) == Some(true) {
+                self.note_finished(epoch);
+            }
+        }
+    }
+
+    async fn answer_calls(&self) -> std::io::Error {
         let mut results = Vec::new();
         loop {
             self.has_finished.notified().await;
@@ -238,6 +284,12 @@ impl Loan {
     /// What writer threads have written, which the home kernel has not counted as the process's.
     pub fn written(&self) -> Usage {
         self.threads.iter().fold(Usage::default(), |sum, thread| sum + thread.written())
+    }
+
+    /// Returns true if a call has finished already.
+    fn stop_polling(&self) -> bool {
+        self.threads.iter().for_each(|thread| thread.slot.mailbox.set_polled(false));
+        self.threads.iter().any(|thread| thread.slot.result().is_some())
     }
 
     fn is_writing(&self) -> bool {

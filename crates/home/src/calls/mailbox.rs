@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::io;
 use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -110,6 +110,7 @@ impl Segment {
     pub fn mailbox(self: &Arc<Self>, number: u64) -> Mailbox {
         let mailbox = Mailbox { segment: self.clone(), number };
         mailbox.clear();
+        mailbox.set_polled(false);
         mailbox
     }
 
@@ -139,8 +140,13 @@ impl Mailbox {
         self.segment.words.wake(self.offset() + mailbox::STATE);
     }
 
+    /// Whoever turns this off has to look for the result once more.
+    pub fn set_polled(&self, is_polled: bool) {
+        self.segment.words.futex(self.offset() + mailbox::POLLED).store(is_polled.into(), SeqCst);
+    }
+
     pub fn result(&self) -> Option<i64> {
-        let is_done = self.state().load(Acquire) == mailbox::DONE;
+        let is_done = self.state().load(SeqCst) == mailbox::DONE;
         is_done.then(|| self.segment.words.word(self.offset() + mailbox::RESULT).load(Relaxed) as i64)
     }
 

@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 
 use super::host::Host;
 use super::stamp::Stamper;
-use crate::calls::direct::Writes;
+use crate::calls::direct::Batch;
 use crate::files::watches::Changes;
 use crate::fscache::CacheServer;
 
@@ -56,7 +56,7 @@ struct Connection {
     incoming: mpsc::Sender<Incoming>,
     silence: Mutex<SilenceTimer>,
     round_trips: Mutex<RoundTripTimer>,
-    writes: Mutex<Writes>,
+    batch: Mutex<Batch>,
     /// A message has been dropped for lack of room, so no later one may be acted on.
     is_flooded: AtomicBool,
 }
@@ -70,13 +70,13 @@ pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mp
         Err(_) => return anyhow!("{node} did not get ready for guests within {WELCOME_PATIENCE:?}"),
     };
     let (silence, round_trips) = (SilenceTimer::new(monotonic_ns()).into(), RoundTripTimer::new(monotonic_ns()).into());
-    let (writes, is_flooded) = Default::default();
-    let connection = Connection { shared, host, incoming, silence, round_trips, writes, is_flooded };
+    let (batch, is_flooded) = Default::default();
+    let connection = Connection { shared, host, incoming, silence, round_trips, batch, is_flooded };
     let error = tokio::select! {
         biased;
         error = connection.keep_lease() => return error,
         error = channel::read(reader, &connection) => error,
-        error = connection.host.direct.answer_calls() => error,
+        error = connection.host.direct.serve() => error,
         error = connection.host.outbox.write(writer, || connection.preface()) => error,
     };
     tracing::debug!(%node, %error, "a link broke");
@@ -147,7 +147,7 @@ impl Recipient for Connection {
                 self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
             }
             ToHome::News(epoch, News::Call(call)) => {
-                if let Some(call) = self.host.direct.offer(epoch, call, &mut self.writes.lock()) {
+                if let Some(call) = self.host.direct.offer(epoch, call, &mut self.batch.lock()) {
                     self.pass_on(Incoming::Message(ToHome::News(epoch, News::Call(call))));
                 }
             }
@@ -156,7 +156,7 @@ impl Recipient for Connection {
     }
 
     fn batch_ended(&self) -> io::Result<()> {
-        self.host.direct.start_writes(std::mem::take(&mut self.writes.lock()));
+        self.host.direct.end_batch(std::mem::take(&mut self.batch.lock()));
         if self.is_flooded.load(Relaxed) { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
     }
 }
