@@ -3,6 +3,7 @@
 use std::io;
 
 use roam_abi::cpu::{Registers, bytes_of};
+use roam_abi::filter::Instruction;
 use roam_abi::table;
 use roam_os::tracee::{Status, Tracee};
 use roam_stub::code;
@@ -55,6 +56,15 @@ impl Script {
 
     pub fn room(&mut self, words: usize) -> u64 {
         self.data(&vec![0; words])
+    }
+
+    /// Puts a further seccomp filter on every thread of the process.
+    pub fn wear(&mut self, filter: &[Instruction]) {
+        let words: Vec<_> = filter.iter().map(Instruction::word).collect();
+        let program = [words.len() as u64, self.data(&words)];
+        let (flags, program) =
+            (libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW, self.data(&program));
+        self.call(libc::SYS_seccomp, &[libc::SECCOMP_SET_MODE_FILTER.into(), flags, program]);
     }
 
     /// Leaves the thread parked, with the registers and mask that it had.

@@ -94,7 +94,7 @@ pub fn body(sites: Sites) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report CPU time, reach into or kill another process, reap by a pidfd or bear on the lending of files, and the
+/// that pin, report others' CPU time, reach into or kill another process, reap by a pidfd or bear on the lending of files, and the
 /// waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
@@ -108,7 +108,9 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             _ => waiting.clone(),
         });
         let decision = match nr {
-            _ if nr == __NR_getrusage => TRACE,
+            _ if nr == __NR_getrusage || nr == __NR_clock_gettime => {
+                asks_own_usage(nr, ALLOW, if nr == __NR_getrusage { TRACE } else { by_row })
+            }
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
             _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prlimit64 => Decision::when(is!(0: 0), ALLOW, TRACE),
@@ -124,6 +126,22 @@ pub fn home(halt: u64) -> Vec<Instruction> {
         };
         halting(nr, halt, decision)
     })
+}
+
+/// Worn as well from a process's first departure on, since its own CPU time then has a part that home has not seen. A filter
+/// is inherited, so this is never worn merely for the sake of a process's children.
+pub fn own_usage() -> Vec<Instruction> {
+    compile(ALLOW, |nr| asks_own_usage(nr, TRACE, ALLOW))
+}
+
+fn asks_own_usage(nr: u32, yes: Decision, no: Decision) -> Decision {
+    match nr {
+        _ if nr == __NR_getrusage => Decision::when(is!(0: RUSAGE_SELF, RUSAGE_THREAD), yes, no),
+        _ if nr == __NR_clock_gettime => {
+            Decision::when(is!(0: CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID), yes, no)
+        }
+        _ => no,
+    }
 }
 
 /// Worn as well by a job that is shown a baseline: its action for SIGSEGV and its signal frames need the keeper's care.

@@ -123,6 +123,19 @@ fn a_body_may_do_what_the_table_says_and_no_more() {
 }
 
 #[test]
+fn a_process_that_has_been_away_also_stops_for_its_own_cpu_time() {
+    let program = own_usage();
+    for call in random_calls().filter(|call| call.nr as i32 >= 0) {
+        let stops = match Sysno::new(call.nr as usize) {
+            Some(getrusage) => matches!(call.args[0] as i32, 0 | 1),
+            Some(clock_gettime) => matches!(call.args[0] as i32, 2 | 3),
+            _ => false,
+        };
+        assert_eq!(run(&program, call).verdict, if stops { TRACE } else { ALLOW }, "{call:x?}");
+    }
+}
+
+#[test]
 fn home_stops_only_what_the_keeper_must_see() {
     let program = home(HALT);
     for call in random_calls() {
@@ -132,9 +145,10 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(epoll_wait | epoll_pwait) => call.args[3] as i32 != 0,
             Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
             Some(getppid) => call.ip == HALT,
-            Some(getrusage | times | process_vm_readv | process_vm_writev | process_madvise) => true,
+            Some(getrusage) => !matches!(call.args[0] as i32, 0 | 1),
+            Some(times | process_vm_readv | process_vm_writev | process_madvise) => true,
             Some(get_robust_list | prlimit64) => call.args[0] as i32 != 0,
-            Some(clock_gettime) => matches!(call.args[0] as i32, ..0 | 2 | 3),
+            Some(clock_gettime) => (call.args[0] as i32) < 0,
             Some(prctl) if call.args[0] as i32 == libc::PR_SET_CHILD_SUBREAPER => true,
             Some(pidfd_getfd | fanotify_mark | umount2) => true,
             Some(socket | socketpair) => call.args[0] as i32 == libc::AF_UNIX,

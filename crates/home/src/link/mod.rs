@@ -53,10 +53,10 @@ impl Links {
         Ok((host, Link { incoming, connection, _thread: thread }))
     }
 
-    /// Half of home's cores are left to the deputies and writer threads that link threads give work to.
+    /// A core is left to the tracing thread, and to home's user.
     fn least_used_thread(&self) -> io::Result<Arc<Handle>> {
         let mut threads = self.threads.borrow_mut();
-        let most = (rustix::thread::sched_getaffinity(None)?.count() as usize / 2).clamp(1, MOST_THREADS);
+        let most = (rustix::thread::sched_getaffinity(None)?.count() as usize - 1).clamp(1, MOST_THREADS);
         let least_used = threads.iter().min_by_key(|thread| Arc::strong_count(thread));
         if let Some(thread) = least_used.filter(|thread| Arc::strong_count(thread) == 1 || threads.len() >= most) {
             return Ok(thread.clone());

@@ -71,6 +71,8 @@ struct Process {
     shared_files: SharedFiles,
     faulting: Option<Faulting>,
     trace_budget: TraceBudget,
+    /// It wears the filter that stops it when it asks for its own CPU time.
+    shows_own_usage: bool,
     cpu_watch: CpuWatch,
     ignored: IgnoredSignals,
 }
@@ -98,6 +100,7 @@ impl Process {
             shared_files: SharedFiles::default(),
             faulting: None,
             trace_budget: TraceBudget::new(),
+            shows_own_usage: false,
             cpu_watch: CpuWatch::default(),
             ignored: IgnoredSignals::default(),
         }

@@ -99,6 +99,7 @@ impl Process {
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
         self.ignored.expect_death_of(&process.thread(child)?.tracee);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
+        process.shows_own_usage = self.shows_own_usage;
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
         process.family = self.family.fork();
@@ -181,6 +182,7 @@ impl Process {
             return self.begin_program(tracee, used_away).await;
         }
         let mut process = Process::new(&self.job, tid, Some(self.pid));
+        process.shows_own_usage = self.shows_own_usage;
         if let Err(error) = process.begin_program(tracee, used_away).await {
             process.fail(&error);
         }

@@ -81,6 +81,10 @@ impl Process {
         let args = [SCRIPT.start, SCRIPT.end - SCRIPT.start, protection as u64, flags as u64, u64::MAX, 0];
         script::call_at(&leader, site, libc::SYS_mmap, args).await?;
 
+        if !self.shows_own_usage {
+            accounting::show_own_usage(&leader).await.context("watching its CPU time")?;
+            self.shows_own_usage = true;
+        }
         let state = process::capture(&leader).await?;
         deputy.arguments = process::argument_pages(&state);
         let mut regions = memory::regions(&leader)?;

@@ -1,6 +1,6 @@
 //! Adds the time spent away to what the home kernel says about CPU time.
 //!
-//! The job's filter shows these calls whether a native thread or a deputy makes them, so one correction serves both.
+//! Filters show these calls whether a native thread or a deputy makes them, so one correction serves both.
 
 use std::io;
 
@@ -22,6 +22,13 @@ pub fn asks_usage(nr: u64, args: &[u64; 6]) -> bool {
         libc::SYS_waitid => args[4] != 0,
         _ => false,
     }
+}
+
+/// Has a parked process stop from now on whenever it asks for its own CPU time. Until it leaves, the kernel's answer is right.
+pub async fn show_own_usage(thread: &Tracee) -> io::Result<()> {
+    let mut script = Script::default();
+    script.wear(&roam_abi::filter::own_usage());
+    script.run(thread).await.map(drop)
 }
 
 /// Asks what the home kernel has counted for the thread that runs the script, and for its process.

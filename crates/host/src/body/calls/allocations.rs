@@ -45,7 +45,7 @@ impl Allocations {
             () => Some(host.largest_bytes.min(home.largest_bytes)),
         };
         if let Some(bytes) = doubtful_from {
-            wear(script, &filter::allocations(bytes, process::heap_start(state), CODE..CODE + PAGE));
+            script.wear(&filter::allocations(bytes, process::heap_start(state), CODE..CODE + PAGE));
         }
         Self {
             doubtful_from,
@@ -63,15 +63,6 @@ impl Allocations {
         let is_unmapped = fault.signal() == libc::SIGSEGV && fault.code() == SEGV_MAPERR;
         self.is_stack_doubtful && is_unmapped && fault.address().abs_diff(registers.rsp) < FRAME_BYTES
     }
-}
-
-/// Puts a further filter on every thread of the body.
-pub fn wear(script: &mut Script, program: &[filter::Instruction]) {
-    let program: Vec<_> = program.iter().map(filter::Instruction::word).collect();
-    let program = [program.len() as u64, script.data(&program)];
-    let (flags, program) =
-        (libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW, script.data(&program));
-    script.call(libc::SYS_seccomp, &[libc::SECCOMP_SET_MODE_FILTER.into(), flags, program]);
 }
 
 impl Body {

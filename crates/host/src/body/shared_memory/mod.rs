@@ -25,7 +25,7 @@ use roam_stub::layout::CODE;
 
 pub(super) use self::accesses::Pending;
 use super::Body;
-use super::calls::{Then, allocations, futex};
+use super::calls::{Then, futex};
 
 const FUTEX: u64 = libc::SYS_futex as u64;
 const TIMESPEC_BYTES: usize = 16;
@@ -48,7 +48,7 @@ impl Body {
         }
         ensure!(unwatched.len() <= MOST_AT_ONCE, "it has shared memory in too many places");
         if !unwatched.is_empty() {
-            allocations::wear(script, &filter::watch(&unwatched, CODE));
+            script.wear(&filter::watch(&unwatched, CODE));
             // The kernel limits the length of all filters together, and so this list.
             self.watched.extend(unwatched);
         }
