@@ -92,6 +92,10 @@ enum Part {
     Chatty,
     /// 5,000 appends to one log a CPU second
     ChattyAppends,
+    /// Serial runs of 4 s of a program that is linked with Open MPI
+    Mpi,
+    /// Runs of 4 s of a Python script that imports numpy and scipy
+    Scipy,
     /// Independent programs started by a shell loop
     Sweep,
     /// Many researchers at once, on nodes with a fraction of a core
@@ -185,6 +189,8 @@ fn main() -> Result<()> {
             Part::Equal => measure(Case { name: "equal".into(), seconds: 20.0, ..Case::of(Workload::Farm, 30) })?,
             Part::Chatty => measure(Case::of(Workload::Chatty, 500))?,
             Part::ChattyAppends => measure(Case::of(Workload::ChattyAppends, 120))?,
+            Part::Mpi => measure(Case { seconds: 4.0, ..Case::of(Workload::Mpi, 200) })?,
+            Part::Scipy => measure(Case { seconds: 4.0, ..Case::of(Workload::Scipy, 200) })?,
             Part::Sweep => measure(Case::of(Workload::Sweep, 500))?,
             Part::Night => nights.push(night::Kind::Night),
             Part::NightAtBirth => nights.push(night::Kind::AtBirth),

@@ -20,6 +20,8 @@ pub enum Workload {
     Appender,
     Chatty,
     ChattyAppends,
+    Mpi,
+    Scipy,
 }
 
 impl fmt::Display for Workload {
@@ -33,6 +35,8 @@ impl fmt::Display for Workload {
             Workload::Appender => "appender",
             Workload::Chatty => "chatty",
             Workload::ChattyAppends => "chatty-appends",
+            Workload::Mpi => "mpi",
+            Workload::Scipy => "scipy",
         })
     }
 }
@@ -111,6 +115,8 @@ impl Plan {
             Workload::Appender => (format!("APPENDER_SLICE={}", slice(APPENDS_PER_CPU_SECOND)), "./appender"),
             Workload::Chatty => (chatty, "./chatty"),
             Workload::ChattyAppends => (chatty + " CHATTY_CALLS=appends", "./chatty"),
+            Workload::Mpi => ("POINT=./mpi_point".into(), "./launch"),
+            Workload::Scipy => ("OPENBLAS_NUM_THREADS=1 POINT=./scipy_point.py".into(), "./launch"),
         };
         format!("{environment} {launcher} {program} {seed} {processes} {steps} {megabytes} {at_once}").trim().into()
     }

@@ -3,13 +3,19 @@
 OUT ?= ../../target/workloads
 CFLAGS := -O2 -g -std=gnu11 -Wall -Wextra -Werror -D_GNU_SOURCE
 
+# Only the benchmark needs Open MPI, and installs it.
+MPI := $(wildcard /usr/lib/x86_64-linux-gnu/libmpi.so.40)
+SOURCES := $(filter-out $(if $(MPI),,mpi_point.c),$(wildcard *.c))
+
 .PHONY: all
-all: $(addprefix $(OUT)/,$(basename $(wildcard *.c)) $(wildcard *.sh *.py) photons job.sh)
+all: $(addprefix $(OUT)/,$(basename $(SOURCES)) $(wildcard *.sh *.py) photons job.sh)
 
 VPATH := ../../examples
 
+$(OUT)/mpi_point: LIBRARIES := $(MPI)
+
 $(OUT)/%: %.c work.h | $(OUT)
-	$(CC) $(CFLAGS) -o $@ $< -lm -pthread
+	$(CC) $(CFLAGS) -o $@ $< $(LIBRARIES) -lm -pthread
 
 $(OUT)/%.sh: %.sh | $(OUT)
 	install $< $@

@@ -135,3 +135,21 @@ fn the_keeper_closes_no_file_of_a_fuse_daemons() {
     assert_eq!(home.read("closes").matches("closed").count(), 5);
     drop(daemon);
 }
+
+#[test]
+fn frequent_calls_are_answered_inside_the_process_unless_that_is_turned_off() {
+    for is_on in [true, false] {
+        let lab = Lab::not_up(2);
+        let up = lab.command(&["up", "--nodes", "2", "--manual"]);
+        (if is_on { up } else { up.env("ROAM_NO_ANSWERS_IN_PROCESS", "1") }).finish().ok();
+        let home = lab.node(0);
+        home.install(&program("count_trips"));
+        home.write("input", "x".repeat(120_000));
+        let report = home.run_on(1, "bash -c './count_trips; true'").wait().ok();
+        assert_eq!(report.lines().count(), 12);
+        for (call, trips) in report.lines().filter_map(|line| line.split_once(' ')) {
+            assert_eq!(trips.parse::<u32>().unwrap() < 200, is_on, "{call}: {report}");
+        }
+        assert!(home.last_travel().calls_local > 12_000);
+    }
+}

@@ -74,15 +74,17 @@ fn a_body_has_no_files_processes_network_or_privileges_of_its_host() {
     assert_eq!(entries("root").count(), 0, "its root is not empty");
     assert_eq!(entries("cwd").count(), 0, "its working directory is not empty");
     assert!(!text("net/dev").contains("eth0"));
-    // It may hold the job's own mapped files, read-only, and a socket that can reach nothing but its other end.
+    // It may hold the job's own mapped and cached files, read-only, and a socket that can reach nothing but its other end.
     let sockets = fs::read_to_string(format!("/proc/{login}/net/unix")).expect("list the host's sockets");
     let is_private_line = |inode: u64| sockets.lines().any(|line| line.contains(&format!(" 0005 03 {inode}")));
     for descriptor in entries("fd") {
         let (path, target) = (descriptor.path(), fs::read_link(descriptor.path()).expect("a descriptor's target"));
         let (link, file) = (fs::symlink_metadata(&path).expect("a link"), fs::metadata(&path).expect("a file"));
-        let is_mapped_file =
-            target.to_string_lossy().contains("cache/roam/") && file.is_file() && link.mode() & 0o200 == 0;
-        assert!(is_mapped_file || is_private_line(file.ino()), "it holds {target:?}");
+        let is_copy = ["cache/roam/", "memfd:roam-cache"].iter().any(|name| target.to_string_lossy().contains(name));
+        assert!(
+            is_copy && file.is_file() && link.mode() & 0o200 == 0 || is_private_line(file.ino()),
+            "it holds {target:?}"
+        );
     }
 
     let status = text("status");

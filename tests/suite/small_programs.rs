@@ -53,7 +53,7 @@ programs! {
     memory: bad_pointers, changing_files ["has changed"], libraries, memory_advice,
         partial_buffers ["only a part", "readv"], private_file_mappings ["past the end", "/dev/zero"], program_break,
         protections, remapping, sparse_memory, stack_growth;
-    files: appends, changing_answers, descriptors, directories, file_io, file_locks ["has changed"],
+    files: appends, changing_answers, descriptors, directories, file_io, file_locks ["has changed"], hot_calls,
         large_transfers ["pread64"], pipes, positions, readiness, steady_writes ["clone"], whole_transfers,
         terminal;
     signals: alternate_stack, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"], handler_flags,

@@ -74,6 +74,11 @@ impl Tracee {
         Ok(bytes)
     }
 
+    /// Writes whatever the protection is: for instructions.
+    pub fn poke(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
+        self.whole(self.through_file(|memory| memory.write_at(bytes, address)), bytes.len())
+    }
+
     /// Returns how many bytes were written before the first fault.
     pub fn write_some(&self, address: u64, bytes: &[u8]) -> usize {
         if is_acting_for_user() {

@@ -24,13 +24,13 @@ const NAMESPACES: i32 = libc::CLONE_NEWUSER
     | libc::CLONE_NEWIPC
     | libc::CLONE_NEWUTS;
 
-/// Runs the ELF file `program` with `descriptors` as its 0 and 1, traced from before its exec.
+/// Runs the ELF file `program` with `descriptors` as its 0, 1 and so on, traced from before its exec.
 /// It joins the cgroups whose join files are given, and yields to everything else on the machine.
 pub fn start(
     tracer: &Tracer,
     wakeup: &Wakeup,
     program: &[u8],
-    descriptors: [BorrowedFd; 2],
+    descriptors: &[BorrowedFd],
     cgroups: &[PathBuf],
     most_tasks: u64,
 ) -> io::Result<Tracee> {
@@ -96,7 +96,7 @@ fn confine(wait: &OwnedFd, cgroups: &[File], most_tasks: u64) -> io::Result<()> 
     Ok(rustix::thread::set_no_new_privs(true)?)
 }
 
-fn exec(program: &File, descriptors: [BorrowedFd; 2]) -> io::Result<()> {
+fn exec(program: &File, descriptors: &[BorrowedFd]) -> io::Result<()> {
     let (arguments, environment) = ([c"roam-guest".as_ptr(), null()], [null::<u8>()]);
     // SAFETY: every pointer is to a live, terminated value, and no descriptor is used after it is replaced.
     unsafe {
@@ -105,7 +105,7 @@ fn exec(program: &File, descriptors: [BorrowedFd; 2]) -> io::Result<()> {
         for (number, descriptor) in (0..).zip(descriptors) {
             crate::check(libc::dup2(descriptor.as_raw_fd(), number).into())?;
         }
-        crate::check(libc::syscall(libc::SYS_close_range, 2, u32::MAX, libc::CLOSE_RANGE_CLOEXEC))?;
+        crate::check(libc::syscall(libc::SYS_close_range, descriptors.len(), u32::MAX, libc::CLOSE_RANGE_CLOEXEC))?;
         let (file, flags) = (program.as_raw_fd(), libc::AT_EMPTY_PATH);
         crate::check(libc::syscall(libc::SYS_execveat, file, c"".as_ptr(), &arguments, &environment, flags)).map(drop)
     }

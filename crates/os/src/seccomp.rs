@@ -42,6 +42,8 @@ pub fn can_wait_killably() -> bool {
 pub struct Notice {
     pub id: u64,
     pub tid: i32,
+    /// Just after the `syscall` instruction.
+    pub return_address: u64,
     pub nr: u64,
     pub args: [u64; 6],
     /// False for the 32-bit calls, which have other numbers.
@@ -94,10 +96,17 @@ impl Listener {
             match crate::check(unsafe { libc::ioctl(self.descriptor.as_raw_fd(), RECEIVE, &mut raw) }.into()) {
                 Ok(_) => {
                     self.released.update(|count| count.saturating_sub(1));
-                    let [id, tid, call, _, args @ ..] = raw;
+                    let [id, tid, call, return_address, args @ ..] = raw;
                     self.heed_caller(tid as i32);
                     let native = (call >> 32) as u32 == NATIVE_ARCHITECTURE;
-                    return Ok(Some(Notice { id, tid: tid as i32, nr: call as u32 as u64, args, native }));
+                    return Ok(Some(Notice {
+                        id,
+                        tid: tid as i32,
+                        return_address,
+                        nr: call as u32 as u64,
+                        args,
+                        native,
+                    }));
                 }
                 // The caller was interrupted first.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EINTR)) => {}

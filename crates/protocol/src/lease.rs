@@ -31,6 +31,10 @@ impl Lease {
         self.asked_ns = self.asked_ns.max(asked_ns);
     }
 
+    pub fn end_ns(&self) -> u64 {
+        self.asked_ns.saturating_add(TERM_NS)
+    }
+
     pub fn holds(&self, now_ns: u64) -> bool {
         now_ns.saturating_sub(self.asked_ns) < TERM_NS
     }

@@ -4,9 +4,12 @@ use roam_abi::filter::{HALT_CALL, Sites};
 use roam_protocol::access;
 use roam_protocol::clock::DRIFT_SHIFT;
 
+use crate::answer::{Kind, cache, entry, frame, table};
 use crate::layout::{self, CODE, mailbox, segment};
 
 std::arch::global_asm!(
+    include_str!("start.s"),
+    include_str!("answer.s"),
     include_str!("stub.s"),
     clocks = const layout::CLOCKS - CODE,
     clock_ids = const layout::CLOCK_IDS,
@@ -34,6 +37,57 @@ std::arch::global_asm!(
     raw_clock = const libc::CLOCK_MONOTONIC_RAW,
     wall_clock = const libc::CLOCK_REALTIME,
     coarse_wall_clock = const libc::CLOCK_REALTIME_COARSE,
+    time = const libc::SYS_time,
+    // For answer.s: its frame, an entry, the kinds of entry, the table and the cache.
+    f_args = const frame::ARGS,
+    f_nr = const frame::NR,
+    f_return = const frame::RETURN,
+    f_flags = const frame::FLAGS,
+    f_result = const frame::RESULT,
+    f_guard = const frame::GUARD,
+    f_evictions = const frame::EVICTIONS,
+    f_scratch = const frame::SCRATCH,
+    e_tid = const entry::TID,
+    e_nr = const entry::NR,
+    e_args = const entry::ARGS,
+    e_masks = const entry::MASKS,
+    e_path_argument = const entry::PATH_ARGUMENT,
+    e_guard = const entry::GUARD,
+    e_serial = const entry::SERIAL,
+    e_generation = const entry::GENERATION,
+    e_kind = const entry::KIND,
+    e_result = const entry::RESULT,
+    e_output_argument = const entry::OUTPUT_ARGUMENT,
+    e_output_len = const entry::OUTPUT_LEN,
+    e_data = const entry::DATA,
+    e_file_start = const entry::FILE_START,
+    e_file_len = const entry::FILE_LEN,
+    e_path = const entry::PATH,
+    k_usage = const Kind::Usage as u32,
+    k_cpu_clock = const Kind::CpuClock as u32,
+    k_seek = const Kind::Seek as u32,
+    k_read = const Kind::Read as u32,
+    k_read_at = const Kind::ReadAt as u32,
+    count_of_calls = const table::COUNT_OF_CALLS,
+    count_of_reads = const table::COUNT_OF_READS,
+    count_of_bytes = const table::COUNT_OF_BYTES,
+    entries = const table::ENTRIES,
+    position_bits = const table::POSITION_BITS,
+    generation = const cache::ADDRESS - CODE + cache::GENERATION,
+    lease_end = const cache::ADDRESS - CODE + cache::LEASE_END,
+    evictions = const cache::ADDRESS - CODE + cache::EVICTIONS,
+    tags = const cache::ADDRESS - CODE + cache::TAGS,
+    tag_count = const cache::TAG_COUNT,
+    contents = const cache::CONTENTS,
+    longest_read = const cache::LONGEST_READ,
+    table = const table::ADDRESS - CODE,
+    entry_len = const entry::LEN,
+    block_bits = const roam_protocol::fscache::BLOCK_BYTES.ilog2(),
+    user_end = const roam_abi::cpu::USER_END,
+    boot_clock = const libc::CLOCK_BOOTTIME,
+    gettid = const libc::SYS_gettid,
+    getrusage = const libc::SYS_getrusage,
+    pread = const libc::SYS_pread64,
 );
 
 unsafe extern "C" {
@@ -56,7 +110,8 @@ macro_rules! sites {
 sites!(script call called halt halted serve serving served delivered end);
 sites!(access changed access_end redirected);
 sites!(clock_gettime gettimeofday time clock_getres getcpu getrandom);
-sites!(clock_gettime_tail gettimeofday_tail functions_end);
+sites!(clock_gettime_tail gettimeofday_tail time_tail functions_end);
+sites!(answer answer_began answer_saved answer_exchanged answer_done answer_declined answer_end);
 
 pub fn bytes() -> &'static [u8] {
     // SAFETY: stub.s lays out this many read-only bytes from its first label.

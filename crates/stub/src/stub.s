@@ -1,105 +1,14 @@
-.pushsection .rodata.roam_stub, "a"
-.balign 16
-
-# Makes the labelled place known to code.rs.
-.macro site name
-    .globl roam_stub_\name
-    .hidden roam_stub_\name
-    roam_stub_\name:
-.endm
-
-# Loads a call from the seven words at \at.
-.macro load_call at
-    mov rax, [\at]
-    mov rdi, [\at + 8]
-    mov rsi, [\at + 16]
-    mov rdx, [\at + 24]
-    mov r10, [\at + 32]
-    mov r8, [\at + 40]
-    mov r9, [\at + 48]
-.endm
-
-# A stand-in for a vDSO function first saves the arguments that it may change, so that it can be undone.
-.macro function name
-    site \name
-    mov [rsp - 8], rdi
-    mov [rsp - 16], rsi
-    mov [rsp - 24], rcx
-.endm
-
-# Reads the clock whose ID is in edi: seconds in rax, nanoseconds in rdx.
-.macro read_clock
-    mov r9d, edi
-    imul r9, r9, {line}
-    lea rax, [rip + roam_stub_start + {clocks}]
-    add r9, rax
-    mov eax, {clock_gettime}
-    mov edi, {raw_clock}
-    lea rsi, [rsp - 40]
-    syscall
-    imul rax, [rsp - 40], 1000000000
-    add rax, [rsp - 32]
-    mov rdx, rax
-    shr rdx, {drift_shift}
-    sub rax, rdx
-    add rax, [r9]
-    cmp rax, [r9 + 8]
-    cmovb rax, [r9 + 8]
-    # Divides by a billion, which is 2^9 times 5^9.
-    mov rcx, rax
-    shr rax, 9
-    mov rdx, 0x44b82fa09b5a53
-    mul rdx
-    shr rdx, 11
-    mov rax, rdx
-    imul rdx, rdx, -1000000000
-    add rdx, rcx
-.endm
-
-# Makes the call for real. Being outside the gate, it goes to the runner.
-.macro ask nr
-    mov eax, \nr
-    syscall
-    ret
-.endm
-
-site start
-
-# ---- The gate: from here a body's filter allows a few more calls.
-
-# Runs r12 calls from the list at rbx.
-site script
-    load_call rbx
-    syscall
-    mov [rbx + 56], rax
-    add rbx, 64
-    dec r12
-    jnz roam_stub_script
-    jmp roam_stub_halt
-
-# Makes the call in the registers and leaves its result in r12.
-site call
-    syscall
-site called
-    mov r12, rax
-    jmp roam_stub_halt
+# The rest of the stub, after start.s and answer.s. It begins inside the gate, with the stand-ins for the vDSO.
 
 function clock_gettime
     cmp edi, {clock_ids}
-    jae .Lnot_kept
-    mov eax, edi
-    imul rax, rax, {line}
-    lea rdx, [rip + roam_stub_start + {clocks}]
-    cmp qword ptr [rdx + rax], 0
-    je .Lnot_kept
-    read_clock
+    jae .Lask_clock_gettime
+    read_clock .Lask_clock_gettime
     mov rsi, [rsp - 16]
     mov [rsi], rax
     mov [rsi + 8], rdx
     xor eax, eax
     ret
-.Lnot_kept:
-    jmp .Lask_clock_gettime
 
 function gettimeofday
     test rsi, rsi
@@ -107,7 +16,7 @@ function gettimeofday
     test rdi, rdi
     jz .Lask_gettimeofday
     mov edi, {wall_clock}
-    read_clock
+    read_clock .Lask_gettimeofday
     mov rdi, [rsp - 8]
     mov [rdi], rax
     imul rdx, rdx, 274877907
@@ -118,7 +27,7 @@ function gettimeofday
 
 function time
     mov edi, {coarse_wall_clock}
-    read_clock
+    read_clock .Lask_time
     mov rdi, [rsp - 8]
     test rdi, rdi
     jz .Ltime_done
@@ -144,13 +53,18 @@ function getrandom
 .Lgetrandom_done:
     ret
 
-# The ends of two of the functions above.
+# The ends of three of the functions above.
 .Lask_clock_gettime:
 site clock_gettime_tail
     ask {clock_gettime}
 .Lask_gettimeofday:
 site gettimeofday_tail
+    mov rdi, [rsp - 8]
     ask {gettimeofday}
+.Lask_time:
+site time_tail
+    mov rdi, [rsp - 8]
+    ask {time}
 site functions_end
 
 # Both filters turn this call into a ptrace stop: a way to stop that involves no signal.

@@ -71,6 +71,7 @@ pub fn undo<E>(
         return Ok(registers);
     }
     let index = match rip {
+        _ if rip >= code::time_tail() => 2,
         _ if rip >= code::gettimeofday_tail() => 1,
         _ if rip >= code::clock_gettime_tail() => 0,
         _ => functions().iter().rposition(|(_, start)| *start <= rip).unwrap_or(0),

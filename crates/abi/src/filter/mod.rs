@@ -47,8 +47,10 @@ const NOTIFY: Decision = Decision::Verdict(SECCOMP_RET_USER_NOTIF);
 
 /// What the stub may call besides. A hostile guest can jump to the gate, so each of these must be harmless in a sandbox
 /// with an empty root, in which only read-only cached files are open.
-const GATE_CALLS: [u32; 12] = [
+const GATE_CALLS: [u32; 14] = [
     __NR_clock_gettime,
+    __NR_getrusage,
+    __NR_pread64,
     __NR_munmap,
     __NR_mremap,
     __NR_msync,

@@ -4,6 +4,7 @@
 //! so the faults with which the runner catches instructions disturb nothing.
 
 mod calls;
+mod in_process;
 mod moves;
 mod paging;
 mod parking;
@@ -30,6 +31,7 @@ use roam_protocol::usage::Usage;
 
 use self::calls::allocations::Allocations;
 use self::calls::descriptors::Descriptors;
+use self::in_process::InProcess;
 use self::moves::Departure;
 pub use self::moves::build;
 use self::paging::PageFile;
@@ -51,6 +53,7 @@ struct Body {
     watched: Vec<Range<u64>>,
     allocations: Allocations,
     descriptors: Descriptors,
+    in_process: InProcess,
     phase: Phase,
     departure: Option<Box<Departure>>,
     /// While some of its memory is on the disk.
@@ -88,6 +91,7 @@ impl Body {
             watched: Vec::new(),
             allocations: Allocations::default(),
             descriptors: Descriptors::default(),
+            in_process: InProcess::default(),
             phase: Phase::Arriving,
             departure: None,
             page_file: None,
@@ -116,6 +120,7 @@ impl Body {
     }
 
     async fn turn(&mut self) -> anyhow::Result<()> {
+        self.collect_counts();
         if self.is_suspended != self.must_suspend() {
             self.follow_suspension().await
         } else if self
@@ -130,6 +135,8 @@ impl Body {
             self.on_stop(tid, status).await?;
             self.session.pace.pay_for_stop().await;
             Ok(())
+        } else if let Some(site) = self.in_process.take_hot_site() {
+            self.patch(site).await
         } else if let Some(tid) = self.next_waking() {
             self.wake(tid).await
         } else if let Some((tid, notice)) = self.next_stalled().or_else(|| self.next_notice()) {
@@ -188,7 +195,7 @@ impl Body {
                 if stopped { self.park(tid).await } else { self.release(tid).await }
             }
             Order::Look { id, tid, view } => {
-                let sample = self.sample(tid, view).map(Box::new);
+                let sample = self.sample(tid, view).await?.map(Box::new);
                 self.session.outbox.send(ToHome::Seen { id, sample });
                 Ok(())
             }

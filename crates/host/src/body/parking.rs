@@ -9,7 +9,7 @@ use roam_os::tracee::{Status, gone};
 use roam_protocol::Pid;
 use roam_protocol::image::Wait;
 use roam_protocol::link::News;
-use roam_stub::vdso;
+use roam_stub::{answer, vdso};
 
 use super::calls::futex;
 use super::thread::{State, Unfinished};
@@ -22,6 +22,8 @@ enum Cause {
     SignalReturn,
     WatchedCall,
     Allocation,
+    /// The stub has met a bad pointer while it answered a call.
+    FaultInStub,
 }
 
 impl Body {
@@ -32,6 +34,11 @@ impl Body {
         match self.settle(tid, status)? {
             Some(Cause::Fault(info)) if info.signal() == libc::SIGBUS && self.is_shared(info.address()) => {
                 self.on_access(tid).await?
+            }
+            Some(Cause::FaultInStub) => {
+                // The call is made again without it, and fails as it should.
+                self.remove_patches().await?;
+                return self.release_all().await;
             }
             Some(Cause::Allocation) => self.allocate(tid).await?,
             Some(Cause::WatchedCall) => self.on_watched_call(tid)?,
@@ -126,6 +133,10 @@ impl Body {
             Status::Signal(_) => self.heed(tracee.signal_info()?).map(Cause::Fault),
             _ => None,
         };
+        if answer::is_inside(registers.rip) {
+            registers = answer::leave(registers, |address| tracee.read_words(address))?;
+            cause = cause.map(|_| Cause::FaultInStub);
+        }
         let is_allocation = status == Status::Seccomp && self.is_allocation(registers.orig_rax, &registers.args());
         let (session, thread) = (self.session.clone(), self.thread(tid)?);
         registers = match (std::mem::replace(&mut thread.state, State::Parked), registers.call()) {
@@ -159,7 +170,7 @@ impl Body {
         {
             registers.rip -= if tracee.read(registers.rip - 1, 1)? == [0xcc] { 1 } else { 2 };
         }
-        tracee.set_registers(registers)?;
+        tracee.set_registers(self.in_process.hide(registers))?;
         Ok(cause)
     }
 

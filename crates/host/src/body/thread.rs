@@ -86,8 +86,8 @@ impl Thread {
         self.tally.of_thread(&self.caller.tracee)
     }
 
-    pub fn set_earlier_usage(&mut self, usage: Usage) {
-        self.tally = Tally::new(usage);
+    pub fn tally(&mut self) -> &mut Tally {
+        &mut self.tally
     }
 
     /// A call that the listener has received, and that nothing has been done about.

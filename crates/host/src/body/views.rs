@@ -11,7 +11,17 @@ use super::Body;
 use crate::session::Meter;
 
 impl Body {
-    pub(super) fn sample(&mut self, tid: Pid, view: View) -> Option<ProcSample> {
+    pub(super) async fn sample(&mut self, tid: Pid, view: View) -> anyhow::Result<Option<ProcSample>> {
+        let mut sample = self.read_view(tid, view);
+        // Only this one shows user and system time. It is read first, since it also says whether the thread is running.
+        if let Some(sample) = sample.as_mut().filter(|_| view == View::Stat) {
+            [sample.process, sample.thread] = self.measure(tid).await?;
+            self.release(tid).await?;
+        }
+        Ok(sample)
+    }
+
+    fn read_view(&mut self, tid: Pid, view: View) -> Option<ProcSample> {
         let thread = self.threads.get_mut(&tid)?;
         let (path, mut text) = (format!("/proc/{}/{}", thread.tracee().live_tid().ok()?, view.name()), Vec::new());
         File::open(path)

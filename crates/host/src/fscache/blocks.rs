@@ -1,29 +1,77 @@
 //! Blocks of cached files. The oldest make room for the newest.
+//!
+//! They lie in one sparse file in memory, which the bodies' stubs read too. Each cached file gets a stretch of it that is never
+//! used again, so a reader who is late finds a hole, and never another file's bytes.
 
 use std::collections::{HashMap, VecDeque};
+use std::fs::File;
+use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::rc::Rc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
+use roam_os::shared::SharedWords;
 use roam_protocol::fscache::{BLOCK_BYTES, CacheLease, MOST_BLOCKS};
+use roam_stub::answer::cache::{EVICTIONS, TAG_COUNT, TAGS};
+use roam_stub::answer::table::POSITION_BITS;
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
 pub const CAPACITY_BYTES: u64 = 128 << 20;
 
-/// One that is on its way has no bytes yet.
-type Block = Option<Box<[u8]>>;
-
-#[derive(Default)]
 pub struct Blocks {
-    files: HashMap<CacheLease, HashMap<u64, Block>>,
+    contents: File,
+    /// What the stubs see of the cache.
+    published: Rc<SharedWords>,
+    files: HashMap<CacheLease, Stretch>,
+    /// The first block of the contents that no file has had.
+    unused: u64,
     ages: VecDeque<(CacheLease, u64)>,
 }
 
+struct Stretch {
+    /// The number in the contents of the file's first block.
+    first: u64,
+    file_len: u64,
+    blocks: HashMap<u64, Block>,
+}
+
+#[derive(PartialEq)]
+enum Block {
+    Coming,
+    Here,
+}
+
 impl Blocks {
-    /// The pieces that make up these bytes of the file, if all are here.
-    pub fn get(&self, file: CacheLease, bytes: Range<u64>) -> Option<Vec<&[u8]>> {
-        let piece = |number: u64| {
-            let (block, start) = (self.files.get(&file)?.get(&number)?.as_ref()?, number * BLOCK_BYTES);
-            block.get(bytes.start.saturating_sub(start) as usize..(bytes.end - start).min(BLOCK_BYTES) as usize)
-        };
-        Self::holding(&bytes).map(piece).collect()
+    pub(super) fn new(published: Rc<SharedWords>) -> io::Result<Self> {
+        let contents = memfd_create("roam-cache", MemfdFlags::CLOEXEC)?.into();
+        // A tag of 0 stands for no block.
+        Ok(Self { contents, published, files: HashMap::new(), unused: 1, ages: VecDeque::new() })
+    }
+
+    pub(super) fn contents(&self) -> &File {
+        &self.contents
+    }
+
+    /// Where the file starts in the contents.
+    pub fn start_of(&self, file: CacheLease) -> Option<u64> {
+        self.files.get(&file).map(|stretch| stretch.first * BLOCK_BYTES)
+    }
+
+    /// Whether all these bytes of the file are here. If so, the stubs can find them too.
+    pub fn has(&self, file: CacheLease, bytes: &Range<u64>) -> bool {
+        Self::holding(bytes).all(|number| {
+            let stretch = self.files.get(&file).filter(|stretch| stretch.blocks.get(&number) == Some(&Block::Here));
+            // Another block may have taken its tag.
+            stretch.inspect(|stretch| self.set_tag(stretch.first + number)).is_some()
+        })
+    }
+
+    /// For bytes that it `has`.
+    pub fn read(&self, file: CacheLease, bytes: Range<u64>) -> Option<Vec<u8>> {
+        let mut buffer = vec![0; (bytes.end - bytes.start) as usize];
+        self.contents.read_exact_at(&mut buffer, self.start_of(file)? + bytes.start).ok().map(|()| buffer)
     }
 
     pub fn holding(bytes: &Range<u64>) -> Range<u64> {
@@ -31,17 +79,20 @@ impl Blocks {
     }
 
     pub fn is_any_coming(&self, file: CacheLease, numbers: Range<u64>) -> bool {
-        self.files.get(&file).is_some_and(|blocks| numbers.rev().any(|number| blocks.get(&number) == Some(&None)))
+        let is_coming = |stretch: &Stretch, number| stretch.blocks.get(&number) == Some(&Block::Coming);
+        self.files.get(&file).is_some_and(|stretch| numbers.rev().any(|number| is_coming(stretch, number)))
     }
 
     /// Makes room for those of the blocks that are neither here nor coming, and returns the fetches for them.
     pub fn expect(&mut self, file: CacheLease, numbers: Range<u64>) -> Vec<Range<u64>> {
         let mut fetches: Vec<Range<u64>> = Vec::new();
         for number in numbers {
-            if self.files.get(&file).is_some_and(|blocks| blocks.contains_key(&number)) {
+            if self.files.get(&file).is_none_or(|stretch| stretch.blocks.contains_key(&number)) {
                 continue;
             }
-            self.add(file, number, None);
+            self.make_room();
+            self.ages.push_back((file, number));
+            self.files.entry(file).and_modify(|stretch| _ = stretch.blocks.insert(number, Block::Coming));
             match fetches.last_mut() {
                 Some(last) if last.end == number && last.end - last.start < MOST_BLOCKS => last.end += 1,
                 _ => fetches.push(number..number + 1),
@@ -50,39 +101,67 @@ impl Blocks {
         fetches
     }
 
-    pub(super) fn put_start(&mut self, file: CacheLease, bytes: &[u8]) {
-        (0..)
-            .zip(bytes.chunks(BLOCK_BYTES as usize))
-            .for_each(|(number, block)| self.add(file, number, Some(block.into())));
+    /// Takes in a file that home has granted, with its first bytes. Of a file that is too large, no block is ever kept.
+    pub(super) fn open(&mut self, file: CacheLease, file_len: u64, start: &[u8]) {
+        let end = self.unused + file_len.div_ceil(BLOCK_BYTES);
+        if file_len >> POSITION_BITS == 0 && end < i64::MAX as u64 / BLOCK_BYTES && !self.files.contains_key(&file) {
+            let first = std::mem::replace(&mut self.unused, end);
+            self.files.insert(file, Stretch { first, file_len, blocks: HashMap::new() });
+        }
+        let numbers = Self::holding(&(0..file_len.min(start.len() as u64).min(MOST_BLOCKS * BLOCK_BYTES)));
+        self.expect(file, numbers.clone());
+        self.arrived(file, numbers, start);
     }
 
     pub(super) fn arrived(&mut self, file: CacheLease, numbers: Range<u64>, bytes: &[u8]) {
-        let Some(blocks) = self.files.get_mut(&file) else { return };
         let mut pieces = bytes.chunks(BLOCK_BYTES as usize);
         for number in numbers.take(MOST_BLOCKS as usize) {
-            match (pieces.next(), blocks.get_mut(&number)) {
-                (Some(piece), Some(block)) => *block = Some(piece.into()),
-                _ => drop(blocks.remove(&number)),
+            let (piece, Some(stretch)) = (pieces.next().unwrap_or_default(), self.files.get_mut(&file)) else { return };
+            if stretch.blocks.get(&number) != Some(&Block::Coming) {
+                continue;
+            }
+            let is_whole = piece.len() as u64 == stretch.file_len.saturating_sub(number * BLOCK_BYTES).min(BLOCK_BYTES);
+            let place = stretch.first + number;
+            if is_whole && self.contents.write_all_at(piece, place * BLOCK_BYTES).is_ok() {
+                stretch.blocks.insert(number, Block::Here);
+                self.set_tag(place);
+            } else {
+                stretch.blocks.remove(&number);
             }
         }
     }
 
     pub(super) fn discard(&mut self, file: CacheLease) {
-        self.files.remove(&file);
+        if let Some(stretch) = self.files.remove(&file) {
+            stretch.blocks.keys().for_each(|number| self.evict(stretch.first + number));
+        }
     }
 
-    fn add(&mut self, file: CacheLease, number: u64, block: Block) {
+    fn make_room(&mut self) {
         if self.ages.len() as u64 >= CAPACITY_BYTES / BLOCK_BYTES
-            && let Some((old_file, old_number)) = self.ages.pop_front()
-            && let Some(blocks) = self.files.get_mut(&old_file)
+            && let Some((file, number)) = self.ages.pop_front()
+            && let Some(stretch) = self.files.get_mut(&file)
+            && stretch.blocks.remove(&number).is_some()
         {
-            blocks.remove(&old_number);
-            if blocks.is_empty() {
-                self.files.remove(&old_file);
-            }
+            let place = stretch.first + number;
+            self.evict(place);
         }
-        self.ages.push_back((file, number));
-        self.files.entry(file).or_default().insert(number, block);
+    }
+
+    /// A stub that has seen the tag, and then reads the hole, finds afterwards that the count has changed.
+    fn evict(&self, place: u64) {
+        let _ = self.tag(place).compare_exchange(place, 0, SeqCst, SeqCst);
+        self.published.word(EVICTIONS).fetch_add(1, SeqCst);
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _ = fallocate(&self.contents, flags, place * BLOCK_BYTES, BLOCK_BYTES);
+    }
+
+    fn set_tag(&self, place: u64) {
+        self.tag(place).store(place, SeqCst);
+    }
+
+    fn tag(&self, place: u64) -> &AtomicU64 {
+        self.published.word(TAGS + place % TAG_COUNT * 8)
     }
 }
 
@@ -92,12 +171,16 @@ mod tests {
 
     #[test]
     fn the_oldest_blocks_make_room() {
-        let (mut blocks, file, most) = (Blocks::default(), CacheLease(1), CAPACITY_BYTES / BLOCK_BYTES);
-        blocks.put_start(file, &[7; BLOCK_BYTES as usize + 1]);
-        assert_eq!(blocks.get(file, BLOCK_BYTES - 1..BLOCK_BYTES + 1), Some(vec![&[7u8][..], &[7]]));
+        let (published, _) = SharedWords::published(roam_stub::answer::cache::LEN as usize).unwrap();
+        let (mut blocks, file) = (Blocks::new(Rc::new(published)).unwrap(), CacheLease(1));
+        let most = CAPACITY_BYTES / BLOCK_BYTES;
+        blocks.open(file, 2 * CAPACITY_BYTES, &[7; 2 * BLOCK_BYTES as usize]);
+        assert_eq!(blocks.read(file, BLOCK_BYTES - 1..BLOCK_BYTES + 1), Some(vec![7, 7]));
+        assert_eq!(blocks.tag(1).load(SeqCst), 1);
         let fetches = blocks.expect(file, 0..most + 1);
         assert_eq!(fetches[0], 2..2 + MOST_BLOCKS);
-        assert_eq!(blocks.files[&file].len() as u64, most);
-        assert!(blocks.get(file, 0..1).is_none() && blocks.is_any_coming(file, 1..3));
+        assert_eq!(blocks.files[&file].blocks.len() as u64, most);
+        assert!(!blocks.has(file, &(0..1)) && blocks.is_any_coming(file, 1..3));
+        assert_eq!((blocks.tag(1).load(SeqCst), blocks.read(file, 0..1)), (0, Some(vec![0])));
     }
 }

@@ -5,11 +5,18 @@ mod blocks;
 
 use std::cell::OnceCell;
 use std::collections::{HashSet, VecDeque};
+use std::io;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
+use roam_os::shared::SharedWords;
+use roam_os::task::reopen;
 use roam_os::tracee::Wakeup;
 use roam_protocol::fscache::{CacheLease, Grant, ToCache};
+use roam_stub::answer::cache;
+use rustix::fs::OFlags;
 
 use self::answers::Answers;
 pub use self::answers::{Answer, Question, Scope};
@@ -18,12 +25,13 @@ pub use self::blocks::{Blocks, CAPACITY_BYTES};
 /// Home's answer to a request, once it has come.
 pub type Requested = Rc<OnceCell<Grant>>;
 
-#[derive(Default)]
 pub struct FileCache {
     pub blocks: Blocks,
     pub answers: Answers,
     /// Counts what has come, so that a call which waits knows when to look again.
     pub news: u64,
+    /// What the bodies' stubs see of it.
+    published: Rc<SharedWords>,
     standing: HashSet<CacheLease>,
     revocations_announced: u64,
     revocations_heard: u64,
@@ -32,6 +40,42 @@ pub struct FileCache {
 }
 
 impl FileCache {
+    /// With read-only descriptors of its contents and its state, for the stubs.
+    pub fn new() -> io::Result<(Self, [OwnedFd; 2])> {
+        let (published, state) = SharedWords::published(cache::LEN as usize)?;
+        published.word(cache::GENERATION).store(1, SeqCst);
+        let published = Rc::new(published);
+        let blocks = Blocks::new(published.clone())?;
+        let contents = reopen(blocks.contents(), OFlags::RDONLY)?.into();
+        let (answers, news, standing, revocations_announced, revocations_heard, requests, waiters) = Default::default();
+        let cache = Self {
+            blocks,
+            answers,
+            news,
+            published,
+            standing,
+            revocations_announced,
+            revocations_heard,
+            requests,
+            waiters,
+        };
+        Ok((cache, [contents, state]))
+    }
+
+    /// A stub gives an answer only while this is what it was when the answer was published.
+    pub fn generation(&self) -> u64 {
+        self.published.word(cache::GENERATION).load(SeqCst)
+    }
+
+    /// Nor does it give one after this time, on the boot clock.
+    pub fn set_lease_end(&self, end_ns: u64) {
+        self.published.word(cache::LEASE_END).store(end_ns, SeqCst);
+    }
+
+    fn next_generation(&self) {
+        self.published.word(cache::GENERATION).fetch_add(1, SeqCst);
+    }
+
     /// To be called as a request is sent.
     pub fn expect_grant(&mut self) -> Requested {
         let requested = Requested::default();
@@ -47,7 +91,10 @@ impl FileCache {
 
     /// From the preface of a batch.
     pub fn announce(&mut self, revocations: u64) {
-        self.revocations_announced = self.revocations_announced.max(revocations);
+        if revocations > self.revocations_announced {
+            self.revocations_announced = revocations;
+            self.next_generation();
+        }
     }
 
     /// While a revocation is on its way, no lease can be trusted.
@@ -63,7 +110,7 @@ impl FileCache {
     pub fn take_in(&mut self, grant: &mut Grant) {
         self.standing.extend(&grant.leases);
         if let Some(file) = &mut grant.file {
-            self.blocks.put_start(file.lease, &std::mem::take(&mut file.start));
+            self.blocks.open(file.lease, file.len, &std::mem::take(&mut file.start));
         }
     }
 
@@ -76,6 +123,7 @@ impl FileCache {
             ToCache::Blocks(file, blocks, bytes) => self.blocks.arrived(file, blocks, &bytes),
             ToCache::Revoked(leases) => {
                 self.revocations_heard += 1;
+                self.next_generation();
                 for lease in leases {
                     self.standing.remove(&lease);
                     self.blocks.discard(lease);
@@ -98,7 +146,7 @@ mod tests {
 
     #[test]
     fn nothing_is_answered_between_the_announcement_of_a_revocation_and_its_arrival() {
-        let (mut cache, leases) = (FileCache::default(), [CacheLease(1), CacheLease(2)]);
+        let (mut cache, leases) = (FileCache::new().unwrap().0, [CacheLease(1), CacheLease(2)]);
         cache.receive(ToCache::Granted(Grant { leases: leases.into(), ..Grant::default() }));
         assert!(cache.is_current() && cache.stand(&leases));
         // A renewal of the lease overtakes the batch that was under way, whose preface is older.

@@ -26,6 +26,7 @@ use roam_os::tracee::{Status, Tracee, Wakeup};
 use roam_protocol::Pid;
 use roam_protocol::cpu::Cpu;
 use roam_protocol::image::{FileId, Rights};
+use roam_stub::answer::cache;
 use roam_stub::layout::CLOCKS;
 use roam_stub::{code, elf};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
@@ -43,6 +44,7 @@ pub const PROXY_SIGNAL_ON_SIGNAL_STACK: i32 = libc::SIGUSR2;
 
 const SOCKET: u64 = 0;
 const CLOCK_PAGE: u64 = 1;
+const CACHE_STATE: u64 = cache::CONTENTS + 1;
 const MOST_FILES_OPEN: usize = 512;
 /// An earlier body with the same PID may still be giving its memory back.
 const PID_RETRY: Duration = Duration::from_millis(1);
@@ -60,6 +62,13 @@ pub struct Sandbox {
     /// Every file that a body may have mapped, by the name that `/proc` shows for it.
     names: RefCell<HashMap<String, FileId>>,
     stand_in: OnceCell<StandIn>,
+}
+
+/// What the runner writes and every body's stub reads, through these read-only descriptors.
+pub struct Published {
+    pub clocks: OwnedFd,
+    pub cache_contents: OwnedFd,
+    pub cache_state: OwnedFd,
 }
 
 /// The file that bodies map in place of shared memory. It is sealed, and so empty for good.
@@ -85,16 +94,17 @@ impl OpenFile {
 }
 
 impl Sandbox {
-    pub async fn start(runner: &Rc<Runner>, clock_page: OwnedFd, shown: &Cpu) -> anyhow::Result<Self> {
+    pub async fn start(runner: &Rc<Runner>, published: Published, shown: &Cpu) -> anyhow::Result<Self> {
         // The pair belongs to the host's network, so it must be of a kind that can never be given another address.
         let (socket, inner) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         runner.make_cgroups().context("making the job's cgroup")?;
-        let descriptors = [inner.as_fd(), clock_page.as_fd()];
+        let descriptors =
+            [&inner, &published.clocks, &published.cache_contents, &published.cache_state].map(AsFd::as_fd);
         let zygote = roam_os::sandbox::start(
             &runner.tracer,
             &Wakeup::default(),
             &elf::program(),
-            descriptors,
+            &descriptors,
             &runner.cgroup.join_files(),
             limits::most_tasks(),
         )?;
@@ -282,8 +292,10 @@ async fn set_up(zygote: &Tracee, faults_cpuid: bool) -> anyhow::Result<Listener>
     script.call(libc::SYS_close, &[number]);
     memory::unmap_all_but(&mut script, std::iter::empty());
     let flags = (libc::MAP_SHARED | libc::MAP_FIXED) as u64;
-    script.call(libc::SYS_mmap, &[CLOCKS, PAGE, libc::PROT_READ as u64, flags, CLOCK_PAGE, 0]);
-    script.call(libc::SYS_close, &[CLOCK_PAGE]);
+    for (address, len, descriptor) in [(CLOCKS, PAGE, CLOCK_PAGE), (cache::ADDRESS, cache::LEN, CACHE_STATE)] {
+        script.call(libc::SYS_mmap, &[address, len, libc::PROT_READ as u64, flags, descriptor, 0]);
+        script.call(libc::SYS_close, &[descriptor]);
+    }
     script.call(libc::SYS_prctl, &[libc::PR_SET_TSC as u64, libc::PR_TSC_SIGSEGV as u64]);
     let flags = (libc::SA_SIGINFO | libc::SA_NODEFER) as u64 | SA_RESTORER;
     for (signal, action) in [

@@ -14,13 +14,14 @@ use roam_stub::layout::LINE;
 
 pub struct Clock {
     home: RefCell<HomeClock>,
-    page: SharedWords,
+    /// `None` if the stubs are to ask the runner.
+    page: Option<SharedWords>,
 }
 
 impl Clock {
-    pub fn new() -> io::Result<(Self, OwnedFd)> {
+    pub fn new(is_published: bool) -> io::Result<(Self, OwnedFd)> {
         let (page, descriptor) = SharedWords::published(PAGE as usize)?;
-        Ok((Self { home: RefCell::default(), page }, descriptor))
+        Ok((Self { home: RefCell::default(), page: is_published.then_some(page) }, descriptor))
     }
 
     pub fn observe(&self, stamp: &Stamp) {
@@ -53,9 +54,10 @@ impl Clock {
     /// Readers need no lock. They take the time, the offset and the floor, in that order, so one that finds a lowered
     /// offset finds its floor too.
     fn publish(&self, home: &HomeClock) {
+        let Some(page) = &self.page else { return };
         for (clock, line) in home.lines() {
-            self.page.word(clock as u64 * LINE + 8).store(line.floor_ns, Release);
-            self.page.word(clock as u64 * LINE).store(line.offset_ns as u64, Release);
+            page.word(clock as u64 * LINE + 8).store(line.floor_ns, Release);
+            page.word(clock as u64 * LINE).store(line.offset_ns as u64, Release);
         }
     }
 

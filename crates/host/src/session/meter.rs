@@ -1,10 +1,14 @@
 //! Measures what a body and its threads use, on top of what they had used before they came.
+//!
+//! The kernel splits CPU time into user and system time so that neither part ever falls, but gives the exact parts only to
+//! the process itself. So whatever the program is told comes from a real `getrusage` of the body's, be it the stub's or one that
+//! the runner has it make. From outside the parts can only be estimated, which is good enough for reports.
 
 use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
 use roam_os::procfs::{self, CoreTimes, Fields, Stat};
 use roam_os::tracee::Tracee;
 use roam_protocol::link::{News, Report};
-use roam_protocol::usage::Usage;
+use roam_protocol::usage::{Rusage, Usage};
 
 use super::title::Title;
 
@@ -27,6 +31,7 @@ pub struct Meter {
 #[derive(Clone, Copy, Default)]
 pub struct Tally {
     before: Usage,
+    /// Its user and system time are those of the last `getrusage` that the runner has seen.
     here: Usage,
 }
 
@@ -45,7 +50,7 @@ impl Meter {
     }
 
     pub fn count_local_call(&mut self) {
-        self.tally.here.local_calls += 1;
+        self.count_answers(1, 0, 0);
         self.new_calls += 1;
     }
 
@@ -73,16 +78,24 @@ impl Meter {
     }
 
     pub fn count_cached_read(&mut self, bytes: u64) {
-        self.tally.here.cached_reads += 1;
-        self.tally.here.cached_bytes += bytes;
+        self.count_answers(0, 1, bytes);
+    }
+
+    /// Calls that were answered on this host, and the reads among them.
+    pub fn count_answers(&mut self, calls: u64, reads: u64, bytes: u64) {
+        self.tally.here += Usage { local_calls: calls, cached_reads: reads, cached_bytes: bytes, ..Usage::default() };
+    }
+
+    pub fn tally(&mut self) -> &mut Tally {
+        &mut self.tally
     }
 
     /// Brings only the CPU time up to date, which is cheap.
     pub fn cpu(&mut self) -> Usage {
-        let read = |which| self.leader.live_tid().and_then(|pid| process_cpu_ns(pid, which)).unwrap_or(0);
+        let pid = self.leader.live_tid().ok();
+        let read = |which| pid.and_then(|pid| process_cpu_ns(pid, which).ok()).unwrap_or(0);
         let (user_ns, both_ns) = (read(Cpu::UserTicks), read(Cpu::UserAndSystemTicks));
-        self.tally.here.advance_cpu(read(Cpu::Total), user_ns, both_ns.saturating_sub(user_ns));
-        self.tally.total()
+        self.tally.estimate(read(Cpu::Total), user_ns, both_ns.saturating_sub(user_ns))
     }
 
     pub fn all(&mut self) -> Usage {
@@ -119,25 +132,45 @@ impl Tally {
         Self { before, here: Usage::default() }
     }
 
+    pub fn before(&self) -> Usage {
+        self.before
+    }
+
+    /// Takes in what the host's kernel has told the body, and returns what the program is to be told.
+    pub fn record(&mut self, rusage: &Rusage) -> Usage {
+        let (told, here) = (Usage::from_rusage(rusage, 0), &mut self.here);
+        (here.user_ns, here.system_ns) = (told.user_ns, told.system_ns);
+        here.cpu_ns = here.cpu_ns.max(told.user_ns.saturating_add(told.system_ns));
+        (here.minor_faults, here.major_faults) = (told.minor_faults, told.major_faults);
+        (here.waits, here.preemptions) = (told.waits, told.preemptions);
+        here.peak_resident_kib = told.peak_resident_kib;
+        self.before + self.here
+    }
+
     pub fn of_thread(&mut self, thread: &Tracee) -> Usage {
-        if let Ok(stat) = thread.live_tid().and_then(Stat::of_thread) {
-            let cpu_ns = CoreTimes::of(thread.tid()).map_or(stat.user_ns() + stat.system_ns(), |it| it.running_ns);
-            self.here.advance_cpu(cpu_ns, stat.user_ns(), stat.system_ns());
-            self.count(Some(&stat), thread.tid());
-        }
-        self.total()
+        let Ok(stat) = thread.live_tid().and_then(Stat::of_thread) else { return self.before + self.here };
+        self.count(Some(&stat), thread.tid());
+        let cpu_ns = CoreTimes::of(thread.tid()).map_or(stat.user_ns() + stat.system_ns(), |it| it.running_ns);
+        self.estimate(cpu_ns, stat.user_ns(), stat.system_ns())
+    }
+
+    /// The time since the last `record` is split as the sampled ticks suggest.
+    fn estimate(&mut self, cpu_ns: u64, user_ticks: u64, system_ticks: u64) -> Usage {
+        self.here.cpu_ns = self.here.cpu_ns.max(cpu_ns);
+        let mut here = self.here;
+        // A hostile body can have recorded anything.
+        here.system_ns = here.system_ns.min(here.cpu_ns - here.user_ns);
+        here.advance_cpu(cpu_ns, user_ticks, system_ticks);
+        self.before + here
     }
 
     fn count(&mut self, stat: Option<&Stat>, tid: i32) {
-        if let (Some(stat), Ok(status)) = (stat, Fields::of(tid, "status")) {
-            (self.here.minor_faults, self.here.major_faults) = (stat.minor_faults(), stat.major_faults());
-            self.here.peak_resident_kib = self.here.peak_resident_kib.max(status.number("VmHWM", 10));
-            self.here.waits = status.number("voluntary_ctxt_switches", 10);
-            self.here.preemptions = status.number("nonvoluntary_ctxt_switches", 10);
+        if let (Some(stat), Ok(status), here) = (stat, Fields::of(tid, "status"), &mut self.here) {
+            (here.minor_faults, here.major_faults) = (stat.minor_faults(), stat.major_faults());
+            here.peak_resident_kib = here.peak_resident_kib.max(status.number("VmHWM", 10));
+            // For a process, these are only its first thread's.
+            here.waits = here.waits.max(status.number("voluntary_ctxt_switches", 10));
+            here.preemptions = here.preemptions.max(status.number("nonvoluntary_ctxt_switches", 10));
         }
-    }
-
-    fn total(&self) -> Usage {
-        self.before + self.here
     }
 }

@@ -33,7 +33,7 @@ pub use self::slot::{Arrival, BodyHandle, LONG_PAUSE, OnDisk, Slot};
 use crate::fscache::FileCache;
 use crate::limits::Backlog;
 use crate::runner::Runner;
-use crate::sandbox::{OpenFile, Sandbox};
+use crate::sandbox::{OpenFile, Published, Sandbox};
 use crate::transfer::{Fetcher, MappedFiles, Templates};
 
 pub struct Session {
@@ -46,6 +46,8 @@ pub struct Session {
     pub clock: Clock,
     pub alarms: Alarms,
     pub cache: RefCell<FileCache>,
+    /// If not, the stubs answer nothing: every clock reading, CPU time and cached read comes to the runner as a call.
+    pub answers_in_process: bool,
     /// The one that the job is shown.
     pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
@@ -65,9 +67,13 @@ impl Session {
     pub async fn open(runner: &Rc<Runner>, cpu: Cpu) -> anyhow::Result<Rc<Self>> {
         let node = &runner.spec.node.node;
         cpu.class().fits(&runner.spec.node.cpu.class()).map_err(|misfit| anyhow!("{node} cannot take it: {misfit}"))?;
-        let (clock, page) = Clock::new()?;
+        let answers_in_process = std::env::var_os("ROAM_NO_ANSWERS_IN_PROCESS").is_none();
+        let (clock, clocks) = Clock::new(answers_in_process)?;
+        let (cache, [cache_contents, cache_state]) = FileCache::new()?;
+        let (published, lease) = (Published { clocks, cache_contents, cache_state }, Lease::new(lease_now_ns()));
+        cache.set_lease_end(lease.end_ns());
         let sandbox =
-            Sandbox::start(runner, page, &cpu).await.with_context(|| format!("making a sandbox on {node}"))?;
+            Sandbox::start(runner, published, &cpu).await.with_context(|| format!("making a sandbox on {node}"))?;
         let outbox = Outbox::default();
         Ok(Rc::new(Self {
             fetcher: Fetcher::new(runner.clone(), outbox.clone()),
@@ -78,12 +84,13 @@ impl Session {
             sandbox,
             clock,
             alarms: Alarms::new()?,
-            cache: RefCell::default(),
+            cache: RefCell::new(cache),
+            answers_in_process,
             cpu,
             slots: RefCell::default(),
             backlog: Backlog::default(),
             pace: Pace::default(),
-            lease: Cell::new(Lease::new(lease_now_ns())),
+            lease: Cell::new(lease),
             token: Cell::new(0),
             lapsed: Cell::new(false),
             replaced: Notify::new(),
@@ -122,6 +129,7 @@ impl Session {
         let mut lease = self.lease.get();
         lease.renewed(asked_ns.min(lease_now_ns()));
         self.lease.set(lease);
+        self.cache.borrow().set_lease_end(lease.end_ns());
         self.check_lease();
     }
 

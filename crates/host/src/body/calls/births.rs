@@ -124,6 +124,7 @@ impl Body {
 
         point("body-forked", self.pid).await;
         if let Some(handle) = handle {
+            self.in_process.clean_child(child.tracee())?;
             child.rseq = self.thread(tid)?.rseq;
             let mut body = Body::new(handle, born, child, self.vdso.clone(), Usage::default())?;
             body.phase = Phase::Running;
@@ -168,6 +169,7 @@ impl Body {
         tracee.set_registers(Registers { rax: libc::SYS_exit as u64, ..tracee.registers()?.at(code::call()) })?;
         while tracee.resume(0).is_ok() && tracee.stop().await.is_ok() {}
         self.threads.remove(&tid);
+        self.in_process.forget_thread(tid);
         Ok(())
     }
 

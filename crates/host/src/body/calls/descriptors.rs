@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use roam_abi::cpu::words_of;
@@ -15,6 +16,7 @@ use roam_protocol::link::{Outcome, Request};
 
 use super::Outstanding;
 use crate::body::Body;
+use crate::body::in_process::{Guard, Table};
 use crate::body::thread::Unfinished;
 use crate::fscache::Requested;
 
@@ -22,14 +24,31 @@ use crate::fscache::Requested;
 #[derive(Default)]
 pub struct Opening {
     pub is_unshared: bool,
-    pub grant: Option<Requested>,
-    /// Set once a call has been answered at it.
-    pub position: Option<u64>,
-    pub is_ahead_of_home: bool,
+    pub cached: Option<Cached>,
     /// Calls that went home, less reads that did not.
     pub misses: u32,
-    /// Where the last read ended, and how many bytes to fetch if the next goes on from there.
-    pub run: (u64, u64),
+    /// The bytes that the last fetch was for, and how many to add if the next read that misses goes on from them.
+    pub read_ahead: (Range<u64>, u64),
+}
+
+/// Home's grant of the file, which may still be on its way.
+pub struct Cached {
+    pub requested: Requested,
+    /// One that stands for the opening. Closing it ends the caching.
+    descriptor: i32,
+    /// From the first call that is answered here.
+    pub position: Option<Position>,
+}
+
+pub struct Position {
+    at_home: u64,
+    here: Holder,
+}
+
+enum Holder {
+    Runner(u64),
+    /// The body's threads move it by themselves.
+    Table(Guard),
 }
 
 type Shared = Rc<RefCell<Opening>>;
@@ -37,6 +56,8 @@ type Shared = Rc<RefCell<Opening>>;
 #[derive(Default)]
 pub struct Descriptors {
     known: HashMap<i32, Shared>,
+    /// The last positions of files that are no longer cached, until they are sent home.
+    returning: Vec<(i32, u64)>,
     /// Rises as each call that `Effect::ChangesTable` begins and ends.
     pub table_changes: u64,
 }
@@ -57,9 +78,53 @@ pub enum Effect {
     },
 }
 
-impl Opening {
-    pub fn stop_caching(&mut self) {
-        (self.grant, self.position) = (None, None);
+impl Cached {
+    pub fn new(requested: Requested, descriptor: i32) -> Self {
+        Self { requested, descriptor, position: None }
+    }
+}
+
+impl Position {
+    pub fn new(at_home: u64) -> Self {
+        Self { at_home, here: Holder::Runner(at_home) }
+    }
+
+    pub fn get(&self) -> u64 {
+        match &self.here {
+            Holder::Runner(position) => *position,
+            Holder::Table(guard) => guard.position(),
+        }
+    }
+
+    /// Fails if another thread has moved it since it was `from`.
+    pub fn set(&mut self, from: u64, to: u64) -> bool {
+        match &mut self.here {
+            Holder::Runner(position) => *position = to,
+            Holder::Table(guard) => return guard.move_position(from, to),
+        }
+        true
+    }
+
+    /// Puts it into the table. The guard lasts for as long as the file is cached for this opening.
+    pub fn share(&mut self, table: &mut Table) -> Option<&Guard> {
+        if let Holder::Runner(position) = self.here {
+            self.here = Holder::Table(table.new_guard(position)?);
+        }
+        if let Holder::Table(guard) = &self.here { Some(guard) } else { None }
+    }
+
+    /// What home has to be told, if anything. It counts as told.
+    fn take_news(&mut self) -> Option<u64> {
+        let position = self.get();
+        (std::mem::replace(&mut self.at_home, position) != position).then_some(position)
+    }
+
+    fn into_last_news(self) -> Option<u64> {
+        let position = match self.here {
+            Holder::Runner(position) => position,
+            Holder::Table(guard) => guard.close(),
+        };
+        (position != self.at_home).then_some(position)
     }
 }
 
@@ -74,6 +139,13 @@ impl Descriptors {
 
     pub fn add_unshared(&mut self, descriptor: i32) -> Option<Shared> {
         self.add(descriptor, Rc::new(RefCell::new(Opening { is_unshared: true, ..Opening::default() })))
+    }
+
+    /// `return_positions` must follow.
+    pub fn stop_caching(&mut self, opening: &Shared) {
+        if let Some(Cached { descriptor, position: Some(position), .. }) = opening.borrow_mut().cached.take() {
+            self.returning.extend(position.into_last_news().map(|position| (descriptor, position)));
+        }
     }
 
     fn add(&mut self, descriptor: i32, opening: Shared) -> Option<Shared> {
@@ -117,7 +189,9 @@ impl Descriptors {
                 let shape = table::shape(packet.nr(), packet.args()).unwrap_or_default().iter().zip(packet.args());
                 let used: Vec<_> =
                     shape.filter(|(arg, _)| matches!(arg, Arg::Fd)).map(|(_, arg)| *arg as i32).collect();
-                used.iter().filter_map(|number| self.known.get(number)).for_each(|it| it.borrow_mut().stop_caching());
+                for opening in used.iter().filter_map(|number| self.get(*number)).collect::<Vec<_>>() {
+                    self.stop_caching(&opening);
+                }
                 Effect::Uses(used)
             }
         }
@@ -125,18 +199,19 @@ impl Descriptors {
 
     fn change_table(&mut self, closes: impl Fn(i32) -> bool, duplicates: Option<i32>) -> Effect {
         let original = duplicates.and_then(|descriptor| self.get(descriptor));
-        let touched = self.known.extract_if(|descriptor, _| closes(*descriptor)).map(|(_, opening)| opening);
+        let closed: Vec<_> =
+            self.known.extract_if(|descriptor, _| closes(*descriptor)).map(|(_, opening)| opening).collect();
         let suspend = |opening: &Shared| {
-            opening.borrow_mut().stop_caching();
+            self.stop_caching(opening);
             std::mem::take(&mut opening.borrow_mut().is_unshared)
         };
-        let suspended = touched.chain(original.clone()).filter(suspend).collect();
+        let suspended = closed.into_iter().chain(original.clone()).filter(suspend).collect();
         self.table_changes += 1;
         Effect::ChangesTable { suspended, original }
     }
 
     fn share_all(&mut self) -> Effect {
-        self.known.clear();
+        std::mem::take(&mut self.known).values().for_each(|opening| self.stop_caching(opening));
         self.change_table(|_| false, None)
     }
 }
@@ -144,15 +219,17 @@ impl Descriptors {
 impl Body {
     /// Before any request goes home.
     pub fn begin_effect(&mut self, tid: Pid, request: &Request) -> Effect {
-        self.return_positions();
         if let Request::Packet(packet) = request {
             if matches!(packet.nr() as i64, libc::SYS_execve | libc::SYS_execveat) && self.is_own_thread(tid) {
                 self.return_descriptors();
             } else if super::repeats::changes_lookup_context(packet.nr() as i64) {
                 self.threads.values_mut().for_each(|thread| thread.scopes = Default::default());
+                self.in_process.forget_context();
             }
         }
-        self.descriptors.begin(request)
+        let effect = self.descriptors.begin(request);
+        self.return_positions();
+        effect
     }
 
     /// `is_sure`: no other thread's call has changed the descriptor table meanwhile.
@@ -166,7 +243,7 @@ impl Body {
                 if let Some(opening) = opening.filter(|opening| !self.is_in_use(opening)) {
                     // Without an offer, a request would be refused too, at least until home has seen one read.
                     opening.borrow_mut().misses = if offer.is_some() { 0 } else { 2 };
-                    opening.borrow_mut().grant = offer;
+                    opening.borrow_mut().cached = offer.map(|offer| Cached::new(offer, result as i32));
                 }
             }
             Effect::ChangesTable { suspended, original } => {
@@ -205,19 +282,19 @@ impl Body {
         self.threads.values().filter_map(|thread| Some(&thread.call()?.effect))
     }
 
-    pub fn return_positions(&self) {
+    pub fn return_positions(&mut self) {
         let moved = |(descriptor, opening): (&i32, &Shared)| {
-            let mut opening = opening.borrow_mut();
-            opening.position.filter(|_| std::mem::take(&mut opening.is_ahead_of_home)).map(|at| (*descriptor, at))
+            Some((*descriptor, opening.borrow_mut().cached.as_mut()?.position.as_mut()?.take_news()?))
         };
-        let positions: Vec<_> = self.descriptors.known.iter().filter_map(moved).collect();
+        let mut positions = std::mem::take(&mut self.descriptors.returning);
+        positions.extend(self.descriptors.known.iter().filter_map(moved));
         if !positions.is_empty() {
             self.session.tell_cache(self.handle.epoch, FromCache::Positions(positions));
         }
     }
 
     /// For whichever copy of the process runs next.
-    pub fn return_descriptors(&self) {
+    pub fn return_descriptors(&mut self) {
         self.return_positions();
         let is_single = |opening: &Shared| Rc::strong_count(opening) == 1 && opening.borrow().is_unshared;
         let unshared =

@@ -48,6 +48,7 @@ impl Body {
             self.cancel_map(tid, &mapping).await?;
             return self.refuse(tid, MMAP, "found no place for its mapping");
         }
+        self.remove_patches_in(tid, pages(args[0], len)).await?;
         self.ask(tid, Request::Packet(Packet::plain(MMAP, args)), Then::Map(mapping))
     }
 
@@ -99,6 +100,7 @@ impl Body {
         if self.is_roams(args[0], args[1]) {
             self.refuse(tid, nr, "reaches into roam's own pages")
         } else if self.maps_files(range.clone()) {
+            self.remove_patches_in(tid, range.clone()).await?;
             self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Unmap(range))
         } else if self.allocations.is_doubtful(0) {
             self.allocate(tid).await

@@ -8,7 +8,7 @@ mod mappings;
 pub(super) mod reads;
 pub(super) mod repeats;
 pub(super) mod sleeps;
-mod time;
+pub(super) mod time;
 
 use std::ops::Range;
 
@@ -22,6 +22,7 @@ use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, News, Outcome, Request, Signal};
 use roam_protocol::marshal::{Packet, Receipt};
+use roam_protocol::usage::Usage;
 
 use self::births::Birth;
 use self::descriptors::Effect;
@@ -63,7 +64,7 @@ pub(super) enum Then {
     /// The same, and the answer is remembered.
     Learn(Receipt, Box<Cacheable>),
     /// `times`, whose own half is the runner's to fill in at this address.
-    Times(Receipt, u64),
+    Times(Receipt, u64, Box<Usage>),
     Map(FileMapping),
     Unmap(Range<u64>),
     Access(Box<Pending>),
@@ -96,13 +97,16 @@ impl Body {
             Route::Runner(duty) => duty,
         };
         match duty {
-            Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, nr, args)? {
+            Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, &notice).await? {
                 Some(EFAULT) if args[..2].iter().any(|arg| self.is_shared(*arg)) => self.refuse(tid, nr, AWKWARD),
                 Some(result) => self.answer_here(tid, result).await,
                 None => self.forward(tid, nr, args, Then::Unpack),
             },
             Duty::Times if self.is_shared(args[0]) => self.refuse(tid, nr, AWKWARD),
-            Duty::Times => self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0])),
+            Duty::Times => {
+                let [usage, _] = self.measure(tid).await?;
+                self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0], Box::new(usage)))
+            }
             Duty::MapFile => self.on_map(tid, args).await,
             Duty::Unmap => self.on_unmap(tid, args).await,
             Duty::Remap => self.on_remap(tid, args).await,
@@ -119,7 +123,13 @@ impl Body {
             }
             Duty::SetLimit => self.forward(tid, nr, args, Then::Unpack),
             Duty::Exit => self.on_exit(tid, args),
-            Duty::ExitGroup => self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Nothing),
+            Duty::ExitGroup => {
+                // Its parent must not be told of less user or system time than the stub has told the process.
+                if self.in_process.is_in_use() {
+                    self.measure(tid).await?;
+                }
+                self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Nothing)
+            }
             Duty::SigReturn => bail!("rt_sigreturn came as a notice"),
             Duty::Rseq => self.on_rseq(tid, args).await,
         }
@@ -136,7 +146,7 @@ impl Body {
             }
             Verdict::Stall => None,
             Verdict::Forward if self.try_local_sleep(tid, nr, args)? => None,
-            Verdict::Forward => self.repeat_or_forward(tid, nr, args)?,
+            Verdict::Forward => self.repeat_or_forward(tid, &notice)?,
         };
         match known {
             Some(result) => self.answer_here(tid, result).await,
@@ -237,9 +247,9 @@ impl Body {
             (Then::Unpack(receipt), Outcome::Done { result, outputs }) => {
                 Some(if receipt.unpack(&outputs, &memory) { result } else { EFAULT })
             }
-            (Then::Times(receipt, address), Outcome::Done { result, outputs }) => {
+            (Then::Times(receipt, address, usage), Outcome::Done { result, outputs }) => {
                 receipt.unpack(&outputs, &memory);
-                self.fill_in_times(&tracee, address);
+                Self::fill_in_times(&tracee, address, &usage);
                 Some(result)
             }
             (Then::Map(mapping), outcome) => self.finish_map(tid, mapping, outcome, signals.is_empty()).await?,

@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
-use roam_abi::cpu::{USER_END, words_of};
+use roam_abi::cpu::{USER_END, bytes_of, words_of};
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{BLOCK_BYTES, CacheRequest, CachedFile, FromCache};
+use roam_stub::answer::Kind;
 
-use super::descriptors::Opening;
+use super::descriptors::{Cached, Opening, Position};
 use crate::body::Body;
+use crate::body::in_process::{Answer, Call};
 use crate::body::thread::State;
 use crate::fscache::{self, Blocks, CAPACITY_BYTES};
 
@@ -123,76 +125,112 @@ impl Body {
         let shared =
             if is_at_offset { self.descriptors.get_or_add(descriptor) } else { self.descriptors.get(descriptor) }?;
         (is_at_offset || shared.borrow().is_unshared).then_some(())?;
-        let Some(grant) = shared.borrow().grant.clone() else {
+        let Some(requested) = shared.borrow().cached.as_ref().map(|cached| cached.requested.clone()) else {
             let mut opening = shared.borrow_mut();
             opening.misses = opening.misses.wrapping_add(1);
             (fscache::is_due(opening.misses) && !self.is_table_changing() && !self.is_in_use(&shared)).then_some(())?;
-            opening.grant = Some(self.request(tid, CacheRequest::File(descriptor)));
+            opening.cached = Some(Cached::new(self.request(tid, CacheRequest::File(descriptor)), descriptor));
             return Some(Verdict::Stall);
         };
-        let Some(grant) = grant.get() else { return Some(Verdict::Stall) };
+        let Some(grant) = requested.get() else { return Some(Verdict::Stall) };
         let Some(file) = grant.file.as_ref().filter(|_| self.session.may_rely_on(&grant.leases)) else {
+            self.descriptors.stop_caching(&shared);
             self.return_positions();
-            shared.borrow_mut().stop_caching();
             return None;
         };
-        let opening = &mut *shared.borrow_mut();
-        let position = opening.position.unwrap_or(file.position);
+        let Opening { cached, misses, read_ahead, .. } = &mut *shared.borrow_mut();
+        let position = cached.as_mut()?.position.get_or_insert_with(|| Position::new(file.position));
+        let from = position.get();
         let (result, moved_to) = match asked {
-            Asked::Read(buffers, offset) => {
-                let (buffers, start) = (buffers.list(&thread)?, offset.unwrap_or(position));
+            Asked::Read(ref buffers, offset) => {
+                let (buffers, start) = (buffers.list(&thread)?, offset.unwrap_or(from));
                 let len = buffers.iter().map(|(_, len)| len).sum::<u64>().min(file.len.saturating_sub(start));
                 (len <= LONGEST_READ && start <= file.len.max(ALWAYS_SEEKABLE)).then_some(())?;
-                if !self.copy_out(&thread, file, start..start + len, &buffers)? {
-                    return self.fetch(file, opening, start..start + len, has_fetched);
+                if !self.session.cache.borrow().blocks.has(file.lease, &(start..start + len)) {
+                    return self.fetch(file, read_ahead, start..start + len, has_fetched);
                 }
-                (opening.run.0, opening.misses) = (start + len, opening.misses.saturating_sub(1));
+                self.copy_out(&thread, file, start..start + len, &buffers)?;
+                *misses = misses.saturating_sub(1);
                 self.meter(|meter| meter.count_cached_read(len));
                 (len as i64, offset.is_none().then_some(start + len))
             }
             Asked::Seek(offset, whence) => {
-                let to = [0, position, file.len].get(whence as usize)?.checked_add_signed(offset)?;
+                let to = [0, from, file.len].get(whence as usize)?.checked_add_signed(offset)?;
                 (to <= file.len.max(ALWAYS_SEEKABLE)).then_some((to as i64, Some(to)))?
             }
             Asked::Status(address) => thread.write_words(address, &file.status).ok().map(|()| (0, None))?,
             Asked::Terminal => (-i64::from(libc::ENOTTY), None),
         };
-        if moved_to.is_some_and(|to| to != position) {
-            (opening.position, opening.is_ahead_of_home) = (moved_to, true);
-        }
+        moved_to.is_none_or(|to| position.set(from, to)).then_some(())?;
+        self.publish_use(tid, notice, &asked, file, position);
         Some(Verdict::Answer(result))
     }
 
-    /// False if the bytes are not all here, and `None` if the buffers do not take them.
-    fn copy_out(&self, thread: &Tracee, file: &CachedFile, bytes: Range<u64>, buffers: &[(u64, u64)]) -> Option<bool> {
-        let (cache, mut pieces, mut from) = (self.session.cache.borrow(), Vec::new(), bytes.start);
-        for &(mut address, len) in buffers {
-            let to = bytes.end.min(from + len);
-            let Some(blocks) = cache.blocks.get(file.lease, from..to) else { return Some(false) };
-            for block in blocks {
-                pieces.push((address, block));
-                address += block.len() as u64;
+    /// Lets the stub answer this kind of call on this descriptor from now on.
+    fn publish_use(
+        &mut self,
+        tid: Pid,
+        notice: &Notice,
+        asked: &Asked,
+        file: &CachedFile,
+        position: &mut Position,
+    ) -> Option<()> {
+        let cache = self.session.cache.borrow();
+        let (place, status) = (bytes_of(&[cache.blocks.start_of(file.lease)?, file.len]), bytes_of(&file.status));
+        let mut call =
+            Call { tid, nr: notice.nr, args: [Some(notice.args[0]), None, None, None, None, None], path: None };
+        let answer =
+            |kind, result, output, data| Answer { kind, result, output, data, generation: Some(cache.generation()) };
+        let answer = match asked {
+            Asked::Read(Buffers::Many(..), _) => return None,
+            Asked::Read(_, None) => answer(Kind::Read, 0, (0, 0), &place),
+            Asked::Read(_, Some(_)) => answer(Kind::ReadAt, 0, (0, 0), &place),
+            Asked::Seek(..) => answer(Kind::Seek, 0, (0, 0), &place),
+            Asked::Status(_) if notice.nr == libc::SYS_fstat as u64 => {
+                answer(Kind::Fixed, 0, (1, status.len()), &status)
             }
-            from = to;
+            Asked::Status(_) => {
+                (call.path, call.args[3]) = (Some((1, vec![0])), Some(notice.args[3]));
+                answer(Kind::Fixed, 0, (2, status.len()), &status)
+            }
+            Asked::Terminal => {
+                call.args[1] = Some(notice.args[1]);
+                answer(Kind::Fixed, -i64::from(libc::ENOTTY), (0, 0), &[])
+            }
+        };
+        let table = self.in_process.table_for(notice)?;
+        let guard = position.share(table)?;
+        table.publish_under(guard, call, &answer);
+        Some(())
+    }
+
+    /// `None` if the buffers do not take the bytes.
+    fn copy_out(&self, thread: &Tracee, file: &CachedFile, bytes: Range<u64>, buffers: &[(u64, u64)]) -> Option<()> {
+        if bytes.is_empty() {
+            return Some(());
         }
-        thread.write_many(&pieces).then_some(true)
+        let bytes = self.session.cache.borrow().blocks.read(file.lease, bytes)?;
+        let mut rest = bytes.as_slice();
+        let piece = |&(address, len): &(u64, u64)| Some((address, rest.split_off(..rest.len().min(len as usize))?));
+        thread.write_many(&buffers.iter().filter_map(piece).collect::<Vec<_>>()).then_some(())
     }
 
     /// Asks for missing bytes once. If they do not come, or are pushed out again, the read goes home.
     fn fetch(
         &self,
         file: &CachedFile,
-        opening: &mut Opening,
+        (last, ahead): &mut (Range<u64>, u64),
         bytes: Range<u64>,
         has_fetched: &mut bool,
     ) -> Option<Verdict> {
         let blocks = &mut self.session.cache.borrow_mut().blocks;
         if !std::mem::replace(has_fetched, true) {
-            let (last_end, ahead) = opening.run;
-            let ahead = if bytes.start == last_end { (2 * ahead).clamp(CLUSTER_BYTES, FURTHEST_AHEAD) } else { 0 };
-            opening.run.1 = ahead;
+            // The first block came with the grant.
+            let goes_on = (last.start..=last.end.max(BLOCK_BYTES)).contains(&bytes.start);
+            *ahead = if goes_on { (2 * *ahead).clamp(CLUSTER_BYTES, FURTHEST_AHEAD) } else { 0 };
+            *last = bytes.clone();
             let wanted = match file.len {
-                _ if ahead > 0 => bytes.start..bytes.end + ahead,
+                _ if *ahead > 0 => bytes.start..bytes.end + *ahead,
                 ..=SMALL_FILE_BYTES => {
                     bytes.start / CLUSTER_BYTES * CLUSTER_BYTES..bytes.end.next_multiple_of(CLUSTER_BYTES)
                 }
@@ -200,6 +238,7 @@ impl Body {
                 len if len > CAPACITY_BYTES && bytes.end - bytes.start < BLOCK_BYTES => return None,
                 _ => bytes.clone(),
             };
+            last.end = wanted.end.next_multiple_of(BLOCK_BYTES);
             for numbers in blocks.expect(file.lease, Blocks::holding(&(wanted.start..wanted.end.min(file.len)))) {
                 self.session.tell_cache(self.handle.epoch, FromCache::Fetch(file.lease, numbers));
             }

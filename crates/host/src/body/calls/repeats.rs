@@ -1,15 +1,18 @@
 //! Calls that only ask, about a path or about the caller. Once home has answered one under leases, the runner gives the
 //! same answer to the same packet.
 
-use roam_abi::table;
+use roam_abi::table::{self, Arg};
 use roam_image::window::Window;
+use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{CacheRequest, FromCache, LONGEST_PATH, LookupContext};
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{Outputs, Packet, Receipt};
+use roam_stub::answer::Kind;
 
 use super::Then;
 use crate::body::Body;
+use crate::body::in_process::{self, Call};
 use crate::fscache::{self, Answer, Question, Requested, Scope};
 
 /// The errors that say something of the path, not of the moment.
@@ -83,7 +86,8 @@ impl Body {
     }
 
     /// Returns the call's result if it is known here, and otherwise forwards it.
-    pub fn repeat_or_forward(&mut self, tid: Pid, nr: u64, mut args: [u64; 6]) -> anyhow::Result<Option<i64>> {
+    pub fn repeat_or_forward(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Option<i64>> {
+        let Notice { nr, mut args, .. } = *notice;
         // The deputy writes to shared memory in place, so such an answer would have no outputs.
         let is_plain = || self.is_own_thread(tid) && !args.iter().any(|arg| self.is_shared(*arg));
         let Some(subject) = Subject::of(nr, &args).filter(|_| is_plain()) else {
@@ -94,6 +98,7 @@ impl Body {
         let Some((packet, receipt)) = self.pack_or_refuse(tid, nr, args)? else { return Ok(None) };
         let question = Question { scope: self.scope(tid, subject, &packet)?, packet };
         if let Some(result) = self.repeat(tid, &question, &receipt) {
+            self.publish_answer(tid, notice, &question);
             return Ok(Some(result));
         }
         let packet = question.packet.clone();
@@ -121,6 +126,25 @@ impl Body {
         drop(cache);
         self.session.cache.borrow_mut().answers.count_hit(&question.packet);
         Some(result)
+    }
+
+    /// The stub can repeat an answer that fills one buffer from its start, or none.
+    fn publish_answer(&mut self, tid: Pid, notice: &Notice, question: &Question) -> Option<()> {
+        let (table, cache) = (self.in_process.table_for(notice)?, self.session.cache.borrow());
+        let (answer, mut output) = (cache.answers.get(question)?, None);
+        let mut call = Call { tid, nr: notice.nr, args: [None; 6], path: None };
+        for (index, arg) in table::shape(notice.nr, &notice.args)?.iter().enumerate() {
+            match arg {
+                Arg::Int | Arg::Fd => call.args[index] = Some(notice.args[index]),
+                Arg::Path => call.path = Some((index, question.packet.inputs().to_vec())),
+                Arg::Out(..) if output.is_none() && notice.args[index] != 0 => output = Some(index),
+                _ => return None,
+            }
+        }
+        let (data, generation) = (answer.outputs.bytes(), (!answer.leases.is_empty()).then(|| cache.generation()));
+        let (result, output) = (answer.result, (output.unwrap_or(0), data.len()));
+        table.publish(call, &in_process::Answer { kind: Kind::Fixed, result, output, data, generation });
+        Some(())
     }
 
     /// Leases cost home more than a call does, so none is asked for until the host has seen the question before.

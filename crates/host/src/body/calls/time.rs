@@ -1,21 +1,39 @@
 //! Calls about time and usage that the runner can answer exactly.
 
-use roam_abi::cpu::CpuClock;
+use roam_abi::cpu::{CpuClock, bytes_of};
+use roam_image::script::{Results, Script};
 use roam_os::procfs::TICK_NS;
+use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
+use roam_stub::answer::Kind;
 
 use super::EFAULT;
+use crate::body::in_process::{Answer, Call};
 use crate::body::{Body, Thread};
 use crate::session::Meter;
 
 const NS_PER_S: u64 = 1_000_000_000;
 const NS_PER_US: u64 = 1_000;
 
+/// Where a script will have put the host kernel's `rusage` of the process and of the thread that runs it.
+pub struct UsageQuery([u64; 2]);
+
+impl UsageQuery {
+    pub fn add_to(script: &mut Script) -> Self {
+        Self([libc::RUSAGE_SELF, libc::RUSAGE_THREAD].map(|who| {
+            let room = script.room(18);
+            script.call(libc::SYS_getrusage, &[who as u64, room]);
+            room
+        }))
+    }
+}
+
 impl Body {
     /// The call's result, or `None` if only home can tell.
-    pub fn tell_time(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<Option<i64>> {
+    pub async fn tell_time(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Option<i64>> {
+        let Notice { nr, args, .. } = *notice;
         let (tracee, session) = (self.tracee(tid)?, self.session.clone());
         let put =
             |address, words: &[u64], result| if tracee.write_words(address, words).is_ok() { result } else { EFAULT };
@@ -23,7 +41,7 @@ impl Body {
             |address, words: &[u64], result| if address == 0 { result } else { put(address, words, result) };
         Ok(match nr as i64 {
             libc::SYS_clock_gettime => {
-                let ns = session.clock.read_ns(args[0] as i32).or_else(|| self.cpu_clock_ns(tid, args[0] as i32));
+                let ns = session.clock.read_ns(args[0] as i32).or_else(|| self.cpu_clock_ns(tid, notice));
                 ns.map(|ns| put(args[1], &[ns / NS_PER_S, ns % NS_PER_S], 0))
             }
             libc::SYS_gettimeofday if args[1] == 0 => {
@@ -35,34 +53,71 @@ impl Body {
                 seconds.map(|seconds| put_unless_null(args[0], &[seconds], seconds as i64))
             }
             libc::SYS_getrusage => {
-                let usage = if args[0] as i32 == libc::RUSAGE_THREAD {
-                    self.thread_usage(tid)
-                } else {
-                    Some(self.meter(Meter::all))
-                };
-                usage.map(|usage| put(args[1], &usage.added_to([0; 18]), 0))
+                let (is_per_thread, [process, thread]) =
+                    (args[0] as i32 == libc::RUSAGE_THREAD, self.measure(tid).await?);
+                let before = bytes_of(&self.earlier_usage(tid, is_per_thread).added_to([0; 18]));
+                self.publish_time(tid, notice, Kind::Usage, &before, before.len());
+                Some(put(args[1], &if is_per_thread { thread } else { process }.added_to([0; 18]), 0))
             }
             _ => None,
         })
     }
 
-    pub fn fill_in_times(&self, thread: &Tracee, address: u64) {
-        let usage = self.meter(Meter::cpu);
+    /// The exact usage of the thread's process and of the thread. It leaves the thread parked.
+    pub async fn measure(&mut self, tid: Pid) -> anyhow::Result<[Usage; 2]> {
+        self.park(tid).await?;
+        let mut script = Script::default();
+        let query = UsageQuery::add_to(&mut script);
+        let results = script.run(&self.tracee(tid)?).await?;
+        self.record_usage(tid, &query, &results)
+    }
+
+    pub fn record_usage(&mut self, tid: Pid, query: &UsageQuery, results: &Results) -> anyhow::Result<[Usage; 2]> {
+        let [process, thread] = query.0.map(|room| results.words(room));
+        let thread = self.thread(tid)?.tally().record(&thread);
+        // A vfork child is a process of one thread.
+        Ok([if self.is_own_thread(tid) { self.meter(|meter| meter.tally().record(&process)) } else { thread }, thread])
+    }
+
+    /// Writes the process's own half of the answer to `times`.
+    pub fn fill_in_times(thread: &Tracee, address: u64, usage: &Usage) {
         // If this fails, so did the call.
         let _ = thread.write_words(address, &[usage.user_ns / TICK_NS, usage.system_ns / TICK_NS]);
     }
 
-    fn cpu_clock_ns(&mut self, tid: Pid, id: i32) -> Option<u64> {
+    fn cpu_clock_ns(&mut self, tid: Pid, notice: &Notice) -> Option<u64> {
+        /// The low bits of the ID of a clock that counts exactly, and not by ticks.
+        const SCHEDULED: i32 = 2;
+        let id = notice.args[0] as i32;
         let clock = CpuClock::from_id(id)?;
         let usage = match (clock.per_thread, clock.of) {
-            (true, 0) => self.thread_usage(tid)?,
-            (true, other) => self.thread_usage(Pid(other))?,
+            (true, 0) => self.threads.get_mut(&tid).map(Thread::usage)?,
+            (true, other) => self.threads.get_mut(&Pid(other)).map(Thread::usage)?,
             (false, of) => (of == 0 || of == self.pid.0).then(|| self.meter(Meter::cpu))?,
         };
+        if (id >= 0 || id & 3 == SCHEDULED) && (!clock.per_thread || [0, tid.0].contains(&clock.of)) {
+            let before_ns = self.earlier_usage(tid, clock.per_thread).cpu_ns;
+            self.publish_time(tid, notice, Kind::CpuClock, &before_ns.to_le_bytes(), size_of::<libc::timespec>());
+        }
         Some(if clock.user_only { usage.user_ns } else { usage.cpu_ns })
     }
 
-    fn thread_usage(&mut self, tid: Pid) -> Option<Usage> {
-        self.threads.get_mut(&tid).map(Thread::usage)
+    /// What the thread or its process had used before it came here.
+    fn earlier_usage(&mut self, tid: Pid, is_per_thread: bool) -> Usage {
+        match self.threads.get_mut(&tid).filter(|_| is_per_thread) {
+            Some(thread) => thread.tally().before(),
+            None => self.meter(|meter| meter.tally().before()),
+        }
+    }
+
+    /// Both kinds of call say what they want in their first argument, and where in their second.
+    fn publish_time(&mut self, tid: Pid, notice: &Notice, kind: Kind, before: &[u8], output_len: usize) {
+        if self.is_own_thread(tid)
+            && let Some(table) = self.in_process.table_for(notice)
+        {
+            let call =
+                Call { tid, nr: notice.nr, args: [Some(notice.args[0]), None, None, None, None, None], path: None };
+            table.publish(call, &Answer { kind, result: 0, output: (1, output_len), data: before, generation: None });
+        }
     }
 }

@@ -21,7 +21,7 @@ use crate::body::calls::allocations::Allocations;
 use crate::body::thread::{Thread, Unfinished};
 use crate::body::{Body, Phase};
 use crate::sandbox::OpenFile;
-use crate::session::{BodyHandle, Meter, Session};
+use crate::session::{BodyHandle, Meter, Session, Tally};
 
 const THREAD: i32 = libc::CLONE_VM
     | libc::CLONE_FS
@@ -105,7 +105,7 @@ impl Body {
         let (session, image) = (self.session.clone(), &plan.image);
         let revised = match make_way(&session, image) {
             Ok(()) => {
-                self.thread(self.pid)?.set_earlier_usage(image.threads[0].usage);
+                *self.thread(self.pid)?.tally() = Tally::new(image.threads[0].usage);
                 let meter = Meter::new(self.tracee(self.pid)?, image.usage);
                 self.handle.meter.replace(Some(meter));
                 let files = gather_files(&session, image);

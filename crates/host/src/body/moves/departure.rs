@@ -16,6 +16,7 @@ use roam_protocol::{Epoch, Peer, ranges};
 use tokio::task::JoinSet;
 
 use crate::body::calls::sleeps::Sleep;
+use crate::body::calls::time::UsageQuery;
 use crate::body::{Body, Phase};
 use crate::session::Meter;
 
@@ -44,6 +45,7 @@ impl Body {
         for tid in self.tids() {
             self.withdraw(tid).await?;
         }
+        self.remove_patches().await?;
         self.return_descriptors();
         let precopy =
             self.departure.take().filter(|earlier| earlier.epoch == epoch).and_then(|earlier| earlier.precopy);
@@ -162,8 +164,11 @@ impl Body {
         let state = process::capture(&leader).await?;
         for tid in self.tids() {
             self.leave_stub(tid)?;
+            let mut script = Script::default();
+            let query = UsageQuery::add_to(&mut script);
+            let (captured, results) = thread::capture(&self.tracee(tid)?, tid, script).await?;
+            self.record_usage(tid, &query, &results)?;
             let own = self.thread(tid)?;
-            let (captured, _) = thread::capture(own.tracee(), tid, Script::default()).await?;
             threads.push(ThreadImage {
                 rseq: own.rseq,
                 wait: own.wait().or(own.sleep().map(Sleep::as_wait)),

@@ -4,9 +4,7 @@
 //! flags and vector registers are the CPU's own work. Until home answers the thread is exactly as it was before the
 //! instruction, so an access can be withdrawn like a call.
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use libc::{PROT_READ, PROT_WRITE};
 use roam_abi::cpu::Registers;
@@ -203,7 +201,7 @@ impl Body {
     ) -> anyhow::Result<Option<Registers>> {
         let (tracee, site) = (self.tracee(tid)?, code::redirected());
         let Some(code) = decoded.redirected(site, copy_of(range)) else { return Ok(None) };
-        File::options().write(true).open(format!("/proc/{}/mem", tracee.live_tid()?))?.write_all_at(&code, site)?;
+        tracee.poke(site, &code)?;
         tracee.write(copy_of(range), found)?;
         let before = tracee.registers()?;
         tracee.set_registers(Registers { rip: site, ..before })?;

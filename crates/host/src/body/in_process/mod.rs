@@ -1,0 +1,128 @@
+//! Lets a body answer its frequent calls by itself, at about their native cost.
+//!
+//! When the runner has answered several calls from one instruction, it patches that instruction to go to the stub. Whenever
+//! it then answers a call from there, it also publishes the answer in a table, where the stub finds it the next time.
+//! What the stub does not find goes to the runner as before, so the patches can be taken out at any moment.
+//!
+//! A thread is taken out of all this code as it is parked. So no signal frame, image or child points into it.
+
+mod patches;
+mod table;
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use roam_abi::cpu::Registers;
+use roam_os::seccomp::Notice;
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+
+use self::patches::Patches;
+pub(super) use self::table::{Answer, Call, Guard, Table};
+use super::{Body, Phase};
+
+/// Patching takes about as long as this many trips to the runner.
+const HOT_CALLS: u32 = 16;
+/// At this many, the counts of all instructions start afresh.
+const MOST_SITES: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct InProcess {
+    patches: Patches,
+    /// From the first patch on.
+    table: Option<Table>,
+    /// How many calls the runner has answered from each instruction that is not patched.
+    calls: HashMap<u64, u32>,
+    /// An instruction that is to be patched at the body's next turn.
+    hot_site: Option<u64>,
+}
+
+impl InProcess {
+    /// For a call that the runner is answering, and that the stub could. Returns where to publish the answer, if it would
+    /// be found there.
+    pub fn table_for(&mut self, notice: &Notice) -> Option<&mut Table> {
+        if self.patches.is_origin(notice.return_address) {
+            return self.table.as_mut();
+        } else if self.calls.len() >= MOST_SITES {
+            self.calls.clear();
+        }
+        let site = notice.return_address.wrapping_sub(2);
+        let calls = self.calls.entry(site).or_default();
+        *calls = calls.wrapping_add(1);
+        // One that cannot be patched is tried ever more rarely.
+        if *calls >= HOT_CALLS && calls.is_power_of_two() {
+            self.hot_site = Some(site);
+        }
+        None
+    }
+
+    pub fn take_hot_site(&mut self) -> Option<u64> {
+        self.hot_site.take()
+    }
+
+    /// Whether the stub may have answered calls that the runner knows nothing of.
+    pub fn is_in_use(&self) -> bool {
+        self.table.is_some()
+    }
+
+    pub fn forget_context(&mut self) {
+        self.table.iter_mut().for_each(Table::forget_context);
+    }
+
+    pub fn forget_thread(&mut self, tid: Pid) {
+        self.table.iter_mut().for_each(|table| table.forget_thread(tid));
+    }
+
+    /// The registers that the program would have without patches.
+    pub fn hide(&self, registers: Registers) -> Registers {
+        self.patches.hide(registers)
+    }
+
+    /// Gives a child that has just been forked the program's own code.
+    pub fn clean_child(&self, child: &Tracee) -> std::io::Result<()> {
+        self.patches.revert(child)
+    }
+}
+
+impl Body {
+    pub(super) async fn patch(&mut self, site: u64) -> anyhow::Result<()> {
+        // A pre-copy would carry the patched pages off.
+        if !self.session.answers_in_process || self.departure.is_some() || !matches!(self.phase, Phase::Running) {
+            return Ok(());
+        }
+        self.park_all().await?;
+        let leader = self.tracee(self.pid)?;
+        if self.in_process.table.is_none() {
+            // The process may be at its limit of address space or of mappings.
+            self.in_process.table = Table::map(&leader).await.ok();
+        }
+        if self.in_process.table.is_some() && self.in_process.patches.add(&leader, &self.regions, site).is_err() {
+            self.remove_patches().await?;
+        }
+        self.release_all().await
+    }
+
+    /// Leaves all threads parked.
+    pub(super) async fn remove_patches(&mut self) -> anyhow::Result<()> {
+        self.park_all().await?;
+        self.collect_counts();
+        Ok(std::mem::take(&mut self.in_process.patches).revert(&self.tracee(self.pid)?)?)
+    }
+
+    /// To be called before a call of this thread's unmaps these addresses, or maps them anew. It may park the thread.
+    pub(super) async fn remove_patches_in(&mut self, caller: Pid, range: Range<u64>) -> anyhow::Result<()> {
+        if self.in_process.patches.overlap(&range) {
+            self.remove_patches().await?;
+            for tid in self.tids().into_iter().filter(|tid| *tid != caller) {
+                self.release(tid).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn collect_counts(&self) {
+        if let Some(counts) = self.in_process.table.as_ref().map(Table::take_counts) {
+            self.meter(|meter| meter.count_answers(counts.calls, counts.reads, counts.bytes));
+        }
+    }
+}
