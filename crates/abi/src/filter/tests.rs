@@ -5,7 +5,7 @@ use libc::{SECCOMP_RET_ALLOW as ALLOW, SECCOMP_RET_USER_NOTIF as NOTIFY};
 use syscalls::Sysno::{self, *};
 
 use super::compile::{AUDIT_ARCH_X86_64, X32_BIT};
-use super::{HALT_CALL, Instruction, Sites, body, home};
+use super::{HALT_CALL, Instruction, Sites, body, home, own_usage};
 use crate::rule::{Kind, Rule};
 use crate::table::{self, LIMIT, Route};
 use crate::waits::{self, Form};
