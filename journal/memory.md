@@ -46,3 +46,12 @@ its own growth, and what is on its way home, from the last grant, and samples as
 
 "A job never does less than it would without roam" had been taken to mean that one process may always go on at home. But a job that has processes away would have been dead long before
 without roam, and loses nothing by waiting. So the last memory is now used only by a job's single worker, or when all are at home and nothing has helped for 20 s.
+
+## Limits that add up
+A hard limit has to be well above the grant, or an honest guest is killed before its runner can pause it. So every user's limit used to include all that was free, and was lowered once
+the daemon saw him pass his grant. Three users who filled a host at once, with the daemon stopped, got a fourth's guest killed. So did one user, if the owner had a quarter of
+the memory: the node was then full before any limit was reached.
+
+Now users divide what is really free. The price is less room in which to pause a guest, so a node leaves 64 MB ungranted for each user where a tenth is less, and a runner looks as often
+as its own room demands. For one user's jobs the same would cost too much: fifty of them on 1 GB would have 15 MB each, which a core fills in 2 ms. They get limits of their own
+only where each has 512 MB, and can otherwise harm nobody but their user.

@@ -19,6 +19,10 @@ const LEAST_CORES: f32 = 1.0 / 16.0;
 /// This part of the guests' memory is left for the jobs that are within their grants when others have taken all the rest.
 const MARGIN_DIVISOR: u64 = 64;
 
+/// One user's jobs do not share their room to grow if each can have this much. With less, their runners would have to look very
+/// often, and might still be too late for an honest guest.
+const AMPLE_ROOM_BYTES: u64 = 512 << 20;
+
 /// A job may want this many times the CPU time that it has had lately, since others may have been keeping it from more.
 const GROWTH: f32 = 4.0;
 /// A job's use of the CPU is remembered for about this long, and is taken for none below this part of a core.
@@ -191,32 +195,52 @@ impl Guests {
         self.cpus.len().max(1) as f32
     }
 
-    /// Gives each of the jobs that have guests its part.
-    pub fn divide(&mut self, mut jobs: Vec<GuestJob>) {
+    /// Gives each of the jobs that have guests its part. `available_bytes` is the node's free memory.
+    pub fn divide(&mut self, mut jobs: Vec<GuestJob>, available_bytes: u64) {
         jobs.sort_by_key(|job| job.cgroup);
         let granted: usize = jobs.iter().map(|job| job.part.cores as usize).sum();
-        let mut next = 0;
-        let mut users = BTreeMap::<&Path, (f32, Memory)>::new();
-        let (weights, memories) = (weights(&jobs), jobs.iter().map(Memory::of).collect::<Vec<_>>());
-        for (((job, weight), memory), limit_bytes) in
-            jobs.iter().zip(&weights).zip(&memories).zip(memory_limits(&memories, self.limit_bytes))
-        {
-            let user = users.entry(users_cgroup(job.cgroup)).or_default();
-            *user = (user.0 + *weight as f32, user.1.plus(*memory));
-            let weight = *weight;
+        let (mut next, mut users) = (0, BTreeMap::<&Path, Vec<(&GuestJob, Setting)>>::new());
+        for (job, weight) in jobs.iter().zip(weights(&jobs)) {
             let own = next..next + job.part.cores as usize;
             next = own.end;
             let is_its =
                 |index: &usize| own.is_empty() || granted > self.cpus.len() || own.contains(index) || *index >= granted;
             let cpus = (0..self.cpus.len()).filter(is_its).map(|index| self.cpus[index]).collect();
-            self.apply(job.cgroup, Setting { weight, cpus, limit_bytes });
+            users.entry(users_cgroup(job.cgroup)).or_default().push((job, Setting { weight, cpus, limit_bytes: 0 }));
         }
-        let most = users.values().map(|(weight, _)| *weight).fold(1.0, f32::max);
-        let memories: Vec<_> = users.values().map(|(_, memory)| *memory).collect();
-        for ((user, (weight, _)), limit_bytes) in users.into_iter().zip(memory_limits(&memories, self.limit_bytes)) {
-            let weight = (weight / most * MOST_WEIGHT as f32) as u32;
-            self.apply(user, Setting { weight, cpus: Vec::new(), limit_bytes });
+        let weight_of = |jobs: &[(&GuestJob, Setting)]| jobs.iter().map(|(_, setting)| setting.weight as f32).sum();
+        let memories_of =
+            |jobs: &[(&GuestJob, Setting)]| jobs.iter().map(|(job, _)| Memory::of(job)).collect::<Vec<_>>();
+        let most = users.values().map(|jobs| weight_of(jobs)).fold(1.0, f32::max);
+        let memories: Vec<_> =
+            users.values().map(|jobs| memories_of(jobs).into_iter().fold(Memory::default(), Memory::plus)).collect();
+        let total_bytes = self.total_bytes(&jobs, available_bytes);
+        let mut settings = Vec::new();
+        for ((user, jobs), limit_bytes) in users.into_iter().zip(memory_limits(&memories, total_bytes, 0)) {
+            let weight = (weight_of(&jobs) / most * MOST_WEIGHT as f32) as u32;
+            settings.push((user, Setting { weight, cpus: Vec::new(), limit_bytes }));
+            let limits = memory_limits(&memories_of(&jobs), limit_bytes, AMPLE_ROOM_BYTES);
+            for ((job, setting), limit_bytes) in jobs.into_iter().zip(limits) {
+                settings.push((job.cgroup, Setting { limit_bytes, ..setting }));
+            }
         }
+        // Limits that fall come first, so that at no moment do they add up to more.
+        settings
+            .sort_by_key(|(name, new)| self.applied.get(*name).is_some_and(|old| new.limit_bytes > old.limit_bytes));
+        settings.into_iter().for_each(|(name, setting)| self.apply(name, setting));
+    }
+
+    /// What these jobs can have together. On a full node the kernel would choose among all of them too, so that is less
+    /// if the owner uses much. But he does not take back what has been granted, or the room in which to pause a guest.
+    fn total_bytes(&self, jobs: &[GuestJob], available_bytes: u64) -> u64 {
+        let possible_bytes = jobs.iter().map(|job| job.part.used_bytes).fold(available_bytes, u64::saturating_add);
+        let due_bytes = jobs.iter().map(|job| job.granted_bytes).fold(self.limit_bytes / 10, u64::saturating_add);
+        if jobs.len() > 1 { self.limit_bytes.min(possible_bytes.max(due_bytes)) } else { self.limit_bytes }
+    }
+
+    /// The memory at which the kernel would kill one of the job's guests.
+    pub fn hard_limit_bytes(&self, job: &JobCgroup) -> u64 {
+        self.applied.get(job).map_or(self.limit_bytes, |setting| setting.limit_bytes)
     }
 
     fn apply(&mut self, name: &Path, new: Setting) {
@@ -257,26 +281,27 @@ fn weights(jobs: &[GuestJob]) -> Vec<u32> {
     jobs.iter().map(|job| (cores(job) / most * MOST_WEIGHT as f32) as u32).collect()
 }
 
-/// A runner pauses its job soon after that has passed its grant, but cannot stop a call that fills memory, nor a hostile guest.
-/// The kernel must then kill in this job. At the limit of all guests, it would kill the largest of any job. So the jobs that
-/// have passed their grants divide what is free, instead of each counting on all of it.
+/// Divides `total_bytes` among users, or among one user's jobs.
 ///
-/// Until the daemon has seen that, their limits overlap. So the same rule is applied to each user's jobs together.
-fn memory_limits(jobs: &[Memory], limit_bytes: u64) -> Vec<u64> {
-    if jobs.len() <= 1 {
-        return vec![limit_bytes];
-    }
-    let margin_bytes = limit_bytes / MARGIN_DIVISOR;
-    let free_bytes = jobs.iter().map(|job| job.held_bytes).fold(limit_bytes - margin_bytes, u64::saturating_sub);
-    let over = jobs.iter().filter(|job| job.is_over()).count() as u64;
-    let limit = |job: &Memory| {
-        let room_bytes = free_bytes / (over + u64::from(!job.is_over()));
+/// A runner pauses its job soon after that has passed its grant, but cannot stop a call that fills memory, nor a hostile guest.
+/// The kernel must then kill in this job. At a limit that it shares, it would kill the largest guest of any job. So each gets
+/// what it holds and an equal part of the rest, and the limits add up to the total however late the daemon is.
+///
+/// If such a part is less than `least_room_bytes`, the limits overlap instead, until the daemon sees who has passed its grant.
+fn memory_limits(parts: &[Memory], total_bytes: u64, least_room_bytes: u64) -> Vec<u64> {
+    let count = parts.len() as u64;
+    let margin_bytes = total_bytes / MARGIN_DIVISOR;
+    let free_bytes = parts.iter().map(|part| part.held_bytes).fold(total_bytes - margin_bytes, u64::saturating_sub);
+    let over = parts.iter().filter(|part| part.is_over()).count() as u64;
+    let limit = |part: &Memory| {
+        let shared_bytes = free_bytes / (over + u64::from(!part.is_over()));
+        let room_bytes = (free_bytes / count).max(shared_bytes.min(least_room_bytes));
         // Rounded, so that the cgroup is not written to for every page.
-        let step = (room_bytes / 8).next_power_of_two();
-        let least_bytes = job.granted_bytes.saturating_add(margin_bytes / jobs.len() as u64);
-        (job.held_bytes.saturating_add(room_bytes) / step * step).max(least_bytes)
+        let step = (room_bytes / 16).next_power_of_two();
+        let least_bytes = part.granted_bytes.saturating_add(margin_bytes / count).max(part.held_bytes);
+        (part.held_bytes.saturating_add(room_bytes) / step * step).max(least_bytes)
     };
-    jobs.iter().map(limit).collect()
+    if count == 1 { vec![total_bytes] } else { parts.iter().map(limit).collect() }
 }
 
 /// That of one job, or of all of a user's.
@@ -307,4 +332,26 @@ fn most_tasks() -> u64 {
     const LEAST_PID_MAX: u64 = 32_768;
     let limit = |name| fs::read_to_string(format!("/proc/sys/kernel/{name}")).ok()?.trim().parse().ok();
     ["pid_max", "threads-max"].into_iter().filter_map(limit).min().unwrap_or(LEAST_PID_MAX) / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_leave_everyone_his_grant_and_add_up_to_no_more_than_the_total() {
+        const MB: u64 = 1 << 20;
+        let part =
+            |(granted, used): (u64, u64)| Memory { granted_bytes: granted * MB, held_bytes: granted.max(used) * MB };
+        for uses in
+            [[(400, 400), (10, 5), (10, 5)], [(400, 400), (10, 300), (10, 5)], [(400, 400), (10, 290), (10, 290)]]
+        {
+            let parts = uses.map(part);
+            let limits = memory_limits(&parts, 1000 * MB, 0);
+            assert!(limits.iter().sum::<u64>() <= 1000 * MB, "{limits:?}");
+            assert!(
+                parts.iter().zip(&limits).all(|(part, limit)| *limit > part.granted_bytes && *limit >= part.held_bytes)
+            );
+        }
+    }
 }

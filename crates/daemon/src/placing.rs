@@ -98,11 +98,13 @@ impl Daemon {
         });
         let (jobs, guests): (Vec<_>, _) = (jobs.collect(), &mut self.placing.machine.borrow_mut().guests);
         let runner_cores = guests.runner_cores(&jobs);
+        guests.divide(jobs, node.ledger.available_bytes());
         for runner in runners.iter() {
-            let runner_cores = runner_cores.get(&runner.cgroup).copied();
-            runner.set_terms(Terms { runner_cores, ..node.ledger.terms(runner.key) });
+            let (terms, runner_cores) = (node.ledger.terms(runner.key), runner_cores.get(&runner.cgroup).copied());
+            let room_bytes = guests.hard_limit_bytes(&runner.cgroup).saturating_sub(terms.limit_bytes);
+            let harmless_bytes = terms.harmless_bytes.min((room_bytes + 1).next_power_of_two() / 2);
+            runner.set_terms(Terms { runner_cores, harmless_bytes, ..terms });
         }
-        guests.divide(jobs);
     }
 
     pub fn own_report(&self) -> Report {

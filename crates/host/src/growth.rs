@@ -14,9 +14,9 @@ use roam_protocol::local::{FromRunner, Terms};
 
 use crate::session::{LONG_PAUSE, Session, Slot};
 
-/// Many cores that all fill huge pages.
-const FASTEST_BYTES_PER_SECOND: f64 = 20e9;
-/// In the shortest of these a core fills 20 MB, and the node keeps a tenth of the guests' memory ungranted.
+/// One core that fills huge pages, and many.
+const FASTEST_BYTES_PER_SECOND: (f64, f64) = (8e9, 20e9);
+/// In the shortest of these a core fills 32 MB, and the node keeps a tenth of the guests' memory ungranted.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(250));
 /// Bodies that share a core begin to grow one after another, and each is seen only once it has.
 const WHILE_OVERRUNNING: Duration = Duration::from_millis(1);
@@ -27,6 +27,7 @@ const TRIFLE_BYTES: u64 = 8 << 20;
 
 struct Guard<'a> {
     session: &'a Session,
+    fastest_bytes_per_second: f64,
     /// When the daemon was last asked for more.
     asked: Option<Instant>,
     /// Since when the job has been over its limit.
@@ -37,7 +38,16 @@ struct Guard<'a> {
 }
 
 pub async fn guard(session: &Session) -> anyhow::Result<()> {
-    let mut guard = Guard { session, asked: None, over_since: None, used_bytes: 0, steady: (Instant::now(), 0) };
+    let cores = std::thread::available_parallelism().map_or(f64::INFINITY, |cores| cores.get() as f64);
+    let fastest_bytes_per_second = FASTEST_BYTES_PER_SECOND.1.min(cores * FASTEST_BYTES_PER_SECOND.0);
+    let mut guard = Guard {
+        session,
+        fastest_bytes_per_second,
+        asked: None,
+        over_since: None,
+        used_bytes: 0,
+        steady: (Instant::now(), 0),
+    };
     let mut terms = session.runner.terms.subscribe();
     loop {
         let pause = guard.look(*terms.borrow_and_update());
@@ -77,7 +87,7 @@ impl Guard<'_> {
         }
 
         let room_bytes = limit_bytes.saturating_add(terms.harmless_bytes).saturating_sub(used_bytes);
-        let time_to_fill = Duration::from_secs_f64(room_bytes as f64 / FASTEST_BYTES_PER_SECOND);
+        let time_to_fill = Duration::from_secs_f64(room_bytes as f64 / self.fastest_bytes_per_second);
         match () {
             () if slots.is_empty() => PAUSES.1,
             () if is_overrunning => WHILE_OVERRUNNING,

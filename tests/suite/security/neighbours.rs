@@ -275,19 +275,19 @@ fn moves_are_prompt_during(flood: &str) {
     assert!(times.iter().all(|time| *time < seconds(1)));
 }
 
-/// A daemon that is stopped stands for one that is too slow.
-#[test]
-fn jobs_that_fill_a_host_before_the_daemon_sees_it_lose_only_their_own_guests() {
+/// A daemon that is stopped stands for one that is too slow. Each of these users starts a job.
+fn fill_a_host_before_the_daemon_sees_it(users: [u32; 3], owners_megabytes: u32) {
     const FILL: &str = "import mmap, os
 os.fork(); os.fork(); os.write(1, b'ready\\n'); os.read(0, 1)
 memory = mmap.mmap(-1, 100 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); os.write(1, b'full\\n'); os.read(os.pipe()[0], 1)";
     let lab = Lab::builder(2).node_memory(1, "1G").up();
     let (home, host) = (lab.node(0), lab.node(1));
-    home.install(&program("hold_memory"));
+    [home, host].iter().for_each(|node| node.install(&program("hold_memory")));
+    let owner = host.spawn(&format!("exec hold_memory {owners_megabytes}"));
+    owner.ready();
     let steady = home.command_as(ALICE, &["roam", "run", "hold_memory", "400"]).spawn();
     home.move_to(steady.ready(), "n1");
-    let fillers =
-        [(); 3].map(|()| home.command_as(MALLORY, &["roam", "run", "--on", "n1", "python3", "-c", FILL]).spawn());
+    let fillers = users.map(|uid| home.command_as(uid, &["roam", "run", "--on", "n1", "python3", "-c", FILL]).spawn());
     wait_until("all to be ready", PATIENCE, || fillers.iter().all(|job| job.stdout().lines().count() == 4));
     wait_until("all to be away", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n1"));
     let daemon = host.daemon().pid;
@@ -296,6 +296,21 @@ memory = mmap.mmap(-1, 100 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); os.writ
     wait_until("the kernel to step in", PATIENCE, || host.status()["out_of_memory_kills"] != 0);
     host.shell(&format!("kill -CONT {daemon}")).ok();
     steady.assert_intact();
+}
+
+#[test]
+fn jobs_that_fill_a_host_before_the_daemon_sees_it_lose_only_their_own_guests() {
+    fill_a_host_before_the_daemon_sees_it([MALLORY; 3], 1);
+}
+
+#[test]
+fn users_who_fill_a_host_together_lose_only_their_own_guests() {
+    fill_a_host_before_the_daemon_sees_it([MALLORY, MALLORY + 10, MALLORY + 20], 1);
+}
+
+#[test]
+fn users_who_fill_what_the_owner_has_left_lose_only_their_own_guests() {
+    fill_a_host_before_the_daemon_sees_it([MALLORY; 3], 250);
 }
 
 #[test]

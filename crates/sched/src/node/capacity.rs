@@ -14,6 +14,8 @@ const SWAMPED_AFTER: Duration = Duration::from_secs(1);
 const TREND_PERIOD: Duration = Duration::from_secs(1);
 /// Few programs go on growing for longer than this.
 const LONGEST_FORECAST_SECONDS: f32 = 20.0;
+/// What a core fills in two of a runner's shortest pauses.
+const ROOM_PER_USER_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -39,6 +41,8 @@ pub(super) struct Capacity {
     limits: Limits,
     available_bytes: u64,
     guest_bytes: u64,
+    /// Those who have guests here.
+    users: u64,
     other_load: f32,
     cores_taken: u32,
     swamped_for: Duration,
@@ -50,13 +54,17 @@ pub(super) struct Capacity {
 
 impl Capacity {
     pub fn new(limits: Limits) -> Capacity {
-        let (guest_bytes, other_load, cores_taken, swamped_for, period, growth) = Default::default();
+        let (guest_bytes, users, other_load, cores_taken, swamped_for, period, growth) = Default::default();
         let available_bytes = limits.total_bytes;
-        Capacity { limits, available_bytes, guest_bytes, other_load, cores_taken, swamped_for, period, growth }
+        Capacity { limits, available_bytes, guest_bytes, users, other_load, cores_taken, swamped_for, period, growth }
     }
 
     pub fn set_memory(&mut self, available_bytes: u64, guest_bytes: u64) {
         (self.available_bytes, self.guest_bytes) = (available_bytes, guest_bytes);
+    }
+
+    pub fn set_users(&mut self, users: u64) {
+        self.users = users;
     }
 
     /// `workers_cpu` is the part of the node's own load that its jobs' workers made, which their grants cover.
@@ -105,15 +113,18 @@ impl Capacity {
         self.available_in(1.0) < self.limits.reserve_bytes / 2
     }
 
-    fn available_in(&self, seconds: f32) -> u64 {
+    pub fn available_in(&self, seconds: f32) -> u64 {
         self.available_bytes.saturating_sub((self.growth[0].min(self.growth[1]) * seconds) as u64)
     }
 
     /// What guests may yet be granted. A tenth of their limit never is, which leaves time to pause one that grows.
+    /// Users divide that room, so on a small node it has to be larger for several.
     pub fn guest_bytes(&self, promised_bytes: u64) -> u64 {
         let unreserved = self.available_bytes.saturating_sub(self.limits.reserve_bytes);
         let headroom = self.limits.guest_bytes().saturating_sub(self.guest_bytes).min(unreserved);
-        headroom.saturating_sub(self.limits.guest_bytes() / 10).saturating_sub(promised_bytes)
+        let most_bytes = self.limits.guest_bytes();
+        let ungranted_bytes = (self.users * ROOM_PER_USER_BYTES).clamp(most_bytes / 10, most_bytes / 2);
+        headroom.saturating_sub(ungranted_bytes).saturating_sub(promised_bytes)
     }
 
     /// What the node's own jobs may yet be granted: as a rule, and if they cannot go on otherwise.

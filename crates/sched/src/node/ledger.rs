@@ -1,6 +1,6 @@
 //! A node's grants: the cores and memory that each job has here. It decides nothing from what guests do with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roam_protocol::listing::NodeState;
@@ -279,6 +279,11 @@ impl Ledger {
         self.tenants.values().filter(|tenant| tenant.home != self.node).map(Tenant::borrowed).sum()
     }
 
+    /// The node's free memory, as last measured.
+    pub fn available_bytes(&self) -> u64 {
+        self.capacity.available_in(0.0)
+    }
+
     pub fn free_memory_bytes(&self) -> u64 {
         self.capacity.guest_bytes(self.promised_bytes())
     }
@@ -290,6 +295,10 @@ impl Ledger {
 
     /// Divides the cores anew. One changes hands only if the new holder's right to it is clearly the better.
     fn settle(&mut self) {
+        let is_guest = |tenant: &Tenant| tenant.home != self.node && (tenant.guests > 0 || tenant.claim.bytes > 0);
+        let users =
+            self.tenants.iter().filter(|(_, tenant)| is_guest(tenant)).map(|(key, tenant)| (&tenant.home, key.uid()));
+        self.capacity.set_users(users.collect::<BTreeSet<_>>().len() as u64);
         let (node, cores) = (&self.node, self.capacity.cores());
         let guest_cores = if self.pressure().is_none() { self.limits().guest_slots() } else { 0 };
         let mut all: Vec<(bool, u32, &mut Tenant)> = self
