@@ -44,6 +44,13 @@ Each 16 MB is synced before its memory is given up. That reports a full or broke
 Growers used to be held when the daemon said that home was short, up to 100 ms after a sample and a claim. A core fills huge pages at several gigabytes a second. The job now subtracts
 its own growth, and what is on its way home, from the last grant, and samples as often as that rest could be filled.
 
+That was not enough when twenty-four sleepers woke at one instant: one run in fifteen still lost a process. Nine shared home's core, so each began to grow at another time, and had
+the 12 ms until its first sample to do it in. Nine times that was more than home's margin. So a home that is short now also holds those that siblings show to be about to grow,
+and is sampled every 3 ms when it is nearly full.
+
+A sibling of the defect needed no growth at all. Three guests of 600 MB made a call that works only at home, and all came home to 1 GB. Such a thread now simply stays in its call,
+as it would in a blocking one, and the job orders the move when there is room.
+
 "A job never does less than it would without roam" had been taken to mean that one process may always go on at home. But a job that has processes away would have been dead long before
 without roam, and loses nothing by waiting. So the last memory is now used only by a job's single worker, or when all are at home and nothing has helped for 20 s.
 

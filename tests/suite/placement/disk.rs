@@ -40,16 +40,8 @@ impl Stranded {
         });
     }
 
-    /// The owner of n1 takes 850 MB, no faster than a busy disk can make room.
     fn pushed_to_disk(lab: &Lab) -> (Stranded, Job) {
-        const OWNER: &str = "import sys\nmemory = [(b'x' * (10 << 20), print(flush=True)) for _ in sys.stdin]";
-        let (stranded, host) = (Stranded::start(lab), lab.node(1));
-        let owner = host.command(&["python3", "-c", OWNER]).spawn();
-        for _ in 0..85 {
-            wait_until("room for the owner", PATIENCE, || host.status()["memory_bytes"].as_u64() < Some(980 * MB));
-            owner.send("\n");
-            owner.next_line();
-        }
+        let (stranded, owner) = (Stranded::start(lab), take_850_mb(lab.node(1)));
         stranded.wait_for_disk(lab);
         (stranded, owner)
     }
@@ -58,6 +50,18 @@ impl Stranded {
         home.shell(&format!("kill -STOP {0}; kill -CONT {0}; kill -USR1 {0}", self.pid)).ok();
         self.guest.send("go\n");
     }
+}
+
+/// An owner's program does, no faster than a busy disk can make room.
+fn take_850_mb(host: Node) -> Job {
+    const OWNER: &str = "import sys\nmemory = [(b'x' * (10 << 20), print(flush=True)) for _ in sys.stdin]";
+    let owner = host.command(&["python3", "-c", OWNER]).spawn();
+    for _ in 0..85 {
+        wait_until("room for the owner", PATIENCE, || host.status()["memory_bytes"].as_u64() < Some(980 * MB));
+        owner.send("\n");
+        owner.next_line();
+    }
+    owner
 }
 
 /// The files without a name that the host's runners have open, with their sizes on the disk.
@@ -93,6 +97,21 @@ fn a_guest_moves_from_the_disk_when_there_is_room_elsewhere() {
     stranded.ballast.close_input();
     assert_eq!(stranded.guest.next_line(), "intact after 1 signals");
     wait_until("its file to go", PATIENCE, || page_files(lab.node(1)).is_empty());
+    assert_no_kills(&lab);
+}
+
+#[test]
+fn a_guest_goes_to_the_disk_in_the_middle_of_a_move_that_is_too_slow() {
+    let lab = Lab::builder(2).node_memory(1, "1G").link("200mbit").up();
+    let (home, host) = (lab.node(0), lab.node(1));
+    let (guest, pid) = home.start_program("--on n1", "paged 400");
+    let (received, mover) = (home.bytes_received(), home.mover(pid, "n0").spawn());
+    wait_until("the move to begin", PATIENCE, || home.bytes_received() > received + 10 * MB);
+    let _owner = take_850_mb(host);
+    assert!(!page_files(host).is_empty());
+    mover.wait().ok();
+    guest.send("go\n");
+    assert_eq!(guest.next_line(), "intact after 0 signals");
     assert_no_kills(&lab);
 }
 

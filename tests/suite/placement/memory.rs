@@ -130,9 +130,10 @@ fn processes_that_fill_their_home_half_grown_wait_for_a_host() {
 import mmap, os
 for _ in range(3):
     if os.fork() == 0:
+        first = b'x' * (200 << 20)
         os.write(1, b'ready 0\\n')
         os.read(0, 1)
-        memory = mmap.mmap(-1, 700 << 20, mmap.MAP_PRIVATE)
+        memory = mmap.mmap(-1, 500 << 20, mmap.MAP_PRIVATE)
         memory.madvise(mmap.MADV_HUGEPAGE)
         for at in range(0, len(memory), 4096):
             memory[at] = 1
@@ -152,6 +153,30 @@ print(*(os.wait()[1] for _ in range(3)))
     };
     wait_until("all to be held", PATIENCE, || home.ps().into_iter().filter(has_waited).count() == 3);
     host.exec(&["roam", "undrain"]).ok();
+    assert_eq!(job.next_line(), "0 0 0");
+    assert_no_kills(&lab);
+}
+
+#[test]
+fn guests_that_need_home_for_a_call_come_only_as_they_fit() {
+    const CALLERS: &str = "
+import ctypes, os, time
+for _ in range(3):
+    if os.fork() == 0:
+        memory = b'x' * (600 << 20)
+        time.sleep(1)
+        os.write(1, b'ready 0\\n')
+        os.read(0, 1)
+        io_setup = ctypes.CDLL(None).syscall(206, 1, ctypes.byref(ctypes.c_ulong()))
+        os._exit(io_setup != 0 or memory.count(b'x') != 600 << 20)
+print(*(os.wait()[1] for _ in range(3)))
+";
+    let lab = Lab::builder(2).node_memory(0, "1G").up();
+    let home = lab.node(0);
+    home.write("callers.py", CALLERS);
+    let job = home.run_on(1, "/usr/bin/python3 callers.py");
+    (0..3).for_each(|_| _ = job.ready());
+    job.close_input();
     assert_eq!(job.next_line(), "0 0 0");
     assert_no_kills(&lab);
 }

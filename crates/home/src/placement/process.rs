@@ -95,6 +95,11 @@ impl Placing {
         }
     }
 
+    /// It has a call to make that works only at home. If there is no memory for it, the policy will move it when there is.
+    pub fn may_come_home(&self) -> bool {
+        self.job.balancer.tell(|policy, now| policy.needs_home(now, self.record.pid))
+    }
+
     /// It has a signal to handle, which should not have to wait for a core.
     pub fn wake(&self) {
         self.record.hold.set(None);

@@ -32,7 +32,8 @@ pub(super) fn save_memory(now: Duration, table: &mut Table, sites: &Sites, order
             chosen.extend((!goes_on).then_some(birth));
         } else if is_essential {
             // To hold it would only have it released again.
-        } else if swells && process.is_home() && site.pressure().is_some() {
+        } else if process.is_home() && site.pressure().is_some() && (swells || process.is_immature(&table.kinds)) {
+            // Those that have yet to begin count too, or each would have until its first sample to grow in.
             chosen.push(birth);
         } else if site.missing_bytes() > 0 && process.is_busy() {
             immature.entry(&process.place).or_default().push((

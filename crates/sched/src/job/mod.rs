@@ -34,9 +34,13 @@ use crate::{FILL_BYTES_PER_CORE_SECOND, TICK};
 
 /// How often processes at home are sampled while something is about to happen to one.
 const FAST_TICK: Duration = Duration::from_millis(12);
+/// The same while processes compute on a home that is nearly full.
+const FASTEST_TICK: Duration = Duration::from_millis(3);
 /// How long a process stays where it is after a move, and after a user's move.
 const STAY: Duration = Duration::from_secs(2);
 const CHOSEN_STAY: Duration = Duration::from_secs(20);
+/// The memory that home never grants has room for a process of this size that has to come back.
+const SMALL_RETURN_BYTES: u64 = 16 << 20;
 /// Shorter holds are not worth an event.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(200);
 /// How long a parent runs, whatever else should stop it, so that it can hear of a lost child.
@@ -157,7 +161,7 @@ impl Scheduler {
         }
         process.state = State::Running;
         process.run(kinds);
-        process.place = place;
+        (process.place, process.needs_home) = (place, false);
         match arrival {
             Arrival::Recalled => process.recalled(now),
             Arrival::Ordered => process.stays_until = now + STAY,
@@ -168,6 +172,22 @@ impl Scheduler {
             process.meter.restart(0.0);
         }
         process.since = now;
+    }
+
+    /// A process has a call to make that works only at home. Returns whether it may come at once. If the job's other
+    /// processes are in the way, it is ordered home when they no longer are.
+    pub fn needs_home(&mut self, now: Duration, pid: Pid) -> bool {
+        let is_large = |process: &&Process| process.is_running() && process.meter.resident_bytes() > SMALL_RETURN_BYTES;
+        let Some(bytes) = self.table.get(pid).filter(is_large).map(|process| process.meter.resident_bytes()) else {
+            return true;
+        };
+        self.count_usage(now);
+        let must_wait = self.sites[&Destination::Home].is_job_in_the_way_of(bytes);
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| match must_wait {
+            true => process.needs_home = true,
+            false => process.state = State::Moving { to: Destination::Home, held_for: None },
+        });
+        !must_wait
     }
 
     /// Something keeps a process at home that was to leave. That may pass, so it is tried again from time to time.
@@ -311,11 +331,8 @@ impl Scheduler {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
         }
         let is_urgent = time_slicing::resume(now, &mut self.table, &mut orders) | self.table.needs_watching(now);
-        self.tick_period = match () {
-            () if !self.mode.spreads() => TICK,
-            () if is_urgent => FAST_TICK,
-            () => self.time_to_fill_home().clamp(FAST_TICK, TICK),
-        };
+        let longest = if is_urgent { FAST_TICK } else { TICK };
+        self.tick_period = if self.mode.spreads() { self.time_to_fill_home().min(longest) } else { TICK };
         let is_growing = self
             .table
             .processes
@@ -331,14 +348,12 @@ impl Scheduler {
         orders
     }
 
-    /// How soon the processes at home could have taken all that the job may have there.
+    /// How soon the processes at home could have taken all that the job may have there. One of them may be about to wake.
     fn time_to_fill_home(&self) -> Duration {
-        let running = self.table.processes.values().filter(|process| process.is_home() && process.is_running());
-        let threads: f32 =
-            running.filter(|process| process.role != Role::Parent).map(|process| process.meter.demand().max(1.0)).sum();
-        let bytes_per_second = FILL_BYTES_PER_CORE_SECOND * threads.min(self.home_slots as f32);
-        Duration::try_from_secs_f32(self.sites[&Destination::Home].room_bytes() as f32 / bytes_per_second)
-            .unwrap_or(TICK)
+        let home = &self.sites[&Destination::Home];
+        let cores = home.usage.load.clamp(1.0, self.home_slots.max(1) as f32);
+        let seconds = home.room_bytes() as f32 / (cores * FILL_BYTES_PER_CORE_SECOND);
+        Duration::from_secs_f32(seconds).max(if home.usage.load >= 0.5 { FASTEST_TICK } else { FAST_TICK })
     }
 
     fn count_usage(&mut self, now: Duration) {

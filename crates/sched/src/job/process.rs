@@ -75,6 +75,8 @@ pub(super) struct Process {
     pub urgency: Option<Urgency>,
     /// A host has paused it, and it was ordered away for that.
     pub has_outgrown_host: bool,
+    /// It has a call to make that works only at home, and waits for the memory there.
+    pub needs_home: bool,
     pub stays_until: Duration,
     /// It is not held before this, so that it can hear of a lost child.
     pub awake_until: Duration,
@@ -109,6 +111,7 @@ impl Process {
             is_stopped: false,
             urgency: None,
             has_outgrown_host: false,
+            needs_home: false,
             stays_until: now,
             awake_until: now,
             tried_speed: None,
@@ -132,9 +135,9 @@ impl Process {
         if let State::Held { reason, .. } = self.state { Some(reason) } else { None }
     }
 
-    /// Whether its job holds it, or its host has paused it.
+    /// Whether its job holds it, its host has paused it, or it cannot come home.
     pub fn lacks_room(&self) -> bool {
-        self.held_for().is_some() || self.meter.is_paused()
+        self.held_for().is_some() || self.meter.is_paused() || self.needs_home
     }
 
     /// Whether it takes part of a core where it is. A process that is making way for a sibling is back in a moment.
@@ -199,6 +202,12 @@ impl Process {
     /// The same, as far as it should keep the process from a place. A wrong guess there costs a pause and another move.
     pub fn likely_growth_bytes(&self, kinds: &Kinds) -> u64 {
         if self.meter.is_full_grown() { 0 } else { self.growth_bytes(kinds) }
+    }
+
+    /// Whether it has yet to take most of its memory, if it is like its siblings.
+    pub fn is_immature(&self, kinds: &Kinds) -> bool {
+        let may_work = matches!(self.role, Role::Worker | Role::Sleeper);
+        may_work && self.likely_growth_bytes(kinds) > self.meter.own_bytes().max(SMALL_IMAGE_BYTES)
     }
 
     /// What its move has to send, besides what its family has in common.

@@ -65,10 +65,11 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
     evicted.into_iter().chain(begun).chain(newborn).chain(surplus).chain(slowed).collect()
 }
 
-/// Why its host wants the process gone.
+/// Why the process cannot stay on its host.
 pub(super) fn eviction(mode: Mode, process: &Process, site: &Site) -> Option<Reason> {
     let pressure = site.pressure().map(|(pressure, _)| pressure).filter(|_| !process.is_home());
     match (pressure, mode) {
+        _ if process.needs_home => Some(Reason::NativeCall),
         _ if process.meter.is_paused() && !process.is_home() => Some(Reason::Memory),
         (_, Mode::Directed) => None,
         (Some(Pressure::Drain | Pressure::Shutdown), _) => Some(Reason::Drain),

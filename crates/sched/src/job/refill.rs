@@ -126,6 +126,9 @@ impl Refill<'_> {
 
     fn place(&mut self, waiting: Waiting, phase: Phase) -> bool {
         let process = &self.table.processes[&waiting.birth];
+        if process.needs_home {
+            return self.bring_home(waiting);
+        }
         let is_held = process.lacks_room();
         if let Some(place) = self
             .idle_place(process, waiting.reason, phase)
@@ -143,6 +146,21 @@ impl Refill<'_> {
         self.stall.spend(bytes);
         self.start(waiting, place, Some(urgency));
         true
+    }
+
+    /// It needs no core. If nothing else of the job has run for long, it comes in any case, as it would have been there
+    /// without roam.
+    fn bring_home(&mut self, waiting: Waiting) -> bool {
+        let bytes = self.table.processes[&waiting.birth].meter.resident_bytes();
+        let home = self.sites.entry(Destination::Home).or_default();
+        let comes = home.room_bytes() >= bytes || self.stall.is_stuck();
+        if comes {
+            self.stall.spend(bytes);
+            self.start(waiting, Destination::Home, None);
+        } else {
+            home.usage.keep(bytes);
+        }
+        comes
     }
 
     /// Where a core would otherwise be idle: where it is if possible, or else where most is idle.
@@ -194,7 +212,7 @@ impl Refill<'_> {
                 self.now >= evicted_since + EVICTION_PATIENCE
             }
             Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => phase.is_last_wave,
-            Reason::Drain | Reason::TimeSlice => false,
+            Reason::Drain | Reason::TimeSlice | Reason::NativeCall => false,
         };
         let is_open = |place: &Destination, site: &Site| {
             self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
@@ -267,7 +285,8 @@ impl Refill<'_> {
     /// Whether it may go to a host.
     fn may_leave(&self, process: &Process, reason: Reason, phase: Phase) -> bool {
         let lingers = phase.may_fit_home && reason == Reason::Newborn;
-        process.may_move(self.now) && reason != Reason::Calls && !lingers && !(phase.is_saturated && process.is_home())
+        let wants_home = matches!(reason, Reason::Calls | Reason::NativeCall);
+        process.may_move(self.now) && !(wants_home || lingers || (phase.is_saturated && process.is_home()))
     }
 
     /// What the process needs on a host. One with more threads than a host has cores takes a whole host.

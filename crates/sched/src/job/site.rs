@@ -128,6 +128,11 @@ impl Usage {
         }
     }
 
+    /// Keeps memory for a process that waits for it, from all that are not essential.
+    pub fn keep(&mut self, bytes: u64) {
+        self.sleepers_growth_bytes = self.sleepers_growth_bytes.saturating_add(bytes);
+    }
+
     /// A running process is about to leave.
     pub fn release(&mut self, process: &Process) {
         let meter = &process.meter;
@@ -256,6 +261,12 @@ impl Site {
         let limit =
             if self.grant.most_bytes == 0 { 0 } else { self.grant.most_bytes.saturating_add(self.granted_on_bytes) };
         limit.saturating_sub(self.usage.bytes.saturating_add(self.usage.arriving_bytes))
+    }
+
+    /// Whether these bytes do not fit, but would without the job's processes that are there or on their way.
+    pub fn is_job_in_the_way_of(&self, bytes: u64) -> bool {
+        let own_bytes = self.usage.bytes.saturating_add(self.usage.arriving_bytes);
+        (1..=own_bytes).contains(&bytes.saturating_sub(self.room_bytes()))
     }
 
     /// A claim that was refused says nothing of that.

@@ -70,7 +70,7 @@ impl Stall {
         };
         let active = || table.processes.values().filter(is_active);
         let is_busy = |process: &&Process| {
-            !process.is_running() || (!process.meter.is_paused() && (process.is_busy() || process.role != Role::Worker))
+            !process.is_running() || (!process.lacks_room() && (process.is_busy() || process.role != Role::Worker))
         };
         let busy = || active().filter(is_busy);
         let (busy, polling) = (busy().count(), busy().filter(|process| process.meter.is_polling).count());

@@ -21,6 +21,8 @@ pub enum Reason {
     Owner,
     Drain,
     Calls,
+    /// It has a call to make that works only at home, and has had to wait for the memory.
+    NativeCall,
 }
 
 impl fmt::Display for Reason {
@@ -33,6 +35,7 @@ impl fmt::Display for Reason {
             Reason::Owner => "its host's owner was at work",
             Reason::Drain => "its host was draining",
             Reason::Calls => "its time went in reads and writes, which are faster at home",
+            Reason::NativeCall => "it had a call to make that works only at home",
         })
     }
 }
@@ -54,6 +57,7 @@ impl Scheduler {
             || process.held_for() == Some(Reason::Memory)
             || process.meter.is_paused();
         let obstacle = match () {
+            () if process.needs_home => "it must be at home for a call, and home has no memory for it yet",
             () if self.mode != super::Mode::Automatic && is_oversubscribed && !is_out_of_memory => "its user pinned it",
             () if self.table.awaits_verdict(process) => {
                 "the first of its kind have yet to show whether they compute for long"

@@ -52,6 +52,8 @@ impl Process {
             return Ok(());
         }
         match call.request {
+            // The thread stays in its call, which a signal or a move withdraws as any other.
+            Request::GoHome { is_call: true, .. } if !self.placing.may_come_home() => {}
             Request::GoHome { reason, is_call } => {
                 self.recall = Some(Recall { reason, native_call: is_call.then_some(tid) })
             }
