@@ -69,5 +69,5 @@ programs! {
     threads: blocked_threads, condition_variables, ignored_wakeups, mutexes, robust_and_inheriting_locks,
         killing_threads, thread_churn, thread_fates ["first thread"], thread_signals, thread_state;
     ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings, shared_futexes, shared_instructions,
-        shared_memory ["shmat"], shared_oddities ["shared memory", "mremap", "madvise"], unix_sockets;
+        segments, shared_memory, shared_oddities ["shared memory", "mremap", "madvise"], unix_sockets;
 }

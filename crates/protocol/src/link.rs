@@ -231,6 +231,8 @@ pub enum Outcome {
     Mapped(FileId),
     /// The deputy has mapped memory that stays at home.
     Shared(Rights),
+    /// The deputy has detached a System V segment, and has shared memory left at these addresses.
+    Detached(Vec<std::ops::Range<u64>>),
     /// The deputy has a new child or thread. A child with memory of its own is a new body, with an epoch.
     Born {
         tid: Pid,

@@ -4,8 +4,8 @@
 
 use libc::{
     GETALL, GETNCNT, GETPID, GETVAL, GETZCNT, IPC_INFO, IPC_RMID, IPC_SET, IPC_STAT, MSG_COPY, MSG_INFO, MSG_STAT,
-    SEM_INFO, SEM_STAT, SEM_STAT_ANY, SETALL, SETVAL, SHM_LOCK, SHM_UNLOCK, mq_attr, msginfo, msqid_ds, sembuf,
-    semid_ds, seminfo, shmid_ds,
+    SEM_INFO, SEM_STAT, SEM_STAT_ANY, SETALL, SETVAL, SHM_LOCK, SHM_REMAP, SHM_UNLOCK, mq_attr, msginfo, msqid_ds,
+    sembuf, semid_ds, seminfo, shmid_ds,
 };
 
 use super::words::*;
@@ -18,7 +18,7 @@ const SHM_STAT_ANY: u32 = 15;
 /// A System V message starts with its type, which its length does not count.
 const MESSAGE: Len = size(2).plus(8);
 const OPERATIONS: Arg = In(unsigned(2).items::<sembuf>());
-const ATTACHES: Rule<Entry> = home("maps or unmaps a System V segment");
+const PLACES_SEGMENT: Rule<Entry> = home("chooses the address of a System V segment");
 const KEY_TYPE: Arg = Text(32);
 
 calls! {
@@ -49,8 +49,12 @@ calls! {
     },
 
     29 shmget => deputy(&[Int, Int, Int]),
-    30 shmat => ATTACHES,
-    67 shmdt => ATTACHES,
+    30 shmat => cases! {
+        has!(2: SHM_REMAP) => PLACES_SEGMENT,
+        null(1, "no address") => runner(Duty::Attach),
+        else PLACES_SEGMENT,
+    },
+    67 shmdt => runner(Duty::Detach),
     31 shmctl => cases! {
         is!(1: IPC_RMID, SHM_LOCK, SHM_UNLOCK) => deputy(&[Int, Int]),
         is!(1: IPC_SET) => deputy(&[Int, Int, reads::<shmid_ds>()]),

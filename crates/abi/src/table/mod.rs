@@ -60,6 +60,9 @@ pub enum Duty {
     Unmap,
     Remap,
     Sync,
+    /// `shmat` and `shmdt`.
+    Attach,
+    Detach,
     /// A futex operation that is timed, not private, or inherits priority.
     Futex,
     Clone,

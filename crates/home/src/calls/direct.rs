@@ -308,7 +308,7 @@ impl Loan {
     fn affected_if_ordinary(&self, at: usize, packet: &Packet) -> Option<Affected> {
         let affected = Affected::by(packet);
         let is_special = match packet.nr() as i64 {
-            libc::SYS_mmap | libc::SYS_munmap => true,
+            libc::SYS_mmap | libc::SYS_munmap | libc::SYS_shmat | libc::SYS_shmdt => true,
             libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
             _ => affected == Affected::All || affected != Affected::None && self.is_writing(),
         };
@@ -320,7 +320,8 @@ impl Loan {
         let (nr, is_threaded) = (packet.nr(), self.threads.len() > 1);
         let is_special = match nr as i64 {
             _ if result < 0 => result == EINTR,
-            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_mmap => true,
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => true,
+            libc::SYS_mmap | libc::SYS_shmat | libc::SYS_shmdt => true,
             _ if views::is_read(nr) && self.reads_views => true,
             _ if packet.as_write().is_some() && slot.written.wants_duplicate(args[0] as i32) => true,
             _ if is_threaded && result > 0 && transfer::may_be_short(nr, args, result as u64) => true,

@@ -16,7 +16,7 @@ use roam_abi::cpu::Registers;
 use roam_abi::table;
 use roam_faults::{Bug, point};
 use roam_image::script::is_error;
-use roam_os::maps::Index;
+use roam_os::maps::{self, Index};
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, Order, Outcome, Request, Signal};
 use roam_protocol::marshal::{MAX_SIZE, Packet};
@@ -169,7 +169,11 @@ impl Process {
         let mut outcome = Outcome::Done { result, outputs };
         match packet.nr() as i64 {
             _ if is_error(result) => {}
-            libc::SYS_mmap => {
+            libc::SYS_shmdt => {
+                let shared = maps::list(tid.0)?.into_iter().filter(|region| region.shared);
+                outcome = Outcome::Detached(shared.map(|region| region.range).collect());
+            }
+            libc::SYS_mmap | libc::SYS_shmat => {
                 let region = Index::open(tid.0)?.at(result as u64).context("a mapping that is not there")?;
                 match self.outcome_of_map(tid, region).await {
                     Ok(mapped) => outcome = mapped,
@@ -189,16 +193,24 @@ impl Process {
             }
             _ => {}
         }
-        self.reply(tid, sequence, outcome, signals);
+        match packet.nr() as i64 {
+            // A runner asks this on the way to `shmat`, which a move at every answer would never let it reach.
+            libc::SYS_shmctl => self.send_reply(tid, sequence, outcome, signals),
+            _ => self.reply(tid, sequence, outcome, signals),
+        }
         Ok(())
     }
 
     pub fn reply(&mut self, tid: Pid, sequence: u64, outcome: Outcome, signals: Vec<Signal>) {
-        self.check_copies();
-        self.order(Order::Reply { tid, sequence, outcome, signals });
+        self.send_reply(tid, sequence, outcome, signals);
         if !self.halting && !self.threads.has_vfork_child(self.pid) {
             self.placing.call_answered();
         }
+    }
+
+    fn send_reply(&mut self, tid: Pid, sequence: u64, outcome: Outcome, signals: Vec<Signal>) {
+        self.check_copies();
+        self.order(Order::Reply { tid, sequence, outcome, signals });
     }
 
     /// Withdraws the call in hand, of which nothing remains.

@@ -30,10 +30,21 @@ pub struct FileMapping {
 }
 
 impl Body {
-    pub async fn on_map(&mut self, tid: Pid, mut args: [u64; 6]) -> anyhow::Result<()> {
+    pub async fn on_map(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        self.map_by(tid, MMAP, args, |args| Packet::plain(MMAP, args)).await
+    }
+
+    /// For a call that maps what `mmap` would with these arguments. `at_home` makes the deputy's call, once they have an address.
+    pub async fn map_by(
+        &mut self,
+        tid: Pid,
+        nr: u64,
+        mut args: [u64; 6],
+        at_home: impl FnOnce([u64; 6]) -> Packet,
+    ) -> anyhow::Result<()> {
         let [address, len, _, flags, ..] = args;
         if flags as u32 as u64 & !(FIXED | PLACING | HINTS | KEPT) != 0 {
-            return self.refuse(tid, MMAP, "has flags that a copy of the file cannot follow");
+            return self.refuse(tid, nr, "has flags that a copy of the file cannot follow");
         }
         let is_reserved = flags & FIXED == 0 || flags & libc::MAP_FIXED_NOREPLACE as u64 != 0;
         if is_reserved {
@@ -46,10 +57,10 @@ impl Body {
         let mapping = FileMapping { args, is_reserved: is_reserved && !is_error(args[0] as i64) };
         if is_error(args[0] as i64) || self.is_roams(args[0], len) {
             self.cancel_map(tid, &mapping).await?;
-            return self.refuse(tid, MMAP, "found no place for its mapping");
+            return self.refuse(tid, nr, "found no place for its mapping");
         }
         self.remove_patches_in(tid, pages(args[0], len)).await?;
-        self.ask(tid, Request::Packet(Packet::plain(MMAP, args)), Then::Map(mapping))
+        self.ask(tid, Request::Packet(at_home(args)), Then::Map(mapping))
     }
 
     /// Returns `None` if the call is to be made again, which it can be at home if `may_ask`.
@@ -71,7 +82,7 @@ impl Body {
                 }
             }
             Outcome::Done { result, .. } => return self.cancel_map(tid, &mapping).await.map(|()| Some(result)),
-            Outcome::Born { .. } => anyhow::bail!("home's answer does not fit the call"),
+            Outcome::Born { .. } | Outcome::Detached(_) => anyhow::bail!("home's answer does not fit the call"),
         };
         if let Ok(opened) = &mapped {
             let mut args = mapping.args;
@@ -83,7 +94,7 @@ impl Body {
         }
         self.cancel_map(tid, &mapping).await?;
         if may_ask {
-            self.refuse(tid, MMAP, "maps a file that its host could not copy")?;
+            self.refuse(tid, tracee.registers()?.rax, "maps a file that its host could not copy")?;
         }
         Ok(None)
     }

@@ -7,6 +7,7 @@ pub(super) mod futex;
 mod mappings;
 pub(super) mod reads;
 pub(super) mod repeats;
+mod segments;
 pub(super) mod sleeps;
 pub(super) mod time;
 
@@ -67,6 +68,9 @@ pub(super) enum Then {
     Times(Receipt, u64, Box<Usage>),
     Map(FileMapping),
     Unmap(Range<u64>),
+    /// The call asks for the size of the segment that the thread wants to attach.
+    Attach(Receipt),
+    Detach(u64),
     Access(Box<Pending>),
     Clone(Birth),
     Exit,
@@ -110,6 +114,8 @@ impl Body {
             Duty::MapFile => self.on_map(tid, args).await,
             Duty::Unmap => self.on_unmap(tid, args).await,
             Duty::Remap => self.on_remap(tid, args).await,
+            Duty::Attach => self.on_attach(tid, args).await,
+            Duty::Detach => self.on_detach(tid, args),
             Duty::Sync => self.on_sync(tid, args),
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
@@ -254,6 +260,14 @@ impl Body {
             }
             (Then::Map(mapping), outcome) => self.finish_map(tid, mapping, outcome, signals.is_empty()).await?,
             (Then::Unmap(range), Outcome::Done { result: 0, .. }) => Some(self.finish_unmap(tid, range).await?),
+            (Then::Attach(receipt), Outcome::Done { result, outputs }) if signals.is_empty() => {
+                return self.attach(tid, &receipt, result, &outputs).await;
+            }
+            // It asks again after the handlers.
+            (Then::Attach(_), _) => None,
+            (Then::Detach(address), Outcome::Detached(left)) => {
+                self.finish_detach(tid, address, &left).await.map(|()| Some(0))?
+            }
             (Then::Access(pending), Outcome::Done { result, outputs }) => {
                 self.finish_access(tid, &pending, (result, outputs.bytes()), signals.is_empty()).await.map(|()| None)?
             }
