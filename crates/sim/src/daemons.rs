@@ -17,6 +17,10 @@ pub struct Node {
     pub placer: node::Node,
     /// How many threads its owner keeps busy.
     pub owner_threads: u32,
+    /// The work that it does in a second of CPU time.
+    pub(crate) speed: f64,
+    /// The cores that images took in the last step.
+    pub(crate) transfer_load: f64,
     pub(crate) own_cpu: f64,
     pub(crate) used_bytes: u64,
     /// The number and the memory of each job's guests, by the index of the job.
@@ -51,6 +55,8 @@ impl Node {
         Node {
             placer: node::Node::new(name_of(index), limits, 0, 1, random.u64(..)),
             owner_threads: 0,
+            speed: cluster.speed_ratio.powf(random.f64() - 0.5),
+            transfer_load: 0.0,
             own_cpu: 0.0,
             used_bytes: 0,
             guests: BTreeMap::new(),

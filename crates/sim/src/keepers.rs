@@ -36,6 +36,8 @@ pub struct Job {
     pub(crate) has_news: bool,
     pub(crate) launcher_cpu: f64,
     pub(crate) at_barrier: usize,
+    pub(crate) round_trip_seconds: f64,
+    pub(crate) queue_locked_until: Duration,
     /// The lengths of the tasks that no process has taken yet.
     pub(crate) tasks: Vec<f64>,
     born: usize,
@@ -75,6 +77,8 @@ impl Job {
             has_news: true,
             launcher_cpu: 0.0,
             at_barrier: 0,
+            round_trip_seconds: world.cluster.round_trip_seconds,
+            queue_locked_until: now,
             tasks,
             born: 0,
             user: user.to_owned(),

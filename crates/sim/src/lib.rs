@@ -2,7 +2,8 @@
 //!
 //! Time goes in fixed steps. In each, cores are shared among runnable processes (guests get what the node's own leave
 //! over, by their grants), each node's link is shared among the images on it, and messages that are due arrive. A process
-//! that is away waits a round trip for each call, and a job's first process on a host waits for the job's files.
+//! that is away waits a round trip for each call, and a job's first process on a host waits for the job's files. Calls and
+//! images take CPU time at both ends, and a pool's workers take their tasks one after the other.
 //!
 //! [`handoff`] is a simulation of its own, of the hand-off, the lease and the clock.
 
@@ -104,9 +105,8 @@ impl World {
         self.transfer();
         (0..self.nodes.len()).for_each(|index| self.tick_daemon(index));
         (0..self.jobs.len()).for_each(|index| self.tick_keeper(index));
-        // A round trip is shorter than a step, so an exchange runs to its end within one.
-        for round in 0.. {
-            assert!(round < 2000, "the nodes go on talking for ever");
+        // A message takes half a round trip, so a step has room for only so many answers to answers.
+        for _ in 0..(2.0 * self.cluster.step.as_secs_f64() / self.cluster.round_trip_seconds).ceil() as u32 {
             (0..self.jobs.len()).for_each(|index| self.poll_keeper(index));
             (0..self.nodes.len()).for_each(|index| self.poll_daemon(index));
             if self.mail.first_key_value().is_none_or(|((due, _), _)| *due > self.now) {

@@ -78,10 +78,11 @@ fn herd() {
     }
 }
 
-/// Six researchers on twenty desktops.
+/// Six researchers on the benchmark's twenty virtual machines, and on twenty desktops.
 fn six() {
-    for seconds in [15.0, 60.0] {
-        let cluster = |seed| Cluster { memory_bytes: 32 << 30, step: Duration::from_millis(10), ..desktops(20, seed) };
+    let real = |seed| Cluster { step: Duration::from_millis(20), ..desktops(20, seed) };
+    let clusters: [fn(u64) -> Cluster; 2] = [Cluster::of_virtual_machines, real];
+    for (cluster, seconds) in clusters.into_iter().flat_map(|cluster| [(cluster, 15.0), (cluster, 60.0)]) {
         let plays = (1..=8).map(|seed| (Night::of_six(seed, seconds), cluster(seed), false));
         play_together(plays.chain([(Night::of_six(1, seconds), Cluster { mode: Mode::AtBirth, ..cluster(1) }, false)]));
     }
@@ -102,15 +103,18 @@ fn night() {
 fn campus() {
     for nodes in [600, 2500, 10_000] {
         let (began, jobs) = (std::time::Instant::now(), nodes / 15);
-        let (mut world, mut in_use) = (World::new(desktops(nodes, 1)), Vec::new());
+        let (mut world, mut in_use, mut claims_before) = (World::new(desktops(nodes, 1)), Vec::new(), 0);
         for homes in [0..jobs - 1, jobs - 1..jobs] {
             homes.for_each(|home| _ = world.start(home, &format!("user {home}"), Workload::sweep(200, 600.0)));
             world.run_for(28.0);
+            claims_before = world.counts.claims;
             in_use = world.measure_cores(2.0);
         }
         let (busy, last) = (in_use.iter().sum::<f64>() / (8 * nodes) as f64, in_use[jobs - 1]);
         let known = world.nodes[nodes - 1].placer.peer_reports.homes(world.now).count();
         println!("  {nodes} nodes: {busy:.3} of the cores busy; a host knows {known} of {jobs} homes");
+        let claims = (world.counts.claims - claims_before) as f64 / 2.0 / nodes as f64;
+        println!("    in the end a node gets {claims:.1} claims a second");
         println!(
             "    a latecomer has {last:.0} of its 120 cores after 30 s; {}; took {:.0?}",
             world.counts,

@@ -16,7 +16,8 @@ impl World {
         while bookings.peek().is_some() || self.jobs.iter().any(|job| job.ended.is_none()) {
             let now = self.now.as_secs_f64();
             while let Some((home, booking)) = bookings.next_if(|(_, booking)| booking.start <= now) {
-                let workload = Workload::of(booking.program, booking.processes, booking.seconds, cores);
+                let workload =
+                    Workload::of(booking.program, booking.processes, booking.seconds * self.cluster.slowness, cores);
                 let workload = Workload { memory_bytes: (booking.megabytes as u64) << 20, ..workload };
                 self.start(home, &format!("user {home}"), workload);
             }

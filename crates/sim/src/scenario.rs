@@ -15,6 +15,13 @@ pub struct Cluster {
     pub link_bytes_per_second: f64,
     /// What a call home takes.
     pub round_trip_seconds: f64,
+    /// The CPU time that a byte of an image, and a call home, take at each end.
+    pub byte_seconds: f64,
+    pub call_seconds: f64,
+    /// The slowest node takes this many times as long as the fastest for the same work.
+    pub speed_ratio: f64,
+    /// A night's processes take this many times as long as they were booked for.
+    pub slowness: f64,
     /// Added to every report that travels by gossip.
     pub gossip_delay: Duration,
     /// The part of all datagrams that is lost.
@@ -33,10 +40,30 @@ impl Cluster {
             memory_bytes: 8 << 30,
             link_bytes_per_second: 118e6,
             round_trip_seconds: 1.2e-3,
+            byte_seconds: 1e-9,
+            call_seconds: 12e-6,
+            speed_ratio: 1.0,
+            slowness: 1.0,
             gossip_delay: Duration::ZERO,
             loss: 0.0,
             mode: Mode::Automatic,
             step: Duration::from_millis(5),
+        }
+    }
+
+    /// The twenty virtual machines of docs/benchmarks.md, as measured during a night.
+    pub fn of_virtual_machines(seed: u64) -> Cluster {
+        Cluster {
+            cores: 8,
+            memory_bytes: 32 << 30,
+            link_bytes_per_second: 150e6,
+            round_trip_seconds: 5e-3,
+            byte_seconds: 8e-9,
+            call_seconds: 120e-6,
+            speed_ratio: 1.4,
+            slowness: 1.5,
+            step: Duration::from_millis(20),
+            ..Cluster::of(20, seed)
         }
     }
 }
