@@ -14,8 +14,10 @@ use crate::{RENEWAL, divide};
 
 /// A report has room for this many researchers. The others' jobs get only spare cores.
 const MOST_DEMANDS: usize = 12;
-/// A job asks these before it hears of more, which takes a round trip.
+/// A job asks these before it hears of more.
 const MOST_VACANCIES: usize = 64;
+/// Advice takes a look at every node, and each answer to a claim is news. So it pauses for a millisecond for this many nodes.
+const NODES_PER_MILLISECOND: u64 = 100;
 /// How long a host is left alone after it could not be reached.
 const AVOIDED_FOR: Duration = Duration::from_secs(5);
 /// A host that has lost processes is the last choice until it has lost none for this long. It cannot be avoided
@@ -29,6 +31,7 @@ pub(super) struct Jobs {
     jobs: BTreeMap<JobKey, Job>,
     /// What their workers have used here since it was last taken.
     workers_cpu: Duration,
+    next_advice: Duration,
     avoided: BTreeMap<NodeId, Duration>,
     /// How often each host has lost processes, and when that is forgotten.
     losses: BTreeMap<NodeId, (u32, Duration)>,
@@ -44,8 +47,8 @@ struct Job {
 
 impl Jobs {
     pub fn new(node: NodeId, salt: u64) -> Jobs {
-        let (jobs, workers_cpu, avoided, losses) = Default::default();
-        Jobs { node, salt, jobs, workers_cpu, avoided, losses }
+        let (jobs, workers_cpu, next_advice, avoided, losses) = Default::default();
+        Jobs { node, salt, jobs, workers_cpu, next_advice, avoided, losses }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -100,6 +103,10 @@ impl Jobs {
 
     /// Tells each job what has changed for it. One that is waiting hears again after a while, and so asks again.
     pub fn advise(&mut self, now: Duration, peer_reports: &PeerReports, shares: &Shares, steps: &mut Vec<Step>) {
+        if now < self.next_advice {
+            return;
+        }
+        self.next_advice = now + Duration::from_millis(peer_reports.all().len() as u64 / NODES_PER_MILLISECOND);
         self.avoided.retain(|_, until| now < *until);
         self.losses.retain(|_, (_, until)| now < *until);
         let is_open = |report: &&Report| report.node != self.node && report.state == NodeState::Up;

@@ -102,7 +102,7 @@ impl PeerReports {
     }
 
     /// Every report, with the time at which it was news.
-    pub fn all(&self) -> impl Iterator<Item = (&Report, Duration)> {
+    pub fn all(&self) -> impl ExactSizeIterator<Item = (&Report, Duration)> {
         self.entries.values().map(|entry| (&entry.report, entry.heard))
     }
 
