@@ -3,7 +3,7 @@
 use roam_protocol::placement::{Claim, Pressure};
 use roam_protocol::{JobKey, NodeId};
 use roam_sim::night::Night;
-use roam_sim::{Behaviour, Cluster, Workload, World};
+use roam_sim::{Behaviour, Cluster, Launch, Workload, World};
 
 const PROMISE_SECONDS: f64 = 30.0;
 
@@ -23,6 +23,17 @@ fn a_sweep_is_nearly_as_fast_as_on_one_large_machine_and_leaves_young() {
         let efficiency = world.jobs[0].native_seconds / world.finish(100.0).unwrap();
         assert!(efficiency > 0.9, "{efficiency}");
         assert!(world.counts.moves <= 200 && world.counts.bytes_moved < 300 << 20, "{:?}", world.counts);
+    }
+}
+
+#[test]
+fn a_pools_workers_are_spread_evenly_while_they_sleep_in_the_queue_for_a_task() {
+    for (seed, workers) in [(1, 160), (2, 160), (3, 480)] {
+        let mut world = World::new(Cluster::of_virtual_machines(seed));
+        let (launch, memory_bytes) = (Launch::Pool(workers), 300 << 20);
+        world.start(0, "ada", Workload { launch, memory_bytes, files_bytes: 60 << 20, ..Workload::endless(workers) });
+        world.run_for(60.0);
+        assert!(world.measure_cores(1.0)[0] > 155.0 && world.counts.bytes_moved < 3 << 30, "{:?}", world.counts);
     }
 }
 

@@ -72,7 +72,7 @@ async fn send_off(job: Rc<Job>, pid: Pid, place: Destination, reason: Reason) {
         let host = job.balancer.address_of(node).context("its host's address is unknown")?;
         hosts::connect(&job, host, 0).await.map(Some).inspect_err(|_| {
             job.daemon.send(FromKeeper::Avoid(node.clone()));
-            job.balancer.tell(|scheduler, now| scheduler.unreachable(now, place.clone()));
+            job.balancer.tell(|scheduler, now| scheduler.unreachable(now, pid, place.clone()));
         })
     };
     record.post(Mail::Move(MoveOrder { to: to.await, reason: reason.to_string(), asker: None }));

@@ -7,6 +7,7 @@ mod claims;
 mod holds;
 mod kinds;
 mod meter;
+mod move_speed;
 mod process;
 mod queue;
 mod refill;
@@ -21,11 +22,12 @@ use std::time::Duration;
 use claims::{Claims, Lack, Sites};
 pub use meter::Sample;
 use process::{Process, Role, State};
+use queue::Waiting;
 use refill::Refill;
 use roam_protocol::Pid;
 use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Need, Outlook};
-use site::{Site, Usage};
+use site::{Site, Usage, bytes_needed};
 use stall::Stall;
 use table::{HomeRoom, Table};
 pub use why::Reason;
@@ -154,8 +156,11 @@ impl Scheduler {
 
     /// A process is running in a new place.
     pub fn moved(&mut self, now: Duration, pid: Pid, place: Destination, arrival: Arrival) {
+        let speed = self.table.move_speed;
         let Some((process, kinds)) = self.table.get_mut(pid) else { return };
         let was_ordered = matches!(&process.state, State::Moving { to, .. } if *to == place);
+        let took = if let State::Moving { since, .. } = process.state { now - since } else { Duration::ZERO };
+        let timed_bytes = (was_ordered && !process.is_small()).then(|| process.image_bytes());
         if !process.is_home() {
             process.tried_speed = Some((process.meter.speed_despite_calls(), now + CHOSEN_STAY));
         }
@@ -163,7 +168,7 @@ impl Scheduler {
         process.run(kinds);
         (process.place, process.needs_home) = (place, false);
         match arrival {
-            Arrival::Recalled => process.recalled(now),
+            Arrival::Recalled => process.recalled(now, speed.time_for(process)),
             Arrival::Ordered => process.stays_until = now + STAY,
             Arrival::Chosen => process.stays_until = now + CHOSEN_STAY,
         }
@@ -172,6 +177,7 @@ impl Scheduler {
             process.meter.restart(0.0);
         }
         process.since = now;
+        timed_bytes.into_iter().for_each(|bytes| self.table.move_speed.record(bytes, took));
     }
 
     /// A process has a call to make that works only at home. Returns whether it may come at once. If the job's other
@@ -185,7 +191,7 @@ impl Scheduler {
         let must_wait = self.sites[&Destination::Home].is_job_in_the_way_of(bytes);
         self.table.get_mut(pid).into_iter().for_each(|(process, _)| match must_wait {
             true => process.needs_home = true,
-            false => process.state = State::Moving { to: Destination::Home, held_for: None },
+            false => process.state = State::Moving { to: Destination::Home, since: now, held_for: None },
         });
         !must_wait
     }
@@ -195,8 +201,9 @@ impl Scheduler {
         self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.pin());
     }
 
-    /// A host that granted cores cannot be linked to.
-    pub fn unreachable(&mut self, now: Duration, place: Destination) {
+    /// A host that granted cores cannot be linked to. That is held against the host, and not against the process that was to go.
+    pub fn unreachable(&mut self, now: Duration, pid: Pid, place: Destination) {
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.forget_failures());
         self.sites.entry(place).and_modify(|site| site.avoid(now));
     }
 
@@ -318,6 +325,7 @@ impl Scheduler {
             self.count_usage(now);
         }
         let queue = queue::queue(now, self.mode, &self.table, &self.sites, self.home_slots);
+        self.release_sleepers_cores(&queue);
         let is_any_held = queue.iter().any(|waiting| self.table.processes[&waiting.birth].lacks_room());
         if is_any_held {
             self.stall.note_queue(now)
@@ -370,6 +378,18 @@ impl Scheduler {
         }
         self.sites.values_mut().for_each(|site| site.observe(now));
         site_mut(&mut self.sites, &Destination::Home).disown_freed_bytes();
+    }
+
+    /// Sleepers keep their cores only where the next process could go too. If those cores went back to their host, they
+    /// would be offered and filled again and again, and all the sleepers would wake on a few hosts.
+    fn release_sleepers_cores(&mut self, queue: &[Waiting]) {
+        let next = queue.iter().find(|waiting| waiting.reason == Reason::Newborn);
+        let next = next.map(|waiting| &self.table.processes[&waiting.birth]);
+        for (place, site) in &mut self.sites {
+            if next.is_none_or(|next| site.spare_bytes(false) < bytes_needed(next, place, &self.table.kinds)) {
+                site.usage.unstarted = 0.0;
+            }
+        }
     }
 
     fn announce(&mut self, now: Duration, orders: &mut Vec<Order>) {

@@ -9,7 +9,6 @@ use super::Reason;
 use super::kinds::{KindId, Kinds};
 use super::meter::Meter;
 use super::stall::Urgency;
-use crate::LINK_BYTES_PER_SECOND;
 
 /// Such an image takes about as long to send as to set up, and does not queue behind larger ones.
 const SMALL_IMAGE_BYTES: u64 = 4 << 20;
@@ -27,7 +26,7 @@ const RETRIES: [Duration; 3] = [Duration::from_millis(10), Duration::from_millis
 pub(super) enum State {
     Running,
     Held { since: Duration, reason: Reason, is_announced: bool },
-    Moving { to: Destination, held_for: Option<Reason> },
+    Moving { to: Destination, since: Duration, held_for: Option<Reason> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -219,10 +218,6 @@ impl Process {
         self.image_bytes() <= SMALL_IMAGE_BYTES
     }
 
-    pub fn move_time(&self) -> Duration {
-        Duration::from_secs_f32(self.image_bytes() as f32 / LINK_BYTES_PER_SECOND)
-    }
-
     pub fn hold(&mut self, now: Duration, reason: Reason) {
         self.state = State::Held { since: now, reason, is_announced: false };
     }
@@ -242,15 +237,19 @@ impl Process {
         self.stays_until = now + self.retry;
     }
 
+    pub fn forget_failures(&mut self) {
+        self.retry = Duration::ZERO;
+    }
+
     /// Its next failure to move pins it.
     pub fn pin(&mut self) {
         self.retry = self.retry.max(RETRIES[1] / 4);
     }
 
     /// It had to come home. That is held against it unless its stay was long enough to be worth two moves.
-    pub fn recalled(&mut self, now: Duration) {
-        if now >= self.since + RETRIES[1] + 2 * self.move_time() {
-            self.retry = Duration::ZERO;
+    pub fn recalled(&mut self, now: Duration, move_time: Duration) {
+        if now.saturating_sub(self.since + RETRIES[1]) >= move_time.saturating_mul(2) {
+            self.forget_failures();
         }
         self.back_off(now);
     }

@@ -14,7 +14,9 @@ use super::{Mode, Reason};
 
 /// A process waits this long, and as long again as its move would take, before it leaves an oversubscribed place. It may get a core
 /// there, and waiting as long as the move takes is never twice as bad as the best choice.
-const HESITATION: (Duration, Duration) = (Duration::from_millis(300), Duration::from_secs(10));
+const HESITATION: Duration = Duration::from_millis(300);
+/// No move is taken to last longer than this, or a slow one could keep work from an idle node for more than the promised 30 s.
+const LONGEST_MOVE: Duration = Duration::from_secs(10);
 /// Processes that would fit their home put up with other programs there for this long.
 const PASSING_LOAD: Duration = Duration::from_secs(5);
 /// A process that keeps less of its speed than this away would be better off on an idle core at home.
@@ -61,7 +63,7 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
     let mut oversubscribed: Vec<_> =
         oversubscribed.into_iter().map(|(place, processes)| (&sites[place], processes)).collect();
     oversubscribed.sort_by(|(one, _), (other, _)| one.speed().total_cmp(&other.speed()));
-    let surplus = oversubscribed.into_iter().flat_map(|(site, processes)| surplus(now, site, processes));
+    let surplus = oversubscribed.into_iter().flat_map(|(site, processes)| surplus(now, table, site, processes));
     evicted.into_iter().chain(begun).chain(newborn).chain(surplus).chain(slowed).collect()
 }
 
@@ -82,18 +84,22 @@ pub(super) fn eviction(mode: Mode, process: &Process, site: &Site) -> Option<Rea
 /// It would be no slower elsewhere, and will not have ended by the time that it gets there.
 fn is_worth_moving(now: Duration, process: &Process, site: &Site, table: &Table) -> bool {
     let outlasts_move =
-        table.lengths().left_to(process).is_none_or(|left| left >= process.move_time().mul_f32(site.speed()));
+        table.lengths().left_to(process).is_none_or(|left| left >= move_time(process, table).mul_f32(site.speed()));
     outlasts_move && (!process.is_home() || process.speed_away(now) >= NO_SLOWER * site.speed())
 }
 
+fn move_time(process: &Process, table: &Table) -> Duration {
+    table.move_speed.time_for(process).min(LONGEST_MOVE)
+}
+
 /// As many as a place has too many. The youngest go, since they have the most work left and the least memory.
-fn surplus(now: Duration, site: &Site, mut processes: Vec<(Birth, &Process)>) -> Vec<Waiting> {
+fn surplus(now: Duration, table: &Table, site: &Site, mut processes: Vec<(Birth, &Process)>) -> Vec<Waiting> {
     processes.sort_by_key(|(_, process)| {
         (process.has_many_children(), process.speed_away(now) < SLOWED_BY_CALLS, process.meter.cpu())
     });
     let (mut leaving, mut load) = (Vec::new(), 0.0);
     for (birth, process) in processes {
-        let hesitation = (HESITATION.0 + process.move_time()).min(HESITATION.1);
+        let hesitation = HESITATION + move_time(process, table);
         if site.is_overloaded_without(load)
             && site.oversubscribed_since().is_some_and(|since| now >= since + hesitation)
         {

@@ -12,7 +12,7 @@ use roam_protocol::placement::Outlook;
 use super::claims::{self, Lack, Sites, Size};
 use super::process::{Process, Role, State};
 use super::queue::{NO_SLOWER, Waiting};
-use super::site::{MOST_PER_CORE, Site, bytes_needed, work_left};
+use super::site::{MOST_PER_CORE, Packing, Site, bytes_needed, work_left};
 use super::stall::{Stall, Urgency};
 use super::table::{HOME_SLACK, Table};
 use super::{Order, Reason};
@@ -23,8 +23,9 @@ const SHORT: Duration = Duration::from_secs(30);
 const SETTLED: Duration = Duration::from_millis(500);
 /// A process that its host wants gone waits this long for a core before it takes part of one.
 const EVICTION_PATIENCE: Duration = Duration::from_secs(2);
-/// A process moves from one oversubscribed place to another only if it will be this much faster there.
-const WORTH_SHARING: f32 = 1.5;
+/// A process moves from one oversubscribed place to another only if it will be this much faster there. Less than
+/// that is what whole cores make of equal fractions, and it changes by itself as grants follow the work. Tuned on the night of six.
+const WORTH_SHARING: f32 = 4.0;
 
 /// One round of decisions.
 pub(super) struct Refill<'a> {
@@ -39,8 +40,7 @@ pub(super) struct Refill<'a> {
 /// What holds for the whole round.
 #[derive(Clone, Copy)]
 struct Phase {
-    /// Hosts start the next process before the last has ended.
-    runs_ahead: bool,
+    packing: Packing,
     /// No more than one process is held for each core, and no more cores are in sight. Starting them all now lets
     /// them end together, where they would otherwise make a wave that leaves cores idle.
     is_last_wave: bool,
@@ -111,12 +111,17 @@ impl Refill<'_> {
             || table.processes.values().any(|process| process.is_busy() && process.meter.speed_despite_calls() < 0.8);
         let is_complete = || held().all(|process| now >= process.since + SETTLED);
         let first = queue.first().map(|waiting| self.size(&table.processes[&waiting.birth]));
-        let expects_cores = || first.is_some_and(|size| claims::expects_cores(now, self.sites, self.outlook, size));
+        let expects_cores = first.is_some_and(|size| claims::expects_cores(now, self.sites, self.outlook, size));
         let has_grown = || self.sites.values().any(|site| now < site.grew() + SETTLED);
         Phase {
-            runs_ahead: is_deep
-                && table.lengths().mean().map_or_else(has_callers, |mean| mean < SHORT || has_callers()),
-            is_last_wave: !is_deep && is_complete() && !has_grown() && !expects_cores(),
+            packing: match () {
+                () if expects_cores => Packing::Loose,
+                () if is_deep && (table.lengths().mean().is_some_and(|mean| mean < SHORT) || has_callers()) => {
+                    Packing::Ahead
+                }
+                () => Packing::Full,
+            },
+            is_last_wave: !is_deep && is_complete() && !has_grown() && !expects_cores,
             is_saturated: is_saturated(now, table),
             may_fit_home: held().count() <= HOME_SLACK as usize
                 && now < self.stall.queue_since() + SETTLED
@@ -174,7 +179,8 @@ impl Refill<'_> {
                 true
             }
             _ if process.held_for().is_some() => {
-                site.has_idle_time(threads, phase.runs_ahead && **place != Destination::Home)
+                let needs_no_move = **place == Destination::Home && phase.packing == Packing::Ahead;
+                site.has_idle_time(threads, if needs_no_move { Packing::Full } else { phase.packing })
             }
             _ => {
                 site.has_idle_cores(threads.min(site.cores().max(1) as f32))
@@ -186,8 +192,9 @@ impl Refill<'_> {
             .iter()
             .filter(is_idle)
             .filter(|(place, site)| self.may_go(process, reason, phase, place, site, None));
-        let rank =
-            |(place, site): &(&Destination, &Site)| (**place == process.place, site.cores() as f32 - site.usage.load);
+        let rank = |(place, site): &(&Destination, &Site)| {
+            (**place == process.place, site.cores() as f32 - site.usage.load - site.usage.unstarted)
+        };
         places
             .max_by(|one, other| rank(one).partial_cmp(&rank(other)).unwrap_or(std::cmp::Ordering::Equal))
             .map(|(place, _)| place.clone())
@@ -315,7 +322,7 @@ impl Refill<'_> {
         from.release(process);
         from.sending.add(process);
         if has_link {
-            process.state = State::Moving { to: place.clone(), held_for: process.held_for() };
+            process.state = State::Moving { to: place.clone(), since: self.now, held_for: process.held_for() };
             self.orders.push(Order::Move(process.pid, place, reason));
         }
     }

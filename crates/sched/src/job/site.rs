@@ -6,7 +6,7 @@ use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Pressure};
 
 use super::kinds::Kinds;
-use super::process::{Process, Role};
+use super::process::{Process, Role, Work};
 use super::table::Lengths;
 use crate::{RENEWAL, TICK};
 
@@ -50,6 +50,17 @@ pub(super) struct Site {
     pub next_time_slice: Duration,
 }
 
+/// How tightly a job fills the cores that it has.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Packing {
+    /// More cores are in sight, so a process that has yet to begin its work keeps its core while it sleeps.
+    Loose,
+    /// A core gets the next process as soon as it would be idle.
+    Full,
+    /// Some start before others have ended, so that no core waits for a move.
+    Ahead,
+}
+
 /// The job's processes that are at a site or on their way there. It is counted anew for each decision.
 #[derive(Default)]
 pub(super) struct Usage {
@@ -70,6 +81,8 @@ pub(super) struct Usage {
     disk_bytes: u64,
     /// The cores that held processes could use there without a move.
     held: f32,
+    /// The cores of those that have fallen asleep before their work, as a pool's workers do while they queue for a task.
+    pub unstarted: f32,
     /// The images that are leaving, the same with those that this decision has in mind, and those that are coming.
     pub sent: Link,
     pub sending: Link,
@@ -102,7 +115,9 @@ impl Usage {
             self.rate += meter.rate;
             self.load += meter.load.max(meter.demand() / MOST_PER_CORE);
             self.demand += meter.demand();
-            self.work += work_left(process, lengths) * meter.demand().min(1.0);
+            let unstarted = if process.work == Work::Shown { 0.0 } else { (1.0 - meter.demand()).max(0.0) };
+            self.unstarted += unstarted;
+            self.work += work_left(process, lengths) * (meter.demand() + unstarted).min(1.0);
         } else if process.held_for().is_some() && !process.is_stopped && !process.is_home() {
             self.held += process.threads(kinds);
         }
@@ -221,10 +236,14 @@ impl Site {
         (self.real_cores() / (self.usage.load + threads).max(f32::MIN_POSITIVE)).min(1.0)
     }
 
-    /// Whether its cores would be idle without another process. With `ahead`, some are started before others end.
-    pub fn has_idle_time(&self, threads: f32, ahead: bool) -> bool {
-        let cores = self.real_cores() + if ahead { self.cores().div_ceil(4) as f32 } else { 0.0 };
-        cores - self.usage.load >= SPARE * threads
+    /// Whether a held process should start there.
+    pub fn has_idle_time(&self, threads: f32, packing: Packing) -> bool {
+        let extra_cores = match packing {
+            Packing::Loose => -self.usage.unstarted,
+            Packing::Full => 0.0,
+            Packing::Ahead => self.cores().div_ceil(4) as f32,
+        };
+        self.real_cores() + extra_cores - self.usage.load >= SPARE * threads
     }
 
     /// Whether it has whole cores for a process, even if the others there should stop waiting for home.
@@ -234,8 +253,8 @@ impl Site {
 
     /// The cores that its processes there can use. Callers wait for home part of the time, and others can have that time.
     pub fn cores_needed(&self) -> u32 {
-        let Usage { load, demand, held, .. } = self.usage;
-        (demand.min((1.1 * load).max(1.0)) + held - (1.0 - OVERLOAD)).ceil() as u32
+        let Usage { load, demand, held, unstarted, .. } = self.usage;
+        (demand.min((1.1 * load).max(1.0)) + held + unstarted - (1.0 - OVERLOAD)).ceil() as u32
     }
 
     /// The memory left for further processes. `is_essential` takes the node's last, and what sleepers might need.

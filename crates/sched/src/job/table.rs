@@ -11,6 +11,7 @@ use roam_protocol::local::Destination;
 
 use super::kinds::{KindId, Kinds};
 use super::meter::{Meter, Sample};
+use super::move_speed::MoveSpeed;
 use super::process::{Process, Role, Work};
 use super::{Order, Reason};
 
@@ -34,6 +35,7 @@ pub(super) type Birth = u64;
 pub(super) struct Table {
     pub processes: BTreeMap<Birth, Process>,
     pub kinds: Kinds,
+    pub move_speed: MoveSpeed,
     births: HashMap<Pid, Birth>,
     next_birth: Birth,
     /// `None` if no process is ever held.
@@ -83,6 +85,7 @@ impl Table {
         Table {
             processes: BTreeMap::from([(0, first)]),
             kinds: Kinds::new(),
+            move_speed: MoveSpeed::new(),
             births: HashMap::from([(root, 0)]),
             next_birth: 0,
             home,
