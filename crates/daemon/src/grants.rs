@@ -115,6 +115,6 @@ impl Daemon {
     fn grant(&self, home: &NodeId, key: JobKey, claim: Claim) -> Result<Grant, Refusal> {
         self.measure_memory();
         let grant = self.placing.tell(|placer| placer.ledger.claim(self.now(), key, home, claim))?;
-        Ok(Grant { is_throttled: self.placing.machine.borrow().is_throttled(), ..grant })
+        Ok(Grant { core_fraction: self.placing.machine.borrow().core_fraction(), ..grant })
     }
 }

@@ -72,9 +72,9 @@ impl Machine {
         self.servants.iter().map(since).sum()
     }
 
-    /// Whether a slot is less than a core.
-    pub fn is_throttled(&self) -> bool {
-        self.confinement.is_some()
+    /// What a slot is, if it is less than a core.
+    pub fn core_fraction(&self) -> Option<f32> {
+        self.confinement.as_ref().map(|(_, share)| *share as f32)
     }
 
     /// CPU time as a slot's time, in which the node's load is measured.

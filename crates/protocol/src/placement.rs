@@ -58,7 +58,7 @@ pub struct Claim {
 }
 
 /// The answer to a [`Claim`]. It stands until the next answer, or lapses if the job stops renewing its claim.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
     pub cores: u32,
     /// The memory that the job may add. This is more than it asked for while the node has plenty.
@@ -68,8 +68,8 @@ pub struct Grant {
     pub pressure: Option<Pressure>,
     /// The node has granted cores to guests. At home, processes beyond a job's grant would take those.
     pub has_guests: bool,
-    /// Its cores are only parts of real ones, as in a large lab, so processes are slow on them in any case.
-    pub is_throttled: bool,
+    /// If its cores are only parts of real ones, as in a large lab: the CPU time that one gives in a second.
+    pub core_fraction: Option<f32>,
 }
 
 /// Why a host wants its guests gone. Memory is also the word for a home that is running short.

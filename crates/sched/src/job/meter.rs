@@ -8,6 +8,9 @@ use crate::{LINK_BYTES_PER_SECOND, smooth};
 const SMOOTHING: Duration = Duration::from_millis(400);
 /// A process that wanted less of a core than this between two samples is asleep.
 const ASLEEP: f32 = 0.05;
+/// A call that a busy home is slow to answer looks like sleep. So only a held process gets a sleeper's core at once. For
+/// anything else, the sleeper's demand falls by one core in this time.
+const DEMAND_MEMORY: Duration = Duration::from_secs(4);
 /// Its calls and its time in the kernel are judged over this much CPU time, its runner's included.
 const WINDOW: Duration = Duration::from_millis(25);
 /// What a read or a write, and the start of a child, cost a process that is away, on a good network.
@@ -55,6 +58,8 @@ pub(super) struct Meter {
     pub rate: f32,
     pub load: f32,
     pub waiting: f32,
+    /// Its demand, but falling only slowly.
+    pub recent_demand: f32,
     /// What it used between the last two samples.
     pub latest_rate: f32,
     pub is_growing: bool,
@@ -86,6 +91,7 @@ impl Meter {
             rate: 1.0,
             load: 1.0,
             waiting: 0.0,
+            recent_demand: 1.0,
             latest_rate: 1.0,
             is_growing: false,
             steady_for: Duration::ZERO,
@@ -101,6 +107,7 @@ impl Meter {
     /// It runs in a new place or after a hold, and is taken to fill so many cores until it shows otherwise.
     pub fn restart(&mut self, cores: f32) {
         (self.rate, self.latest_rate, self.load, self.waiting) = (cores, cores, cores, 0.0);
+        self.recent_demand = cores;
         (self.has_baseline, self.is_growing, self.last.is_paused, self.last.disk_bytes) = (false, false, false, 0);
     }
 
@@ -108,7 +115,8 @@ impl Meter {
         self.forks_in_window = self.forks_in_window.saturating_add(1);
     }
 
-    pub fn observe(&mut self, sample: Sample) {
+    /// On a node whose cores are a `core_fraction` of real ones, rates are in those.
+    pub fn observe(&mut self, sample: Sample, core_fraction: Option<f32>) {
         let faulted_bytes = sample.faults.saturating_mul(PAGE_BYTES);
         self.inherited_bytes.get_or_insert(sample.resident_bytes.saturating_sub(faulted_bytes));
         self.observe_calls(sample);
@@ -128,6 +136,7 @@ impl Meter {
         let waiting = per_second(sample.waited, last.waited);
         let by_count = sample.runnable.min(last.runnable).min(1024) as f32;
         let by_time = (rate + per_second(sample.queued, last.queued) + waiting).min(1.0);
+        let rate = core_fraction.map_or(rate, |fraction| (rate / fraction).min(by_count.max(1.0)).max(0.0));
         let load = rate.max(by_count.max(by_time) - waiting);
         // One that mostly waits for home is not short of a core. It queues only for the time that an idle core takes to wake.
         let load = if waiting > load { rate } else { load };
@@ -138,6 +147,7 @@ impl Meter {
             smooth(average, value, interval, over);
         }
         self.latest_rate = rate;
+        self.recent_demand = self.demand().max(self.recent_demand - interval.div_duration_f32(DEMAND_MEMORY));
         if self.own_bytes() > self.steady_bytes + self.steady_bytes / 8 {
             (self.steady_for, self.steady_bytes) = (Duration::ZERO, self.own_bytes());
         } else if self.demand() >= ASLEEP {

@@ -147,7 +147,8 @@ impl Scheduler {
 
     pub fn sampled(&mut self, pid: Pid, sample: Sample) {
         let before = self.table.get(pid).filter(|process| process.is_home()).map(|process| process.meter.cpu());
-        self.table.sampled(pid, sample);
+        let site = self.table.get(pid).and_then(|process| self.sites.get(&process.place));
+        self.table.sampled(pid, sample, site.and_then(Site::core_fraction));
         if let Some((process, before)) = self.table.get(pid).filter(|process| process.role == Role::Worker).zip(before)
         {
             self.home_cpu += process.meter.cpu().saturating_sub(before);

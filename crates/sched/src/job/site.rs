@@ -65,7 +65,7 @@ pub(super) enum Packing {
 #[derive(Default)]
 pub(super) struct Usage {
     processes: u32,
-    /// In cores: what they use, would use without contention, and would use if home answered at once.
+    /// In cores: what they use, would use without contention, and would lately have used if home answered at once.
     rate: f32,
     pub load: f32,
     demand: f32,
@@ -114,7 +114,7 @@ impl Usage {
             let meter = &process.meter;
             self.rate += meter.rate;
             self.load += meter.load.max(meter.demand() / MOST_PER_CORE);
-            self.demand += meter.demand();
+            self.demand += meter.recent_demand;
             let unstarted = if process.work == Work::Shown { 0.0 } else { (1.0 - meter.demand()).max(0.0) };
             self.unstarted += unstarted;
             self.work += work_left(process, lengths) * (meter.demand() + unstarted).min(1.0);
@@ -153,7 +153,7 @@ impl Usage {
         let meter = &process.meter;
         if process.uses_core() {
             (self.rate, self.load) = (self.rate - meter.rate, self.load - meter.load);
-            self.demand -= meter.demand();
+            self.demand -= meter.recent_demand;
         }
     }
 }
@@ -176,6 +176,10 @@ impl Site {
         self.grant.cores
     }
 
+    pub fn core_fraction(&self) -> Option<f32> {
+        self.grant.core_fraction
+    }
+
     pub fn has_guests(&self) -> bool {
         self.grant.has_guests
     }
@@ -194,8 +198,10 @@ impl Site {
     pub fn observe(&mut self, now: Duration) {
         self.usage.sending = self.usage.sent;
         let Usage { rate, load, .. } = self.usage;
-        let is_starved =
-            !self.grant.is_throttled && rate < STARVED.0 * load.min(self.cores() as f32) && load - rate >= SPARE;
+        // A fraction of a core comes in bursts, which are too far apart to be judged.
+        let is_starved = self.grant.core_fraction.is_none()
+            && rate < STARVED.0 * load.min(self.cores() as f32)
+            && load - rate >= SPARE;
         let since = self.starved.map_or(now, |(since, _)| since);
         self.starved = is_starved.then_some((since, now >= since + STARVED.1));
         let is_oversubscribed = self.excess() >= OVERLOAD && self.usage.load - self.usage.rate >= SPARE;
@@ -254,7 +260,7 @@ impl Site {
     /// The cores that its processes there can use. Callers wait for home part of the time, and others can have that time.
     pub fn cores_needed(&self) -> u32 {
         let Usage { load, demand, held, unstarted, .. } = self.usage;
-        (demand.min((1.1 * load).max(1.0)) + held + unstarted - (1.0 - OVERLOAD)).ceil() as u32
+        (demand.min((1.1 * load).max(1.0)).max(load + unstarted) + held - (1.0 - OVERLOAD)).ceil() as u32
     }
 
     /// The memory left for further processes. `is_essential` takes the node's last, and what sleepers might need.

@@ -154,13 +154,13 @@ impl Table {
         Some(process)
     }
 
-    pub fn sampled(&mut self, pid: Pid, sample: Sample) {
+    pub fn sampled(&mut self, pid: Pid, sample: Sample, core_fraction: Option<f32>) {
         let Some((process, kinds)) = self.get_mut(pid) else { return };
         let (kind, cpu_before) = (&mut kinds[process.kind], process.meter.cpu());
         if process.held_for().is_some() {
             return;
         }
-        process.meter.observe(sample);
+        process.meter.observe(sample, core_fraction);
         if process.work == Work::Interrupted {
             process.work = Work::Since(sample.cpu);
         }

@@ -141,7 +141,7 @@ impl Ledger {
             tenant.limit_bytes = tenant.used_bytes + bytes;
         }
         let has_guests = self.guest_jobs().any(|(_, _, cores)| cores > 0);
-        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests, is_throttled: false })
+        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests, core_fraction: None })
     }
 
     /// What the job asked for if that is free, and its cores' part of what is plentiful. Also all that is free.
