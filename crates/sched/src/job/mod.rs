@@ -43,6 +43,9 @@ const STAY: Duration = Duration::from_secs(2);
 const CHOSEN_STAY: Duration = Duration::from_secs(20);
 /// The memory that home never grants has room for a process of this size that has to come back.
 const SMALL_RETURN_BYTES: u64 = 16 << 20;
+/// No core is kept for a move for longer than this, and none is put off for longer because it would be slow. Otherwise a
+/// move that is stuck could keep work from an idle node for more than the promised 30 s.
+const LONGEST_MOVE: Duration = Duration::from_secs(10);
 /// Shorter holds are not worth an event.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(200);
 /// How long a parent runs, whatever else should stop it, so that it can hear of a lost child.
@@ -372,9 +375,14 @@ impl Scheduler {
         for process in processes.values() {
             let from = site_mut(&mut self.sites, &process.place);
             from.usage.count(process, kinds, lengths);
-            if let State::Moving { to, .. } = &process.state {
+            if let State::Moving { to, since, .. } = &process.state {
                 from.usage.sent.add(process);
-                site_mut(&mut self.sites, to).usage.expect(to, process, kinds, lengths);
+                let usage = &mut site_mut(&mut self.sites, to).usage;
+                if now < *since + LONGEST_MOVE {
+                    usage.expect(to, process, kinds, lengths);
+                } else {
+                    usage.expect_memory(to, process, kinds);
+                }
             }
         }
         self.sites.values_mut().for_each(|site| site.observe(now));

@@ -10,13 +10,11 @@ use super::claims::Sites;
 use super::process::{Process, Role, State};
 use super::site::Site;
 use super::table::{Birth, Table};
-use super::{Mode, Reason};
+use super::{LONGEST_MOVE, Mode, Reason};
 
 /// A process waits this long, and as long again as its move would take, before it leaves an oversubscribed place. It may get a core
 /// there, and waiting as long as the move takes is never twice as bad as the best choice.
 const HESITATION: Duration = Duration::from_millis(300);
-/// No move is taken to last longer than this, or a slow one could keep work from an idle node for more than the promised 30 s.
-const LONGEST_MOVE: Duration = Duration::from_secs(10);
 /// Processes that would fit their home put up with other programs there for this long.
 const PASSING_LOAD: Duration = Duration::from_secs(5);
 /// A process that keeps less of its speed than this away would be better off on an idle core at home.

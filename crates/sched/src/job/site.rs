@@ -135,6 +135,11 @@ impl Usage {
         let threads = process.threads(kinds);
         (self.rate, self.load, self.demand) = (self.rate + threads, self.load + threads, self.demand + threads);
         self.work += work_left(process, lengths);
+        self.expect_memory(place, process, kinds);
+    }
+
+    /// The same, without a core for it.
+    pub fn expect_memory(&mut self, place: &Destination, process: &Process, kinds: &Kinds) {
         self.growth_bytes = self.growth_bytes.saturating_add(bytes_needed(process, place, kinds));
         if process.place != *place {
             self.processes += 1;
