@@ -10,7 +10,7 @@ use roam_sched::job::{Arrival, Order, Sample, Scheduler};
 use crate::daemons::{index_of, name_of};
 use crate::physics::{Process, Transfer};
 use crate::score::{Outcome, on_one_machine};
-use crate::{Launch, Workload, World};
+use crate::{Cluster, Launch, Workload, World};
 
 const LAUNCHER: Pid = Pid(1);
 /// The CPU time of one fork and exec.
@@ -36,7 +36,7 @@ pub struct Job {
     pub(crate) has_news: bool,
     pub(crate) launcher_cpu: f64,
     pub(crate) at_barrier: usize,
-    pub(crate) round_trip_seconds: f64,
+    pub(crate) cluster: Cluster,
     pub(crate) queue_locked_until: Duration,
     /// The lengths of the tasks that no process has taken yet.
     pub(crate) tasks: Vec<f64>,
@@ -77,7 +77,7 @@ impl Job {
             has_news: true,
             launcher_cpu: 0.0,
             at_barrier: 0,
-            round_trip_seconds: world.cluster.round_trip_seconds,
+            cluster: world.cluster.clone(),
             queue_locked_until: now,
             tasks,
             born: 0,

@@ -11,8 +11,9 @@ use crate::{Behaviour, Launch, Workload, World};
 
 /// How fast a process fills its memory, for each second of CPU time.
 const GROWTH_BYTES_PER_SECOND: f64 = 1.5e9;
-/// A process just after its exec.
+/// A process just after its exec, and what a pool's worker has copied of its parent before its first task.
 const FRESH_BYTES: u64 = 256 << 10;
+const FRESH_WORKER_BYTES: u64 = 1700 << 10;
 /// The weight of a job that has been granted no core, beside one that has.
 const LEAST_WEIGHT: f64 = 1.0 / 16.0;
 /// A pool's worker holds the lock of its queue for this long to take a task.
@@ -60,7 +61,7 @@ impl Process {
             waited,
             queued,
             rate: 0.0,
-            own_bytes: FRESH_BYTES,
+            own_bytes: if task.is_some() { FRESH_BYTES } else { FRESH_WORKER_BYTES },
             system,
             task,
             asleep_until,
@@ -96,7 +97,8 @@ impl Process {
 impl Job {
     /// The cores that one of its processes would use if it never had to wait for one.
     fn wanted(&self, process: &Process) -> f64 {
-        let waiting = if process.node == self.home { 0.0 } else { self.workload.calls * self.round_trip_seconds };
+        let waiting =
+            if process.node == self.home { 0.0 } else { self.workload.calls * self.cluster.round_trip_seconds };
         f64::from(self.workload.threads) / (1.0 + waiting)
     }
 }
@@ -212,8 +214,9 @@ impl Job {
         let (behaviour, all_have_come) = (self.workload.behaviour, self.at_barrier == self.workload.tasks);
         if process.task.is_none() && !process.held && !self.is_launching() && now >= self.queue_locked_until {
             process.task = self.tasks.pop();
-            let round_trips = if process.node == self.home { 0.0 } else { ROUND_TRIPS_PER_TASK };
-            self.queue_locked_until = now + Duration::from_secs_f64(round_trips * self.round_trip_seconds);
+            let round_trips = if process.node == self.home { 1.0 } else { ROUND_TRIPS_PER_TASK };
+            let began = self.queue_locked_until.max(now - self.cluster.step);
+            self.queue_locked_until = began + Duration::from_secs_f64(round_trips * self.cluster.round_trip_seconds);
             return false;
         }
         if all_have_come {

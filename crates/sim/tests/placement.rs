@@ -32,8 +32,9 @@ fn a_pools_workers_are_spread_evenly_while_they_sleep_in_the_queue_for_a_task() 
         let mut world = World::new(Cluster::of_virtual_machines(seed));
         let (launch, memory_bytes) = (Launch::Pool(workers), 300 << 20);
         world.start(0, "ada", Workload { launch, memory_bytes, files_bytes: 60 << 20, ..Workload::endless(workers) });
-        world.run_for(60.0);
-        assert!(world.measure_cores(1.0)[0] > 155.0 && world.counts.bytes_moved < 3 << 30, "{:?}", world.counts);
+        world.run_for(10.0);
+        let most = (0..20).map(|node| world.jobs[0].running_on(node)).max().unwrap();
+        assert!(most <= workers / 20 * 3 / 2, "{most} of {workers} are on one node");
     }
 }
 

@@ -23,9 +23,11 @@ const SHORT: Duration = Duration::from_secs(30);
 const SETTLED: Duration = Duration::from_millis(500);
 /// A process that its host wants gone waits this long for a core before it takes part of one.
 const EVICTION_PATIENCE: Duration = Duration::from_secs(2);
-/// A process moves from one oversubscribed place to another only if it will be this much faster there. Less than
-/// that is what whole cores make of equal fractions, and it changes by itself as grants follow the work. Tuned on the night of six.
-const WORTH_SHARING: f32 = 4.0;
+/// A process moves from one oversubscribed place to another only if it will be this much faster there.
+const WORTH_SHARING: f32 = 1.5;
+/// Such a move adds no core and takes CPU time at both ends, so it must gain more the longer it is: this much more if it
+/// takes as long as the work that is left. Tuned on simulated nights.
+const GAIN_PER_MOVE_TIME: f32 = 10.0;
 
 /// One round of decisions.
 pub(super) struct Refill<'a> {
@@ -179,8 +181,14 @@ impl Refill<'_> {
                 true
             }
             _ if process.held_for().is_some() => {
-                let needs_no_move = **place == Destination::Home && phase.packing == Packing::Ahead;
-                site.has_idle_time(threads, if needs_no_move { Packing::Full } else { phase.packing })
+                let packing = match phase.packing {
+                    _ if **place != Destination::Home => phase.packing,
+                    // Home needs no link, and would otherwise get all the sleepers that are waiting for one.
+                    _ if !site.usage.sending.has_room_for(process) => Packing::Loose,
+                    Packing::Ahead => Packing::Full,
+                    packing => packing,
+                };
+                site.has_idle_time(threads, packing)
             }
             _ => {
                 site.has_idle_cores(threads.min(site.cores().max(1) as f32))
@@ -193,7 +201,8 @@ impl Refill<'_> {
             .filter(is_idle)
             .filter(|(place, site)| self.may_go(process, reason, phase, place, site, None));
         let rank = |(place, site): &(&Destination, &Site)| {
-            (**place == process.place, site.cores() as f32 - site.usage.load - site.usage.unstarted)
+            let stays = **place == process.place && site.has_idle_time(threads, Packing::Loose);
+            (stays, site.cores() as f32 - site.usage.load - site.usage.unstarted)
         };
         places
             .max_by(|one, other| rank(one).partial_cmp(&rank(other)).unwrap_or(std::cmp::Ordering::Equal))
@@ -203,8 +212,10 @@ impl Refill<'_> {
     fn shared_place(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
         let site = &self.sites[&process.place];
         let evicted_since = site.pressure().map_or(process.since, |(_, since)| since);
+        let move_seconds = self.table.move_speed.time_for(process).as_secs_f32();
+        let left_seconds = work_left(process, self.table.lengths()).max(f32::EPSILON);
         let is_gain = |place: &Destination, site: &Site| {
-            self.gain(process, reason, place, site) >= WORTH_SHARING
+            self.gain(process, reason, place, site) >= WORTH_SHARING + GAIN_PER_MOVE_TIME * move_seconds / left_seconds
                 && !(*place == Destination::Home && site.has_guests())
         };
         let may_share = match reason {
@@ -218,7 +229,10 @@ impl Refill<'_> {
             Reason::Owner | Reason::Memory if !process.is_home() && process.role != Role::Newborn => {
                 self.now >= evicted_since + EVICTION_PATIENCE
             }
-            Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => phase.is_last_wave,
+            // While the link is full, it would stay where it is for want of any other choice.
+            Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => {
+                phase.is_last_wave && site.usage.sending.has_room_for(process)
+            }
             Reason::Drain | Reason::TimeSlice | Reason::NativeCall => false,
         };
         let is_open = |place: &Destination, site: &Site| {

@@ -6,7 +6,7 @@ use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Pressure};
 
 use super::kinds::Kinds;
-use super::process::{Process, Role, Work};
+use super::process::{Process, Role};
 use super::table::Lengths;
 use crate::{RENEWAL, TICK};
 
@@ -16,6 +16,8 @@ const SPARE: f32 = 0.35;
 const OVERLOAD: f32 = 0.75;
 /// However much they wait for home, a core gets no more processes than this.
 pub(super) const MOST_PER_CORE: f32 = 8.0;
+/// A process with this much CPU time has begun its work, and has been measured at it.
+const STARTED: Duration = Duration::from_secs(1);
 /// A core that has had nothing to do for this long goes back. That leaves a launcher time to replace a process.
 const IDLE_CORE_KEPT: Duration = Duration::from_millis(300);
 /// A node sends, and receives, this much at a time: in small images, and again in large ones, of which one may be any size.
@@ -115,7 +117,7 @@ impl Usage {
             self.rate += meter.rate;
             self.load += meter.load.max(meter.demand() / MOST_PER_CORE);
             self.demand += meter.recent_demand;
-            let unstarted = if process.work == Work::Shown { 0.0 } else { (1.0 - meter.demand()).max(0.0) };
+            let unstarted = if meter.cpu() < STARTED { (1.0 - meter.demand()).max(0.0) } else { 0.0 };
             self.unstarted += unstarted;
             self.work += work_left(process, lengths) * (meter.demand() + unstarted).min(1.0);
         } else if process.held_for().is_some() && !process.is_stopped && !process.is_home() {
