@@ -87,7 +87,59 @@ Each change removed what it was aimed at, and idle cores beside waiting work fel
 idle cores were the loss. But while all jobs run, the machines are over 90% busy, and only about 125 of the 160 cores do the jobs' work. The rest goes to calls
 and moves through the tunnels, and the work itself takes a tenth more CPU time than natively. The appender gets 18 cores' worth however many it has,
 because each of its calls waits about 5 ms for its home. So it stays three times as long as the fluid says, and keeps a share that the fluid has given to the others.
-What is left to gain in this night is in the cost of calls, not in placement.
+We guessed that what is left to gain in this night is all in the cost of calls. The next section tests that.
+
+## Where the night's cores go
+The night was played again on twenty other machines, with the CPU time of each of roam's programs and of the tunnel sampled on every node. It scored 0.65.
+These are the 160 cores between the 50th and the 100th second, while five jobs ran.
+
+| cores | for what |
+|---|---|
+| 130 | the jobs' work, which took 4 to 9% more CPU time than natively |
+| 8 | idle: granted to a job that was waiting for home. A job has its CPUs to itself, and whole ones |
+| 2 to 18, and 7 on average | moves: a process of 300 MB costs about 5 core-seconds, in the tunnels and runners at both ends |
+| 7 | calls, in the tunnels, runners and keepers |
+| 8 | the hypervisor, the samplers and the rest of the kernel |
+
+**So calls take a quarter of what is lost, and the guess was wrong.** Two more guesses were wrong with it.
+
+- *The appender waits for a keeper that its own workers crowd out.* The keeper waited 30 µs for a core each time it woke, and raising its priority changed nothing.
+  A bare UDP echo between two of the machines took 3 to 6 ms on average during the night, against 2.5 ms before it. At 5 ms a call, 130 appenders cannot use more than 22 cores,
+  however they are placed. That alone holds the slowest job to 0.4.
+- *With less overhead the target would be met.* The fluid itself, given 125 cores where it assumes 160, has a median of 0.72, and needs 147 for 0.90. The real night is 0.07 below
+  that fluid. That is each job's start and last wave, which count for much in a job that lasts for three or four process lengths.
+
+With these costs, and machines of unequal speed, the simulator gives this night 0.70, and its timeline looks like the real one. It was then used to try
+what placement could still do. Each figure is the mean of twelve seeds' medians.
+
+| | these machines | moved, GB | desktops on a real network |
+|---|---|---|---|
+| as it was | 0.757 | 75 | 0.825 |
+| a home that has guests shares its cores with them like any host | 0.754 | 71 | 0.820 |
+| running processes never take another job's cores | 0.747 | 72 | 0.820 |
+| no moves between oversubscribed hosts | 0.777 | 50 | 0.813 |
+| the last wave starts when twice as many wait | 0.756 | 80 | 0.812 |
+| other jobs can use a granted core that is idle (sixteen seeds, against 0.757 and 0.825) | 0.792 | 69 | 0.817 |
+
+The third to fifth rows are on top of the second. Only fewer moves and the idle cores are worth anything. A flat rule against such moves cost small processes 0.016, and kept two callers on a home
+that its owner was using, so a move now has to gain more the longer it takes. The idle cores were left: guests do not preempt each other, so a caller that lent its core would wait for
+the borrower's time slice after every call, and callers are the slowest jobs already.
+
+## A pool's start
+A pool's workers leave home small, and then sleep until it is their turn at the queue's lock. A sleeper's core was given to the next process at once, so some hosts got 30 workers
+while half had none, and a hundred had to move again with 300 MB each. Now a process that has not begun its work keeps its core while other cores can be had.
+The pool went from 0.66 to 0.74 and from 1.6 to 1.0 moves a process. Sending four times as many small images at once, so that more hosts would fetch the libraries together, gained nothing.
+What remains is the lock, at about 25 tasks a second, and a last wave of 11% on machines of unequal speed.
+
+## Three faults of measurement
+- **A newcomer started a process on a core that it lost at once**, in a third of the runs of one test. Shares divide the cores that jobs say they have, and a core that has just
+  changed hands is in both jobs' reports. The sum is now capped by the cores that hosts say they have.
+- **The calling herd overfilled its hosts, and small nodes passed processes round and round.** We had suspected the smaller claims of callers. A trace of the samples showed two other causes.
+  CPU time was counted in real cores and waiting in seconds, so on a fortieth of a core any caller seemed to do nothing but wait, and went home. And a call that takes over 200 ms passes for sleep,
+  which gave the core away. Rates are now in the host's own cores, and a sleeper's demand falls over 4 s. On 256 nodes the herd went from 53 to 60 moves to 16 to 19, where 16 is the
+  least, and the checker's night on 60 nodes from about 700 moves to about 160.
+- **Claims seemed never to come to rest on 2,500 simulated nodes.** They do. A job works through its stale reports of spare cores with one round trip for each, and the simulator
+  let round trips take no time.
 
 ## Memory
 A process at a cgroup's limit cannot be stopped for a move, so the runner polls its job's cgroup and pauses the bodies that are growing. The first version
@@ -110,5 +162,5 @@ Watching had its own price. A runner looked at its cgroup more often the nearer 
 and two fault tests timed out. It now goes by how near the host is to being full.
 
 ## Size
-The aim was a third of the old 3,765 lines and 111 constants. It is about 3,700 lines and 70 constants, so **that is missed**. The node's side no longer guesses. But the job's side
+The aim was a third of the old 3,765 lines and 111 constants. It is about 3,900 lines and 80 constants, so **that is missed**. The node's side no longer guesses. But the job's side
 now has threads, callers, pools and growth to deal with, and telling workers from helpers and breaking stalls are as large as they were.
