@@ -15,6 +15,8 @@ use super::{LONGEST_MOVE, Mode, Reason};
 /// A process waits this long, and as long again as its move would take, before it leaves an oversubscribed place. It may get a core
 /// there, and waiting as long as the move takes is never twice as bad as the best choice.
 const HESITATION: Duration = Duration::from_millis(300);
+/// A host that has lost its cores to its owner says so a second later, and the guests then leave for that reason.
+const HESITATION_WITHOUT_CORE: Duration = Duration::from_millis(1500);
 /// Processes that would fit their home put up with other programs there for this long.
 const PASSING_LOAD: Duration = Duration::from_secs(5);
 /// A process that keeps less of its speed than this away would be better off on an idle core at home.
@@ -97,7 +99,8 @@ fn surplus(now: Duration, table: &Table, site: &Site, mut processes: Vec<(Birth,
     });
     let (mut leaving, mut load) = (Vec::new(), 0.0);
     for (birth, process) in processes {
-        let hesitation = HESITATION + move_time(process, table);
+        let has_no_core = !process.is_home() && site.real_cores() < 0.5;
+        let hesitation = if has_no_core { HESITATION_WITHOUT_CORE } else { HESITATION } + move_time(process, table);
         if site.is_overloaded_without(load)
             && site.oversubscribed_since().is_some_and(|since| now >= since + hesitation)
         {
