@@ -264,7 +264,8 @@ impl Refill<'_> {
         }
         let calls = |place: &Destination| if *place == Destination::Home { 1.0 } else { process.speed_away(self.now) };
         let here = self.sites[&process.place].speed() * calls(&process.place);
-        site.speed_with(process.threads(&self.table.kinds)) * calls(place) / here.max(f32::MIN_POSITIVE)
+        site.speed_with(process.threads(&self.table.kinds) + site.usage.pausing) * calls(place)
+            / here.max(f32::MIN_POSITIVE)
     }
 
     /// Whether the process could run in a place, however busy its cores are.

@@ -71,6 +71,8 @@ pub(super) struct Usage {
     rate: f32,
     pub load: f32,
     demand: f32,
+    /// The part of `demand` that is of processes which have just fallen asleep, and may only be in a slow call.
+    pub pausing: f32,
     /// The CPU seconds that they have left, or their number while nothing is known of that.
     pub work: f32,
     bytes: u64,
@@ -117,6 +119,7 @@ impl Usage {
             self.rate += meter.rate;
             self.load += meter.load.max(meter.demand() / MOST_PER_CORE);
             self.demand += meter.recent_demand;
+            self.pausing += meter.recent_demand - meter.demand();
             let unstarted = if meter.cpu() < STARTED { (1.0 - meter.demand()).max(0.0) } else { 0.0 };
             self.unstarted += unstarted;
             self.work += work_left(process, lengths) * (meter.demand() + unstarted).min(1.0);
