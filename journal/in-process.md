@@ -24,8 +24,8 @@ An instruction is patched after 16 answers, not at its first: patching stops all
 
 ## One kind of entry
 The stub knows nothing of files or credentials. The runner answers a call as before, and then publishes "this thread, this call, these
-arguments: answer so". That keeps every decision in one place, and the old path is a complete fallback. `ROAM_NO_ANSWERS_IN_PROCESS` in a daemon's
-environment turns the new one off.
+arguments: answer so". That keeps every decision in one place, and the old path is a complete fallback. Under `--recover` it is the only one, since every answer
+has to be logged.
 
 - **No lock.** The runner cannot wait for a guest, who may be starved or hostile. An entry is rewritten only while its thread is stopped. At other times
   one store makes it invalid: the cache's generation, or the guard word that it names. A file's position lives in that same word, so one

@@ -137,15 +137,14 @@ fn the_keeper_closes_no_file_of_a_fuse_daemons() {
 }
 
 #[test]
-fn frequent_calls_are_answered_inside_the_process_unless_that_is_turned_off() {
+fn frequent_calls_are_answered_inside_the_process_unless_they_have_to_be_logged() {
     for is_on in [true, false] {
-        let lab = Lab::not_up(2);
-        let up = lab.command(&["up", "--nodes", "2", "--manual"]);
-        (if is_on { up } else { up.env("ROAM_NO_ANSWERS_IN_PROCESS", "1") }).finish().ok();
+        let lab = Lab::with_nodes(2);
         let home = lab.node(0);
         home.install(&program("count_trips"));
         home.write("input", "x".repeat(120_000));
-        let report = home.run_on(1, "bash -c './count_trips; true'").wait().ok();
+        let report =
+            home.run(if is_on { "--on n1" } else { "--on n1 --recover" }, "bash -c './count_trips; true'").wait().ok();
         assert_eq!(report.lines().count(), 12);
         for (call, trips) in report.lines().filter_map(|line| line.split_once(' ')) {
             assert_eq!(trips.parse::<u32>().unwrap() < 200, is_on, "{call}: {report}");

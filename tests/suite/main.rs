@@ -21,6 +21,7 @@ mod placement;
 mod precopy;
 mod random_calls;
 mod real_programs;
+mod recovery;
 mod sandbox;
 mod security;
 mod self_views;

@@ -85,6 +85,7 @@ fn jobs(out: &mut impl Write, rows: Vec<JobRow>) -> io::Result<()> {
         ">PROCESSES",
         ">FINISHED",
         ">LOST",
+        ">RECOVERED",
         ">MOVES",
         ">CPU",
         ">AWAY",
@@ -93,13 +94,13 @@ fn jobs(out: &mut impl Write, rows: Vec<JobRow>) -> io::Result<()> {
         "COMMAND",
     ];
     let cells = |row: JobRow| {
-        let counts = [row.job, row.processes, row.finished, row.lost, row.moves];
-        let [job, processes, finished, lost, moves] = counts.map(|count| count.to_string());
+        let counts = [row.job, row.processes, row.finished, row.lost, row.recovered, row.moves];
+        let [job, processes, finished, lost, recovered, moves] = counts.map(|count| count.to_string());
         let state = if row.running { "running" } else { "ended" }.to_owned();
         let (cpu, away) = (seconds(row.cpu_seconds), seconds(row.cpu_seconds_away));
         let (time, left) =
             (seconds(row.progress.seconds), if row.running { table::time_left(&row) } else { "-".into() });
-        [job, row.user, state, processes, finished, lost, moves, cpu, away, time, left, row.command]
+        [job, row.user, state, processes, finished, lost, recovered, moves, cpu, away, time, left, row.command]
     };
     table::print(out, headings, rows.into_iter().map(cells))
 }

@@ -23,6 +23,12 @@ pub struct Run {
     /// Test transparency: move each process every MS milliseconds, or with 0 at every forwarded call
     #[arg(long, value_name = "MS")]
     shuffle: Option<u64>,
+    /// Let a process whose host is lost go on elsewhere, if that can be done exactly
+    #[arg(long, overrides_with = "no_recover")]
+    recover: bool,
+    /// Do not, whatever this site's default is
+    #[arg(long)]
+    no_recover: bool,
     /// Say nothing on the terminal when a process is lost
     #[arg(long, short, env = "ROAM_QUIET", value_parser = clap::builder::FalseyValueParser::new())]
     quiet: bool,
@@ -48,7 +54,9 @@ impl Run {
             return Ok(());
         }
         let command = self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
-        let options = RunOptions { on: self.on.clone().map(NodeId), shuffle_ms: self.shuffle, quiet: self.quiet };
+        let recover = (self.recover || self.no_recover).then_some(self.recover);
+        let options =
+            RunOptions { recover, on: self.on.clone().map(NodeId), shuffle_ms: self.shuffle, quiet: self.quiet };
         // The keeper insists on it. A user namespace's root, to whom / does not belong, is an ordinary user.
         if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {
             rustix::thread::set_no_new_privs(true)?;

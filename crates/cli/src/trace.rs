@@ -182,6 +182,7 @@ fn word(doing: Doing) -> &'static str {
         Doing::Running => "running",
         Doing::Held => "held",
         Doing::Moving => "moving",
+        Doing::Recovering => "recovering",
         Doing::Unrecorded => "unrecorded",
     }
 }

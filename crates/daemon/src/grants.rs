@@ -41,14 +41,19 @@ impl Daemon {
 
     /// Gets room for one process on `node` however busy its cores are; with no `node`, on any but `avoid`.
     pub async fn reserve(
-        &self,
+        self: &Rc<Self>,
         key: JobKey,
         node: Option<NodeId>,
         avoid: Option<NodeId>,
         memory_bytes: u64,
     ) -> Result<Reservation, String> {
         let hosts = match node {
-            Some(node) if node == *self.node() => return Err(format!("{node} is the job's home")),
+            // Only a replay asks for this, when no other node will have it.
+            Some(node) if node == *self.node() => {
+                let number =
+                    self.reserve_here(&node, key, memory_bytes).await.map_err(|refusal| refusal.to_string())?;
+                return Ok(Reservation { host: self.gossip.members.borrow().own().peer(), number });
+            }
             Some(node) => vec![self.find_member(&node).await?],
             None => {
                 let members = self.gossip.members.borrow();
@@ -105,11 +110,15 @@ impl Daemon {
         match wanted {
             Wanted::Grant(claim) => self.grant(home, key, claim).map(Granted::Grant),
             Wanted::Reservation { memory_bytes } => {
-                self.measure_memory();
-                let number = self.placing.tell(|placer| placer.ledger.reserve(self.now(), key, home, memory_bytes))?;
-                self.ensure_runner(key, home).await.map(|()| Granted::Reservation(number)).map_err(Refusal::Failed)
+                self.reserve_here(home, key, memory_bytes).await.map(Granted::Reservation)
             }
         }
+    }
+
+    async fn reserve_here(self: &Rc<Self>, home: &NodeId, key: JobKey, bytes: u64) -> Result<u64, Refusal> {
+        self.measure_memory();
+        let number = self.placing.tell(|placer| placer.ledger.reserve(self.now(), key, home, bytes))?;
+        self.ensure_runner(key, home).await.map(|()| number).map_err(Refusal::Failed)
     }
 
     fn grant(&self, home: &NodeId, key: JobKey, claim: Claim) -> Result<Grant, Refusal> {

@@ -85,6 +85,7 @@ impl Daemon {
             uid: caller.uid,
             user,
             command: command.chars().take(COMMAND_LIMIT_CHARS).collect(),
+            recovery: options.recover.unwrap_or(self.settings.recover).then(|| self.settings.recovery()),
             options,
             automatic: !self.settings.manual,
             slots: self.placing.node.borrow().ledger.limits().slots,

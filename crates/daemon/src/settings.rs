@@ -1,8 +1,10 @@
 //! The daemon's settings: each is a key of `roam.toml` and a flag of `roam daemon`.
 
+use roam_protocol::local::RecoverySpec;
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use roam_protocol::cpu::Cpu;
@@ -71,6 +73,12 @@ pub struct Settings {
     /// Move this home's processes only when a user asks
     #[arg(long)]
     pub manual: bool,
+    /// Run this home's jobs as with `roam run --recover`, unless they say --no-recover
+    #[arg(long)]
+    pub recover: bool,
+    /// Under --recover, take a new image of a process before it has computed for this long [default: 600]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub image_seconds: Option<u32>,
     /// The guests' cgroup: below the daemon's own, or from the top if it starts with / [default: guests]
     #[arg(long, value_name = "PATH")]
     pub guests_cgroup: Option<PathBuf>,
@@ -128,6 +136,8 @@ impl Settings {
             baseline: self.baseline.or(file.baseline),
             cpu_features: self.cpu_features.or(file.cpu_features),
             manual: self.manual || file.manual,
+            recover: self.recover || file.recover,
+            image_seconds: self.image_seconds.or(file.image_seconds),
             guests_cgroup: self.guests_cgroup.or(file.guests_cgroup),
             identity: self.identity.or(file.identity),
             state: self.state.or(file.state),
@@ -189,6 +199,11 @@ impl Settings {
 
     pub(crate) fn identity(&self) -> PathBuf {
         absolute(&self.identity, "/etc/roam")
+    }
+
+    pub fn recovery(&self) -> RecoverySpec {
+        let seconds = self.image_seconds.unwrap_or(600).max(1);
+        RecoverySpec { folder: self.state(), image_period: Duration::from_secs(seconds.into()) }
     }
 
     pub(crate) fn state(&self) -> PathBuf {

@@ -4,6 +4,7 @@
 
 pub mod byzantine;
 
+use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -57,6 +58,10 @@ pub enum Bug {
     NeverLost,
     /// A deputy ends without its keeper taking note, so its body runs on and its PID is free for others.
     UnseenDeath,
+    /// A replay takes any request for the one that is in its log.
+    UncheckedReplay,
+    /// Bodies that keep a log die at random calls, and no loss is one too many. Tests use it to replay all kinds of programs.
+    FrequentLosses,
     /// No process moves unless its user says so.
     NeverSpread,
     /// No process is stopped or moved once it has begun its work. Benchmarks use it to show what preemption buys.
@@ -72,5 +77,10 @@ impl Bug {
     pub fn is_planted(self) -> bool {
         static PLANTED: LazyLock<Option<String>> = LazyLock::new(|| env::var("ROAM_PLANTED_BUG").ok());
         ARMED && PLANTED.as_ref().is_some_and(|name| *name == format!("{self:?}"))
+    }
+
+    /// Whether it is planted, and a chance of one in so many has come up.
+    pub fn strikes(self, one_in: u64) -> bool {
+        self.is_planted() && RandomState::new().hash_one(()).is_multiple_of(one_in)
     }
 }

@@ -132,7 +132,8 @@ impl Listener {
             }
             ToHome::Holding(file, holding) => self.on_holding(file, holding),
             ToHome::Seen { id, sample } => self.host.seen(id, sample),
-            ToHome::Renew { .. } => unreachable!("the link's own thread keeps its lease"),
+            ToHome::ImageKept(image, answer) => self.host.on_image_kept(image, answer),
+            ToHome::Renew { .. } | ToHome::Log { .. } => unreachable!("the link's own thread takes these"),
         }
     }
 

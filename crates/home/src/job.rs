@@ -1,6 +1,6 @@
 //! What all the processes of a job share. Each part owns its state, and none of them knows of the others.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -26,6 +26,7 @@ use crate::files::inotify::Inotify;
 use crate::fscache::{CacheServer, SurveyBudget};
 use crate::link::{self, Host, Links, Stamper};
 use crate::record::{Processes, Record};
+use crate::recovery::Store;
 use crate::report::{Reports, unix_seconds};
 
 /// The daemon gives up on a silent node well before this; it only matters if the daemon itself is gone.
@@ -50,6 +51,8 @@ pub struct Job {
     pub hosts: RefCell<HashMap<NodeId, Arc<Host>>>,
     pub relays: RefCell<HashMap<FileId, Relay<Peer>>>,
     pub transport: PageTransport,
+    /// Set if its processes are to be recovered, once it has been seized.
+    pub store: OnceCell<Arc<Store>>,
     pub balancer: Balancer,
     pub reports: Reports,
     reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, String>>>>,
@@ -61,12 +64,14 @@ impl Job {
     pub fn new(spec: KeeperSpec, daemon: LineSender<FromKeeper>) -> anyhow::Result<Rc<Self>> {
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
         let inotify = Arc::<Inotify>::default();
-        let (files, cache) = (Rc::new(Files::new(inotify.clone())), Arc::new(CacheServer::new(inotify)));
+        let (files, cache) =
+            (Rc::new(Files::new(inotify.clone())), Arc::new(CacheServer::new(inotify, spec.recovery.is_some())));
         let links = Links::new(link::Shared {
             identity: identity.clone(),
             key: spec.key,
             shown: spec.node.shown.clone(),
             own: spec.node.cpu.class(),
+            is_logged: spec.recovery.is_some(),
             stamper: Stamper::new().into(),
             cache: cache.clone(),
             changes: files.watches.changes().clone(),
@@ -85,6 +90,7 @@ impl Job {
             hosts: RefCell::default(),
             relays: RefCell::default(),
             transport: PageTransport::new(identity, spec.key),
+            store: OnceCell::new(),
             balancer: Balancer::new(&spec),
             reports: Reports::new(&spec),
             reservations: RefCell::default(),

@@ -13,8 +13,11 @@ mod balancer;
 mod files;
 mod trace;
 
-mod calls;
 mod fscache;
+
+mod recovery;
+
+mod calls;
 
 mod link;
 

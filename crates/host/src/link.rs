@@ -47,10 +47,10 @@ impl Links {
                     let blob = runner.registry.get(id).context("a host asked for what is not here")?;
                     runner.transport.feed(stream, blob, offset)
                 }
-                Purpose::Link { number, cpu } => {
+                Purpose::Link { number, cpu, is_logged } => {
                     ensure!(peer == runner.spec.home, "{peer} is not the job's home");
                     roam_faults::job_point("greeted").await;
-                    self.serve(stream, number, cpu).await?;
+                    self.serve(stream, number, cpu, is_logged).await?;
                 }
             }
             Ok(())
@@ -61,14 +61,14 @@ impl Links {
     }
 
     /// Returns when the link is over, and with it every body.
-    async fn serve(&self, mut stream: Stream, number: u64, cpu: Cpu) -> anyhow::Result<()> {
+    async fn serve(&self, mut stream: Stream, number: u64, cpu: Cpu, is_logged: bool) -> anyhow::Result<()> {
         let runner = &self.runner;
         self.newest.update(|newest| newest.max(number));
         let check_newest = || (self.newest.get() == number).then_some(()).context("home has given this link up");
         check_newest()?;
         // Home links anew only after it has declared everything on the old link lost.
         self.session.take().upgrade().inspect(|old| old.replace());
-        let session = runner.watchdog.hurry(Session::open(runner, cpu)).await;
+        let session = runner.watchdog.hurry(Session::open(runner, cpu, is_logged)).await;
         let answer = session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}"));
         frame::write(&mut stream, &answer).await?;
         let session = session?;
@@ -106,14 +106,24 @@ impl Recipient for Inbox {
             ToHost::Renewed { asked_ns, token } => session.on_renewal(asked_ns, token),
             ToHost::ToCache(message) => session.cache.borrow_mut().receive(message),
             ToHost::Delivery(id, delivery) => session.fetcher.arrived(id, delivery),
+            ToHost::CopyImage { image, file, from } => {
+                let session = session.clone();
+                session.images.expect(image);
+                tokio::task::spawn_local(async move {
+                    session.tell_image_kept(image, session.images.copy(image, file, from).await);
+                });
+            }
+            ToHost::ForgetImage(image) => session.images.forget(image),
             ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
                 let handle = BodyHandle::open(session, epoch);
                 handle.arrival.set(Some(Arrival { reservation: plan.reservation, bytes: plan.resident_bytes }));
                 body::build(handle, plan);
             }
             ToHost::Order(epoch, mut order) => {
-                if let Order::Offer(_, grant) = &mut order {
-                    session.cache.borrow_mut().take_in(grant);
+                match &mut order {
+                    Order::Offer(_, grant) => session.cache.borrow_mut().take_in(grant),
+                    Order::Save { image, .. } => session.images.expect(*image),
+                    _ => {}
                 }
                 // Orders for a forked child may follow at once, before its parent's task has got to it.
                 let child = match &order {

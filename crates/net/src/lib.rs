@@ -13,6 +13,7 @@ pub mod pages;
 pub mod relay;
 mod reread;
 pub mod seal;
+pub mod sealed_pages;
 pub mod version;
 
 use rustix::rand::{GetRandomFlags, getrandom};

@@ -26,6 +26,7 @@ const NAMESPACES: i32 = libc::CLONE_NEWUSER
 
 /// Runs the ELF file `program` with `descriptors` as its 0, 1 and so on, traced from before its exec.
 /// It joins the cgroups whose join files are given, and yields to everything else on the machine.
+/// If `is_repeatable`, the kernel chooses the same addresses for its new mappings on every node.
 pub fn start(
     tracer: &Tracer,
     wakeup: &Wakeup,
@@ -33,6 +34,7 @@ pub fn start(
     descriptors: &[BorrowedFd],
     cgroups: &[PathBuf],
     most_tasks: u64,
+    is_repeatable: bool,
 ) -> io::Result<Tracee> {
     let mut file = File::from(rustix::fs::memfd_create("roam-guest", rustix::fs::MemfdFlags::CLOEXEC)?);
     file.write_all(program)?;
@@ -44,7 +46,7 @@ pub fn start(
     let pid = crate::check(unsafe { libc::syscall(libc::SYS_clone, NAMESPACES | libc::SIGCHLD, 0, 0, 0, 0) })? as i32;
     if pid == 0 {
         drop(go);
-        let _ = confine(&wait, &cgroups, most_tasks).and_then(|()| exec(&file, descriptors));
+        let _ = confine(&wait, &cgroups, most_tasks).and_then(|()| exec(&file, descriptors, is_repeatable));
         // SAFETY: leaves without running any of the parent's clean-up.
         unsafe { libc::_exit(1) };
     }
@@ -96,10 +98,13 @@ fn confine(wait: &OwnedFd, cgroups: &[File], most_tasks: u64) -> io::Result<()> 
     Ok(rustix::thread::set_no_new_privs(true)?)
 }
 
-fn exec(program: &File, descriptors: &[BorrowedFd]) -> io::Result<()> {
+fn exec(program: &File, descriptors: &[BorrowedFd], is_repeatable: bool) -> io::Result<()> {
     let (arguments, environment) = ([c"roam-guest".as_ptr(), null()], [null::<u8>()]);
     // SAFETY: every pointer is to a live, terminated value, and no descriptor is used after it is replaced.
     unsafe {
+        if is_repeatable {
+            crate::check(libc::personality(libc::ADDR_NO_RANDOMIZE as u64).into())?;
+        }
         let idle = libc::sched_param { sched_priority: 0 };
         crate::check(libc::sched_setscheduler(0, libc::SCHED_IDLE, &idle).into())?;
         for (number, descriptor) in (0..).zip(descriptors) {

@@ -17,6 +17,7 @@ pub mod migrate;
 pub mod placement;
 pub mod ranges;
 pub mod relay;
+pub mod replay;
 pub mod rounds;
 pub mod sequence;
 pub mod timeline;

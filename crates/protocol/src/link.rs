@@ -10,6 +10,7 @@ use crate::cpu::Cpu;
 use crate::fscache::{FromCache, Grant, ToCache};
 use crate::image::{FileId, Image, Limits, Rights};
 use crate::marshal::{Outputs, Packet};
+use crate::replay::{Entries, ImageKey, ReplayPlan};
 use crate::usage::Usage;
 use crate::views::{ProcSample, View};
 use crate::{Epoch, NodeId, Peer, Pid};
@@ -25,6 +26,8 @@ pub enum Purpose {
         /// Rises from link to link, so that a greeting which was held up cannot replace a newer one.
         number: u64,
         cpu: Cpu,
+        /// Whether its bodies keep a log for replay.
+        is_logged: bool,
     },
     Pages,
     /// Asks for a file or a template, from this offset on.
@@ -49,17 +52,40 @@ pub enum ToHost {
     Order(Epoch, Order),
     Delivery(FileId, Delivery),
     ToCache(ToCache),
+    /// Answered by `ImageKept`. An image is named by the epoch of the freeze in which it was taken.
+    CopyImage {
+        image: Epoch,
+        file: FileId,
+        from: Peer,
+    },
+    ForgetImage(Epoch),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToHome {
-    Renew { asked_ns: u64, token: u64 },
+    Renew {
+        asked_ns: u64,
+        token: u64,
+    },
     News(Epoch, News),
     Reports(Vec<(Epoch, Report)>),
-    Fetch { file: FileId, offset: u64 },
+    Fetch {
+        file: FileId,
+        offset: u64,
+    },
     Holding(FileId, Holding),
-    Seen { id: u64, sample: Option<Box<ProcSample>> },
+    Seen {
+        id: u64,
+        sample: Option<Box<ProcSample>>,
+    },
     FromCache(Epoch, FromCache),
+    /// The positions are as in `FromCache::Positions`. They come in one message with the reads that led to them.
+    Log {
+        epoch: Epoch,
+        entries: Entries,
+        positions: Vec<(i32, u64)>,
+    },
+    ImageKept(Epoch, Result<FileId, String>),
 }
 
 /// Where a host stands with a file or a template.
@@ -139,6 +165,13 @@ pub enum Order {
     Confirm,
     /// The process has something urgent to do, so a pre-copy must not slow it down for a while.
     FullSpeed,
+    /// Answers `WantsLog` with the next of the `replay::Entry`s. There are none in the last.
+    Replay(ByteBuf),
+    /// Has the pages of a frozen body written to the host's disk. Answered by `ToHome::ImageKept`.
+    Save {
+        image: Epoch,
+        key: ImageKey,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -154,6 +187,7 @@ pub struct Plan {
     pub source: NodeId,
     /// A few pages from home come at once, in the form that a connection would bring them in.
     pub pages: Option<ByteBuf>,
+    pub replay: Option<ReplayPlan>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -171,6 +205,12 @@ pub enum News {
     Ended(Usage),
     /// The body is gone, and home did not ask for that.
     Died(String),
+    /// Its replay needs the next part of the log.
+    WantsLog,
+    /// It has done all that is in the log, and goes on as usual.
+    Replayed,
+    /// Its replay has failed for this reason, and the body is gone.
+    Diverged(String),
     /// Answers `Outcome::Born`. If the host's kernel has refused the child, the parent's call has not been made.
     Forked {
         child: Pid,

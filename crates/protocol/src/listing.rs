@@ -37,6 +37,7 @@ pub enum ProcessState {
     Stopped,
     Held,
     Moving,
+    Recovering,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,6 +49,9 @@ pub struct JobRow {
     pub processes: u64,
     pub finished: u64,
     pub lost: u64,
+    /// How often a process has gone on after the loss of its host.
+    #[serde(default)]
+    pub recovered: u64,
     pub moves: u64,
     pub cpu_seconds: f64,
     pub cpu_seconds_away: f64,
@@ -116,6 +120,8 @@ pub enum EventKind {
     Refused,
     Held,
     Lost,
+    Recovering,
+    Recovered,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

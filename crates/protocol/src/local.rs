@@ -19,6 +19,16 @@ pub struct RunOptions {
     pub on: Option<NodeId>,
     pub shuffle_ms: Option<u64>,
     pub quiet: bool,
+    /// `None` leaves it to the site.
+    pub recover: Option<bool>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoverySpec {
+    /// Where home keeps the logs.
+    pub folder: PathBuf,
+    /// The most work that a loss may cost.
+    pub image_period: std::time::Duration,
 }
 
 /// What keepers and runners need to know of their node.
@@ -46,6 +56,8 @@ pub struct KeeperSpec {
     pub user: String,
     pub command: String,
     pub options: RunOptions,
+    /// Set if its processes are to be recovered.
+    pub recovery: Option<RecoverySpec>,
     /// Whether this home's processes move without being asked to.
     pub automatic: bool,
     /// Home's cores, and the memory that it would grant as the job starts.

@@ -243,6 +243,12 @@ impl<B: Body> Copies<B> {
         action
     }
 
+    /// The live body is lost, and this one takes its place. There is no old copy to keep safe, so there is no hand-off.
+    pub fn replace_lost(&mut self, new: B) {
+        assert!(self.moving.is_none() && self.live().is_some(), "a move is given up before a loss is dealt with");
+        self.live = Place::Host(new);
+    }
+
     pub fn finish(&mut self) {
         let moving = self.moving.take();
         assert!(

@@ -23,7 +23,7 @@ impl SequenceCheck {
 }
 
 /// The runner's side of a [`SequenceCheck`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct SequenceCounter {
     last_call: u64,
     withdrawals: u64,

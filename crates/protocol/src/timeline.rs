@@ -49,6 +49,8 @@ pub enum Doing {
     Moving,
     /// It had more spans than are kept.
     Unrecorded,
+    /// Its host was lost, and it is being replayed.
+    Recovering,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ fn in_repository(path: &str) -> PathBuf {
 
 /// Puts a line in the settings, in the place of any with the same key, and has the daemon take it up.
 #[track_caller]
-fn set(node: Node, line: &str) {
+pub fn set(node: Node, line: &str) {
     let (key, before) = (line.split(' ').next().unwrap_or(line), starts(node));
     node.command(&["sh", "-c", &format!("cd /etc/roam && sed -i '/^{key} /d' roam.toml && cat >>roam.toml")])
         .input(format!("{line}\n"))

@@ -65,11 +65,12 @@ const GATE_CALLS: [u32; 14] = [
 ];
 
 /// The program of a body: what the table lets it do natively is allowed, and all else goes to the runner.
-pub fn body(sites: Sites) -> Vec<Instruction> {
+/// One that keeps a log for replay gets its random bytes from the runner too.
+pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
     compile(NOTIFY, |nr| {
         let caught = if nr == __NR_rt_sigreturn { TRACE } else { NOTIFY };
         let guest = Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
-            Route::Body => ALLOW,
+            Route::Body if !(is_logged && nr == __NR_getrandom) => ALLOW,
             _ => caught.clone(),
         });
         // A notification that is interrupted there cannot be made again.

@@ -94,7 +94,7 @@ fn random_calls() -> impl Iterator<Item = Call> {
 }
 
 fn body_program() -> Vec<Instruction> {
-    body(Sites { gate: GATE, halt: HALT })
+    body(Sites { gate: GATE, halt: HALT }, false)
 }
 
 fn plain(call: Sysno) -> Call {

@@ -32,6 +32,7 @@ use super::mailbox::Segment;
 use super::slot::{PostedCall, Slot};
 use super::tally::Tally;
 use crate::files::watches::Changes;
+use crate::recovery::Log;
 use crate::trace::{privileges, transfer, views};
 
 /// A doorbell costs more than all the rest of a call. So when a batch brings this many calls, their results are looked for
@@ -56,6 +57,7 @@ struct Body {
     /// Its messages that the tracing thread has yet to take.
     queued: u32,
     loan: Option<Loan>,
+    log: Option<Arc<Log>>,
 }
 
 /// The slots of all of a process's threads, and what has been done with them.
@@ -106,11 +108,23 @@ impl DirectCalls {
     // What the tracing thread uses.
 
     pub fn add(&self, epoch: Epoch, pid: Pid) {
-        self.bodies.lock().insert(epoch, Body { pid, queued: 0, loan: None });
+        self.bodies.lock().insert(epoch, Body { pid, queued: 0, loan: None, log: None });
     }
 
     pub fn remove(&self, epoch: Epoch) {
         self.bodies.lock().remove(&epoch);
+    }
+
+    pub fn set_log(&self, epoch: Epoch, log: Arc<Log>) {
+        self.bodies.lock().entry(epoch).and_modify(|body| body.log = Some(log));
+    }
+
+    pub fn log_of(&self, epoch: Epoch) -> Option<Arc<Log>> {
+        self.bodies.lock().get(&epoch)?.log.clone()
+    }
+
+    pub fn order(&self, epoch: Epoch, order: Order) {
+        self.send(self.bodies.lock().get(&epoch), epoch, order);
     }
 
     pub fn pid_of(&self, epoch: Epoch) -> Option<Pid> {
@@ -244,7 +258,8 @@ impl DirectCalls {
             for (epoch, at, result) in results.drain(..) {
                 let Some(loan) = bodies.get_mut(&epoch).and_then(|body| body.loan.as_mut()) else { continue };
                 if let Some((sequence, outputs)) = loan.finish(at, result, current) {
-                    self.reply(epoch, loan.threads[at].tid, sequence, result, outputs);
+                    let order = reply(loan.threads[at].tid, sequence, result, outputs);
+                    self.send(bodies.get(&epoch), epoch, order);
                 }
             }
         }
@@ -269,15 +284,22 @@ impl DirectCalls {
             let loan = bodies.get_mut(&epoch).and_then(|body| body.loan.as_mut());
             let (tid, sequence) = (call.tid, call.sequence);
             if let Some(result) = loan.and_then(|loan| loan.finish_write(call, result, current)) {
-                self.reply(epoch, tid, sequence, result, Outputs::default());
+                self.send(bodies.get(&epoch), epoch, reply(tid, sequence, result, Outputs::default()));
             }
         }
     }
 
-    fn reply(&self, epoch: Epoch, tid: Pid, sequence: u64, result: i64, outputs: Outputs) {
-        let outcome = Outcome::Done { result, outputs };
-        self.outbox.send(ToHost::Order(epoch, Order::Reply { tid, sequence, outcome, signals: Vec::new() }));
+    /// The caller has the lock, so the log and the link get orders in the same order.
+    fn send(&self, body: Option<&Body>, epoch: Epoch, order: Order) {
+        if let Some(log) = body.and_then(|body| body.log.as_ref().filter(|_| order.is_logged(body.pid))) {
+            log.add_order(&order);
+        }
+        self.outbox.send(ToHost::Order(epoch, order));
     }
+}
+
+fn reply(tid: Pid, sequence: u64, result: i64, outputs: Outputs) -> Order {
+    Order::Reply { tid, sequence, outcome: Outcome::Done { result, outputs }, signals: Vec::new() }
 }
 
 impl Loan {

@@ -102,6 +102,7 @@ fn row(job: &Job, record: &Record) -> ProcessRow {
     let state = match record.doing() {
         Doing::Moving => ProcessState::Moving,
         _ if job.tracer.is_job_stopped(record.pid.0) => ProcessState::Stopped,
+        Doing::Recovering => ProcessState::Recovering,
         Doing::Held => ProcessState::Held,
         _ if is_runnable() => ProcessState::Running,
         _ => ProcessState::Sleeping,

@@ -22,6 +22,9 @@ const CHATTY: f64 = 100.0;
 
 pub fn place(job: &Job, record: &Record) -> String {
     let (pid, facts) = (record.pid, record.facts.borrow());
+    if let Some(loss) = &facts.recovering {
+        return format!("Process {pid} is being recovered, by a replay of what it had done, because {loss}.");
+    }
     let (place, why) = match record.host() {
         Some(host) => (format!("on {host}"), facts.why.clone().or_else(|| Some("it was born there".to_owned()))),
         None => {

@@ -5,6 +5,7 @@
 
 mod client;
 mod files;
+mod kept;
 mod leases;
 mod mounts;
 mod paths;
@@ -16,18 +17,21 @@ mod written;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use parking_lot::Mutex;
 use roam_os::task::{Task, borrow_descriptor};
-use roam_protocol::fscache::{CacheRequest, Grant, MOST_DESCRIPTORS, ToCache};
+use roam_protocol::fscache::{CacheLease, CacheRequest, Grant, MOST_DESCRIPTORS, ToCache};
 use roam_protocol::link::{Order, ToHost};
 use roam_protocol::{Epoch, Pid};
 use tokio::io::unix::AsyncFd;
 use tokio::time::MissedTickBehavior;
 
 pub use self::client::CacheClient;
+use self::kept::KeptFiles;
 use self::mounts::Inode;
 use self::paths::Rights;
 pub use self::reading::Reading;
@@ -35,6 +39,8 @@ pub use self::shared_files::{SharedFiles, SurveyBudget};
 use self::watcher::Watcher;
 use crate::files::inotify::{Client, Inotify, PAUSE};
 
+/// More than a runner answers at once.
+const LONGEST_READ_BYTES: u64 = 64 << 20;
 /// For what raises no event.
 const ROUND: Duration = Duration::from_millis(250);
 
@@ -49,11 +55,13 @@ struct State {
     watcher: Option<Watcher>,
     rights: Vec<Rights>,
     is_stopped: bool,
+    /// Set if the job's processes may have to be replayed.
+    kept: Option<KeptFiles>,
 }
 
 impl CacheServer {
-    pub fn new(inotify: Arc<Inotify>) -> Self {
-        Self { inotify, state: Mutex::default() }
+    pub fn new(inotify: Arc<Inotify>, is_logged: bool) -> Self {
+        Self { inotify, state: State { kept: is_logged.then(KeptFiles::default), ..State::default() }.into() }
     }
 
     /// `pid` is that of the process whose thread asks, if its live body is on `host`.
@@ -76,6 +84,13 @@ impl CacheServer {
         let mut state = self.state.lock();
         state.watcher.iter_mut().for_each(Watcher::catch_up);
         host.revocations()
+    }
+
+    /// What is now at this place of a file that was granted under this lease. Waits for the disk.
+    pub fn read_again(&self, lease: CacheLease, offset: u64, len: u64) -> Option<Vec<u8>> {
+        let file = self.state.lock().kept.as_ref()?.get(lease).filter(|_| len <= LONGEST_READ_BYTES)?;
+        let mut bytes = vec![0; len as usize];
+        file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
     }
 
     /// For good: one of the job's processes could tell that its files are being cached.
@@ -122,6 +137,9 @@ impl CacheServer {
             }
             CacheRequest::Parent => Grant { leases: vec![watcher.lease_parent(pid)?], ..Grant::default() },
         };
+        if let Some((kept, file)) = state.kept.as_mut().zip(grant.file.as_ref()) {
+            kept.keep(file.lease, watcher.contents(file.lease).context("not held")?)?;
+        }
         grant.leases.iter().for_each(|lease| watcher.leases.give(*lease, host));
         Ok(grant)
     }

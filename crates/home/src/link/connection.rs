@@ -15,6 +15,7 @@ use roam_net::link::{self, Door, Stream};
 use roam_os::clock::monotonic_ns;
 use roam_protocol::JobKey;
 use roam_protocol::cpu::{Class, Cpu};
+use roam_protocol::fscache::FromCache;
 use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, RoundTripTimer, SilenceTimer};
 use roam_protocol::link::{News, Preface, Purpose, ToHome, ToHost};
 use tokio::sync::mpsc;
@@ -38,6 +39,7 @@ pub struct Shared {
     /// The CPU that the job is shown, and that of home.
     pub shown: Cpu,
     pub own: Class,
+    pub is_logged: bool,
     pub stamper: Mutex<Stamper>,
     pub cache: Arc<CacheServer>,
     pub changes: Arc<Changes>,
@@ -90,7 +92,8 @@ pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mp
 async fn dial(shared: &Shared, host: &Host, number: u64) -> anyhow::Result<Stream> {
     let greet = async {
         let mut stream = link::dial(&shared.identity, &host.peer, Door::Runner(shared.key)).await?;
-        frame::write(&mut stream, &Purpose::Link { number, cpu: shared.shown.clone() }).await?;
+        frame::write(&mut stream, &Purpose::Link { number, cpu: shared.shown.clone(), is_logged: shared.is_logged })
+            .await?;
         let welcome = frame::read::<Result<Class, String>>(&mut stream, WELCOME_LIMIT_BYTES).await?;
         host.set_up(!welcome.map_err(|reason| anyhow!(reason))?.features.includes(shared.own.features));
         anyhow::Ok(stream)
@@ -149,6 +152,12 @@ impl Recipient for Connection {
             ToHome::News(epoch, News::Call(call)) => {
                 if let Some(call) = self.host.direct.offer(epoch, call, &mut self.batch.lock()) {
                     self.pass_on(Incoming::Message(ToHome::News(epoch, News::Call(call))));
+                }
+            }
+            ToHome::Log { epoch, entries, positions } => {
+                self.host.direct.log_of(epoch).inspect(|log| log.add_entries(&entries));
+                if !positions.is_empty() {
+                    self.pass_on(Incoming::Message(ToHome::FromCache(epoch, FromCache::Positions(positions))));
                 }
             }
             _ => self.pass_on(Incoming::Message(message)),

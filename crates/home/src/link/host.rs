@@ -15,6 +15,7 @@ use roam_protocol::views::{ProcSample, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid, migrate};
 use tokio::sync::{oneshot, watch};
 
+use super::images::Answer;
 use crate::calls::direct::DirectCalls;
 use crate::files::watches::Changes;
 use crate::fscache::CacheClient;
@@ -31,8 +32,10 @@ pub struct Host {
     is_weaker: AtomicBool,
     /// Those who wait for a sample of a body, by the number of their question.
     lookers: Mutex<HashMap<u64, (Epoch, oneshot::Sender<ProcSample>)>>,
-    /// Each reservation and each body holds a reference.
-    users: Arc<()>,
+    /// The later images that it keeps, and who waits to hear that it has one.
+    pub(super) images: Mutex<HashMap<Epoch, Option<oneshot::Sender<Answer>>>>,
+    /// Each reservation, body and image holds a reference.
+    pub(super) users: Arc<()>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -65,8 +68,18 @@ impl Host {
         let outbox = Outbox::default();
         let (cache, direct) =
             (CacheClient::new(outbox.clone()).into(), DirectCalls::new(outbox.clone(), changes).into());
-        let (is_weaker, lookers, users) = Default::default();
-        Self { peer, outbox, cache, direct, state: watch::Sender::new(State::Dialling), is_weaker, lookers, users }
+        let (is_weaker, lookers, images, users) = Default::default();
+        Self {
+            peer,
+            outbox,
+            cache,
+            direct,
+            state: watch::Sender::new(State::Dialling),
+            is_weaker,
+            lookers,
+            images,
+            users,
+        }
     }
 
     pub(super) fn set_up(&self, is_weaker: bool) {
@@ -81,6 +94,12 @@ impl Host {
 
     pub fn why_lost(&self) -> Option<String> {
         if let State::Lost(reason) = &*self.state.borrow() { Some(reason.clone()) } else { None }
+    }
+
+    /// Waits for that.
+    pub(super) async fn lost(&self) -> String {
+        let _ = self.state.subscribe().wait_for(|state| matches!(state, State::Lost(_))).await;
+        self.why_lost().unwrap_or_default()
     }
 
     /// Whether its CPU lacks features that home has, and that the job has not been shown.
@@ -129,7 +148,7 @@ impl Body {
     }
 
     pub fn order(&self, order: Order) {
-        self.host.outbox.send(ToHost::Order(self.epoch, order));
+        self.host.direct.order(self.epoch, order);
     }
 
     /// It begins to run, having used this much so far.

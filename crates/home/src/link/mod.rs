@@ -5,6 +5,7 @@
 
 mod connection;
 mod host;
+mod images;
 mod stamp;
 
 use std::cell::RefCell;
@@ -19,6 +20,7 @@ use tokio::task::JoinSet;
 
 pub use self::connection::{BACKLOG_LIMIT, Incoming, Shared};
 pub use self::host::{Body, Host, ReservedHost};
+pub use self::images::{ImageCopy, StoredPages};
 pub use self::stamp::Stamper;
 
 const MOST_THREADS: usize = 4;

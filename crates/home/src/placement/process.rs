@@ -236,7 +236,8 @@ impl Placing {
     }
 
     fn place(&self) -> Destination {
-        self.record.host().map_or(Destination::Home, Destination::Node)
+        // A replay may run under home's own runner.
+        self.record.host().filter(|host| host != self.job.home()).map_or(Destination::Home, Destination::Node)
     }
 
     fn cpu(&self, ns_at_home: u64) -> Duration {

@@ -1,12 +1,13 @@
 //! One process of the job, and the task that looks after it from its birth to its death.
 //!
 //! The task does one thing at a time, in `turn`. Whatever happens meanwhile waits as a tracee's status, a result in a
-//! mailbox or mail in the inbox, and all three come with the same wake-up. What it does is in four groups:
+//! mailbox or mail in the inbox, and all three come with the same wake-up. What it does is in five groups:
 //!
 //! - `stops`: ptrace stops, parking and releasing, and hiding all that from the program;
 //! - `serving`: a body's calls and signals;
 //! - `life`: births, execs and deaths;
-//! - `moving`: driving the state machine of a move.
+//! - `moving`: driving the state machine of a move;
+//! - `recovering` and `later_images`: replaying it when its host is lost.
 
 // Parts with state of their own, which know nothing of `Process`.
 mod cpu_limit;
@@ -14,8 +15,10 @@ mod ignored_signals;
 mod kills;
 mod thread;
 
+mod later_images;
 mod life;
 mod moving;
+mod recovering;
 mod serving;
 mod stops;
 
@@ -37,6 +40,7 @@ pub use self::life::strays::{adopt_strays, end_own_strays};
 use self::moving::deputy::Deputy;
 use self::moving::urgency::Urgency;
 use self::moving::{Recall, Transit};
+use self::recovering::Recovery;
 use self::stops::baseline::Faulting;
 use self::stops::views::TraceBudget;
 use self::thread::{State, Thread, Threads};
@@ -60,6 +64,7 @@ struct Process {
     /// The I/O of the move under way.
     transit: Option<Box<Transit>>,
     recall: Option<Recall>,
+    recovery: Recovery,
     fatal_signal: Option<FatalSignal>,
     placing: Placing,
     family: Member,
@@ -91,6 +96,7 @@ impl Process {
             halting: false,
             transit: None,
             recall: None,
+            recovery: Recovery::default(),
             fatal_signal: None,
             family: Member::default(),
             travels_whole: false,
@@ -132,7 +138,7 @@ impl Process {
             self.end_by_signal(signal).await
         } else if let Some((tid, result)) = self.threads.finished_call() {
             self.on_result(tid, result).await
-        } else if let Some(recall) = self.recall.take_if(|_| self.transit.is_none()) {
+        } else if let Some(recall) = self.recall.take_if(|_| self.transit.is_none() && !self.record.is_recovering()) {
             Box::pin(self.come_home(recall)).await
         } else if let Some(mail) = self.next_mail() {
             match mail {
@@ -140,11 +146,18 @@ impl Process {
                 Mail::Move(order) if self.placing.is_stale(&order) => Ok(()),
                 Mail::Move(order) => Box::pin(self.obey(order)).await,
                 Mail::Stray(child) => Box::pin(self.disown(child)).await,
+                Mail::Replay(to) => Box::pin(self.begin_replay(to)).await,
+                Mail::Stored(epoch, stored) => {
+                    self.on_stored(epoch, stored);
+                    Ok(())
+                }
                 Mail::Limited => self.handle_limits(),
                 Mail::Holding => self.hold_or_release().await,
             }
         } else if self.next_move().is_some_and(|due| due <= Instant::now()) {
             self.consider_moving().await
+        } else if self.next_image_check().is_some_and(|due| due <= Instant::now()) {
+            Box::pin(self.consider_image()).await
         } else if self.must_throttle() {
             self.throttle().await
         } else {
@@ -160,7 +173,8 @@ impl Process {
             News::Call(call) if self.record.copies.borrow().admits(epoch) => return self.on_call(call).await,
             News::Raise(signal @ (libc::SIGVTALRM | libc::SIGPROF)) => self.any_thread()?.signal_process(signal)?,
             News::Title { address, title } if self.record.is_live(epoch) => self.retitle(address, &title)?,
-            News::Died(reason) if self.record.is_live(epoch) => self.lose(reason),
+            News::Died(reason) if self.record.is_live(epoch) => self.on_loss(reason),
+            _ if self.record.is_live(epoch) => self.on_replay_news(news).await,
             _ => {}
         }
         Ok(())
@@ -173,7 +187,7 @@ impl Process {
     }
 
     fn next_move(&self) -> Option<Instant> {
-        self.placing.due.filter(|_| self.transit.is_none())
+        self.placing.due.filter(|_| self.transit.is_none() && !self.record.is_recovering())
     }
 
     fn next_wake(&self) -> Option<Instant> {
@@ -181,12 +195,26 @@ impl Process {
         let expiry = expiry_ns
             .and_then(|ns| Instant::now().checked_add(Duration::from_nanos(ns.saturating_sub(monotonic_ns()))));
         let kills = self.threads.values().filter_map(|thread| thread.kill.as_ref()?.next_look());
-        [expiry, self.cpu_watch.due(), self.next_move(), self.next_in_round()].into_iter().flatten().chain(kills).min()
+        [
+            expiry,
+            self.cpu_watch.due(),
+            self.next_move(),
+            self.next_in_round(),
+            self.next_signal_poll(),
+            self.next_image_check(),
+        ]
+        .into_iter()
+        .flatten()
+        .chain(kills)
+        .min()
     }
 
     /// Keeps the deadlines that the home kernel cannot keep by itself.
     fn on_alarm(&mut self) -> io::Result<()> {
         self.cpu_watch.check_if_due(&self.record, &self.any_thread()?)?;
+        if self.next_signal_poll().is_some() {
+            let _ = self.check_for_fatal_signal();
+        }
         for thread in self.threads.values_mut() {
             if thread.kill.take_if(|kill| kill.look(&self.job)).is_some() {
                 thread.state = State::Running;

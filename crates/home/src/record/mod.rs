@@ -5,6 +5,7 @@ mod sample;
 mod table;
 pub mod timeline;
 
+use crate::link::StoredPages;
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
@@ -66,6 +67,10 @@ pub enum Mail {
     Holding,
     /// Nobody has reported the birth of this child of its own.
     Stray(Pid),
+    /// The search for a host on which to replay it has ended.
+    Replay(anyhow::Result<ReservedHost>),
+    /// The copies of this later image have been made.
+    Stored(Epoch, anyhow::Result<StoredPages>),
 }
 
 pub struct MoveOrder {
@@ -81,6 +86,8 @@ pub struct Facts {
     pub moves: u64,
     /// Why it has been lost with its host.
     pub lost: Option<String>,
+    /// Why it is being replayed.
+    pub recovering: Option<String>,
     /// A child was lost with its host, and this process's task has yet to hear of that.
     pub has_lost_child: bool,
     /// Why it is where it is, as a clause.
@@ -150,6 +157,10 @@ impl Record {
         self.copies.borrow().moving().is_some()
     }
 
+    pub fn is_recovering(&self) -> bool {
+        self.facts.borrow().recovering.is_some()
+    }
+
     pub fn is_lost(&self) -> bool {
         self.facts.borrow().lost.is_some()
     }
@@ -171,6 +182,7 @@ impl Record {
     pub fn doing(&self) -> Doing {
         match self.hold.get() {
             _ if self.is_moving() => Doing::Moving,
+            _ if self.is_recovering() => Doing::Recovering,
             Some(Hold::ForMove) if self.is_away() => Doing::Running,
             Some(_) => Doing::Held,
             None => Doing::Running,

@@ -28,7 +28,7 @@ impl ProcessTimeline {
     /// Returns false if no span is due: its body has gone with neither a move nor an exec, which is its end.
     pub fn catch_up(&mut self, standing: Standing) -> bool {
         let earlier = self.latest.replace(standing);
-        standing.1.is_some() || !matches!(earlier, Some((Doing::Running | Doing::Held, Some(_))))
+        standing.1.is_some() || !matches!(earlier, Some((Doing::Running | Doing::Held | Doing::Recovering, Some(_))))
     }
 
     /// Returns false if there is no room for it.

@@ -70,7 +70,7 @@ impl Tracker {
         for (record, cpu) in living.iter().filter(|(record, _)| !launchers.contains(&record.pid)) {
             match record.doing() {
                 Doing::Held => progress.held += 1,
-                Doing::Moving => progress.moving += 1,
+                Doing::Moving | Doing::Recovering => progress.moving += 1,
                 _ if tracer.is_job_stopped(record.pid.0) && Lengths::is_work(*cpu) => progress.held += 1,
                 _ if !record.is_away() && !Lengths::is_work(*cpu) => continue,
                 _ => {

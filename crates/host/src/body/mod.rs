@@ -5,6 +5,7 @@
 
 mod calls;
 mod in_process;
+mod log;
 mod moves;
 mod paging;
 mod parking;
@@ -13,6 +14,7 @@ mod signals;
 mod thread;
 mod views;
 
+use roam_protocol::replay::Entry;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
@@ -32,6 +34,7 @@ use roam_protocol::usage::Usage;
 use self::calls::allocations::Allocations;
 use self::calls::descriptors::Descriptors;
 use self::in_process::InProcess;
+use self::log::Log;
 use self::moves::Departure;
 pub use self::moves::build;
 use self::paging::PageFile;
@@ -55,6 +58,7 @@ struct Body {
     descriptors: Descriptors,
     in_process: InProcess,
     phase: Phase,
+    log: Log,
     departure: Option<Box<Departure>>,
     /// While some of its memory is on the disk.
     page_file: Option<PageFile>,
@@ -80,7 +84,9 @@ impl Body {
         let regions = Index::open(leader.tracee().live_tid()?)?;
         handle.occupy(Meter::new(leader.tracee().clone(), usage));
         let (session, threads) = (handle.session.clone(), BTreeMap::from([(pid, leader)]));
+        let log = if session.is_logged { Log::Kept(Default::default()) } else { Log::None };
         Ok(Self {
+            log,
             handle,
             session,
             pid,
@@ -104,19 +110,21 @@ impl Body {
     async fn live(mut self) {
         while self.handle.last_word.is_none() {
             if let Err(error) = self.turn().await {
-                self.handle.last_word = Some(News::Died(self.explain(&error)));
+                self.handle.last_word = Some(self.explain(&error));
             }
             self.handle.is_leaving.set(self.departure.is_some());
         }
     }
 
-    fn explain(&self, error: &anyhow::Error) -> String {
+    fn explain(&self, error: &anyhow::Error) -> News {
         let node = &self.session.runner.spec.node.node;
         if self.threads.values().any(|thread| thread.tracee().is_dying()) {
-            return format!("it was killed on {node}, perhaps for lack of memory");
+            return News::Died(format!("it was killed on {node}, perhaps for lack of memory"));
+        } else if self.log.is_replayed() {
+            return News::Diverged(format!("{error:#}"));
         }
         tracing::warn!(pid = %self.pid, "{error:#}");
-        format!("on {node}: {error:#}")
+        News::Died(format!("on {node}: {error:#}"))
     }
 
     async fn turn(&mut self) -> anyhow::Result<()> {
@@ -130,7 +138,11 @@ impl Body {
         {
             self.release_all().await
         } else if let Some((order, child)) = self.handle.next_order() {
-            self.obey(order, child).await
+            self.take_order(order, child).await
+        } else if self.log.is_due_home() {
+            self.return_positions();
+            self.send_log(Vec::new());
+            Ok(())
         } else if let Some((tid, status)) = self.next_status() {
             self.on_stop(tid, status).await?;
             self.session.pace.pay_for_stop().await;
@@ -141,15 +153,27 @@ impl Body {
             self.wake(tid).await
         } else if let Some((tid, notice)) = self.next_stalled().or_else(|| self.next_notice()) {
             self.session.pace.note_call();
-            self.on_call(tid, notice).await
+            if self.waits_for_turn(tid, notice)? { Ok(()) } else { self.on_call(tid, notice).await }
         } else if self.has_paging_to_do() {
             self.page().await
+        } else if self.log.is_replayed() {
+            Box::pin(self.replay()).await
         } else if self.departure.is_some() {
             self.keep_pace().await
         } else {
             self.handle.wakeup.notified().await;
             Ok(())
         }
+    }
+
+    async fn take_order(&mut self, mut order: Order, child: Option<BodyHandle>) -> anyhow::Result<()> {
+        if let Log::Replayed(replay) = &mut self.log {
+            let Some(urgent) = replay.sort(order, self.pid)? else { return Ok(()) };
+            order = urgent;
+        } else if order.is_logged(self.pid) || matches!((&order, &self.phase), (Order::Run, Phase::Arriving)) {
+            self.log.add(|| Entry::Mark);
+        }
+        self.obey(order, child).await
     }
 
     async fn obey(&mut self, order: Order, child: Option<BodyHandle>) -> anyhow::Result<()> {
@@ -203,6 +227,8 @@ impl Body {
                 descriptors.into_iter().for_each(|descriptor| drop(self.descriptors.add_unshared(descriptor)));
                 Ok(())
             }
+            Order::Save { image, key } => self.save(image, key).await,
+            Order::Replay(_) => anyhow::bail!("home sent a log for a body that is not being replayed"),
             Order::Offer(tid, grant) => self.take_offer(tid, *grant),
             Order::Limits(limits) => Ok(moves::set_limits(&self.tracee(self.pid)?, limits)?),
         }

@@ -1,5 +1,6 @@
 //! Stopping a body's threads and letting them go again.
 
+use super::log::Log;
 use anyhow::{Context, bail};
 use roam_abi::cpu::SignalInfo;
 use roam_abi::errno::ERESTARTNOINTR;
@@ -9,6 +10,7 @@ use roam_os::tracee::{Status, gone};
 use roam_protocol::Pid;
 use roam_protocol::image::Wait;
 use roam_protocol::link::News;
+use roam_protocol::replay::{Entry, Value};
 use roam_stub::{answer, vdso};
 
 use super::calls::futex;
@@ -62,9 +64,9 @@ impl Body {
         Ok(())
     }
 
-    /// The lease has lapsed, or the job has no memory left here.
+    /// The lease has lapsed, the job has no memory left here, or a replay has been stopped.
     pub(super) fn must_suspend(&self) -> bool {
-        self.session.is_lapsed() || self.handle.is_paused()
+        self.session.is_lapsed() || self.handle.is_paused() || matches!(&self.log, Log::Replayed(it) if it.is_stopped())
     }
 
     pub(super) async fn follow_suspension(&mut self) -> anyhow::Result<()> {
@@ -139,6 +141,7 @@ impl Body {
         }
         let is_allocation = status == Status::Seccomp && self.is_allocation(registers.orig_rax, &registers.args());
         let (session, thread) = (self.session.clone(), self.thread(tid)?);
+        let wait_key = if let State::InFutex(waiting) = &thread.state { waiting.key } else { None };
         registers = match (std::mem::replace(&mut thread.state, State::Parked), registers.call()) {
             (State::InFutex(waiting), _) => waiting.conclude(&registers, &session.clock, &mut thread.unfinished),
             (_, Some(nr)) if status == Status::Seccomp => {
@@ -165,6 +168,9 @@ impl Body {
             }
             _ => registers.outside_call(),
         };
+        if let Some(key) = wait_key.filter(|_| registers.result() == -i64::from(libc::ETIMEDOUT)) {
+            self.log.add(|| Entry::Input { tid, key, value: Value::TimedOut });
+        }
         // A breakpoint is reported after its instruction. Stepping back makes it a fault like the others.
         if matches!(cause, Some(Cause::Fault(info)) if info.signal() == libc::SIGTRAP && info.code() == libc::SI_KERNEL)
         {
@@ -176,7 +182,10 @@ impl Body {
 
     /// No signal of the host's reaches the program as it is. Returns the ones that are faults.
     pub(super) fn heed(&self, info: SignalInfo) -> Option<SignalInfo> {
-        if matches!(info.signal(), libc::SIGVTALRM | libc::SIGPROF) && info.code() == libc::SI_KERNEL {
+        if matches!(info.signal(), libc::SIGVTALRM | libc::SIGPROF)
+            && info.code() == libc::SI_KERNEL
+            && !self.log.is_replayed()
+        {
             self.handle.tell(News::Raise(info.signal()));
         }
         info.is_fault().then_some(info)
@@ -191,7 +200,10 @@ impl Body {
 
     /// Lets a parked thread go on, unless something still keeps it.
     pub(super) async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let may_run = matches!(self.phase, Phase::Running) && !self.is_suspended && self.execing.is_none();
+        let may_run = matches!(self.phase, Phase::Running)
+            && !self.is_suspended
+            && self.execing.is_none()
+            && !matches!(&self.log, Log::Replayed(replay) if replay.keeps_parked(tid));
         let thread = self.thread(tid)?;
         if !may_run || thread.is_held() || !thread.is_parked() {
             return Ok(());

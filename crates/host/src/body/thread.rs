@@ -120,6 +120,19 @@ impl Thread {
         if let Some(Unfinished::AtHome(call)) = &self.unfinished { Some(call) } else { None }
     }
 
+    /// Gives its call the next sequence number. Returns that, and the count of withdrawals.
+    pub fn number_call(&mut self) -> (u64, u64) {
+        let numbers = self.sequence_counter.next_call();
+        if let Some(Unfinished::AtHome(call)) = &mut self.unfinished {
+            call.sequence = numbers.0;
+        }
+        numbers
+    }
+
+    pub fn is_in_timed_wait(&self, key: u32) -> bool {
+        matches!(&self.state, State::InFutex(waiting) if waiting.key == Some(key))
+    }
+
     pub fn take_call(&mut self) -> Option<Outstanding> {
         self.call()?;
         if let Some(Unfinished::AtHome(call)) = self.unfinished.take() { Some(call) } else { None }

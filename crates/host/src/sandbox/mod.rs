@@ -94,7 +94,12 @@ impl OpenFile {
 }
 
 impl Sandbox {
-    pub async fn start(runner: &Rc<Runner>, published: Published, shown: &Cpu) -> anyhow::Result<Self> {
+    pub async fn start(
+        runner: &Rc<Runner>,
+        published: Published,
+        shown: &Cpu,
+        is_logged: bool,
+    ) -> anyhow::Result<Self> {
         // The pair belongs to the host's network, so it must be of a kind that can never be given another address.
         let (socket, inner) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         runner.make_cgroups().context("making the job's cgroup")?;
@@ -107,8 +112,9 @@ impl Sandbox {
             &descriptors,
             &runner.cgroup.join_files(),
             limits::most_tasks(),
+            is_logged,
         )?;
-        let listener = set_up(&zygote, shown.must_fault_on(&runner.spec.node.cpu))
+        let listener = set_up(&zygote, shown.must_fault_on(&runner.spec.node.cpu), is_logged)
             .await
             .inspect_err(|_| drop(zygote.signal_process(libc::SIGKILL)))?;
         let (turn, callers, open, names, stand_in) = Default::default();
@@ -262,7 +268,7 @@ fn last_name(path: &str) -> &str {
 }
 
 /// Takes the zygote from its exec to an address space with only the stub, and puts the filter on it.
-async fn set_up(zygote: &Tracee, faults_cpuid: bool) -> anyhow::Result<Listener> {
+async fn set_up(zygote: &Tracee, faults_cpuid: bool, is_logged: bool) -> anyhow::Result<Listener> {
     const SA_RESTORER: u64 = 0x0400_0000;
     const LISTEN_AND_WAIT_KILLABLE: u64 = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | 1 << 5;
     while zygote.stop().await.is_ok() {
@@ -280,7 +286,8 @@ async fn set_up(zygote: &Tracee, faults_cpuid: bool) -> anyhow::Result<Listener>
         script::call_at(zygote, code::call(), libc::SYS_arch_prctl, args).await?;
     }
     // Without the filter a script could not stop, so the filter goes on by a single call.
-    let program: Vec<u64> = filter::body(code::filter_sites()).iter().map(filter::Instruction::word).collect();
+    let program: Vec<u64> =
+        filter::body(code::filter_sites(), is_logged).iter().map(filter::Instruction::word).collect();
     let start = roam_stub::layout::SCRIPT_DATA;
     zygote.write_words(start, &[&[program.len() as u64, start + 16], program.as_slice()].concat())?;
     let flags = LISTEN_AND_WAIT_KILLABLE | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;

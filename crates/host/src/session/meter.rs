@@ -69,6 +69,11 @@ impl Meter {
         self.leader.live_tid().and_then(Stat::of_process).is_ok_and(|stat| stat.minor_faults() > self.reported_faults)
     }
 
+    pub fn is_runnable(&self) -> bool {
+        let stat = self.leader.live_tid().and_then(Stat::of_process);
+        stat.is_ok_and(|stat| procfs::threads_in(&['R', 'D'], self.leader.tid(), &stat) > 0)
+    }
+
     pub fn resident_bytes(&self) -> u64 {
         self.leader.live_tid().and_then(Stat::of_thread).map_or(0, |stat| stat.resident_bytes())
     }
@@ -130,6 +135,11 @@ impl Meter {
 impl Tally {
     pub fn new(before: Usage) -> Self {
         Self { before, here: Usage::default() }
+    }
+
+    /// Counts this too as used before.
+    pub fn add_before(&mut self, usage: Usage) {
+        self.before += usage;
     }
 
     pub fn before(&self) -> Usage {

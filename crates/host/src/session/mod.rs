@@ -34,20 +34,22 @@ use crate::fscache::FileCache;
 use crate::limits::Backlog;
 use crate::runner::Runner;
 use crate::sandbox::{OpenFile, Published, Sandbox};
-use crate::transfer::{Fetcher, MappedFiles, Templates};
+use crate::transfer::{Fetcher, Images, MappedFiles, Templates};
 
 pub struct Session {
     pub runner: Rc<Runner>,
     pub outbox: Outbox<ToHome>,
     pub sandbox: Sandbox,
     pub fetcher: Fetcher,
-    pub files: MappedFiles,
+    pub files: Rc<MappedFiles>,
+    pub images: Images,
     pub templates: Templates,
     pub clock: Clock,
     pub alarms: Alarms,
     pub cache: RefCell<FileCache>,
-    /// If not, the stubs answer nothing: every clock reading, CPU time and cached read comes to the runner as a call.
-    pub answers_in_process: bool,
+    /// Whether its bodies keep a log for replay. Their stubs then answer nothing: every clock reading, CPU time and cached
+    /// read comes to the runner as a call.
+    pub is_logged: bool,
     /// The one that the job is shown.
     pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
@@ -64,20 +66,21 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn open(runner: &Rc<Runner>, cpu: Cpu) -> anyhow::Result<Rc<Self>> {
+    pub async fn open(runner: &Rc<Runner>, cpu: Cpu, is_logged: bool) -> anyhow::Result<Rc<Self>> {
         let node = &runner.spec.node.node;
         cpu.class().fits(&runner.spec.node.cpu.class()).map_err(|misfit| anyhow!("{node} cannot take it: {misfit}"))?;
-        let answers_in_process = std::env::var_os("ROAM_NO_ANSWERS_IN_PROCESS").is_none();
-        let (clock, clocks) = Clock::new(answers_in_process)?;
+        let (clock, clocks) = Clock::new(!is_logged)?;
         let (cache, [cache_contents, cache_state]) = FileCache::new()?;
         let (published, lease) = (Published { clocks, cache_contents, cache_state }, Lease::new(lease_now_ns()));
         cache.set_lease_end(lease.end_ns());
-        let sandbox =
-            Sandbox::start(runner, published, &cpu).await.with_context(|| format!("making a sandbox on {node}"))?;
-        let outbox = Outbox::default();
+        let sandbox = Sandbox::start(runner, published, &cpu, is_logged)
+            .await
+            .with_context(|| format!("making a sandbox on {node}"))?;
+        let (outbox, files) = (Outbox::default(), Rc::new(MappedFiles::new(&runner.spec)));
         Ok(Rc::new(Self {
             fetcher: Fetcher::new(runner.clone(), outbox.clone()),
-            files: MappedFiles::new(&runner.spec),
+            images: Images::new(runner.clone(), files.clone()),
+            files,
             templates: Templates::default(),
             runner: runner.clone(),
             outbox,
@@ -85,7 +88,7 @@ impl Session {
             clock,
             alarms: Alarms::new()?,
             cache: RefCell::new(cache),
-            answers_in_process,
+            is_logged,
             cpu,
             slots: RefCell::default(),
             backlog: Backlog::default(),
@@ -135,6 +138,10 @@ impl Session {
 
     pub fn tell(&self, epoch: Epoch, news: News) {
         self.outbox.send(ToHome::News(epoch, news));
+    }
+
+    pub fn tell_image_kept(&self, image: Epoch, outcome: anyhow::Result<FileId>) {
+        self.outbox.send(ToHome::ImageKept(image, outcome.map_err(|error| format!("{error:#}"))));
     }
 
     pub fn tell_cache(&self, epoch: Epoch, message: FromCache) {

@@ -4,8 +4,10 @@
 mod fetcher;
 mod files;
 mod holdings;
+mod images;
 mod templates;
 
 pub use self::fetcher::Fetcher;
 pub use self::files::MappedFiles;
+pub use self::images::Images;
 pub use self::templates::{Template, Templates};

@@ -69,15 +69,17 @@ struct Packer<'a, M> {
     compare_all: bool,
     /// Some buffer is bad.
     may_fault: bool,
+    takes_path: bool,
 }
 
 impl<'a, M: Memory> Packer<'a, M> {
     fn new(nr: u64, args: &'a [u64; 6], memory: &'a M, compare_all: bool) -> Self {
         let (packet, receipt, window) = (Packet::plain(nr, *args), Receipt::default(), Window::default());
-        Packer { memory, args, packet, receipt, window, compare_all, may_fault: false }
+        Packer { memory, args, packet, receipt, window, compare_all, may_fault: false, takes_path: false }
     }
 
     fn call(mut self, shape: &[Arg]) -> Result<Self, Reason> {
+        self.takes_path = shape.iter().any(|arg| matches!(arg, Arg::Path));
         // Pure outputs go last, so that the inputs are one piece.
         for outputs in [false, true] {
             for (i, arg) in shape.iter().enumerate().filter(|(_, arg)| matches!(arg, Arg::Out(..)) == outputs) {
@@ -254,11 +256,15 @@ impl<'a, M: Memory> Packer<'a, M> {
         Ok(Some(Input { span, at }))
     }
 
-    /// The offset for the next buffer. One that might be used for direct I/O keeps its place within a page.
+    /// The offset for the next buffer. One that might be used for direct I/O keeps its place within a page. That of a call with a path does not,
+    /// so that a replay whose heap lies a little differently makes the same packets.
     fn place(&self, address: u64, len: u64) -> Result<u32, Reason> {
         let free = u64::from(self.packet.size);
-        let offset =
-            if len.is_multiple_of(BLOCK) { free + address.wrapping_sub(free) % PAGE } else { self.next_word().into() };
+        let offset = if len.is_multiple_of(BLOCK) && !self.takes_path {
+            free + address.wrapping_sub(free) % PAGE
+        } else {
+            self.next_word().into()
+        };
         if offset.saturating_add(len) > MAX_SIZE {
             Err(TOO_LARGE)
         } else if address + len > END_OF_USER_SPACE {

@@ -62,6 +62,13 @@ impl Packet {
         &self.args
     }
 
+    /// All of it but the registers that the call does not use, which hold whatever the program left there.
+    pub fn essence(&self) -> impl Serialize {
+        let Self { nr, args, relative_args, size, inputs, relative_words, watches } = self;
+        let used = &args[..roam_abi::table::shape(*nr, args).map_or(args.len(), <[_]>::len)];
+        (nr, used, relative_args, size, inputs, relative_words, watches)
+    }
+
     /// The bytes of a `write`, or of a `pwrite64` with their offset, if all of them could be read.
     pub fn as_write(&self) -> Option<(&[u8], Option<u64>)> {
         let offset = match self.nr as i64 {

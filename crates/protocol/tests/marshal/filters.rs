@@ -33,7 +33,7 @@ fn the_kernel_runs_the_program_for_home() {
 #[test]
 fn the_kernel_accepts_the_program_for_a_body() {
     // The puppet must go on answering, so what would go to the runner is let through.
-    let mut program = filter::body(Sites { gate: 4096..8192, halt: 8194 });
+    let mut program = filter::body(Sites { gate: 4096..8192, halt: 8194 }, false);
     program.iter_mut().filter(|it| it.k == SECCOMP_RET_USER_NOTIF).for_each(|it| it.k = SECCOMP_RET_ALLOW);
     assert_eq!(wearing(&program).call(SYS_rt_sigreturn, args![]), -i64::from(ENOSYS));
 }

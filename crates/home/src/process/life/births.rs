@@ -22,6 +22,7 @@ use crate::process::thread::State;
 use crate::process::thread::Thread;
 use crate::record::Mail;
 use crate::record::timeline::TEXT_LIMIT_BYTES;
+use crate::recovery::Store;
 use crate::trace::privileges;
 
 const VM: u64 = libc::CLONE_VM as u64;
@@ -45,6 +46,10 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     FileCredentials::act_for(job.spec.uid, pid.0).context("taking on the user's credentials")?;
     // It may have changed between the look and the seizing.
     privileges::check_first(pid, job.spec.uid)?;
+    // Its thread has to have the user's credentials too.
+    if let Some(recovery) = &job.spec.recovery {
+        let _ = job.store.set(Store::open(&recovery.folder).context("making a file for the logs of --recover")?);
+    }
     process.threads.insert(pid, Thread::new(tracee, pid));
     process.record.timeline.borrow_mut().begin_program("roam run");
     job.reports.count(|totals| totals.processes += 1);

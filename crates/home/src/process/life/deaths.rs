@@ -170,7 +170,9 @@ impl Process {
     }
 
     /// Its program is over. Counts what its body has reported so far, and returns that body.
-    fn drop_body(&self) -> Option<Rc<Body>> {
+    fn drop_body(&mut self) -> Option<Rc<Body>> {
+        self.recovery.forget();
+        self.record.facts.borrow_mut().recovering = None;
         let body = self.record.copies.borrow_mut().end();
         body.inspect(|body| self.record.add_used_away(body.used(None)))
     }

@@ -44,6 +44,7 @@ impl Process {
     /// `parent` is parked, and has made `child` by `clone` with these flags.
     pub async fn undo_birth(&mut self, parent: &Tracee, child: &Tracee, flags: u64) -> io::Result<()> {
         child.report_to(&self.record.wakeup);
+        self.recovery.rule_out("its host had refused it a thread");
         if flags & libc::CLONE_THREAD as u64 != 0 {
             return self.end_unborn(child).await;
         }

@@ -129,12 +129,17 @@ impl Process {
             image.usage = usage + whole;
         }
         let mut pages = memory::own_pages(&leader, &image, &regions)?;
+        let whole = self.job.store.get().map(|_| (pages.ranges.clone(), pages.blank.clone()));
         if let Some(precopy) = &self.transit().precopy {
             precopy.revise(&mut image, &mut pages)?;
         } else if !self.travels_whole {
             let shared = self.family.share(&self.job, &leader, &mut image, &mut pages).await;
             self.transit().snapshot =
                 shared.inspect_err(|error| tracing::debug!(pid = %self.pid, "no snapshot: {error:#}")).unwrap_or(None);
+        }
+        if let Some((all, blank)) = whole {
+            let own = if image.inheritance.is_some() { pages.ranges.clone() } else { all };
+            self.transit().pages_to_save = Some(Memory { blank, ..Memory::new(pages.file.try_clone()?, own) });
         }
         Ok((image, pages))
     }

@@ -81,6 +81,10 @@ impl Process {
         self.begin_move(None, Cause::Recall(recall), if is_long { Mode::Running } else { Mode::Recalled }).await
     }
 
+    pub async fn begin_image(&mut self) -> anyhow::Result<()> {
+        self.begin_move(None, Cause::Image, Mode::Frozen).await
+    }
+
     async fn begin_move(&mut self, to: Option<ReservedHost>, cause: Cause, mode: Mode) -> anyhow::Result<()> {
         let (node, started) = (self.node_of(to.as_ref()), Instant::now());
         let halted = async {
@@ -172,6 +176,7 @@ impl Process {
                 let mut facts = self.record.facts.borrow_mut();
                 (facts.recalls, facts.last_recall) = (facts.recalls + 1, Some(reason));
             }
+            (Cause::Image, _) => {}
             (Cause::Recall(recall), Err(refusal)) => {
                 self.refuse(Some(self.job.home().clone()), refusal, false);
                 // The body must not get an answer that only home could have given rightly.
@@ -199,7 +204,9 @@ impl Process {
         self.placing.refused();
         let is_news = self.record.facts.borrow().why.as_ref() != Some(&reason);
         // A vfork or a native call is over in a moment, and a death needs no explaining.
-        let is_passing = self.pinned().is_none() && self.reason_to_stay().is_some() || self.threads.are_dying();
+        let is_passing = self.pinned().is_none() && self.reason_to_stay().is_some()
+            || self.threads.are_dying()
+            || self.record.is_recovering();
         if asked || is_news && !is_passing {
             let from = self.job.node_of(&self.record);
             self.job.announce(EventKind::Refused, self.pid, Some(from), to, reason.clone());
@@ -212,7 +219,9 @@ impl Process {
     /// Returns where it would move from.
     pub fn check_move(&self, to: &NodeId) -> anyhow::Result<NodeId> {
         let from = self.job.node_of(&self.record);
-        ensure!(from != *to, "it is on {to} already");
+        ensure!(!self.record.is_recovering(), "it is being recovered");
+        // A replay may have left it under home's own runner.
+        ensure!(from != *to || self.record.is_away() && to == self.job.home(), "it is on {to} already");
         match self.reason_to_stay() {
             Some(reason_to_stay) if to != self.job.home() || !self.record.is_away() => Err(anyhow!(reason_to_stay)),
             _ => Ok(from),
@@ -237,7 +246,7 @@ impl Process {
         let epochs: Vec<_> = self.record.live().map(|body| body.epoch).into_iter().collect();
         while let Some((_, news)) = self.take_answer(&epochs) {
             if let News::Died(reason) = news {
-                return self.lose(reason);
+                return self.on_loss(reason);
             }
         }
     }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::steps::Outcome;
 use super::transit::Mode;
 use crate::process::Process;
-use crate::record::Mail;
+use crate::record::{Mail, MoveOrder};
 
 /// How long the end of a round waits for that of a vfork, during which no move can be made.
 const VFORK_PATIENCE: Duration = Duration::from_secs(1);
@@ -138,12 +138,15 @@ impl Process {
             Request::Clone { flags } => flags & libc::CLONE_VM as u64 == 0,
             _ => false,
         };
-        self.transit.is_some()
-            && match mail {
-                Mail::Move(_) => true,
-                // A pre-copy on its way home lands in the deputy.
-                Mail::News(_, News::Call(call)) => self.record.next().is_none() && changes_mappings(call),
-                _ => false,
-            }
+        // Whoever needs it at home has to wait for the end of its replay.
+        let is_needed = matches!(mail, Mail::Move(MoveOrder { to: Ok(None), asker: Some(_), .. }));
+        is_needed && self.record.is_recovering()
+            || self.transit.is_some()
+                && match mail {
+                    Mail::Move(_) => true,
+                    // A pre-copy on its way home lands in the deputy.
+                    Mail::News(_, News::Call(call)) => self.record.next().is_none() && changes_mappings(call),
+                    _ => false,
+                }
     }
 }

@@ -145,7 +145,11 @@ impl Process {
     /// `bytes` is the size of the pages that go with it.
     async fn on_image(&mut self, image: Image, bytes: u64) -> Outcome {
         point(if image.revision.is_some() { "frozen-again" } else { "frozen" }, self.pid).await;
-        if let Some(recall) = self.recall.as_ref().filter(|_| self.record.next().is_some()) {
+        if self.transit().is_for_image() {
+            let epoch = self.transit().epoch;
+            self.save_image(epoch, image);
+            return Ok(Some(Event::Failed));
+        } else if let Some(recall) = self.recall.as_ref().filter(|_| self.record.next().is_some()) {
             bail!(recall.reason.clone());
         }
         let (wants_round, resident_bytes) = (self.wants_round(bytes), self.record.resident_bytes());
@@ -168,7 +172,8 @@ impl Process {
             transit.enclosed_at = pages.is_some().then(Instant::now);
             let (image, reservation, resident_bytes) =
                 (Image::clone(&image), transit.reservation, transit.resident_bytes);
-            let plan = Plan { image, is_precopy: is_round, limits, reservation, resident_bytes, source, pages };
+            let plan =
+                Plan { image, is_precopy: is_round, limits, reservation, resident_bytes, source, pages, replay: None };
             next.order(Order::Build(Box::new(plan)));
         } else {
             ensure!(clock_lead(&image) < CLOCK_PATIENCE, "its clock is ahead of home's, which has to catch up first");
@@ -224,6 +229,10 @@ impl Process {
         if let Some(new) = &new {
             new.start(image.usage, self.transit().resident_bytes);
             self.travels_whole = false;
+            let snapshot = self.transit().snapshot.take();
+            self.log_move(new, &image, snapshot);
+        } else {
+            self.recovery.forget();
         }
         point("committed", self.pid).await;
         old.body().inspect(|old| old.order(Order::End(self.pid)));
@@ -245,9 +254,11 @@ impl Process {
         self.record.facts.borrow_mut().at_move = image.usage;
         self.hand_over_descriptors(was_away);
         if let Some(new) = new {
-            new.order(Order::Run);
+            self.start_body(&new);
             self.transit().note_thaw();
             if !was_away {
+                let pages = self.transit().pages_to_save.take();
+                self.save_pages(pages).await;
                 self.become_deputy(&image).await?;
             }
         } else {

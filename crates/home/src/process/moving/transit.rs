@@ -34,6 +34,8 @@ pub enum Cause {
         asker: Option<oneshot::Sender<Result<MoveRow, String>>>,
     },
     Recall(Recall),
+    /// Only its image is wanted, so the move is given up once that has been taken.
+    Image,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,6 +56,8 @@ pub struct Transit {
     pub image: Option<Rc<Image>>,
     /// The pages that home is to send, or the room for those that it is to fetch.
     pub pages: Option<Memory>,
+    /// All of its own pages in the latest image, if it is leaving home and they are to be saved for a replay.
+    pub pages_to_save: Option<Memory>,
     /// What the process has where it is.
     pub resident_bytes: u64,
     /// When the image was sent, if its pages went with it.
@@ -82,8 +86,10 @@ pub struct Transit {
 
 impl Cause {
     pub fn reason(&self) -> &str {
-        let (Self::Order { reason, .. } | Self::Recall(Recall { reason, .. })) = self;
-        reason
+        match self {
+            Self::Order { reason, .. } | Self::Recall(Recall { reason, .. }) => reason,
+            Self::Image => "",
+        }
     }
 }
 
@@ -103,6 +109,7 @@ impl Transit {
             rounds: Rounds::default(),
             image: None,
             pages: None,
+            pages_to_save: None,
             resident_bytes: 0,
             enclosed_at: None,
             precopy: None,
@@ -120,6 +127,10 @@ impl Transit {
             frozen_since: Some(frozen),
             longest_freeze: Duration::ZERO,
         }
+    }
+
+    pub fn is_for_image(&self) -> bool {
+        matches!(self.cause, Cause::Image)
     }
 
     pub fn frozen_since(&self) -> Option<Instant> {

@@ -88,12 +88,7 @@ impl Process {
         if since.elapsed() < SHORT_FREEZE {
             return Ok(since + SHORT_FREEZE);
         }
-        let Pending { noticed, fatal } = self.pending_signals();
-        if fatal != 0 {
-            // A deputy thread may stay parked until its body calls, and would not take the signal by itself.
-            self.fatal_signal = self.record.live().map(|_| FatalSignal(self.pid, fatal.trailing_zeros() as i32 + 1));
-            bail!("it is ending");
-        }
+        let noticed = self.check_for_fatal_signal()?;
         self.handle_lost_child();
         // One that cannot go on where it is would gain nothing.
         if mode != Mode::Recalled {
@@ -105,6 +100,23 @@ impl Process {
             ensure!(!self.urgency.has_ended_a_move, REASON);
         }
         Ok(Instant::now() + SIGNAL_POLL)
+    }
+
+    /// A deputy thread may stay parked until its body calls, and would not take a signal by itself. Fails if one is waiting
+    /// that ends the process, and otherwise returns those that it would act on.
+    pub fn check_for_fatal_signal(&mut self) -> anyhow::Result<u64> {
+        let Pending { noticed, fatal } = self.pending_signals();
+        if fatal != 0 {
+            self.fatal_signal = self.record.live().map(|_| FatalSignal(self.pid, fatal.trailing_zeros() as i32 + 1));
+            bail!("it is ending");
+        }
+        Ok(noticed)
+    }
+
+    /// When to do that next for a process that is being replayed, whose body makes no call until that is over.
+    pub fn next_signal_poll(&self) -> Option<Instant> {
+        let is_needed = self.record.is_recovering() && self.threads.values().any(|thread| thread.is_parked());
+        is_needed.then(|| Instant::now() + SIGNAL_POLL)
     }
 
     fn pending_signals(&self) -> Pending {

@@ -42,6 +42,7 @@ impl Process {
         }
         if watches.iter().any(|(_, watch)| watch.has_changed()) {
             self.order(Order::Pause);
+            self.recovery.rule_out("a file that it maps has changed");
             self.recall.get_or_insert_with(|| Recall {
                 reason: "it maps a file that has changed".to_owned(),
                 native_call: None,

@@ -85,6 +85,10 @@ impl Body {
             Some(birth) if birth.flags & VM == 0 && self.is_too_large_to_fork_at_home(tid) => {
                 self.refuse(tid, nr, super::allocations::TOO_LARGE)
             }
+            // The child keeps all of memory, of which a replay of its parent could not show that it is the same.
+            Some(birth) if birth.flags & VM == 0 && self.log.is_on() => {
+                self.refuse(tid, nr, "is made at home under --recover")
+            }
             Some(birth) if !is_vfork_child => self.ask(tid, Request::Clone { flags: birth.flags }, Then::Clone(birth)),
             _ => self.refuse(tid, nr, "makes an unusual kind of child"),
         }

@@ -288,7 +288,9 @@ impl Body {
         };
         let mut positions = std::mem::take(&mut self.descriptors.returning);
         positions.extend(self.descriptors.known.iter().filter_map(moved));
-        if !positions.is_empty() {
+        if !positions.is_empty()
+            && let Some(positions) = self.send_log(positions)
+        {
             self.session.tell_cache(self.handle.epoch, FromCache::Positions(positions));
         }
     }

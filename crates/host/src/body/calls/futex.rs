@@ -13,6 +13,7 @@ use roam_os::clock::monotonic_ns;
 use roam_protocol::Pid;
 use roam_protocol::clock::host_span_ns;
 use roam_protocol::image::Wait;
+use roam_protocol::replay::Digest;
 use roam_stub::code;
 
 use crate::body::Body;
@@ -31,6 +32,8 @@ pub struct Waiting {
     wait: Wait,
     /// A clock of home's, and the reading at which the wait ends.
     deadline: Option<(i32, u64)>,
+    /// Stands for its timeout in the log.
+    pub key: Option<u32>,
 }
 
 pub fn command(args: &[u64; 6]) -> i32 {
@@ -92,7 +95,12 @@ impl Body {
         let is_valid = |[seconds, ns]: &[u64; 2]| (*seconds as i64) >= 0 && *ns < NS_PER_S;
         // The kernel is left to refuse a timeout that is not valid.
         let timeout = (args[TIMEOUT] != 0).then(|| tracee.read_words(args[TIMEOUT]).ok().filter(is_valid)).flatten();
-        let deadline = timeout.map(|[seconds, ns]| {
+        let key = timeout.filter(|_| self.log.is_on()).map(|timeout| Digest::of(&(args[1] as u32, timeout)).key());
+        // A replay's clocks are in the past, so only its log can say whether the wait timed out.
+        if key.is_some() && self.log.is_replayed() {
+            args[TIMEOUT] = 0;
+        }
+        let deadline = timeout.filter(|_| args[TIMEOUT] != 0).map(|[seconds, ns]| {
             let given_ns = seconds.saturating_mul(NS_PER_S).saturating_add(ns);
             match command(&args) {
                 FUTEX_WAIT => {
@@ -124,6 +132,6 @@ impl Body {
         let mut entering = registers.at(code::call());
         entering.set_args(args);
         tracee.set_registers(entering)?;
-        Ok(Some(Waiting { registers, wait, deadline }))
+        Ok(Some(Waiting { registers, wait, deadline, key }))
     }
 }

@@ -11,6 +11,7 @@ mod segments;
 pub(super) mod sleeps;
 pub(super) mod time;
 
+use super::log::Log;
 use std::ops::Range;
 
 use anyhow::bail;
@@ -39,7 +40,7 @@ pub(super) const EFAULT: i64 = -(libc::EFAULT as i64);
 
 /// A call that has gone home.
 pub(super) struct Outstanding {
-    sequence: u64,
+    pub sequence: u64,
     then: Then,
     effect: Effect,
     /// `Descriptors::table_changes` as it left.
@@ -95,6 +96,7 @@ impl Body {
                 self.forward(tid, nr, args, |_| Then::AnsweredEarly)?;
                 return self.finish(tid, Some(args[2] as i64), Vec::new()).await;
             }
+            Route::Body if nr == libc::SYS_getrandom as u64 => return self.on_random(tid, notice).await,
             Route::Body => return self.allow(tid),
             Route::Deputy(_) => return self.answer_or_forward(tid, notice).await,
             Route::Home(reason) | Route::Pin(reason) => return self.refuse(tid, nr, reason),
@@ -109,6 +111,7 @@ impl Body {
             Duty::Times if self.is_shared(args[0]) => self.refuse(tid, nr, AWKWARD),
             Duty::Times => {
                 let [usage, _] = self.measure(tid).await?;
+                let usage = self.given_usage(tid, &notice, None, usage)?;
                 self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0], Box::new(usage)))
             }
             Duty::MapFile => self.on_map(tid, args).await,
@@ -144,7 +147,11 @@ impl Body {
     /// A call that is the deputy's, unless the runner knows what the deputy would say.
     async fn answer_or_forward(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
         let Notice { nr, args, .. } = notice;
-        let known = match self.try_cached_file(tid, notice)? {
+        let verdict = match self.log.is_replayed() {
+            true => self.answer_again(tid, &notice)?.map_or(Verdict::Forward, Verdict::Answer),
+            false => self.try_cached_file(tid, notice)?,
+        };
+        let known = match verdict {
             Verdict::Answer(result) => Some(result),
             Verdict::LateAnswer(result) => {
                 self.meter(Meter::count_late_call);
@@ -192,15 +199,27 @@ impl Body {
         let (effect, table_changes) = (self.begin_effect(tid, &request), self.descriptors.table_changes);
         let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
         let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
-        let (sequence, withdrawals) = thread.sequence_counter.next_call();
-        thread.unfinished = Some(Unfinished::AtHome(Outstanding { sequence, then, effect, table_changes, left_ns }));
+        // It gets its number when it is sent.
+        thread.unfinished = Some(Unfinished::AtHome(Outstanding { sequence: 0, then, effect, table_changes, left_ns }));
+        let Log::Replayed(replay) = &mut self.log else { return self.send_call(tid, request) };
+        replay.keep_call(tid, request);
+        Ok(())
+    }
+
+    pub(super) fn send_call(&mut self, tid: Pid, request: Request) -> anyhow::Result<()> {
+        let (sequence, withdrawals) = self.thread(tid)?.number_call();
+        self.log.strike_at_random(sequence)?;
+        // Nothing takes effect at home before all that has led to it is in the log there.
+        self.log.add_call(tid, &request);
+        self.send_log(Vec::new());
+        self.log.strike_at_random(sequence)?;
         // Before the call, through which another process may learn that it should look.
         self.handle.tell_title(&self.session);
         if let Request::Packet(packet) = &request {
             self.session.count_call(packet.input_bytes());
         }
         self.handle.tell(News::Call(Call { tid, sequence, withdrawals, request }));
-        Ok(())
+        self.log.strike_at_random(sequence)
     }
 
     pub(super) fn refuse(&mut self, tid: Pid, nr: u64, which: &str) -> anyhow::Result<()> {

@@ -1,5 +1,6 @@
 //! Reads, seeks and `fstat` of cached files. Whatever is unusual, errors included, is left to home.
 
+use roam_protocol::replay::{Digest, Value};
 use std::ops::Range;
 
 use roam_abi::cpu::{USER_END, bytes_of, words_of};
@@ -121,6 +122,7 @@ impl Body {
     fn use_cached_file(&mut self, tid: Pid, notice: &Notice, has_fetched: &mut bool) -> Option<Verdict> {
         let (thread, descriptor) = (self.threads.get(&tid)?.tracee().clone(), notice.args[0] as i32);
         let asked = Asked::of(notice.nr, notice.args, &thread).filter(|_| self.is_own_thread(tid))?;
+        (!self.log.is_on() || !matches!(asked, Asked::Read(Buffers::Many(..), _))).then_some(())?;
         let is_at_offset = matches!(asked, Asked::Read(_, Some(_)));
         let shared =
             if is_at_offset { self.descriptors.get_or_add(descriptor) } else { self.descriptors.get(descriptor) }?;
@@ -162,6 +164,16 @@ impl Body {
             Asked::Terminal => (-i64::from(libc::ENOTTY), None),
         };
         moved_to.is_none_or(|to| position.set(from, to)).then_some(())?;
+        let cache = &self.session.cache;
+        self.log.add_answer(tid, notice, || match asked {
+            Asked::Read(_, offset) if result > 0 => {
+                let (offset, len) = (offset.unwrap_or(from), result as u64);
+                let digest = Digest::of_bytes(cache.borrow().blocks.read(file.lease, offset..offset + len).as_deref());
+                Value::Read { file: file.lease, offset, len, digest }
+            }
+            Asked::Status(_) => Value::Filled { result, bytes: bytes_of(&file.status).into() },
+            _ => Value::Filled { result, bytes: Default::default() },
+        });
         self.publish_use(tid, notice, &asked, file, position);
         Some(Verdict::Answer(result))
     }

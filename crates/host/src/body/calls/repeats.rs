@@ -8,6 +8,7 @@ use roam_protocol::Pid;
 use roam_protocol::fscache::{CacheRequest, FromCache, LONGEST_PATH, LookupContext};
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{Outputs, Packet, Receipt};
+use roam_protocol::replay::{Digest, Value};
 use roam_stub::answer::Kind;
 
 use super::Then;
@@ -96,9 +97,17 @@ impl Body {
         let count = table::shape(nr, &args).unwrap_or_default().len();
         args[count..].fill(0);
         let Some((packet, receipt)) = self.pack_or_refuse(tid, nr, args)? else { return Ok(None) };
+        if self.log.is_replayed() {
+            return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt)).map(|()| None);
+        }
         let question = Question { scope: self.scope(tid, subject, &packet)?, packet };
         if let Some(result) = self.repeat(tid, &question, &receipt) {
             self.publish_answer(tid, notice, &question);
+            let cache = self.session.cache.borrow();
+            self.log.add_answer(tid, notice, || {
+                let outputs = cache.answers.get(&question).map(|answer| answer.outputs.clone()).unwrap_or_default();
+                Value::Repeated { digest: Digest::of(&question.packet), result, outputs }
+            });
             return Ok(Some(result));
         }
         let packet = question.packet.clone();

@@ -44,7 +44,8 @@ impl Body {
         if matches!(nr as i64, libc::SYS_alarm | libc::SYS_setitimer | libc::SYS_timer_settime) {
             self.threads.values_mut().for_each(|thread| thread.calm_sleeps = 0);
         }
-        if !is_sleep(nr) {
+        // In a replay, a sleep that had gone home is over at once.
+        if !is_sleep(nr) || self.log.is_on() {
             return Ok(false);
         }
         let thread = self.thread(tid)?;

@@ -34,22 +34,25 @@ impl Body {
     /// The call's result, or `None` if only home can tell.
     pub async fn tell_time(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Option<i64>> {
         let Notice { nr, args, .. } = *notice;
-        let (tracee, session) = (self.tracee(tid)?, self.session.clone());
+        let tracee = self.tracee(tid)?;
         let put =
             |address, words: &[u64], result| if tracee.write_words(address, words).is_ok() { result } else { EFAULT };
         let put_unless_null =
             |address, words: &[u64], result| if address == 0 { result } else { put(address, words, result) };
         Ok(match nr as i64 {
             libc::SYS_clock_gettime => {
-                let ns = session.clock.read_ns(args[0] as i32).or_else(|| self.cpu_clock_ns(tid, notice));
+                let ns = match self.given_time(tid, notice, args[0] as i32)? {
+                    None => self.cpu_clock_ns(tid, notice).transpose()?,
+                    ns => ns,
+                };
                 ns.map(|ns| put(args[1], &[ns / NS_PER_S, ns % NS_PER_S], 0))
             }
             libc::SYS_gettimeofday if args[1] == 0 => {
-                let ns = session.clock.read_ns(libc::CLOCK_REALTIME);
+                let ns = self.given_time(tid, notice, libc::CLOCK_REALTIME)?;
                 ns.map(|ns| put_unless_null(args[0], &[ns / NS_PER_S, ns % NS_PER_S / NS_PER_US], 0))
             }
             libc::SYS_time => {
-                let seconds = session.clock.read_ns(libc::CLOCK_REALTIME_COARSE).map(|ns| ns / NS_PER_S);
+                let seconds = self.given_time(tid, notice, libc::CLOCK_REALTIME_COARSE)?.map(|ns| ns / NS_PER_S);
                 seconds.map(|seconds| put_unless_null(args[0], &[seconds], seconds as i64))
             }
             libc::SYS_getrusage => {
@@ -57,7 +60,13 @@ impl Body {
                     (args[0] as i32 == libc::RUSAGE_THREAD, self.measure(tid).await?);
                 let before = bytes_of(&self.earlier_usage(tid, is_per_thread).added_to([0; 18]));
                 self.publish_time(tid, notice, Kind::Usage, &before, before.len());
-                Some(put(args[1], &if is_per_thread { thread } else { process }.added_to([0; 18]), 0))
+                let usage = self.given_usage(
+                    tid,
+                    notice,
+                    is_per_thread.then_some(tid),
+                    if is_per_thread { thread } else { process },
+                )?;
+                Some(put(args[1], &usage.added_to([0; 18]), 0))
             }
             _ => None,
         })
@@ -85,7 +94,7 @@ impl Body {
         let _ = thread.write_words(address, &[usage.user_ns / TICK_NS, usage.system_ns / TICK_NS]);
     }
 
-    fn cpu_clock_ns(&mut self, tid: Pid, notice: &Notice) -> Option<u64> {
+    fn cpu_clock_ns(&mut self, tid: Pid, notice: &Notice) -> Option<anyhow::Result<u64>> {
         /// The low bits of the ID of a clock that counts exactly, and not by ticks.
         const SCHEDULED: i32 = 2;
         let id = notice.args[0] as i32;
@@ -99,7 +108,11 @@ impl Body {
             let before_ns = self.earlier_usage(tid, clock.per_thread).cpu_ns;
             self.publish_time(tid, notice, Kind::CpuClock, &before_ns.to_le_bytes(), size_of::<libc::timespec>());
         }
-        Some(if clock.user_only { usage.user_ns } else { usage.cpu_ns })
+        let of = clock.per_thread.then_some(if clock.of == 0 { tid } else { Pid(clock.of) });
+        Some(
+            self.given_usage(tid, notice, of, usage)
+                .map(|usage| if clock.user_only { usage.user_ns } else { usage.cpu_ns }),
+        )
     }
 
     /// What the thread or its process had used before it came here.

@@ -87,7 +87,7 @@ impl InProcess {
 impl Body {
     pub(super) async fn patch(&mut self, site: u64) -> anyhow::Result<()> {
         // A pre-copy would carry the patched pages off.
-        if !self.session.answers_in_process || self.departure.is_some() || !matches!(self.phase, Phase::Running) {
+        if self.session.is_logged || self.departure.is_some() || !matches!(self.phase, Phase::Running) {
             return Ok(());
         }
         self.park_all().await?;

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::rc::{Rc, Weak};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use roam_faults::point;
 use roam_image::script::Script;
 use roam_image::{family, memory, precopy, process, thread};
@@ -18,6 +18,7 @@ use rustix::process::Resource;
 use tokio::task::JoinSet;
 
 use crate::body::calls::allocations::Allocations;
+use crate::body::log::{Log, Replay};
 use crate::body::thread::{Thread, Unfinished};
 use crate::body::{Body, Phase};
 use crate::sandbox::OpenFile;
@@ -147,7 +148,14 @@ impl Body {
         point("furnished", self.pid).await;
         let (epoch, session, pid) = (self.handle.epoch, self.session.clone(), self.pid);
         let (ports, room) = (&session.runner.ports, memory::room_for_pages(&leader, image)?);
-        if let Some(wire) = &plan.pages {
+        if let Some(replay) = &plan.replay {
+            let room = match &replay.pages {
+                Some(pages) => session.images.restore(pages, room).await.context("restoring its image")?,
+                None => room,
+            };
+            self.log = Log::Replayed(Box::new(Replay::new(room, image.usage.cpu_ns.saturating_add(replay.cpu_ns))));
+            return Ok(());
+        } else if let Some(wire) = &plan.pages {
             let bytes = pages::receive(&mut &wire[..], &room).await?;
             self.handle.tell(News::Step(epoch, Step::Built));
             point("filled", pid).await;

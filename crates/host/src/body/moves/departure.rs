@@ -1,5 +1,6 @@
 //! Freezing a body and handing it on. It stays whole until home says that another copy lives.
 
+use roam_protocol::replay::{Entry, ImageKey};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -47,6 +48,7 @@ impl Body {
         }
         self.remove_patches().await?;
         self.return_descriptors();
+        self.send_log(Vec::new());
         let precopy =
             self.departure.take().filter(|earlier| earlier.epoch == epoch).and_then(|earlier| earlier.precopy);
         let captured = self.capture().await.and_then(|(mut image, mut pages)| {
@@ -137,6 +139,17 @@ impl Body {
         self.is_suspended = self.must_suspend();
         self.release_all().await?;
         precopy::wait_for_slice().await;
+        Ok(())
+    }
+
+    /// Makes the frozen body the start of later replays.
+    pub async fn save(&mut self, image: Epoch, key: ImageKey) -> anyhow::Result<()> {
+        let pages =
+            self.departure.as_ref().context("home asked for the pages of a body that is not frozen")?.pages.clone();
+        self.log.add(|| Entry::Resumed(self.threads.iter().map(|(tid, it)| (*tid, it.sequence_counter)).collect()));
+        self.send_log(Vec::new());
+        point("saving", self.pid).await;
+        self.session.tell_image_kept(image, self.session.images.save(image, pages, key).await);
         Ok(())
     }
 

@@ -1,0 +1,105 @@
+//! Handles on the copies that hosts keep of a later image's sealed pages.
+
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use roam_protocol::image::FileId;
+use roam_protocol::link::{Order, ToHost};
+use roam_protocol::replay::{ImageKey, SealedPages};
+use roam_protocol::{Epoch, NodeId};
+use tokio::sync::oneshot;
+
+use super::{Body, Host};
+
+pub(super) type Answer = Result<FileId, String>;
+
+/// The host keeps the file, and the link stays open, for as long as this lasts.
+pub struct ImageCopy {
+    host: Arc<Host>,
+    image: Epoch,
+    answer: oneshot::Receiver<Answer>,
+    _user: Arc<()>,
+}
+
+pub struct StoredPages {
+    file: FileId,
+    key: ImageKey,
+    copies: Vec<ImageCopy>,
+}
+
+impl ImageCopy {
+    /// For a body that is frozen for the move with this epoch.
+    pub fn save(body: &Body, image: Epoch, key: ImageKey) -> Self {
+        let copy = Self::expect(&body.host, image);
+        body.order(Order::Save { image, key });
+        copy
+    }
+
+    pub fn copy_to(&self, host: &Arc<Host>, file: FileId) -> Self {
+        let copy = Self::expect(host, self.image);
+        host.outbox.send(ToHost::CopyImage { image: self.image, file, from: self.host.peer.clone() });
+        copy
+    }
+
+    pub fn node(&self) -> &NodeId {
+        &self.host.peer.node
+    }
+
+    /// Waits until the host has all of it.
+    pub async fn confirmed(&mut self) -> anyhow::Result<FileId> {
+        let answer = tokio::select! {
+            answer = &mut self.answer => answer?,
+            reason = self.host.lost() => Err(reason),
+        };
+        answer.map_err(|reason| anyhow!(reason)).with_context(|| format!("on {}", self.node()))
+    }
+
+    fn expect(host: &Arc<Host>, image: Epoch) -> Self {
+        let (sender, answer) = oneshot::channel();
+        host.images.lock().insert(image, Some(sender));
+        Self { host: host.clone(), image, answer, _user: host.users.clone() }
+    }
+}
+
+impl Drop for ImageCopy {
+    fn drop(&mut self) {
+        self.host.images.lock().remove(&self.image);
+        self.host.outbox.send(ToHost::ForgetImage(self.image));
+    }
+}
+
+impl StoredPages {
+    pub fn new(file: FileId, key: ImageKey, copies: Vec<ImageCopy>) -> Self {
+        Self { file, key, copies }
+    }
+
+    pub fn has_lost_a_copy(&self) -> bool {
+        self.left().count() < self.copies.len()
+    }
+
+    pub fn nodes(&self) -> Vec<&NodeId> {
+        self.left().map(ImageCopy::node).collect()
+    }
+
+    /// What a host needs to restore them.
+    pub fn sealed(&self) -> anyhow::Result<SealedPages> {
+        let holders: Vec<_> = self.left().map(|copy| copy.host.peer.clone()).collect();
+        anyhow::ensure!(!holders.is_empty(), "both copies of its image are lost too");
+        Ok(SealedPages { file: self.file, key: self.key, holders })
+    }
+
+    fn left(&self) -> impl Iterator<Item = &ImageCopy> {
+        self.copies.iter().filter(|copy| copy.host.why_lost().is_none())
+    }
+}
+
+impl Host {
+    /// The host's answer to `ImageCopy::save` or `copy_to`.
+    pub fn on_image_kept(&self, image: Epoch, answer: Answer) {
+        self.images.lock().get_mut(&image).and_then(Option::take).map(|asker| asker.send(answer));
+    }
+
+    pub fn image_count(&self) -> usize {
+        self.images.lock().len()
+    }
+}

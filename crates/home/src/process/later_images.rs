@@ -1,0 +1,126 @@
+//! Taking a new image of a process from time to time, so that a loss costs little work and its log stays short.
+//!
+//! An image is the first half of a move, which is then given up. The host writes the frozen body's pages to its disk, sealed
+//! with a key that home has drawn, and two other hosts copy them while the process runs on. Only then does the new image take
+//! the place of the old one.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use roam_net::random_bytes;
+use roam_protocol::Epoch;
+use roam_protocol::image::Image;
+use roam_protocol::replay::ImageKey;
+use tokio::time::Instant;
+
+use super::Process;
+use crate::hosts;
+use crate::job::Job;
+use crate::link::{Host, ImageCopy, StoredPages};
+use crate::record::Mail;
+
+const COPIES: usize = 2;
+/// Other hosts that are asked for a copy, before home keeps it.
+const MOST_ASKED: usize = 4;
+/// An image is due when the log is longer than this, and than the image would be.
+const LONG_LOG_BYTES: u64 = 128 << 20;
+/// How often it is decided whether one is due, as a part of the period.
+const CHECKS_PER_PERIOD: u32 = 100;
+
+pub struct Schedule {
+    /// Between 0.7 and 0.9 of the setting, so that a job's processes do not all write at once, and there is time to copy.
+    period: Duration,
+    last_tried: Instant,
+    next_check: Instant,
+    /// The image whose copies are being made.
+    pending: Option<(Epoch, Rc<Image>)>,
+}
+
+impl Schedule {
+    pub fn new(setting: Duration) -> Self {
+        let (period, now) = (setting.mul_f64(0.7 + 0.2 * f64::from(random_bytes::<1>()[0]) / 255.0), Instant::now());
+        Self { period, last_tried: now, next_check: now + period / CHECKS_PER_PERIOD, pending: None }
+    }
+
+    /// The body is lost. Its replay has to reach the end of the log before that can be cut.
+    pub fn cancel(&mut self) {
+        self.pending = None;
+    }
+}
+
+impl Process {
+    pub fn next_image_check(&self) -> Option<Instant> {
+        let schedule = &self.recovery.start.as_ref()?.schedule;
+        let is_free = self.transit.is_none() && !self.record.is_recovering() && schedule.pending.is_none();
+        is_free.then_some(schedule.next_check)
+    }
+
+    pub async fn consider_image(&mut self) -> anyhow::Result<()> {
+        let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else { return Ok(()) };
+        let (report, period, waited) = (body.report.get(), start.schedule.period, start.schedule.last_tried.elapsed());
+        start.schedule.next_check = Instant::now() + period / CHECKS_PER_PERIOD;
+        // A replay skips all waiting, so only computing can be lost.
+        let computed = Duration::from_nanos(report.usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns));
+        let is_urgent = start.log.has_gap()
+            || start.log.bytes() >= LONG_LOG_BYTES.max(report.resident_bytes)
+            || start.stored.as_ref().is_some_and(StoredPages::has_lost_a_copy);
+        let is_due = waited.min(computed) >= period || is_urgent && waited >= period / 20;
+        // One that waits for a core or for memory is not getting any further.
+        if !is_due || report.is_paused || self.record.hold.get().is_some() {
+            return Ok(());
+        }
+        start.schedule.last_tried = Instant::now();
+        if self.reason_to_stay().is_some() { Ok(()) } else { self.begin_image().await }
+    }
+
+    /// The body is frozen, and will be thawed next.
+    pub fn save_image(&mut self, epoch: Epoch, image: Image) {
+        let is_fit = self.recall.is_none() && self.reason_to_stay().is_none();
+        let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else { return };
+        if !is_fit || !start.log.mark_cut() {
+            return;
+        }
+        let (job, record, key) = (self.job.clone(), self.record.clone(), ImageKey(random_bytes()));
+        let original = ImageCopy::save(&body, epoch, key);
+        start.schedule.pending = Some((epoch, Rc::new(image)));
+        tokio::task::spawn_local(async move { record.post(Mail::Stored(epoch, store(&job, original, key).await)) });
+    }
+
+    pub fn on_stored(&mut self, epoch: Epoch, stored: anyhow::Result<StoredPages>) {
+        let Some(start) = &mut self.recovery.start else { return };
+        let Some((_, image)) = start.schedule.pending.take_if(|(pending, _)| *pending == epoch) else { return };
+        match stored {
+            Ok(stored) if start.log.cut() => {
+                tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");
+                (start.image, start.snapshot, start.stored) = (image, None, Some(stored));
+            }
+            Ok(_) => {}
+            Err(error) => tracing::info!(pid = %self.pid, "a later image could not be stored: {error:#}"),
+        }
+    }
+}
+
+/// Only hosts that the job already has are asked, those with the fewest images first. One copy at home is as good as two.
+async fn store(job: &Rc<Job>, mut original: ImageCopy, key: ImageKey) -> anyhow::Result<StoredPages> {
+    let file = original.confirmed().await?;
+    let is_other = |host: &&Arc<Host>| ![original.node(), job.home()].contains(&&host.peer.node);
+    let mut others: Vec<_> = job.hosts.borrow().values().filter(is_other).cloned().collect();
+    others.sort_by_key(|host| host.image_count());
+    others.truncate(if others.len() < COPIES { 0 } else { MOST_ASKED });
+    let mut copies = Vec::new();
+    for host in others {
+        let mut copy = original.copy_to(&host, file);
+        if copy.confirmed().await.is_ok() {
+            copies.push(copy);
+        }
+        if copies.len() == COPIES {
+            return Ok(StoredPages::new(file, key, copies));
+        }
+    }
+    ensure!(original.node() != job.home(), "it is on its way home");
+    let home = hosts::reserve(job, Some(job.home().clone()), None, 0).await.context("no room at home")?;
+    let mut copy = original.copy_to(&home.host, file);
+    copy.confirmed().await.map(|_| StoredPages::new(file, key, vec![copy]))
+}

@@ -1,0 +1,218 @@
+//! Letting a process go on after the loss of its host, by a checked replay from the image with which it left home.
+//!
+//! The deputy takes no part in it. It is in the final state already, so it goes on with the calls that it has and takes
+//! signals as usual. What it has to say is logged as usual too, and reaches the new body with the log or after it. At the end
+//! of its replay, the runner sends again the calls that have no answer, and their sequence numbers keep out any that home has.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use roam_faults::{Bug, point};
+use roam_net::pages::Memory;
+use roam_protocol::NodeId;
+use roam_protocol::image::Image;
+use roam_protocol::link::{News, Order, Plan, Step};
+use roam_protocol::listing::EventKind;
+use roam_protocol::replay::ReplayPlan;
+use tokio::task::spawn_blocking;
+
+use super::Process;
+use super::later_images::Schedule;
+use super::moving::{Recall, deputy};
+use crate::hosts;
+use crate::link::{Body, ReservedHost, StoredPages};
+use crate::memory::Snapshot;
+use crate::record::Mail;
+use crate::recovery::{Log, Reader};
+
+/// A process that has lost this many hosts may be what brings them down.
+const MOST_LOSSES: u32 = 3;
+/// Other nodes that are tried for one replay, before home itself.
+const MOST_HOSTS: u32 = 3;
+/// A replay may take twice the CPU time that is in the log, and this much more.
+const CPU_SLACK: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Recovery {
+    /// Set while the process is away, if its job is to be recovered.
+    pub(super) start: Option<Start>,
+    losses: u32,
+    attempt: Option<Attempt>,
+}
+
+/// What a replay starts from.
+pub(super) struct Start {
+    pub image: Rc<Image>,
+    /// The one that the image inherits from.
+    pub snapshot: Option<Rc<Snapshot>>,
+    /// Where the pages of a later image are. Those of the first are with the log.
+    pub stored: Option<StoredPages>,
+    pub log: Arc<Log>,
+    pub schedule: Schedule,
+}
+
+struct Attempt {
+    lost: NodeId,
+    /// How many hosts have been tried before this one.
+    tried: u32,
+    /// `None` while a host is being looked for.
+    reader: Option<Reader>,
+}
+
+impl Recovery {
+    /// The process is at home again, or its program is over.
+    pub fn forget(&mut self) {
+        (self.start, self.attempt) = (None, None);
+    }
+
+    /// Something has happened that a replay would not repeat.
+    pub fn rule_out(&self, reason: &str) {
+        self.start.iter().for_each(|start| start.log.give_up(reason));
+    }
+}
+
+impl Process {
+    /// A move to this body has been committed, and it has been sent nothing since.
+    pub fn log_move(&mut self, body: &Body, image: &Image, snapshot: Option<Rc<Snapshot>>) {
+        let Some((store, spec)) = self.job.store.get().zip(self.job.spec.recovery.as_ref()) else { return };
+        let start = self.recovery.start.get_or_insert_with(|| {
+            let image = Rc::new(Image { revision: None, ..image.clone() });
+            let (log, schedule) = (Arc::new(Log::new(store.clone())), Schedule::new(spec.image_period));
+            Start { image, snapshot, stored: None, log, schedule }
+        });
+        body.host.direct.set_log(body.epoch, start.log.clone());
+    }
+
+    /// Starts the body of a move that has been committed.
+    pub fn start_body(&self, body: &Body) {
+        self.recovery.start.iter().for_each(|start| start.log.add_order(&Order::Run));
+        body.order(Order::Run);
+    }
+
+    /// The process has just left home, where its memory is still as it was in the image.
+    pub async fn save_pages(&self, pages: Option<Memory>) {
+        if let Some((log, pages)) = self.recovery.start.as_ref().map(|start| start.log.clone()).zip(pages) {
+            spawn_blocking(move || log.save_pages(&pages)).await.expect("it does not panic");
+        }
+    }
+
+    /// The live body is gone, or out of reach for good.
+    pub fn on_loss(&mut self, reason: String) {
+        let (Some(start), Some(lost)) = (&mut self.recovery.start, self.record.host()) else {
+            return self.lose(reason);
+        };
+        start.schedule.cancel();
+        self.recovery.losses += u32::from(!Bug::FrequentLosses.is_planted());
+        self.record.facts.borrow_mut().recovering = Some(reason.clone());
+        let is_possible = start.log.read().and_then(|_| {
+            ensure!(self.recovery.losses < MOST_LOSSES, "it has been lost {MOST_LOSSES} times");
+            Ok(())
+        });
+        if let Err(why) = is_possible {
+            return self.fail_recovery(&why);
+        }
+        self.job.announce(EventKind::Recovering, self.pid, Some(lost.clone()), None, reason);
+        self.look_for_host(Attempt { lost, tried: 0, reader: None });
+    }
+
+    fn look_for_host(&mut self, attempt: Attempt) {
+        let (job, record) = (self.job.clone(), self.record.clone());
+        let (node, avoid) = ((attempt.tried == MOST_HOSTS).then(|| job.home().clone()), Some(attempt.lost.clone()));
+        self.recovery.attempt = Some(attempt);
+        tokio::task::spawn_local(async move {
+            point("recovering", record.pid).await;
+            record.post(Mail::Replay(hosts::reserve(&job, node, avoid, record.resident_bytes()).await));
+        });
+    }
+
+    /// This host would not build the body, or none was to be had.
+    fn try_again(&mut self, refusal: anyhow::Error) {
+        match self.recovery.attempt.take() {
+            Some(Attempt { lost, tried, .. }) if tried < MOST_HOSTS => {
+                self.look_for_host(Attempt { lost, tried: tried + 1, reader: None })
+            }
+            _ => self.fail_recovery(&refusal),
+        }
+    }
+
+    pub async fn begin_replay(&mut self, to: anyhow::Result<ReservedHost>) -> anyhow::Result<()> {
+        if self.recovery.attempt.as_ref().is_none_or(|attempt| attempt.reader.is_some()) {
+            return Ok(());
+        }
+        match to.map(|to| self.build_again(&to)) {
+            Ok(Ok(())) => self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?,
+            Ok(Err(why)) => self.fail_recovery(&why),
+            Err(refusal) => self.try_again(refusal),
+        }
+        Ok(())
+    }
+
+    fn build_again(&mut self, to: &ReservedHost) -> anyhow::Result<()> {
+        let (limits, old) = (deputy::limits(&self.any_thread()?)?, self.record.live().context("no body")?);
+        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return Ok(()) };
+        attempt.reader = Some(start.log.read()?);
+        let pages = start.stored.as_ref().map(StoredPages::sealed).transpose()?;
+        // The time that is lost stays counted, since others may have seen it.
+        let (report, new) = (old.report.get(), hosts::new_body(&to.host, &self.record, self.job.next_epoch()));
+        let logged_ns = report.usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns);
+        self.record.add_used_away(old.used(None));
+        new.start(report.usage, report.resident_bytes);
+        new.host.direct.set_log(new.epoch, start.log.clone());
+        new.order(Order::Build(Box::new(Plan {
+            image: Image { usage: report.usage, ..Image::clone(&start.image) },
+            is_precopy: false,
+            limits,
+            reservation: to.reservation,
+            resident_bytes: report.resident_bytes,
+            source: self.job.home().clone(),
+            pages: None,
+            replay: Some(ReplayPlan {
+                cpu_ns: logged_ns.saturating_mul(2).saturating_add(CPU_SLACK.as_nanos() as u64),
+                pages,
+            }),
+        })));
+        self.record.copies.borrow_mut().replace_lost(new);
+        self.record.facts.borrow_mut().why = Some(format!("it was recovered there after the loss of {}", attempt.lost));
+        self.threads.slots().for_each(|slot| slot.told_stopped = false);
+        self.placing.moved(false, false);
+        Ok(())
+    }
+
+    /// From the live body.
+    pub async fn on_replay_news(&mut self, news: News) {
+        let Some(attempt) = self.recovery.attempt.as_mut().filter(|attempt| attempt.reader.is_some()) else { return };
+        match news {
+            News::WantsLog => {
+                let (mut reader, cache) = (attempt.reader.take().expect("it is there"), self.job.cache.clone());
+                let read = spawn_blocking(move || (reader.next(&cache), reader)).await.expect("it does not panic");
+                attempt.reader = Some(read.1);
+                match read.0 {
+                    Ok(entries) => self.order(Order::Replay(entries.into())),
+                    Err(why) => self.fail_recovery(&why),
+                }
+            }
+            News::Step(_, Step::Failed(refusal)) => self.try_again(anyhow!(refusal)),
+            News::Diverged(why) => self.fail_recovery(&anyhow!(why)),
+            News::Replayed => self.end_recovery(),
+            _ => {}
+        }
+    }
+
+    fn end_recovery(&mut self) {
+        let (lost, host) = (self.recovery.attempt.take().map(|attempt| attempt.lost), self.job.node_of(&self.record));
+        let reason = self.record.facts.borrow_mut().recovering.take().unwrap_or_default();
+        self.job.reports.count(|totals| totals.recovered += 1);
+        if host == *self.job.home() {
+            let reason = "it was recovered, and no other node would have it".to_owned();
+            self.recall.get_or_insert(Recall { reason, native_call: None });
+        }
+        self.job.announce(EventKind::Recovered, self.pid, lost, Some(host), reason);
+    }
+
+    fn fail_recovery(&mut self, why: &anyhow::Error) {
+        let loss = self.record.facts.borrow_mut().recovering.take().unwrap_or_default();
+        self.lose(format!("{loss}; it could not be recovered: {why:#}"));
+    }
+}

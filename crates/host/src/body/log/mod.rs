@@ -1,0 +1,163 @@
+//! A body's log for replay (`roam_protocol::replay`): writing it, and giving the body its inputs from it in a replay.
+//!
+//! Every value that the host itself gives a program passes through `Body::given`. So a replay takes the same paths through
+//! the runner as the first run did.
+
+mod replay;
+
+use anyhow::{bail, ensure};
+use roam_abi::shape::Arg;
+use roam_abi::table;
+use roam_faults::Bug;
+use roam_os::seccomp::Notice;
+use roam_protocol::Pid;
+use roam_protocol::link::{Request, ToHome};
+use roam_protocol::replay::{Digest, Entries, Entry, Value};
+use roam_protocol::usage::Usage;
+use rustix::rand::{GetRandomFlags, getrandom};
+
+pub(super) use self::replay::Replay;
+use super::Body;
+
+/// A body that makes no call sends its log home when it has this much.
+const SENT_FROM_BYTES: usize = 32 << 10;
+const MOST_RANDOM_BYTES: u64 = 1 << 20;
+
+pub(super) enum Log {
+    None,
+    /// With what has not been sent home yet.
+    Kept(Entries),
+    Replayed(Box<Replay>),
+}
+
+impl Log {
+    pub fn is_on(&self) -> bool {
+        !matches!(self, Self::None)
+    }
+
+    pub fn is_replayed(&self) -> bool {
+        matches!(self, Self::Replayed(_))
+    }
+
+    pub fn is_due_home(&self) -> bool {
+        matches!(self, Self::Kept(entries) if entries.bytes.len() >= SENT_FROM_BYTES)
+    }
+
+    pub fn add(&mut self, entry: impl FnOnce() -> Entry) {
+        if let Self::Kept(entries) = self {
+            entries.add(&entry());
+        }
+    }
+
+    /// Losses get rarer as the log grows, or the replays would never end.
+    pub fn strike_at_random(&self, calls: u64) -> anyhow::Result<()> {
+        ensure!(!(self.is_on() && Bug::FrequentLosses.strikes(calls + 12)), "a planted loss");
+        Ok(())
+    }
+
+    pub fn add_call(&mut self, tid: Pid, request: &Request) {
+        self.add(|| Entry::Call { tid, digest: Digest::of_request(request) });
+    }
+
+    /// For a call that the runner has answered from what it knows of home's files.
+    pub fn add_answer(&mut self, tid: Pid, notice: &Notice, value: impl FnOnce() -> Value) {
+        self.add(|| Entry::Input { tid, key: key_of(notice), value: value() });
+    }
+}
+
+/// The call and its plain arguments. Where its buffers lie does not matter.
+pub(super) fn key_of(&Notice { nr, args, .. }: &Notice) -> u32 {
+    let shape = table::shape(nr, &args).unwrap_or_default();
+    let plain: [u64; 6] =
+        std::array::from_fn(|at| if matches!(shape.get(at), Some(Arg::Int | Arg::Fd)) { args[at] } else { 0 });
+    Digest::of(&(nr, plain)).key()
+}
+
+impl Body {
+    /// Sends home what has been logged, with these positions of cached files. Returns them if no log is kept.
+    pub(super) fn send_log(&mut self, positions: Vec<(i32, u64)>) -> Option<Vec<(i32, u64)>> {
+        let Log::Kept(entries) = &mut self.log else { return Some(positions) };
+        if !entries.bytes.is_empty() || !positions.is_empty() {
+            self.session.count_call(entries.bytes.len() as u64);
+            self.session.outbox.send(ToHome::Log {
+                epoch: self.handle.epoch,
+                entries: std::mem::take(entries),
+                positions,
+            });
+        }
+        None
+    }
+
+    /// What the thread is to be given: `fresh`, or in a replay what it was given before.
+    pub(super) fn given(&mut self, tid: Pid, key: impl FnOnce() -> u32, fresh: Value) -> anyhow::Result<Value> {
+        match &mut self.log {
+            Log::None => Ok(fresh),
+            Log::Replayed(replay) => replay.take_input(tid, key()),
+            Log::Kept(entries) => {
+                let entry = Entry::Input { tid, key: key(), value: fresh };
+                entries.add(&entry);
+                let Entry::Input { value, .. } = entry else { unreachable!() };
+                Ok(value)
+            }
+        }
+    }
+
+    pub(super) fn given_time(&mut self, tid: Pid, notice: &Notice, clock: i32) -> anyhow::Result<Option<u64>> {
+        let Some(fresh) = self.session.clock.read_ns(clock) else { return Ok(None) };
+        let Value::Nanoseconds(ns) = self.given(tid, || key_of(notice), Value::Nanoseconds(fresh))? else {
+            bail!(replay::DIFFERS)
+        };
+        Ok(Some(ns))
+    }
+
+    /// `fresh` is of thread `of`, or else of the whole process. A replay may use less than the first run did, and the
+    /// difference is then made up, so that no later reading is lower.
+    pub(super) fn given_usage(
+        &mut self,
+        tid: Pid,
+        notice: &Notice,
+        of: Option<Pid>,
+        fresh: Usage,
+    ) -> anyhow::Result<Usage> {
+        if !self.log.is_on() {
+            return Ok(fresh);
+        }
+        let Value::Usage(usage) = self.given(tid, || key_of(notice), Value::Usage(fresh.into()))? else {
+            bail!(replay::DIFFERS)
+        };
+        match of {
+            _ if *usage == fresh => {}
+            Some(thread) => self.thread(thread)?.tally().add_before(*usage - fresh),
+            None => self.meter(|meter| meter.tally().add_before(*usage - fresh)),
+        }
+        Ok(*usage)
+    }
+
+    /// `None` if the thread has to wait for its turn in a replay.
+    pub(super) fn given_cycles(&mut self, tid: Pid) -> anyhow::Result<Option<u64>> {
+        if let Log::Replayed(replay) = &mut self.log
+            && replay.must_wait_for_cycles(tid)
+        {
+            return Ok(None);
+        }
+        let fresh = Value::Cycles(self.session.clock.read_cycles());
+        let Value::Cycles(cycles) = self.given(tid, || 0, fresh)? else { bail!(replay::DIFFERS) };
+        Ok(Some(cycles))
+    }
+
+    /// `getrandom`, which a body without a log makes natively.
+    pub(super) async fn on_random(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
+        let [address, len, flags, ..] = notice.args;
+        let mut bytes = vec![0; len.min(MOST_RANDOM_BYTES) as usize];
+        let filled = getrandom(&mut bytes[..], GetRandomFlags::from_bits_retain(flags as u32));
+        if filled != Ok(len as usize) || self.tracee(tid)?.write(address, &bytes).is_err() {
+            return self.refuse(tid, notice.nr, "cannot be logged for a replay");
+        }
+        let fresh = Value::Filled { result: len as i64, bytes: bytes.into() };
+        match self.given(tid, || key_of(&notice), fresh)? {
+            Value::Filled { bytes, .. } if bytes.len() as u64 == len => self.tracee(tid)?.write(address, &bytes)?,
+            _ => bail!(replay::DIFFERS),
+        }
+        self.answer_here(tid, len as i64).await
+    }
+}

@@ -1,0 +1,395 @@
+//! Replays a log: lets the body run, checks each of its requests against the log, and answers them from it.
+//!
+//! The entries are taken strictly in order, so a thread waits at a call until its entry is the first. That keeps every order
+//! between threads that anybody outside could have seen. Nothing is sent home until the log is used up.
+//!
+//! Threads may interleave differently from the first time. A reading of the time that nobody asks for is dropped, since a run
+//! without it is as good. Any other difference ends the replay.
+
+use std::collections::{HashMap, VecDeque};
+use std::os::unix::fs::FileExt;
+
+use anyhow::{Context, bail, ensure};
+use roam_abi::shape::Arg;
+use roam_abi::table::{self, Duty, Route};
+use roam_faults::Bug;
+use roam_image::window::Window;
+use roam_net::pages::Memory;
+use roam_os::clock::monotonic_ns;
+use roam_os::seccomp::Notice;
+use roam_protocol::Pid;
+use roam_protocol::link::{Call, News, Order, Request};
+use roam_protocol::replay::{self, Digest, Entries, Entry, Value};
+use roam_protocol::sequence::SequenceCounter;
+
+use super::{Log, key_of};
+use crate::body::thread::State;
+use crate::body::{Body, Phase};
+use crate::session::Meter;
+
+pub const DIFFERS: &str = "its replay did not do what it had done before";
+const MS: u64 = 1_000_000;
+/// An entry waits this long for the thread before it, and a signal for its own thread, to get to a call.
+const SETTLING_NS: u64 = MS;
+const CHECK_PERIOD_NS: u64 = 50 * MS;
+/// After so many checks in a row at which every thread was waiting, the replay has stalled.
+const STALLED_CHECKS: u32 = 40;
+
+pub struct Replay {
+    entries: VecDeque<Entry>,
+    supply: Supply,
+    /// When the first entry became that.
+    first_since_ns: u64,
+    /// The thread that the entry before it was for.
+    previous: Option<Pid>,
+    /// Threads that wait for their turn.
+    waiting: HashMap<Pid, Asking>,
+    /// The requests that would have gone home. One counts for as long as its thread has a call.
+    calls: HashMap<Pid, Unsent>,
+    /// Orders that home has given since the loss, which come after the log.
+    later: Vec<Order>,
+    is_stopped: bool,
+    room: Memory,
+    /// The body's CPU time at which the replay is given up.
+    cpu_limit_ns: u64,
+    /// When the next check is due, and the body's CPU time at the last.
+    check: (u64, u64),
+    idle_checks: u32,
+    alarm_ns: u64,
+}
+
+#[derive(PartialEq)]
+enum Supply {
+    More,
+    Asked,
+    Exhausted,
+}
+
+#[derive(Clone, Copy)]
+enum Asking {
+    Call(Notice),
+    /// It is parked at an `rdtsc`.
+    Cycles,
+}
+
+struct Unsent {
+    request: Request,
+    /// Its sequence number and count of withdrawals, once it has been found in the log.
+    numbers: Option<(u64, u64)>,
+}
+
+impl Replay {
+    pub fn new(room: Memory, cpu_limit_ns: u64) -> Self {
+        let (entries, first_since_ns, waiting, calls, later, is_stopped, check, idle_checks, alarm_ns) =
+            Default::default();
+        let supply = Supply::More;
+        Self {
+            entries,
+            supply,
+            first_since_ns,
+            previous: None,
+            waiting,
+            calls,
+            later,
+            is_stopped,
+            room,
+            cpu_limit_ns,
+            check,
+            idle_checks,
+            alarm_ns,
+        }
+    }
+
+    /// Whether job control or a hold has stopped the process.
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+
+    pub fn keeps_parked(&self, tid: Pid) -> bool {
+        matches!(self.waiting.get(&tid), Some(Asking::Cycles))
+    }
+
+    pub fn keep_call(&mut self, tid: Pid, request: Request) {
+        self.calls.insert(tid, Unsent { request, numbers: None });
+    }
+
+    /// Gives back an order that is to be obeyed at once.
+    pub fn sort(&mut self, order: Order, pid: Pid) -> anyhow::Result<Option<Order>> {
+        match order {
+            Order::Replay(bytes) => {
+                self.supply = if bytes.is_empty() { Supply::Exhausted } else { Supply::More };
+                self.entries.extend(replay::decode(&bytes)?);
+                self.note_progress();
+            }
+            Order::End(ended) if ended == pid => return Ok(Some(order)),
+            Order::Look { .. } => return Ok(Some(order)),
+            _ => {
+                // It may name a thread that is yet to be born, but all threads stop together.
+                if let Order::JobStopped { stopped, .. } = order {
+                    self.is_stopped = stopped;
+                }
+                self.later.push(order);
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn take_input(&mut self, tid: Pid, key: u32) -> anyhow::Result<Value> {
+        match self.pop() {
+            Some(Entry::Input { tid: of, key: logged, value }) if (of, logged) == (tid, key) => Ok(value),
+            _ => bail!(DIFFERS),
+        }
+    }
+
+    pub(super) fn must_wait_for_cycles(&mut self, tid: Pid) -> bool {
+        let is_next =
+            matches!(self.entries.front(), Some(Entry::Input { tid: of, value: Value::Cycles(_), .. }) if *of == tid);
+        if !is_next {
+            self.waiting.insert(tid, Asking::Cycles);
+        }
+        !is_next
+    }
+
+    fn pop(&mut self) -> Option<Entry> {
+        self.note_progress();
+        self.previous = self.entries.front().and_then(Entry::thread);
+        self.entries.pop_front()
+    }
+
+    fn note_progress(&mut self) {
+        (self.first_since_ns, self.idle_checks) = (monotonic_ns(), 0);
+    }
+
+    /// The thread that the first entry is for has asked for something else, or for nothing.
+    fn skip_first(&mut self) -> anyhow::Result<()> {
+        ensure!(matches!(self.pop(), Some(Entry::Input { value, .. }) if value.is_only_time()), DIFFERS);
+        Ok(())
+    }
+}
+
+impl Body {
+    /// Keeps the thread waiting if what it gets for this call is in the log. Other calls concern only its own memory.
+    pub(in crate::body) fn waits_for_turn(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<bool> {
+        let Log::Replayed(replay) = &mut self.log else { return Ok(false) };
+        let is_logged = match table::route(notice.nr, &notice.args) {
+            Route::Deputy(_) | Route::Runner(Duty::Clock | Duty::CpuClock | Duty::Rusage | Duty::Times) => true,
+            _ => notice.nr == libc::SYS_getrandom as u64,
+        };
+        if is_logged {
+            replay.waiting.insert(tid, Asking::Call(notice));
+            self.thread(tid)?.state = State::Notified(notice.id);
+        }
+        Ok(is_logged)
+    }
+
+    /// Deals with the first entry, or waits for something to happen.
+    pub(in crate::body) async fn replay(&mut self) -> anyhow::Result<()> {
+        self.check_progress()?;
+        let is_settling = self.is_settling()?;
+        if !is_settling && self.take_entry().await? {
+            return Ok(());
+        }
+        let (alarms, wakeup) = (&self.session.alarms, &self.handle.wakeup);
+        let Log::Replayed(replay) = &mut self.log else { return Ok(()) };
+        let due_ns = if is_settling { replay.first_since_ns + SETTLING_NS } else { replay.check.0 };
+        if std::mem::replace(&mut replay.alarm_ns, due_ns) != due_ns {
+            alarms.set(due_ns, wakeup)?;
+        }
+        wakeup.notified().await;
+        Ok(())
+    }
+
+    /// The first time, a thread had usually done its work in memory before the next one heard from home. So they take turns.
+    fn is_settling(&mut self) -> anyhow::Result<bool> {
+        let replay = self.replayed()?;
+        let (first, is_late) = (replay.entries.front(), monotonic_ns() >= replay.first_since_ns + SETTLING_NS);
+        let is_signal = matches!(first, Some(Entry::Order(order)) if matches!(**order, Order::Signals { .. }));
+        let own = first.and_then(Entry::thread);
+        let awaited = [replay.previous.filter(|previous| Some(*previous) != own), own.filter(|_| is_signal)];
+        for tid in awaited.into_iter().flatten().filter(|_| !is_late) {
+            if self.threads.get(&tid).is_some_and(|thread| thread.call().is_none()) && self.asking(tid)?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn replayed(&mut self) -> anyhow::Result<&mut Replay> {
+        if let Log::Replayed(replay) = &mut self.log { Ok(replay) } else { bail!("it is not being replayed") }
+    }
+
+    /// Returns false if the body has yet to get there.
+    async fn take_entry(&mut self) -> anyhow::Result<bool> {
+        let replay = self.replayed()?;
+        match replay.entries.front() {
+            None if replay.supply == Supply::Exhausted => self.end_replay().await.map(|()| true),
+            None => {
+                if std::mem::replace(&mut replay.supply, Supply::Asked) == Supply::More {
+                    self.handle.tell(News::WantsLog);
+                }
+                Ok(false)
+            }
+            Some(Entry::Pages { address, bytes }) => {
+                replay.room.file.write_all_at(bytes, *address)?;
+                Ok(replay.pop().is_some())
+            }
+            Some(&Entry::Call { tid, digest }) => self.match_call(tid, digest).await,
+            Some(Entry::Input { tid, key, value }) => {
+                let (tid, key, is_cycles, is_timeout) =
+                    (*tid, *key, matches!(value, Value::Cycles(_)), matches!(value, Value::TimedOut));
+                match self.asking(tid)? {
+                    Some(Asking::Call(notice)) if key_of(&notice) == key => self.on_call(tid, notice).await?,
+                    Some(Asking::Cycles) if is_cycles => {
+                        self.replayed()?.waiting.remove(&tid);
+                        self.release(tid).await?
+                    }
+                    None if is_timeout && self.thread(tid)?.is_in_timed_wait(key) => self.time_out(tid).await?,
+                    None if self.thread(tid)?.call().is_none() => return Ok(false),
+                    _ => self.replayed()?.skip_first()?,
+                }
+                Ok(true)
+            }
+            Some(Entry::Order(_)) => {
+                let Some(Entry::Order(order)) = self.replayed()?.pop() else { bail!("the log has changed") };
+                self.obey_again(*order).await.map(|()| true)
+            }
+            Some(Entry::Resumed(counters)) => {
+                for (tid, counter) in counters.clone() {
+                    self.thread(tid)?.sequence_counter = counter;
+                }
+                self.replayed()?.pop();
+                if matches!(self.phase, Phase::Arriving) { self.run().await.map(|()| true) } else { Ok(true) }
+            }
+            Some(Entry::Mark) => bail!("home left a mark in the log"),
+        }
+    }
+
+    /// A thread that has been parked since it called will call again.
+    fn asking(&mut self, tid: Pid) -> anyhow::Result<Option<Asking>> {
+        let asking = self.replayed()?.waiting.get(&tid).copied();
+        let state = &self.threads.get(&tid).context(DIFFERS)?.state;
+        Ok(asking.filter(|asking| match asking {
+            Asking::Call(notice) => {
+                matches!(state, State::Notified(id) if *id == notice.id) && self.threads[&tid].call().is_none()
+            }
+            Asking::Cycles => true,
+        }))
+    }
+
+    async fn match_call(&mut self, tid: Pid, digest: Digest) -> anyhow::Result<bool> {
+        match self.asking(tid)? {
+            Some(Asking::Call(notice)) => return self.on_call(tid, notice).await.map(|()| true),
+            Some(Asking::Cycles) => bail!(DIFFERS),
+            None if self.thread(tid)?.call().is_none() => return Ok(false),
+            None => {}
+        }
+        let (numbers, replay) = (self.thread(tid)?.number_call(), self.replayed()?);
+        let unsent = replay.calls.get_mut(&tid).filter(|unsent| unsent.numbers.is_none()).context(DIFFERS)?;
+        if Digest::of_request(&unsent.request) != digest && !Bug::UncheckedReplay.is_planted() {
+            let Request::Packet(packet) = &unsent.request else { bail!(DIFFERS) };
+            bail!("{DIFFERS}, in a call of {}", table::name(packet.nr()));
+        }
+        unsent.numbers = Some(numbers);
+        Ok(replay.pop().is_some())
+    }
+
+    /// The call's result, if the first time it was answered from what the host knew of home's files.
+    pub(in crate::body) fn answer_again(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Option<i64>> {
+        let (tracee, replay) = (self.tracee(tid)?, self.replayed()?);
+        if !matches!(replay.entries.front(), Some(Entry::Input { .. })) {
+            return Ok(None);
+        }
+        let (Notice { nr, mut args, .. }, shape) = (*notice, table::shape(notice.nr, &notice.args).unwrap_or_default());
+        match replay.take_input(tid, key_of(notice))? {
+            Value::Filled { result, bytes } if bytes.is_empty() => Ok(Some(result)),
+            Value::Filled { result, bytes } => {
+                let output = shape.iter().position(|arg| matches!(arg, Arg::Out(..))).context(DIFFERS)?;
+                tracee.write(args[output], &bytes).map(|()| Some(result)).context(DIFFERS)
+            }
+            Value::Repeated { digest, result, outputs } => {
+                args[shape.len()..].fill(0);
+                let (packet, receipt) = self.pack_or_refuse(tid, nr, args)?.context(DIFFERS)?;
+                let memory = Window { thread: &tracee, regions: None };
+                ensure!(Digest::of(&packet) == digest && receipt.unpack(&outputs, &memory), DIFFERS);
+                Ok(Some(result))
+            }
+            _ => bail!(DIFFERS),
+        }
+    }
+
+    async fn time_out(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.replayed()?.pop();
+        self.park(tid).await?;
+        if self.thread(tid)?.take_wait().is_some() {
+            let tracee = self.tracee(tid)?;
+            tracee.set_registers(tracee.registers()?.after_call(-i64::from(libc::ETIMEDOUT)))?;
+        }
+        self.release(tid).await
+    }
+
+    /// All that is left of a move is that calls are withdrawn, and their numbers start afresh.
+    async fn obey_again(&mut self, order: Order) -> anyhow::Result<()> {
+        match order {
+            Order::Run if matches!(self.phase, Phase::Arriving) => self.run().await,
+            Order::Run => {
+                self.threads.values_mut().for_each(|thread| thread.sequence_counter = SequenceCounter::default());
+                Ok(())
+            }
+            Order::Freeze { .. } => {
+                self.replayed()?.waiting.clear();
+                for tid in self.tids() {
+                    self.withdraw(tid).await?;
+                }
+                self.release_all().await
+            }
+            Order::Signals { tid, .. } => {
+                self.replayed()?.waiting.remove(&tid);
+                self.obey(order, None).await
+            }
+            _ => self.obey(order, None).await,
+        }
+    }
+
+    fn check_progress(&mut self) -> anyhow::Result<()> {
+        if monotonic_ns() < self.replayed()?.check.0 {
+            return Ok(());
+        }
+        let (cpu_ns, is_runnable, is_suspended) =
+            (self.meter(Meter::cpu).cpu_ns, self.meter(|it| it.is_runnable()), self.is_suspended);
+        let replay = self.replayed()?;
+        let (_, before_ns) = std::mem::replace(&mut replay.check, (monotonic_ns() + CHECK_PERIOD_NS, cpu_ns));
+        ensure!(cpu_ns <= replay.cpu_limit_ns, "its replay took more than twice as long as the first time");
+        let is_idle = cpu_ns == before_ns && !is_runnable && !is_suspended;
+        replay.idle_checks = if is_idle { replay.idle_checks + 1 } else { 0 };
+        match replay.entries.front() {
+            Some(Entry::Input { value, .. }) if replay.idle_checks > 1 && value.is_only_time() => replay.skip_first(),
+            Some(_) if replay.idle_checks > STALLED_CHECKS => {
+                bail!("its replay stalled, with its threads in another order than before")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The threads make anew what they were waiting with, and their waits get their timeouts.
+    async fn end_replay(&mut self) -> anyhow::Result<()> {
+        let Log::Replayed(replay) = std::mem::replace(&mut self.log, Log::Kept(Entries::default())) else {
+            return Ok(());
+        };
+        self.park_all().await?;
+        self.handle.tell(News::Replayed);
+        for (tid, Unsent { request, numbers }) in replay.calls {
+            match numbers {
+                _ if self.threads.get(&tid).is_none_or(|thread| thread.call().is_none()) => {}
+                // Home lets it in only if it had not had it.
+                Some((sequence, withdrawals)) => {
+                    self.handle.tell(News::Call(Call { tid, sequence, withdrawals, request }))
+                }
+                None => self.send_call(tid, request)?,
+            }
+        }
+        for order in replay.later {
+            self.take_order(order, None).await?;
+        }
+        self.release_all().await
+    }
+}

@@ -1,0 +1,179 @@
+//! The log from which a process is replayed when its host is lost (docs/recovery.md).
+//!
+//! It has two streams. The runner writes what the body did and was given, in the order in which that happened, and sends it
+//! home ahead of each call. Home writes the orders that it sent. The runner's stream only marks where it took the next of
+//! them, so that no reply crosses the link twice. For a replay, home puts each order in the place of its mark.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::fscache::CacheLease;
+use crate::image::FileId;
+use crate::link::{Order, Request};
+use crate::marshal::Outputs;
+use crate::sequence::SequenceCounter;
+use crate::usage::Usage;
+use crate::{Peer, Pid};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest([u8; 16]);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// The thread sent home the request that has this digest.
+    Call { tid: Pid, digest: Digest },
+    /// The host itself gave the thread a value. `key` says what was asked, as far as the kind of value does not.
+    Input { tid: Pid, key: u32, value: Value },
+    /// The runner took the next order of home's stream.
+    Mark,
+    /// A later image has been taken just before this, and its threads' calls are numbered on from here.
+    Resumed(Vec<(Pid, SequenceCounter)>),
+    /// Only in a replay: what a mark stands for.
+    Order(Box<Order>),
+    /// Only in a replay, and before all else: a part of the memory with which the process left home.
+    Pages { address: u64, bytes: ByteBuf },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Value {
+    Nanoseconds(u64),
+    Cycles(u64),
+    Usage(Box<Usage>),
+    /// A wait for a futex reached its timeout.
+    TimedOut,
+    /// A call's result, and what it put into its one buffer.
+    Filled {
+        result: i64,
+        bytes: ByteBuf,
+    },
+    /// A read of a cached file. For a replay, home reads the bytes again and makes it a `Filled`.
+    Read {
+        file: CacheLease,
+        offset: u64,
+        len: u64,
+        digest: Digest,
+    },
+    /// An answer of home's that the runner had remembered, for the packet that has this digest.
+    Repeated {
+        digest: Digest,
+        result: i64,
+        outputs: Outputs,
+    },
+}
+
+/// Entries of the runner's stream on their way home.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Entries {
+    pub bytes: ByteBuf,
+    /// How many of them are marks.
+    pub marks: u32,
+}
+
+/// Drawn by home for one image.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ImageKey(pub [u8; 32]);
+
+/// The pages of a later image, of which each holder has a copy.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SealedPages {
+    pub file: FileId,
+    pub key: ImageKey,
+    pub holders: Vec<Peer>,
+}
+
+/// For a body that takes the place of a lost one. It starts by itself, when its log says so.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReplayPlan {
+    /// The CPU time that the replay may take.
+    pub cpu_ns: u64,
+    /// If `None`, they come with the log.
+    pub pages: Option<SealedPages>,
+}
+
+impl std::fmt::Debug for ImageKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("ImageKey")
+    }
+}
+
+impl Digest {
+    pub fn of_request(request: &Request) -> Self {
+        if let Request::Packet(packet) = request { Self::of(&packet.essence()) } else { Self::of(request) }
+    }
+
+    pub fn of_bytes<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        pieces.into_iter().for_each(|piece| _ = hasher.update(piece));
+        Self::from(&hasher)
+    }
+
+    pub fn of(value: &impl Serialize) -> Self {
+        Self::from(&postcard::to_io(value, blake3::Hasher::new()).expect("a hasher takes anything"))
+    }
+
+    /// For `Entry::Input`.
+    pub fn key(self) -> u32 {
+        u32::from_le_bytes(*self.0.first_chunk().expect("it is longer"))
+    }
+
+    fn from(hasher: &blake3::Hasher) -> Self {
+        Self(*hasher.finalize().as_bytes().first_chunk().expect("it is longer"))
+    }
+}
+
+impl Entry {
+    /// The thread that it is about.
+    pub fn thread(&self) -> Option<Pid> {
+        match self {
+            Self::Call { tid, .. } | Self::Input { tid, .. } => Some(*tid),
+            Self::Order(order) => match **order {
+                Order::Reply { tid, .. } | Order::Signals { tid, .. } => Some(tid),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}
+
+impl Value {
+    /// Whether being given it changes nothing outside the thread. A replay in which nobody asks for it may then go on.
+    pub fn is_only_time(&self) -> bool {
+        matches!(self, Self::Nanoseconds(_) | Self::Cycles(_) | Self::Usage(_) | Self::TimedOut)
+    }
+}
+
+impl Entries {
+    pub fn add(&mut self, entry: &Entry) {
+        self.marks += u32::from(matches!(entry, Entry::Mark));
+        append(&mut self.bytes, entry);
+    }
+}
+
+impl Order {
+    /// Whether it bears on what process `pid` does next, and so belongs in the log. So does the `Run` that follows a commit.
+    pub fn is_logged(&self, pid: Pid) -> bool {
+        match self {
+            Self::Reply { .. } | Self::Signals { .. } | Self::Freeze { .. } | Self::Limits(_) | Self::Unshared(_) => {
+                true
+            }
+            Self::End(ended) => *ended != pid,
+            _ => false,
+        }
+    }
+}
+
+pub fn append(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, bytes).expect("a vector takes anything");
+}
+
+/// All that `append` has put there.
+pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> postcard::Result<Vec<T>> {
+    let mut values = Vec::new();
+    while !bytes.is_empty() {
+        let value;
+        (value, bytes) = postcard::take_from_bytes(bytes)?;
+        values.push(value);
+    }
+    Ok(values)
+}
