@@ -100,7 +100,15 @@ fn a_process_survives_the_crash_of_its_host() {
 
 #[test]
 fn a_host_that_was_only_paused_adds_nothing_when_it_comes_back() {
-    survives(&format!("1 {ALL_INPUTS}"), |lab| lab.node(1).pause(), |lab| lab.node(1).resume());
+    survives(
+        &format!("1 {ALL_INPUTS}"),
+        |lab| lab.node(1).pause(),
+        |lab| {
+            let pid = lab.node(0).ps()[0]["pid"].as_i64().expect("a PID") as i32;
+            assert!(lab.node(1).body(pid).is_none(), "the old body would wake up with its host");
+            lab.node(1).resume();
+        },
+    );
 }
 
 #[test]

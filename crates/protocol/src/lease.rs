@@ -7,6 +7,8 @@ const SECOND_NS: u64 = 1_000_000_000;
 
 pub const RENEWAL_NS: u64 = SECOND_NS / 4;
 pub const TERM_NS: u64 = 5 * SECOND_NS;
+/// How long after a lease has ended its bodies are surely stopped, if they may be replayed. Home has not given them up by then.
+pub const OVERDUE_NS: u64 = (LOST_AFTER_NS - TERM_NS) * 3 / 4;
 /// Leaves three of the ten promised seconds for a busy home to end the deputies.
 pub const LOST_AFTER_NS: u64 = 7 * SECOND_NS;
 /// No process is kept frozen for a move to a host that has been silent for this long. It may be a parent that has a

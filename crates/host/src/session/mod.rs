@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use roam_net::channel::Outbox;
-use roam_os::clock::now_ns;
+use roam_os::clock::{KillTimer, now_ns};
 use roam_os::procfs::CoreTimes;
 use roam_protocol::Epoch;
 use roam_protocol::cpu::Cpu;
 use roam_protocol::fscache::{CacheLease, FromCache};
 use roam_protocol::image::FileId;
-use roam_protocol::lease::{Lease, RENEWAL_NS};
+use roam_protocol::lease::{Lease, OVERDUE_NS, RENEWAL_NS};
 use roam_protocol::link::{News, Report, ToHome};
 use roam_protocol::local::FromRunner;
 use tokio::sync::Notify;
@@ -195,8 +195,12 @@ impl Session {
     }
 
     async fn keep_lease(&self) -> anyhow::Result<()> {
+        // Home will replay the bodies elsewhere. If this node is paused meanwhile, they must not wake up with it.
+        let timer = self.is_logged.then(KillTimer::new).transpose()?;
         loop {
             let asked_ns = lease_now_ns();
+            let end_ns = (!self.is_lapsed()).then(|| self.lease.get().end_ns() + OVERDUE_NS);
+            timer.iter().try_for_each(|timer| timer.set(end_ns))?;
             if self.lease.get().is_abandoned(asked_ns) {
                 bail!("home has been silent for too long, so its bodies are destroyed");
             }

@@ -25,7 +25,8 @@ fn the_kernel_runs_the_program_for_home() {
     assert_eq!(deputy.call(SYS_poll, args![0, 0, 0]), 0);
     assert_eq!(deputy.call(SYS_poll, args![0, 0, 1]), stops);
     assert_eq!(deputy.call(SYS_clock_gettime, args![CLOCK_MONOTONIC, SCRATCH]), 0);
-    assert_eq!(deputy.call(SYS_clock_gettime, args![CLOCK_THREAD_CPUTIME_ID, SCRATCH]), stops);
+    assert_eq!(deputy.call(SYS_clock_gettime, args![CLOCK_THREAD_CPUTIME_ID, SCRATCH]), 0);
+    assert_eq!(wearing(&filter::own_usage()).call(SYS_clock_gettime, args![CLOCK_THREAD_CPUTIME_ID, SCRATCH]), stops);
     assert_eq!(deputy.call(SYS_unshare, args![0]), stops);
     assert!(deputy.call(SYS_getppid, args![]) > 0);
 }
