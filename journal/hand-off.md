@@ -16,7 +16,7 @@ which copy lives, and a round trip is nothing beside the copy:
 | 800 MB, home to host | 2.0 s | 7.4 s |
 | 800 MB, host to host | 2.5 s | 7.2 s |
 
-The process was frozen for all of that, until [drafts](drafts.md) came. The image's description passes through home, which has to serve its files anyway;
+The process was frozen for all of that, until [drafts](pre-copy.md) came. The image's description passes through home, which has to serve its files anyway;
 the pages do not.
 
 ## Calls in flight

@@ -39,7 +39,7 @@ Best of five, in a lab with one core a node, while the machine was overloaded:
 | forwarded (`getppid`) | 0.2 µs | 123 µs |
 
 **A wrong guess:** we expected 7 µs for a call that the runner answers. The probe blocks in the receive itself; the runner
-waits in `epoll`, polls, receives, wakes a task and writes to the body. With several callers on a host of several cores, `SYNC_WAKE_UP` does harm: see [lending](lending.md).
+waits in `epoll`, polls, receives, wakes a task and writes to the body. With several callers on a host of several cores, `SYNC_WAKE_UP` does harm: see [lending](file-cache.md).
 
 ## What went wrong
 - The first injected call in a new sandbox failed with EFAULT. At the exec stop the kernel has yet to write the call's

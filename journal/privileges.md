@@ -65,7 +65,7 @@ which is likelier now that one queue also has lending's events.
 With 200 jobs of one user on one home, all 200 were away within 22 s, with 200 instances between them.
 
 ## The look for writers
-The lease that [lending](lending.md) takes for some microseconds can fail another's non-blocking `open`. It is still there.
+The lease that [lending](file-cache.md) takes for some microseconds can fail another's non-blocking `open`. It is still there.
 
 | way | verdict |
 |---|---|
