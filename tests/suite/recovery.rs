@@ -104,8 +104,11 @@ fn a_host_that_was_only_paused_adds_nothing_when_it_comes_back() {
         &format!("1 {ALL_INPUTS}"),
         |lab| lab.node(1).pause(),
         |lab| {
-            let pid = lab.node(0).ps()[0]["pid"].as_i64().expect("a PID") as i32;
-            assert!(lab.node(1).body(pid).is_none(), "the old body would wake up with its host");
+            // Under the first version of cgroups, a frozen process dies only when it is thawed.
+            for runner in lab.node(1).processes().iter().filter(|process| process.command_line == "roam runner") {
+                let status = fs::read_to_string(format!("/proc/{}/status", runner.machine_pid)).unwrap_or_default();
+                assert!(status.contains("ShdPnd:\t0000000000000100"), "it would wake up with its bodies: {status}");
+            }
             lab.node(1).resume();
         },
     );
