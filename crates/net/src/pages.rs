@@ -7,7 +7,7 @@ mod pieces;
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,8 @@ use crate::relay;
 /// How long a connection is kept for the next move, which then needs no handshake.
 const KEEP: Duration = Duration::from_secs(10);
 const KEPT_FOR_EACH_PEER: usize = 2;
+/// One thread can compress about twice what a gigabit link carries, and memory often shrinks to a quarter.
+const THREADS: usize = 3;
 
 /// The other end of a transfer that a peer asks for.
 pub trait MemoryAccess: Send + Sync + 'static {
@@ -40,14 +42,16 @@ pub struct PageTransport(Arc<Shared>);
 struct Shared {
     identity: Identity,
     key: JobKey,
-    thread: OnceLock<Handle>,
+    threads: [OnceLock<Handle>; THREADS],
+    transfers: AtomicUsize,
     gentle: AtomicBool,
     kept: Mutex<HashMap<NodeId, Vec<(Instant, Stream)>>>,
 }
 
 impl PageTransport {
     pub fn new(identity: Identity, key: JobKey) -> Self {
-        Self(Arc::new(Shared { identity, key, thread: OnceLock::new(), gentle: false.into(), kept: Mutex::default() }))
+        let (threads, transfers, gentle, kept) = Default::default();
+        Self(Arc::new(Shared { identity, key, threads, transfers, gentle, kept }))
     }
 
     /// While this is set, sending takes under 2% of the cores, since the node's owner needs all of them.
@@ -142,7 +146,9 @@ impl PageTransport {
     }
 
     fn thread(&self) -> &Handle {
-        self.0.thread.get_or_init(|| {
+        // A gentle sender limits the time of each thread.
+        let turn = if self.is_gentle() { 0 } else { self.0.transfers.fetch_add(1, Ordering::Relaxed) };
+        self.0.threads[turn % THREADS].get_or_init(|| {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime");
             let handle = runtime.handle().clone();
             std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));

@@ -201,3 +201,8 @@ pub fn meminfo(name: &str) -> u64 {
     let value = text.lines().find_map(|line| line.strip_prefix(name));
     value.and_then(|value| value.split_whitespace().next()?.parse().ok()).unwrap_or(0u64) << 10
 }
+
+/// The resident part of the files and the shared memory that a process maps.
+pub fn resident_file_bytes(tid: i32) -> Option<u64> {
+    Some(read(tid, "statm").ok()?.split(' ').nth(2)?.parse::<u64>().ok()? * roam_abi::cpu::PAGE)
+}

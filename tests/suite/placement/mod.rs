@@ -6,6 +6,7 @@ mod memory;
 mod owner;
 mod shares;
 mod spreading;
+mod starts;
 
 use roam_tests::{Job, Node, Value, program};
 

@@ -41,6 +41,9 @@ pub struct Sites {
 /// What the kernel reports with a stop that one of these programs has asked for, unlike one of a process's own.
 pub const OWN_STOP: u16 = 0x726d;
 
+/// The keeper sees allocations of this size at home. Filling one takes a hundred times as long as the stop.
+pub const LARGE_ALLOCATION_BYTES: u64 = 16 << 20;
+
 const ALLOW: Decision = Decision::Verdict(SECCOMP_RET_ALLOW);
 const TRACE: Decision = Decision::Verdict(SECCOMP_RET_TRACE | OWN_STOP as u32);
 const NOTIFY: Decision = Decision::Verdict(SECCOMP_RET_USER_NOTIF);
@@ -97,7 +100,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time, reach into or kill another process, reap by a pidfd or bear on the lending of files, and the
+/// that pin, report others' CPU time, allocate much, reach into or kill another process, reap by a pidfd or bear on the lending of files, and the
 /// waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
@@ -120,6 +123,11 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             _ if nr == __NR_prctl => Decision::when(is!(0: PR_SET_CHILD_SUBREAPER), TRACE, by_row),
             _ if nr == __NR_kill => {
                 Decision::when(is!(1: 0, SIGKILL, SIGSTOP, SIGCONT, SIGCHLD, SIGURG, SIGWINCH), ALLOW, TRACE)
+            }
+            _ if nr == __NR_mmap => {
+                let is_plain = is!(3 & (MAP_TYPE | MAP_ANONYMOUS | MAP_NORESERVE) => MAP_PRIVATE | MAP_ANONYMOUS);
+                let if_large = Decision::at_least(1, LARGE_ALLOCATION_BYTES, TRACE, by_row.clone());
+                Decision::when(is_plain, Decision::when(has!(2: PROT_WRITE), if_large, by_row.clone()), by_row)
             }
             _ if nr == __NR_wait4 => Decision::when(null(3, "no usage"), ALLOW, TRACE),
             _ if nr == __NR_waitid => {

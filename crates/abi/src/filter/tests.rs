@@ -157,6 +157,11 @@ fn home_stops_only_what_the_keeper_must_see() {
                 call.args[2] as u32 & (libc::IN_OPEN | libc::IN_ACCESS | libc::IN_CLOSE_NOWRITE) != 0
             }
             Some(kill) => ![0, 9, 17, 18, 19, 23, 28].contains(&(call.args[1] as i32)),
+            Some(mmap) => {
+                let kind = call.args[3] as i32 & (libc::MAP_TYPE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
+                let is_writable = call.args[2] as i32 & libc::PROT_WRITE != 0;
+                kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && is_writable && call.args[1] >= 16 << 20
+            }
             Some(wait4) => call.args[3] != 0,
             Some(waitid) => call.args[4] != 0 || call.args[0] as u32 == libc::P_PIDFD,
             _ if matches!(table::route(call.nr.into(), &call.args), Route::Pin(_)) => true,

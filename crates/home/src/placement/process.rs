@@ -100,6 +100,17 @@ impl Placing {
         self.job.balancer.tell(|policy, now| policy.needs_home(now, self.record.pid))
     }
 
+    /// It is about to take much memory at home. If its start is over, it should leave before it has filled that.
+    pub fn allocates(&self) {
+        let (balancer, pid) = (&self.job.balancer, self.record.pid);
+        if balancer.consult(|policy, _| policy.has_heavy_start(pid)) {
+            self.job.sample(&self.record);
+            balancer.tell(|policy, now| policy.allocates(now, pid));
+            self.follow_policy();
+            self.record.post(Mail::Holding);
+        }
+    }
+
     /// It has a signal to handle, which should not have to wait for a core.
     pub fn wake(&self) {
         self.record.hold.set(None);

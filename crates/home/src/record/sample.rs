@@ -21,7 +21,7 @@ impl Record {
     pub fn sample(&self, is_job_stopped: bool) -> Sample {
         let time = Duration::from_nanos;
         if let Some(report) = self.live().map(|body| body.report.get()) {
-            let (io_calls, io_bytes) = self.io();
+            let (io_calls, io_bytes, _) = self.io();
             return Sample {
                 at: time(report.at_ns),
                 cpu: time(report.usage.cpu_ns),
@@ -37,6 +37,7 @@ impl Record {
                 is_loading: report.is_loading,
                 is_paused: report.is_paused,
                 disk_bytes: report.disk_bytes,
+                ..Sample::default()
             };
         }
         let (away, at) = (self.away(), time(clock::monotonic_ns()));
@@ -45,10 +46,16 @@ impl Record {
         if let Some(last) = self.sampler.last_at_home.get().filter(|last| last.cpu == cpu && last.runnable == 0) {
             return Sample { at, ..last };
         }
-        let (stat, (io_calls, io_bytes)) = (Stat::of_process(self.pid.0).ok(), self.io());
+        let (stat, (io_calls, io_bytes, reads)) = (Stat::of_process(self.pid.0).ok(), self.io());
         // As in the load average. Forks that queue for the locks of their family's memory do not want company.
         let runnable = stat.as_ref().map_or(0, |stat| procfs::threads_in(&['R', 't', 'D'], self.pid.0, stat));
+        let library_bytes = match self.sampler.last_at_home.get() {
+            Some(last) if last.reads == reads => last.library_bytes,
+            _ => procfs::resident_file_bytes(self.pid.0).unwrap_or(0),
+        };
         let sample = Sample {
+            reads,
+            library_bytes,
             at,
             cpu,
             system: time(stat.as_ref().map_or(0, Stat::system_ns).saturating_add(away.system_ns)),
@@ -63,8 +70,8 @@ impl Record {
         sample
     }
 
-    /// The reads and writes that were made at home, by the process, its deputy or a writer thread, and their bytes.
-    fn io(&self) -> (u64, u64) {
+    /// The reads and writes that were made at home, by the process, its deputy or a writer thread, their bytes, and the reads alone.
+    fn io(&self) -> (u64, u64, u64) {
         let (is_away, by_deputy) = (self.is_away(), self.calls().by_deputy);
         let known = self.sampler.kernel_io.get().filter(|(then, _)| is_away && *then == by_deputy);
         let counts @ [reads, writes, bytes] = known.map(|(_, counts)| counts).unwrap_or_else(|| {
@@ -75,6 +82,10 @@ impl Record {
         self.sampler.kernel_io.set(is_away.then_some((by_deputy, counts)));
         let (unseen, mut reading) = (self.used_away.get() + self.written_directly(), self.reading.borrow_mut());
         let calls = reading.weigh(self.pid, reads, is_away, &self.away()).saturating_add(writes);
-        (calls.saturating_add(unseen.writes), (bytes + reading.fetched_bytes).saturating_add(unseen.written_bytes))
+        (
+            calls.saturating_add(unseen.writes),
+            (bytes + reading.fetched_bytes).saturating_add(unseen.written_bytes),
+            reads,
+        )
     }
 }

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use super::start::Profile;
+
 /// A job with more programs than this learns nothing of the rest.
 const MOST_PROGRAMS: usize = 1024;
 /// What is learnt of a kind is averaged over about this many members.
@@ -33,6 +35,7 @@ pub(super) struct Kind {
     pub threads: f32,
     /// Its sleepers are not held all together again before this.
     pub left_alone_until: Duration,
+    pub start: Profile,
     verdicts: u32,
     long_fraction: f32,
     has_had_short: bool,

@@ -37,6 +37,9 @@ pub struct Sample {
     /// The reads and writes that home has made, or would have to make, and their bytes.
     pub io_calls: u64,
     pub io_bytes: u64,
+    /// At home: its reads, and the resident part of the files that it maps.
+    pub reads: u64,
+    pub library_bytes: u64,
     /// Since it came to its host: the runner's CPU time for it, and the time that it has spent in short calls home.
     pub served: Duration,
     pub waited: Duration,

@@ -13,6 +13,7 @@ mod queue;
 mod refill;
 mod site;
 mod stall;
+mod start;
 mod table;
 mod time_slicing;
 mod why;
@@ -29,6 +30,7 @@ use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Need, Outlook};
 use site::{Site, Usage, bytes_needed};
 use stall::Stall;
+use start::Start;
 use table::{HomeRoom, Table};
 pub use why::Reason;
 
@@ -158,6 +160,19 @@ impl Scheduler {
         }
     }
 
+    /// Whether the process is making a start that is best made at home.
+    pub fn has_heavy_start(&self, pid: Pid) -> bool {
+        self.mode.spreads() && self.table.get(pid).is_some_and(|process| process.has_heavy_start(&self.table.kinds))
+    }
+
+    /// Such a process, which has just been sampled, is about to take much memory. It may be held at once, without an order.
+    pub fn allocates(&mut self, now: Duration, pid: Pid) {
+        if let Some((process, kinds)) = self.table.get_mut(pid) {
+            process.start.allocates(kinds[process.kind].start);
+            process.hold_if_started(now);
+        }
+    }
+
     /// A process is running in a new place.
     pub fn moved(&mut self, now: Duration, pid: Pid, place: Destination, arrival: Arrival) {
         let speed = self.table.move_speed;
@@ -170,7 +185,7 @@ impl Scheduler {
         }
         process.state = State::Running;
         process.run(kinds);
-        (process.place, process.needs_home) = (place, false);
+        (process.place, process.needs_home, process.start) = (place, false, Start::Over);
         match arrival {
             Arrival::Recalled => process.recalled(now, speed.time_for(process)),
             Arrival::Ordered => process.stays_until = now + STAY,

@@ -9,6 +9,7 @@ use super::Reason;
 use super::kinds::{KindId, Kinds};
 use super::meter::Meter;
 use super::stall::Urgency;
+use super::start::Start;
 
 /// Such an image takes about as long to send as to set up, and does not queue behind larger ones.
 const SMALL_IMAGE_BYTES: u64 = 4 << 20;
@@ -64,6 +65,7 @@ pub(super) struct Process {
     /// When it was born or exec'd, was last tried, or came to where it is.
     pub since: Duration,
     pub work: Work,
+    pub start: Start,
     pub children: u32,
     pub last_fork: Option<Duration>,
     /// It has started others of its own kind, so its size says nothing of theirs.
@@ -103,6 +105,7 @@ impl Process {
             role: Role::Parent,
             since: now,
             work: Work::Since(meter.cpu()),
+            start: Start::Over,
             meter,
             children: 0,
             last_fork: None,
@@ -147,6 +150,11 @@ impl Process {
 
     pub fn is_busy(&self) -> bool {
         self.uses_core() && self.meter.demand() >= 0.5
+    }
+
+    /// Whether its program's start is best made at home, and it has not got through that yet.
+    pub fn has_heavy_start(&self, kinds: &Kinds) -> bool {
+        self.start.is_under_way() && kinds[self.kind].start.is_heavy()
     }
 
     pub fn has_many_children(&self) -> bool {
@@ -211,7 +219,9 @@ impl Process {
 
     /// What its move has to send, besides what its family has in common.
     pub fn image_bytes(&self) -> u64 {
-        self.meter.own_bytes().max(128 << 10)
+        let bytes = self.meter.own_bytes();
+        // Much of what a start leaves is libraries, which hosts have, and tables of pointers, which compress well.
+        (if self.start == Start::Fresh { bytes / 6 } else { bytes }).max(128 << 10)
     }
 
     pub fn is_small(&self) -> bool {
@@ -222,11 +232,29 @@ impl Process {
         self.state = State::Held { since: now, reason, is_announced: false };
     }
 
+    /// One that has just got through a heavy start waits for a core like a newborn. Says whether this one does.
+    pub fn hold_if_started(&mut self, now: Duration) -> bool {
+        if self.start != Start::Ending {
+            return false;
+        }
+        let may_leave = self.is_running() && !self.has_many_children() && !self.is_pinned(now);
+        self.start = if may_leave { Start::Fresh } else { Start::Over };
+        if may_leave {
+            (self.role, self.since) = (Role::Worker, now);
+            self.meter.restart(1.0);
+            self.hold(now, Reason::Newborn);
+        }
+        may_leave
+    }
+
     pub fn run(&mut self, kinds: &Kinds) {
         if self.held_for() != Some(Reason::TimeSlice) {
             self.meter.restart(self.threads(kinds));
         }
         self.state = State::Running;
+        if self.start == Start::Fresh {
+            self.start = Start::Over;
+        }
         if self.role == Role::Newborn {
             self.role = Role::Worker;
         }

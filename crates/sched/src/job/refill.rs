@@ -137,10 +137,13 @@ impl Refill<'_> {
             return self.bring_home(waiting);
         }
         let is_held = process.lacks_room();
-        if let Some(place) = self
-            .idle_place(process, waiting.reason, phase)
-            .or_else(|| self.shared_place(process, waiting.reason, phase))
-        {
+        let place = match process.role == Role::Newborn && process.has_heavy_start(&self.table.kinds) {
+            true => self.place_for_start(process, waiting.reason, phase),
+            false => self
+                .idle_place(process, waiting.reason, phase)
+                .or_else(|| self.shared_place(process, waiting.reason, phase)),
+        };
+        if let Some(place) = place {
             if is_held {
                 self.stall.end(self.now);
             }
@@ -170,6 +173,15 @@ impl Refill<'_> {
         comes
     }
 
+    /// A heavy start is made at home, unless home lacks the memory for it.
+    fn place_for_start(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
+        let home = Destination::Home;
+        match self.may_go(process, reason, phase, &home, &self.sites[&home], None) {
+            true => self.table.may_start_at_home(process.kind).then_some(home),
+            false => self.idle_place(process, reason, phase),
+        }
+    }
+
     /// Where a core would otherwise be idle: where it is if possible, or else where most is idle.
     fn idle_place(&self, process: &Process, reason: Reason, phase: Phase) -> Option<Destination> {
         let threads = self.size(process).cores as f32;
@@ -195,10 +207,15 @@ impl Refill<'_> {
                     && self.gain(process, reason, place, site) >= NO_SLOWER
             }
         };
+        // Home's cores are for heavy starts, for as long as the hosts could use more of those.
+        let is_home_taken = self.table.has_starts_to_make(process.kind)
+            && (self.table.may_start_at_home(process.kind)
+                || self.sites.iter().any(|site| *site.0 != Destination::Home && is_idle(&site)));
         let places = self
             .sites
             .iter()
             .filter(is_idle)
+            .filter(|(place, _)| **place != Destination::Home || !is_home_taken)
             .filter(|(place, site)| self.may_go(process, reason, phase, place, site, None));
         let rank = |(place, site): &(&Destination, &Site)| {
             let stays = **place == process.place && site.has_idle_time(threads, Packing::Loose);
@@ -308,7 +325,10 @@ impl Refill<'_> {
     fn may_leave(&self, process: &Process, reason: Reason, phase: Phase) -> bool {
         let lingers = phase.may_fit_home && reason == Reason::Newborn;
         let wants_home = matches!(reason, Reason::Calls | Reason::NativeCall);
-        process.may_move(self.now) && !(wants_home || lingers || (phase.is_saturated && process.is_home()))
+        let is_starting = process.is_running() && process.has_heavy_start(&self.table.kinds);
+        !is_starting
+            && process.may_move(self.now)
+            && !(wants_home || lingers || (phase.is_saturated && process.is_home()))
     }
 
     /// What the process needs on a host. One with more threads than a host has cores takes a whole host.

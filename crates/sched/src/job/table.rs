@@ -13,6 +13,7 @@ use super::kinds::{KindId, Kinds};
 use super::meter::{Meter, Sample};
 use super::move_speed::MoveSpeed;
 use super::process::{Process, Role, Work};
+use super::start::{Profile, Start};
 use super::{Order, Reason};
 
 /// A process that computes for this long without forking is a worker. A move costs about a tenth of it.
@@ -28,6 +29,9 @@ const WRONG_GUESS_PAUSE: Duration = Duration::from_secs(5);
 const POOL_WATCH: Duration = Duration::from_secs(1);
 /// Growth below this is always allowed, or a full home could not even run `rm`.
 const NEGLIGIBLE_BYTES: u64 = 4 << 20;
+
+/// Home has this many heavy starts under way or finished for each of its cores. Some, like Open MPI's, mostly wait.
+const STARTED_PER_SLOT: u32 = 3;
 
 /// A process's place in the order of births.
 pub(super) type Birth = u64;
@@ -126,6 +130,7 @@ impl Table {
     pub fn exec(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, program: &str, cpu: Duration) {
         let (birth, kind) = (self.births.get(&pid).copied(), self.kinds.of_program(program));
         let mut process = Process::new(now, pid, parent, kind, Destination::Home, Meter::of_program(cpu));
+        process.start = Start::at_exec(cpu);
         match self.remove(pid, cpu) {
             Some(before) => process.children = before.children,
             None => _ = self.forked(now, parent),
@@ -161,6 +166,7 @@ impl Table {
             return;
         }
         process.meter.observe(sample, core_fraction);
+        process.start.observe(&sample, process.meter.own_bytes(), &mut kind.start);
         if process.work == Work::Interrupted {
             process.work = Work::Since(sample.cpu);
         }
@@ -188,6 +194,9 @@ impl Table {
         let Some(home) = &mut self.home else { return };
         *home = room;
         self.hold_waking_pools(now, room, orders);
+        for process in self.processes.values_mut() {
+            orders.extend(process.hold_if_started(now).then_some(Order::Hold(process.pid)));
+        }
         self.probations.clear();
         for process in
             self.processes.values().filter(|process| process.role == Role::OnProbation && process.is_running())
@@ -242,10 +251,43 @@ impl Table {
         }
     }
 
+    pub fn has_starts_to_make(&self, kind: KindId) -> bool {
+        let is_unstarted = |process: &Process| process.kind == kind && process.role == Role::Newborn;
+        self.kinds[kind].start.has_known_end() && self.processes.values().rev().any(is_unstarted)
+    }
+
+    /// Whether home should begin the heavy start of another process of this kind. It uses all its cores for those, until
+    /// there are enough for the hosts to choose from.
+    pub fn may_start_at_home(&self, kind: KindId) -> bool {
+        let (Some(home), mut load, mut begun) = (self.home, 0.0, 0) else { return true };
+        for process in self.processes.values().filter(|process| process.kind == kind && process.is_home()) {
+            let is_starting = process.start.is_advancing() && process.is_running();
+            let is_ready = process.role == Role::Worker && !process.is_running();
+            load += if is_starting { process.meter.demand() } else { 0.0 };
+            begun += u32::from(is_starting || is_ready);
+        }
+        let most = match self.kinds[kind].start {
+            Profile::Heavy(Some(_)) => STARTED_PER_SLOT * home.slots,
+            Profile::Heavy(None) => u32::MAX,
+            // Nothing will stop these before they have grown.
+            _ => home.slots,
+        };
+        load < home.slots as f32 - 0.5 && begun < most
+    }
+
+    /// Open MPI, for one, waits for a helper as it starts.
+    fn is_part_of_start(&self, process: &Process) -> bool {
+        let parent = process.parent.and_then(|pid| self.get(pid));
+        parent.is_some_and(|parent| {
+            parent.children == 1 && parent.kind != process.kind && parent.has_heavy_start(&self.kinds)
+        })
+    }
+
     /// Whether samples should come often: to end a probation, to catch a pool as it wakes, or to see a process grow.
     pub fn needs_watching(&self, now: Duration) -> bool {
         let is_of_interest = |process: &Process| match process.role {
             Role::OnProbation => true,
+            _ if process.start.is_advancing() && process.has_heavy_start(&self.kinds) => true,
             Role::Sleeper => process.kind.is_forked() && now < process.since + POOL_WATCH,
             _ => process.meter.is_growing,
         };
@@ -261,6 +303,9 @@ impl Table {
 
     fn may_try(&self, process: &Process) -> bool {
         let (Some(home), kind) = (self.home, &self.kinds[process.kind]) else { return true };
+        if process.has_heavy_start(&self.kinds) {
+            return self.is_part_of_start(process);
+        }
         let growth_bytes = process.growth_bytes(&self.kinds);
         let has_memory =
             growth_bytes < home.bytes || !process.is_home() || (kind.is_helpers() && growth_bytes <= NEGLIGIBLE_BYTES);
@@ -316,6 +361,7 @@ impl Table {
     /// A process has ended or exec'd, having used `cpu`.
     fn remove(&mut self, pid: Pid, cpu: Duration) -> Option<Process> {
         let process = self.processes.remove(&self.births.remove(&pid)?)?;
+        process.start.cut_short(&mut self.kinds[process.kind].start);
         self.awaited.take_if(|(awaited, _)| *awaited == pid && process.role != Role::Worker);
         if process.role == Role::OnProbation {
             self.probations.entry(process.kind).and_modify(|count| *count = count.saturating_sub(1));

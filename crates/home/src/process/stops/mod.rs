@@ -135,6 +135,8 @@ impl Process {
             self.pin(format!("it called {}, which {reason}", table::name(nr)));
             // It may want a userfaultfd of its own on the same pages.
             self.stop_precopy();
+        } else if nr == libc::SYS_mmap as u64 {
+            self.placing.allocates();
         } else if nr == libc::SYS_prctl as u64 {
             self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {
