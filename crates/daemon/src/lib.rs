@@ -107,6 +107,10 @@ pub fn run(flags: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
         return Err(BadSetting(lack).into());
     }
     raise_descriptor_limit();
+    // Its work grows with the number of runners, and its part of a core that they fill would shrink with it.
+    if let Err(error) = roam_os::inherit::outweigh_children() {
+        tracing::warn!(%error, "the daemon will be slow to answer while its runners are busy");
+    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = LocalSet::new().block_on(&runtime, serve(settings, inherited));
     // A thread may be waiting for a name server or a disk.

@@ -86,6 +86,18 @@ pub fn shed_inheritance() -> io::Result<Vec<OwnedFd>> {
     Ok(numbers.filter_map(take).collect())
 }
 
+/// Gives the calling thread about ten times the CPU weight of the threads and processes that it starts from now on.
+/// A niceness that somebody has chosen for it is left alone.
+pub fn outweigh_children() -> io::Result<()> {
+    if rustix::process::getpriority_process(None)? != 0 {
+        return Ok(());
+    }
+    let (policy, parameters) = (libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK, libc::sched_param { sched_priority: 0 });
+    // SAFETY: `parameters` outlives the call, which only reads it.
+    crate::check(unsafe { libc::sched_setscheduler(0, policy, &parameters) }.into())?;
+    Ok(rustix::process::setpriority_process(None, -10)?)
+}
+
 /// While this is held no signal is delivered; each is fetched with [`HeldSignals::next`].
 pub struct HeldSignals {
     mask: libc::sigset_t,
