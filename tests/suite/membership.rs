@@ -95,5 +95,5 @@ fn job_numbers_go_on_after_the_daemon_restarts() {
     home.exec(&["roam", "run", "true"]).ok();
     restart_daemon(home);
     home.exec(&["roam", "run", "roam", "run", "true"]).ok();
-    assert_eq!(home.jobs().iter().map(|job| job["job"].clone()).collect::<Vec<_>>(), [2]);
+    assert_eq!(home.jobs().iter().map(|job| job["job"].clone()).collect::<Vec<_>>(), [1, 2]);
 }

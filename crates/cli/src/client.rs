@@ -9,7 +9,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use roam_net::frame;
 use roam_net::local::{self, MESSAGE_LIMIT_BYTES};
 use roam_protocol::local::{Hello, Reply, Request};
@@ -24,6 +24,11 @@ const HUNG_UP: &str = "the daemon stopped before it had answered; try again when
 /// Once a command has had a reply, it is too late to start it over.
 static HAS_BEEN_ANSWERED: AtomicBool = AtomicBool::new(false);
 
+/// An error that a restart of the daemon would explain.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct DaemonAway(String);
+
 pub struct Client(UnixStream);
 
 impl Client {
@@ -37,13 +42,13 @@ impl Client {
                 return Ok(Client(socket));
             }
         }
-        Err(anyhow!(HUNG_UP))
+        Err(DaemonAway(HUNG_UP.into()).into())
     }
 
     /// The next reply. The daemon's refusal is an error.
     pub fn reply(&mut self) -> Result<Reply> {
         let mut program = None;
-        let body = self.read_frame(&mut program).map_err(|_| anyhow!(HUNG_UP))?;
+        let body = self.read_frame(&mut program).map_err(|_| DaemonAway(HUNG_UP.into()))?;
         if !HAS_BEEN_ANSWERED.swap(true, Ordering::Relaxed)
             && let Some(program) = program
             && rustix::net::sockopt::socket_peercred(&self.0)?.uid.is_root()
@@ -74,9 +79,8 @@ fn connect() -> Result<UnixStream> {
             }
             Err(error) => {
                 let path = path.display();
-                return Err(anyhow!(
-                    "no daemon answers at {path} ({error}); as root, `systemctl start roam` or run `roam daemon`"
-                ));
+                let remedy = "as root, `systemctl start roam` or run `roam daemon`";
+                return Err(DaemonAway(format!("no daemon answers at {path} ({error}); {remedy}")).into());
             }
         }
     }

@@ -4,19 +4,31 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::{Result, bail};
 use jiff::tz::TimeZone;
-use roam_protocol::listing::{Event, JobRow, MoveRow, NodeRow, NodeState, ProcessRow, printable};
+use roam_protocol::listing::{
+    Event, GuestRow, JobRow, MoveRow, NodeRow, NodeState, ProcessRow, printable, quoted, seconds,
+};
 use roam_protocol::local::{Reply, Request};
 use serde::Serialize;
 
 use crate::client::Client;
-use crate::table::{self, bytes, seconds, word};
+use crate::table::{self, bytes, word};
 
 pub fn print(request: Request, json: bool) -> Result<()> {
     let endless = matches!(request, Request::Events { follow: true });
     let mut client = Client::ask(request)?;
     let out = &mut BufWriter::new(io::stdout().lock());
     loop {
-        if json { print_json(out, client.reply()?) } else { print_text(out, client.reply()?) }?;
+        let reply = client.reply()?;
+        if let Reply::ClusterJobs { silent, .. } = &reply
+            && !silent.is_empty()
+        {
+            let names: Vec<_> = silent.iter().map(|node| printable(&node.0)).collect();
+            eprintln!(
+                "roam: no jobs are listed of these nodes, which are down or did not answer: {}",
+                names.join(", ")
+            );
+        }
+        if json { print_json(out, reply) } else { print_text(out, reply) }?;
         out.flush()?;
         if !endless {
             return Ok(());
@@ -37,7 +49,8 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
     }
     match reply {
         Reply::Processes(rows) => line(out, &rows),
-        Reply::Jobs(rows) => line(out, &rows),
+        Reply::Jobs(rows) | Reply::ClusterJobs { jobs: rows, .. } => line(out, &rows),
+        Reply::Guests(rows) => line(out, &rows),
         Reply::Nodes(rows) => line(out, &rows),
         Reply::Moved(row) => line(out, &row),
         Reply::Why(reason) => line(out, &serde_json::json!({ "reason": reason })),
@@ -49,7 +62,9 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
 fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
     match reply {
         Reply::Processes(rows) => processes(out, rows),
-        Reply::Jobs(rows) => jobs(out, rows),
+        Reply::Jobs(rows) => jobs(out, rows, false),
+        Reply::ClusterJobs { jobs: rows, .. } => jobs(out, rows, true),
+        Reply::Guests(rows) => guests(out, rows),
         Reply::Nodes(rows) => nodes(out, rows),
         Reply::Moved(MoveRow { pid, from, to, total_ms, frozen_ms, bytes_sent }) => {
             let sent = bytes(bytes_sent);
@@ -77,10 +92,11 @@ fn processes(out: &mut impl Write, rows: Vec<ProcessRow>) -> io::Result<()> {
     table::print(out, headings, rows.into_iter().map(cells))
 }
 
-fn jobs(out: &mut impl Write, rows: Vec<JobRow>) -> io::Result<()> {
+fn jobs(out: &mut impl Write, rows: Vec<JobRow>, names_homes: bool) -> io::Result<()> {
     let headings = [
         ">JOB",
         "USER",
+        "STARTED",
         "STATE",
         ">PROCESSES",
         ">FINISHED",
@@ -93,14 +109,30 @@ fn jobs(out: &mut impl Write, rows: Vec<JobRow>) -> io::Result<()> {
         ">LEFT",
         "COMMAND",
     ];
+    let zone = TimeZone::system();
     let cells = |row: JobRow| {
         let counts = [row.job, row.processes, row.finished, row.lost, row.recovered, row.moves];
         let [job, processes, finished, lost, recovered, moves] = counts.map(|count| count.to_string());
-        let state = if row.running { "running" } else { "ended" }.to_owned();
+        let job = row.home.iter().filter(|_| names_homes).fold(job, |job, home| format!("{home}:{job}"));
+        let started = table::local_time(row.started, &zone).strftime("%b %d %R").to_string();
+        let state = match row.status {
+            None => "running".to_owned(),
+            Some(0) => "ended".to_owned(),
+            Some(status) => format!("exit {status}"),
+        };
         let (cpu, away) = (seconds(row.cpu_seconds), seconds(row.cpu_seconds_away));
         let (time, left) =
             (seconds(row.progress.seconds), if row.running { table::time_left(&row) } else { "-".into() });
-        [job, row.user, state, processes, finished, lost, recovered, moves, cpu, away, time, left, row.command]
+        [job, row.user, started, state, processes, finished, lost, recovered, moves, cpu, away, time, left, row.command]
+    };
+    table::print(out, headings, rows.into_iter().map(cells))
+}
+
+fn guests(out: &mut impl Write, rows: Vec<GuestRow>) -> io::Result<()> {
+    let headings = ["HOME", "USER", ">JOB", ">CORES", ">PROCESSES", ">MEMORY", ">CPU"];
+    let cells = |row: GuestRow| {
+        let [job, cores, processes] = [row.job, row.cores.into(), row.processes.into()].map(|count| count.to_string());
+        [row.home.0, row.user, job, cores, processes, bytes(row.memory_bytes), seconds(row.cpu_seconds)]
     };
     table::print(out, headings, rows.into_iter().map(cells))
 }
@@ -121,5 +153,9 @@ fn event(out: &mut impl Write, event: &Event, zone: &TimeZone) -> io::Result<()>
     for (preposition, node) in [("from", &event.from), ("to", &event.to)] {
         node.iter().try_for_each(|node| write!(out, " {preposition} {node}"))?;
     }
-    writeln!(out, ": {}", printable(&event.reason))
+    write!(out, ": {}", printable(&event.reason))?;
+    if let (Some(command), Some(directory)) = (&event.command, &event.directory) {
+        write!(out, ". It was: cd {} && {}", printable(&quoted(directory)), printable(command))?;
+    }
+    writeln!(out)
 }

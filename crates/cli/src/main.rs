@@ -1,6 +1,7 @@
 //! The `roam` binary: the commands, and which part of roam carries out each.
 
 mod client;
+mod control;
 mod doctor;
 mod journal;
 mod listings;
@@ -39,7 +40,25 @@ enum Command {
     /// List the processes of this home's jobs
     Ps(Format),
     /// List this home's running and recent jobs
-    Jobs(Format),
+    Jobs {
+        /// List those of every home
+        #[arg(long)]
+        cluster: bool,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Send a signal to all the processes of a job
+    Kill {
+        /// A number from `roam jobs`
+        job: u64,
+        #[arg(long, short, value_name = "NAME", default_value = "TERM", value_parser = control::parse_signal)]
+        signal: i32,
+    },
+    /// Wait until all the processes of a job have ended, and exit with its status
+    Wait {
+        /// A number from `roam jobs`
+        job: u64,
+    },
     /// Move a process now, and wait until it has arrived
     Move {
         pid: i32,
@@ -69,6 +88,8 @@ enum Command {
     Trace(trace::Trace),
     /// List the cluster as this node sees it
     Nodes(Format),
+    /// List whose processes this node is hosting
+    Guests(Format),
     /// Print how many processes can compute at once, for `make -j$(roam slots)`
     Slots(Format),
     /// Take no more guests on this node, and send away those that it has
@@ -118,8 +139,10 @@ fn main() -> ExitCode {
     std::hint::black_box(env!("ROAM_PROTOCOL")).parse::<Protocol>().expect("eight digits").speak();
     let command = match Cli::try_parse() {
         Ok(cli) => cli.command,
-        // Any other status of `roam run` could be taken for the command's own.
-        Err(error) if error.use_stderr() && std::env::args_os().nth(1).is_some_and(|word| word == "run") => {
+        // Any other status of `roam run` or `roam wait` could be taken for the command's own.
+        Err(error)
+            if error.use_stderr() && std::env::args_os().nth(1).is_some_and(|word| word == "run" || word == "wait") =>
+        {
             let _ = error.print();
             return ExitCode::from(run::ROAM_FAILED);
         }
@@ -139,7 +162,11 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::Run(run) => return Ok(run.become_command()),
         Command::Top(top) => top.show()?,
         Command::Ps(format) => listings::print(Request::Processes, format.json)?,
-        Command::Jobs(format) => listings::print(Request::Jobs, format.json)?,
+        Command::Jobs { cluster: false, format } => listings::print(Request::Jobs, format.json)?,
+        Command::Jobs { cluster: true, format } => listings::print(Request::ClusterJobs, format.json)?,
+        Command::Kill { job, signal } => listings::print(Request::Kill { job, signal }, false)?,
+        Command::Wait { job } => return Ok(control::wait(job)),
+        Command::Guests(format) => listings::print(Request::Guests, format.json)?,
         Command::Move { pid, node, format } => {
             let destination = if node == "home" { Destination::Home } else { Destination::Node(NodeId(node)) };
             listings::print(Request::Move(Pid(pid), destination), format.json)?;

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
-use roam_protocol::listing::{JobRow, printable};
+use roam_protocol::listing::{JobRow, printable, seconds};
 use serde::Serialize;
 
 /// Prints rows under their headings. The column of a heading that starts with `>` is aligned to the right.
@@ -37,16 +37,7 @@ pub fn bytes(count: u64) -> String {
     }
 }
 
-pub fn seconds(count: f64) -> String {
-    let whole = count as u64;
-    match whole {
-        ..60 => format!("{count:.2}s"),
-        60..3600 => format!("{}m{:02}s", whole / 60, whole % 60),
-        _ => format!("{}h{:02}m", whole / 3600, whole / 60 % 60),
-    }
-}
-
-/// The same without fractions of a second.
+/// As `seconds`, but without fractions of a second.
 pub fn duration(count: f64) -> String {
     if count < 60.0 { format!("{}s", count as u64) } else { seconds(count) }
 }

@@ -22,6 +22,9 @@ pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 /// that the keeper left unanswered, so later ones do not wait at all.
 const OTHERS_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// What a listing has in the place of another user's command line.
+pub const HIDDEN: &str = "(hidden)";
+
 /// The process at the other end of the socket, as the kernel tells it.
 #[derive(Clone, Copy)]
 pub struct Caller {
@@ -32,10 +35,19 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub fn may_see(self, uid: u32) -> bool {
+        self.uid == 0 || self.uid == uid
+    }
+
+    pub fn view_job(self, (uid, row): (u32, JobRow)) -> JobRow {
+        if self.may_see(uid) { row } else { JobRow { command: HIDDEN.to_owned(), ..row } }
+    }
+
     /// One of `uid`'s events as the caller may see it. A reason may name a process's files.
     pub fn view(self, (uid, event): (u32, &Event)) -> Event {
         let mut event = event.clone();
-        if self.uid != 0 && self.uid != uid {
+        if !self.may_see(uid) {
+            (event.command, event.directory) = (None, None);
             event.reason = "only its user or root may see why".to_owned();
         }
         event
@@ -50,7 +62,7 @@ impl Caller {
 pub fn resource_for(request: &Request) -> Resource {
     match request {
         Request::Run { .. } => Resource::Job,
-        Request::Events { follow: true } => Resource::Follower,
+        Request::Events { follow: true } | Request::Wait(_) => Resource::Follower,
         _ => Resource::Command,
     }
 }
@@ -78,6 +90,12 @@ impl Daemon {
                     _ = gone => Ok(()),
                 };
             }
+            Request::Wait(job) => {
+                return tokio::select! {
+                    ended = self.wait_for_job(caller, job, &mut writer) => ended,
+                    _ = gone => Ok(()),
+                };
+            }
             _ => Some(claim.listing_turn().await),
         };
         let reply = match request {
@@ -87,7 +105,13 @@ impl Daemon {
             Request::Timeline(job) => self.timeline(caller, job).await.map(Reply::Timeline),
             Request::Run { command, options } => self.run(caller, &claim, command, options).await,
             Request::Processes => Ok(self.processes(caller).await),
-            Request::Jobs => Ok(Reply::Jobs(self.jobs(caller).await.into_iter().map(|(_, row)| row).collect())),
+            Request::Jobs | Request::Wait(_) => {
+                Ok(Reply::Jobs(self.jobs(Some(caller.uid)).await.into_iter().map(|job| caller.view_job(job)).collect()))
+            }
+            Request::ClusterJobs => Ok(self.cluster_jobs(caller).await),
+            Request::Kill { job, signal } => self.kill(caller, job, signal).await,
+            Request::Guests if caller.uid != 0 => Err("only root can list a node's guests; use sudo".into()),
+            Request::Guests => Ok(Reply::Guests(self.guest_rows())),
             Request::Move(pid, destination) => self.move_process(caller, &claim, pid, destination).await,
             Request::Why(pid) => self.why(caller, pid).await.map(Reply::Why),
             Request::Nodes => Ok(Reply::Nodes(self.nodes(POLL_LIMIT).await)),
@@ -132,21 +156,24 @@ impl Daemon {
             .await
             .into_iter()
             .flatten();
-        let lists =
-            answers.filter_map(|(_, answer)| if let Answer::Processes(rows) = answer { Some(rows) } else { None });
+        let lists = answers.filter_map(|(job, answer)| {
+            let Answer::Processes(mut rows) = answer else { return None };
+            rows.iter_mut().filter(|_| !caller.may_see(job.uid)).for_each(|row| row.command = HIDDEN.to_owned());
+            Some(rows)
+        });
         let mut rows: Vec<_> = lists.flatten().collect();
         rows.sort_by_key(|row| (row.job, row.pid));
         ProcessRow::shorten_commands(&mut rows);
         Reply::Processes(rows)
     }
 
-    /// Each with its user's ID.
-    pub async fn jobs(&self, caller: Caller) -> Vec<(u32, JobRow)> {
+    /// Each with its user's ID. Only the keepers of the user who asks are waited for long.
+    pub async fn jobs(&self, asker: Option<u32>) -> Vec<(u32, JobRow)> {
         // Each keeper either answers, which renews its row, or ends, which leaves its last word in the history.
-        self.ask_all(Question::Job, |job| job.uid == caller.uid).count().await;
+        self.ask_all(Question::Job, |job| Some(job.uid) == asker).count().await;
         let (keepers, history) = (self.keepers.borrow(), self.history.borrow());
         let rows: BTreeMap<_, _> =
-            keepers.rows().chain(history.finished()).map(|(uid, row)| (row.job, (uid, row.clone()))).collect();
+            keepers.rows().chain(history.jobs()).map(|(uid, row)| (row.job, (uid, row.clone()))).collect();
         rows.into_values().collect()
     }
 
@@ -174,14 +201,8 @@ impl Daemon {
     pub async fn locate(&self, caller: Caller, pid: Pid) -> Result<(JobKey, String), String> {
         // The first that knows it settles the matter, so that no other job's keeper is waited for.
         let knows = |answer: &Option<(_, Answer)>| std::future::ready(matches!(answer, Some((_, Answer::Why(_)))));
-        match self
-            .ask_all(Question::Why(pid), |job| caller.uid == 0 || job.uid == caller.uid)
-            .filter(knows)
-            .next()
-            .await
-            .flatten()
-        {
-            Some((job, _)) if caller.uid != 0 && caller.uid != job.uid => {
+        match self.ask_all(Question::Why(pid), |job| caller.may_see(job.uid)).filter(knows).next().await.flatten() {
+            Some((job, _)) if !caller.may_see(job.uid) => {
                 Err(format!("process {pid} belongs to another user, {}; only that user or root may do this", job.user))
             }
             Some((job, Answer::Why(why))) => Ok((job.key, why)),

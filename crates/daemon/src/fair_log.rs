@@ -11,6 +11,7 @@ pub struct FairLog<T> {
     arrivals: u64,
 }
 
+#[derive(Clone, Copy)]
 pub struct User {
     pub uid: u32,
     pub account: u32,
@@ -29,15 +30,18 @@ impl<T> FairLog<T> {
         Self { limit, entries: BTreeMap::new(), shares: HashMap::new(), arrivals: 0 }
     }
 
-    pub fn push(&mut self, User { uid, account }: User, entry: T, size: usize) {
+    /// Returns the entries that are forgotten to make room.
+    pub fn push(&mut self, User { uid, account }: User, entry: T, size: usize) -> Vec<T> {
         self.arrivals += 1;
         self.entries.insert(self.arrivals, (uid, entry));
         let share = self.shares.entry(account).or_default();
         share.entries.push_back((self.arrivals, size));
         share.size += size;
+        let mut forgotten = Vec::new();
         while self.shares.values().map(|share| share.size).sum::<usize>() > self.limit {
-            self.forget_one();
+            forgotten.extend(self.forget_one());
         }
+        forgotten
     }
 
     /// The oldest first, each with its user's ID.
@@ -45,16 +49,13 @@ impl<T> FairLog<T> {
         self.entries.values().map(|(uid, entry)| (*uid, entry))
     }
 
-    fn forget_one(&mut self) {
+    fn forget_one(&mut self) -> Option<T> {
         // Of equal shares, the one with the oldest entry.
-        let largest = self.shares.values_mut().max_by_key(|share| (share.size, !share.entries[0].0));
-        if let Some(share) = largest
-            && let Some((number, size)) = share.entries.pop_front()
-        {
-            share.size -= size;
-            self.entries.remove(&number);
-        }
+        let share = self.shares.values_mut().max_by_key(|share| (share.size, !share.entries[0].0))?;
+        let (number, size) = share.entries.pop_front()?;
+        share.size -= size;
         self.shares.retain(|_, share| !share.entries.is_empty());
+        self.entries.remove(&number).map(|(_, entry)| entry)
     }
 }
 
@@ -66,7 +67,7 @@ mod tests {
     fn a_flood_pushes_out_only_its_own_users_entries() {
         let mut log = FairLog::new(4);
         log.push(User { uid: 1, account: 1 }, 0, 1);
-        (1..100).for_each(|entry| log.push(User { uid: 1000 + entry, account: 2 }, entry, 1));
+        (1..100).for_each(|entry| _ = log.push(User { uid: 1000 + entry, account: 2 }, entry, 1));
         log.push(User { uid: 3, account: 3 }, 100, 5);
         assert_eq!(log.iter().collect::<Vec<_>>(), [(1, &0), (1097, &97), (1098, &98), (1099, &99)]);
     }

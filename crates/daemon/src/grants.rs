@@ -80,7 +80,13 @@ impl Daemon {
 
     async fn ask_host(&self, host: &Peer, key: JobKey, wanted: Wanted) -> Result<Granted, Refusal> {
         let up = self.gossip.members.borrow().is_up(&host.node);
-        let request = Request::Room { key, wanted, report: self.own_report(), cpu: self.spec.shown.class() };
+        let request = Request::Room {
+            key,
+            label: self.label_of(key),
+            wanted,
+            report: self.own_report(),
+            cpu: self.spec.shown.class(),
+        };
         match self.ask_peer(host, &request, if up { PATIENCE } else { PATIENCE_IF_DOWN }).await {
             Ok(Response::Room(outcome, report)) => {
                 if matches!(outcome, Err(Refusal::OtherCpu(_))) {

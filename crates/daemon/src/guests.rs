@@ -134,6 +134,10 @@ impl Guests {
         self.cgroup(job).memory_used().unwrap_or(0)
     }
 
+    pub fn cpu_time_of(&self, job: &JobCgroup) -> Duration {
+        self.cgroup(job).cpu_time().unwrap_or_default()
+    }
+
     /// A name for a new job's cgroup, which its runner makes, with the user's above it. It tells nothing of either.
     /// `sibling` is that of another job of the same user.
     pub fn new_name(&self, sibling: Option<&JobCgroup>) -> JobCgroup {
@@ -159,7 +163,7 @@ impl Guests {
     pub fn measure_cpu<'a>(&mut self, interval: Duration, jobs: impl Iterator<Item = (&'a JobCgroup, i32)>) {
         let measure = |(job, runner): (&JobCgroup, i32)| {
             let runners_time = Duration::from_nanos(process_cpu_ns(runner, Cpu::Total).unwrap_or(0));
-            let total = self.cgroup(job).cpu_time().unwrap_or_default() + runners_time;
+            let total = self.cpu_time_of(job) + runners_time;
             let recent_cores = self.uses.get(job).map_or(0.0, |before| {
                 let remembered = before.recent_cores * (-interval.div_duration_f32(USE_MEMORY)).exp();
                 remembered.max(total.saturating_sub(before.total).div_duration_f32(interval)).min(self.cores())

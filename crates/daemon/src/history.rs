@@ -1,20 +1,24 @@
 //! What has happened to this home's jobs lately. Everything is kept, and given out, with its user's ID.
+//!
+//! Jobs and losses are also in `job_files`, from which the next daemon takes them. A file goes when its job is forgotten here.
+
+use std::collections::BTreeMap;
 
 use roam_protocol::listing::{Event, EventKind, JobRow};
-use roam_protocol::local::KeeperSpec;
-use roam_protocol::timeline::Timeline;
 use tokio::sync::broadcast;
 
 use crate::fair_log::{FairLog, User};
+use crate::job_files::SavedJob;
 use crate::metrics::Totals;
 
 const EVENT_LIMIT: usize = 20_000;
-/// A reason may hold the name of a user's file. With this, all events together still fit in one reply.
-const REASON_LIMIT_BYTES: usize = 1024;
+/// A reason may hold the name of a user's file, and an event counts once more for each time that its texts are this long.
+/// With this, all events together still fit in one reply.
+const TEXT_BYTES: usize = 1024;
 /// Losses are also kept apart, so that a night of moves does not push them out.
-const LOSS_LIMIT: usize = 4_096;
-/// For the timelines of jobs that have ended. One of 2,000 processes takes about half a megabyte.
-const TIMELINE_LIMIT_BYTES: usize = 8 << 20;
+const LOSS_LIMIT: usize = 8_192;
+/// For the files of jobs that have ended. One of 2,000 processes takes about a megabyte.
+const FILE_LIMIT_BYTES: usize = 256 << 20;
 const FINISHED_JOB_LIMIT: usize = 1_000;
 /// A follower that is further behind than this is told so, and dropped.
 const FOLLOWER_LAG_LIMIT: usize = 4_096;
@@ -24,7 +28,8 @@ pub struct History {
     events: FairLog<Event>,
     losses: FairLog<Event>,
     finished: FairLog<JobRow>,
-    timelines: FairLog<Timeline>,
+    /// Jobs whose keepers outlived the daemon before, and have not come to this one.
+    unheard: BTreeMap<u64, (User, JobRow)>,
     /// Made for the first follower, since its buffer is allocated at once.
     followers: Option<broadcast::Sender<(u32, Event)>>,
 }
@@ -35,27 +40,48 @@ impl Default for History {
             totals: Totals::default(),
             events: FairLog::new(EVENT_LIMIT),
             losses: FairLog::new(LOSS_LIMIT),
-            finished: FairLog::new(FINISHED_JOB_LIMIT),
-            timelines: FairLog::new(TIMELINE_LIMIT_BYTES),
+            finished: FairLog::new(FILE_LIMIT_BYTES),
+            unheard: BTreeMap::new(),
             followers: None,
         }
     }
 }
 
 impl History {
-    pub fn record(&mut self, spec: &KeeperSpec, mut event: Event) {
-        event.reason = event.reason[..event.reason.floor_char_boundary(REASON_LIMIT_BYTES)].to_owned();
+    pub fn record(&mut self, user: User, event: Event) {
         self.totals.count(&event);
         if let Event { kind: EventKind::Lost, job, pid, from: Some(host), reason, .. } = &event {
-            tracing::warn!(job, %pid, %host, reason, "a process was lost");
+            tracing::warn!(job, %pid, %host, reason = cut(reason), "a process was lost");
         }
-        if self.followers.as_ref().is_some_and(|followers| followers.send((spec.uid, event.clone())).is_err()) {
+        if self.followers.as_ref().is_some_and(|followers| followers.send((user.uid, event.clone())).is_err()) {
             self.followers = None;
         }
+        self.keep(user, event);
+    }
+
+    /// The same for an event that is no news.
+    pub fn keep(&mut self, user: User, mut event: Event) {
+        event.reason = cut(&event.reason).to_owned();
+        let size = 1 + event.text_bytes() / TEXT_BYTES;
         if event.kind == EventKind::Lost {
-            self.losses.push(whose(spec), event.clone(), 1);
+            // A loss while there was no daemon is heard of twice: from the job's file, and from its keeper.
+            let is_same =
+                |loss: &Event| (loss.job, loss.pid) == (event.job, event.pid) && (loss.time - event.time).abs() < 1e-3;
+            if self.losses.iter().any(|(_, loss)| is_same(loss)) {
+                return;
+            }
+            self.losses.push(user, event.clone(), size);
         }
-        self.events.push(whose(spec), event, 1);
+        self.events.push(user, event, size);
+    }
+
+    /// Takes over what an earlier daemon knew. Returns the jobs that are forgotten to make room.
+    pub fn restore(&mut self, mut jobs: Vec<SavedJob>) -> Vec<u64> {
+        let losses = jobs.iter_mut().flat_map(|job| job.losses.drain(..).map(|loss| (job.user, loss)));
+        let mut losses: Vec<_> = losses.collect();
+        losses.sort_by(|(_, one), (_, other)| one.time.total_cmp(&other.time));
+        losses.into_iter().for_each(|(user, loss)| self.keep(user, loss));
+        jobs.into_iter().flat_map(|SavedJob { user, row, bytes, .. }| self.keep_job(user, row, bytes)).collect()
     }
 
     pub fn events(&self) -> impl DoubleEndedIterator<Item = (u32, &Event)> {
@@ -66,33 +92,45 @@ impl History {
         self.losses.iter()
     }
 
-    pub fn keep_timeline(&mut self, spec: &KeeperSpec, timeline: Timeline) {
-        // No more of them are kept than of their jobs.
-        let bytes = timeline.bytes().max(TIMELINE_LIMIT_BYTES / FINISHED_JOB_LIMIT);
-        self.timelines.push(whose(spec), timeline, bytes);
-    }
-
-    pub fn timelines(&self) -> impl Iterator<Item = (u32, &Timeline)> {
-        self.timelines.iter()
-    }
-
     /// Every event from now on.
     pub fn follow(&mut self) -> broadcast::Receiver<(u32, Event)> {
         self.followers.get_or_insert_with(|| broadcast::Sender::new(FOLLOWER_LAG_LIMIT)).subscribe()
     }
 
-    pub fn finish(&mut self, spec: &KeeperSpec, row: JobRow) {
+    /// Returns the jobs that are forgotten to make room.
+    pub fn finish(&mut self, user: User, row: JobRow, file_bytes: u64) -> Vec<u64> {
         self.totals.add(&row);
-        let JobRow { job, user, processes, lost, moves, .. } = &row;
-        tracing::info!(job, user, processes, lost, moves, cpu_seconds = row.cpu_seconds.round(), "a job has ended");
-        self.finished.push(whose(spec), JobRow { running: false, ..row }, 1);
+        let JobRow { job, user: name, status, processes, lost, moves, .. } = &row;
+        let cpu_seconds = row.cpu_seconds.round();
+        tracing::info!(job, user = name, status, processes, lost, moves, cpu_seconds, "a job has ended");
+        self.keep_job(user, row, file_bytes)
     }
 
-    pub fn finished(&self) -> impl Iterator<Item = (u32, &JobRow)> {
-        self.finished.iter()
+    fn keep_job(&mut self, user: User, row: JobRow, file_bytes: u64) -> Vec<u64> {
+        self.unheard.remove(&row.job);
+        if row.running {
+            self.unheard.insert(row.job, (user, row));
+            return Vec::new();
+        }
+        let size = (file_bytes as usize).max(FILE_LIMIT_BYTES / FINISHED_JOB_LIMIT);
+        self.finished.push(user, row, size).into_iter().map(|row| row.job).collect()
+    }
+
+    /// The job's keeper has come, and speaks for it from now on.
+    pub fn hear_from(&mut self, job: u64) {
+        self.unheard.remove(&job);
+    }
+
+    pub fn unheard(&self) -> impl Iterator<Item = &(User, JobRow)> {
+        self.unheard.values()
+    }
+
+    /// All but those that have a keeper here.
+    pub fn jobs(&self) -> impl Iterator<Item = (u32, &JobRow)> {
+        self.unheard().map(|(user, row)| (user.uid, row)).chain(self.finished.iter())
     }
 }
 
-fn whose(job: &KeeperSpec) -> User {
-    User { uid: job.uid, account: job.key.uid() }
+fn cut(reason: &str) -> &str {
+    &reason[..reason.floor_char_boundary(TEXT_BYTES)]
 }

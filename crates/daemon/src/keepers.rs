@@ -7,7 +7,7 @@ use std::rc::Rc;
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_protocol::listing::JobRow;
 use roam_protocol::local::{
-    Advice, Answer, COMMAND_LIMIT_CHARS, Destination, FromKeeper, KeeperSpec, Question, RunOptions, ToKeeper,
+    Advice, Answer, COMMAND_LIMIT_CHARS, Destination, FromKeeper, JobLabel, KeeperSpec, Question, RunOptions, ToKeeper,
 };
 use roam_protocol::placement::Need;
 use roam_protocol::{JobKey, Pid};
@@ -16,10 +16,14 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use crate::commands::Caller;
+use crate::fair_log::User;
 use crate::quotas::{Claim, Resource};
-use crate::{Daemon, explain, spawn};
+use crate::state::unix_seconds;
+use crate::{Daemon, explain, job_files, spawn};
 
 const OUTBOX_LIMIT: usize = 1024;
+/// The status with which `roam run` exits if it cannot be seized.
+const NOT_STARTED: u8 = 125;
 
 #[derive(Default)]
 pub struct Keepers {
@@ -42,6 +46,8 @@ struct Keeper {
     silent_since: Option<Instant>,
     /// The job as it was last described.
     row: JobRow,
+    /// The CPU seconds at home and away that are in the metrics. For an earlier daemon's job, they begin with its next row.
+    counted: Option<[f64; 2]>,
 }
 
 impl Keepers {
@@ -81,6 +87,7 @@ impl Daemon {
             node: self.spec.clone(),
             key: JobKey::new(roam_net::random_bytes(), caller.account),
             job,
+            started: unix_seconds(),
             root: Pid(caller.pid),
             uid: caller.uid,
             user,
@@ -91,7 +98,11 @@ impl Daemon {
             slots: self.placing.node.borrow().ledger.limits().slots,
             free_bytes: self.placing.node.borrow().ledger.free_home_bytes(),
         };
-        let mut child = spawn::start("keeper", &spec).map_err(|error| format!("{error:#}"))?;
+        let (owner, row) = (whose(&spec), spec.first_row());
+        let file = self.state.on_disk(move |state| job_files::create(state, owner, row)).await.and_then(|made| {
+            made.inspect_err(|error| tracing::warn!(job, %error, "this job will not be recorded on the disk")).ok()
+        });
+        let mut child = spawn::start("keeper", &spec, file).map_err(|error| format!("{error:#}"))?;
         let (seized, mut outcome) = oneshot::channel();
         self.keepers.borrow_mut().starting.insert(spec.key, Start { seized, claim: claim.clone() });
         let ended = spawn_local(async move { child.wait().await });
@@ -133,12 +144,12 @@ impl Daemon {
         let spec = Rc::new(spec);
         self.state.note_job(spec.job);
         let inherited = self.keepers.borrow().starting.get(&spec.key).map(|start| start.claim.clone());
+        let counted = inherited.is_some().then_some([0.0; 2]);
         let _claim = inherited.unwrap_or_else(|| Rc::new(self.quotas.charge(spec.key.uid(), Resource::Job)));
         let (outbox, mut unsent) = mpsc::channel(OUTBOX_LIMIT);
-        let (user, command) = (spec.user.clone(), spec.command.clone());
-        let row = JobRow { job: spec.job, user, command, processes: 1, running: true, ..JobRow::default() };
-        let keeper =
-            Keeper { spec: spec.clone(), outbox: outbox.clone(), questions: HashMap::new(), silent_since: None, row };
+        let (row, questions) = (JobRow { processes: 1, ..spec.first_row() }, HashMap::new());
+        let keeper = Keeper { spec: spec.clone(), outbox: outbox.clone(), questions, silent_since: None, row, counted };
+        self.history.borrow_mut().hear_from(spec.job);
         self.keepers.borrow_mut().connected.insert(spec.key, keeper);
 
         // A failed write must not end the reading: a keeper that has exited has left its last word in the socket.
@@ -147,25 +158,44 @@ impl Daemon {
                 let _ = writer.send(&message, None).await;
             }
         });
-        let ended = loop {
+        let file_bytes = loop {
             match reader.recv(MESSAGE_LIMIT_BYTES).await {
-                Ok((FromKeeper::Finished(row), _)) => break Ok(row),
+                Ok((FromKeeper::Finished(row, file_bytes), _)) => {
+                    self.describe_job(&spec, row);
+                    break file_bytes;
+                }
                 Ok((message, _)) => self.hear_keeper(&spec, message, &outbox),
-                Err(error) => break Err(error),
+                Err(error) => {
+                    tracing::warn!(job = spec.job, %error, "a keeper ended before its job");
+                    break None;
+                }
             }
         };
         writing.abort();
         self.placing.tell(|placer| placer.end_job(spec.key));
         let keeper = self.keepers.borrow_mut().connected.remove(&spec.key);
-        match (ended, keeper) {
-            (Ok(row), _) => self.history.borrow_mut().finish(&spec, JobRow { user: self.user_of(&spec), ..row }),
-            (Err(error), Some(keeper)) => {
-                tracing::warn!(job = spec.job, %error, "a keeper ended before its job");
-                self.history.borrow_mut().finish(&spec, keeper.row);
-            }
-            (Err(_), None) => {}
+        if let Some(Keeper { row, .. }) = keeper {
+            let row = if row.running { row.ended(JobRow::KILLED, unix_seconds()) } else { row };
+            self.finish_job(whose(&spec), row, file_bytes);
         }
         Ok(())
+    }
+
+    pub fn label_of(&self, key: JobKey) -> JobLabel {
+        let label = |keeper: &Keeper| JobLabel { job: keeper.spec.job, user: self.user_of(&keeper.spec) };
+        self.keepers.borrow().connected.get(&key).map(label).unwrap_or_default()
+    }
+
+    /// Takes in a new row of the job.
+    fn describe_job(&self, job: &KeeperSpec, row: JobRow) {
+        let mut keepers = self.keepers.borrow_mut();
+        let Some(keeper) = keepers.connected.get_mut(&job.key) else { return };
+        let used = [row.cpu_seconds - row.cpu_seconds_away, row.cpu_seconds_away];
+        let counted = keeper.counted.unwrap_or(used);
+        let added = [0, 1].map(|place| (used[place] - counted[place]).max(0.0));
+        keeper.counted = Some([0, 1].map(|place| counted[place] + added[place]));
+        keeper.row = JobRow { user: self.user_of(job), ..row };
+        self.history.borrow_mut().totals.charge(&keeper.row.user, added);
     }
 
     fn user_of(&self, job: &KeeperSpec) -> String {
@@ -176,6 +206,9 @@ impl Daemon {
         let key = job.key;
         match message {
             FromKeeper::Seized(outcome) => {
+                if outcome.is_err() {
+                    self.describe_job(job, job.first_row().ended(NOT_STARTED, unix_seconds()));
+                }
                 if let Some(waiting) = self.keepers.borrow_mut().starting.remove(&key) {
                     let _ = waiting.seized.send(outcome);
                 }
@@ -197,10 +230,10 @@ impl Daemon {
                 let node = if let Destination::Node(host) = place { host } else { self.node().clone() };
                 spawn_local(self.clone().pass_on_claim(key, node, claim));
             }
-            FromKeeper::Event(event) => self.history.borrow_mut().record(job, event),
+            FromKeeper::Event(event) => self.history.borrow_mut().record(whose(job), event),
             FromKeeper::Answer { id, mut answer } => {
                 match &mut answer {
-                    Answer::Job(row) => row.user = self.user_of(job),
+                    Answer::Job(row) => self.describe_job(job, row.clone()),
                     Answer::Processes(rows) => {
                         let user = self.user_of(job);
                         rows.iter_mut().for_each(|row| row.user.clone_from(&user));
@@ -209,16 +242,23 @@ impl Daemon {
                 }
                 if let Some(keeper) = self.keepers.borrow_mut().connected.get_mut(&key) {
                     keeper.silent_since = None;
-                    if let Answer::Job(row) = &answer {
-                        keeper.row = row.clone();
-                    }
                     if let Some(asker) = keeper.questions.remove(&id) {
                         let _ = asker.send(answer);
                     }
                 }
             }
-            FromKeeper::Timeline(timeline) => self.history.borrow_mut().keep_timeline(job, timeline),
-            FromKeeper::Finished(row) => self.history.borrow_mut().finish(job, row),
+            FromKeeper::Progress(row) | FromKeeper::Finished(row, _) => {
+                self.describe_job(job, row);
+                let placer = self.placing.node.borrow();
+                let others =
+                    placer.peer_reports.all().map(|(report, _)| report).filter(|report| report.node != *self.node());
+                let spare = others.fold(0, |sum, report| report.spare_cores.saturating_add(sum));
+                let _ = outbox.try_send(ToKeeper::SpareCores(spare));
+            }
         }
     }
+}
+
+fn whose(job: &KeeperSpec) -> User {
+    User { uid: job.uid, account: job.key.uid() }
 }

@@ -4,9 +4,11 @@
 //! introduce themselves to the next one.
 
 mod cache;
+mod cluster_jobs;
 mod commands;
 pub mod doctor;
 mod draining;
+mod endings;
 mod enrolment;
 mod fair_log;
 mod floods;
@@ -14,6 +16,7 @@ mod gossip;
 mod grants;
 mod guests;
 mod history;
+mod job_files;
 mod keepers;
 mod kernel;
 mod machine;
@@ -82,6 +85,8 @@ struct Daemon {
     keepers: RefCell<keepers::Keepers>,
     runners: RefCell<runners::Runners>,
     history: RefCell<history::History>,
+    /// Wakes those who wait for a job.
+    job_ends: tokio::sync::watch::Sender<()>,
 }
 
 impl Daemon {
@@ -164,6 +169,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
         keepers: RefCell::default(),
         runners: RefCell::default(),
         history: RefCell::default(),
+        job_ends: Default::default(),
         state,
         settings,
     });
@@ -171,6 +177,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     tracing::info!(%node, %address, version = %env!("CARGO_PKG_VERSION"), protocol = %Protocol::own(), "the daemon is up");
 
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    daemon.restore_history();
     daemon.measure();
     spawn_local(daemon.clone().keep_certificate());
     spawn_local(daemon.clone().watch_owner());

@@ -1,5 +1,6 @@
-//! The page that Prometheus scrapes. It is made when asked for, from what the daemon knows anyway, and names no user.
+//! The page that Prometheus scrapes. It is made when asked for, from what the daemon knows anyway, and names no command.
 
+use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 use std::io;
 use std::path::PathBuf;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roam_net::version::Protocol;
-use roam_protocol::listing::{Event, EventKind, JobRow, NodeState};
+use roam_protocol::listing::{Event, EventKind, JobRow, NodeState, printable};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -31,6 +32,8 @@ pub struct Totals {
     jobs: u64,
     /// The sums of the jobs that have ended.
     ended: JobRow,
+    /// The CPU seconds of each user's jobs, at home and away.
+    by_user: BTreeMap<String, [f64; 2]>,
 }
 
 impl Totals {
@@ -38,6 +41,11 @@ impl Totals {
         self.moves += u64::from(event.kind == EventKind::Moved);
         self.refusals += u64::from(event.kind == EventKind::Refused);
         self.losses += u64::from(event.kind == EventKind::Lost);
+    }
+
+    pub fn charge(&mut self, user: &str, [at_home, away]: [f64; 2]) {
+        let sums = self.by_user.entry(user.to_owned()).or_default();
+        *sums = [sums[0] + at_home, sums[1] + away];
     }
 
     pub fn add(&mut self, job: &JobRow) {
@@ -120,7 +128,7 @@ impl Daemon {
 
     fn describe_jobs(&self, page: &mut Page) {
         let (demands, history) = (self.own_report().demands, self.history.borrow());
-        let Totals { moves, refusals, losses, jobs, ended } = &history.totals;
+        let Totals { moves, refusals, losses, jobs, ended, by_user } = &history.totals;
         page.begin("jobs", "Running jobs whose home this is.").value(self.keepers.borrow().rows().count());
         page.begin("job_cores", "Cores that they use, here and away.");
         page.value(demands.iter().map(|demand| demand.cores).sum::<u32>());
@@ -135,6 +143,12 @@ impl Daemon {
         page.sample(r#"place="home""#, ended.cpu_seconds).sample(r#"place="away""#, ended.cpu_seconds_away);
         page.begin("ended_job_calls_total", "Their calls away, by where they were answered.");
         page.sample(r#"place="home""#, ended.calls_forwarded).sample(r#"place="away""#, ended.calls_local);
+        page.begin("user_cpu_seconds_total", "CPU time of each user's jobs whose home this is. 3600 make a core-hour.");
+        for (user, [at_home, away]) in by_user {
+            let user = printable(user).replace('\\', r"\\").replace('"', "\\\"");
+            page.sample(&format!(r#"user="{user}",place="home""#), at_home);
+            page.sample(&format!(r#"user="{user}",place="away""#), away);
+        }
     }
 }
 

@@ -9,30 +9,36 @@ use std::time::Duration;
 use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
 use roam_protocol::cpu::Class;
+use roam_protocol::listing::JobRow;
+use roam_protocol::local::JobLabel;
 use roam_protocol::placement::{Claim, Grant, Refusal, Report};
 use roam_protocol::{JobKey, NodeId, Peer};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 
-use crate::Daemon;
+use crate::{Daemon, cluster_jobs};
 
 const MESSAGE_LIMIT_BYTES: usize = 16 << 10;
 /// An unused connection is closed by the asker after this long, and by the other end after twice as long.
 const IDLE_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every request is for room")]
 pub enum Request {
     /// With the home's report, and the CPU that the job is shown.
-    Room { key: JobKey, wanted: Wanted, report: Report, cpu: Class },
+    Room { key: JobKey, label: JobLabel, wanted: Wanted, report: Report, cpu: Class },
     /// For `roam doctor`: whether the asker is heard, and can be reached where its gossip says that it is.
     CallBack,
+    /// For `roam jobs --cluster`.
+    Jobs { limit_bytes: usize },
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Room(Result<Granted, Refusal>, Report),
     CalledBack { by_tcp: bool, is_heard: bool },
+    Jobs(Vec<JobRow>),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -47,9 +53,18 @@ pub enum Granted {
     Reservation(u64),
 }
 
-/// One connection to each node that was asked lately. Requests take turns on it.
-#[derive(Default)]
-pub struct Peers(RefCell<HashMap<NodeId, Connection>>);
+pub struct Peers {
+    /// One to each node that was asked lately. Requests take turns on it.
+    connections: RefCell<HashMap<NodeId, Connection>>,
+    /// For the connections that `roam jobs --cluster` makes besides.
+    pub listings: Semaphore,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self { connections: RefCell::default(), listings: Semaphore::new(cluster_jobs::CONNECTION_LIMIT) }
+    }
+}
 
 struct Connection {
     stream: Rc<Mutex<Option<Stream>>>,
@@ -58,15 +73,15 @@ struct Connection {
 
 impl Peers {
     pub fn close_idle(&self, now: Duration) {
-        self.0.borrow_mut().retain(|_, connection| now < connection.last_used + IDLE_LIFE);
+        self.connections.borrow_mut().retain(|_, connection| now < connection.last_used + IDLE_LIFE);
     }
 
     pub fn close(&self, node: &NodeId) {
-        self.0.borrow_mut().remove(node);
+        self.connections.borrow_mut().remove(node);
     }
 
     fn stream_to(&self, node: &NodeId, now: Duration) -> Rc<Mutex<Option<Stream>>> {
-        let mut connections = self.0.borrow_mut();
+        let mut connections = self.connections.borrow_mut();
         let connection =
             connections.entry(node.clone()).or_insert(Connection { stream: Rc::default(), last_used: now });
         connection.last_used = now;
@@ -103,10 +118,12 @@ impl Daemon {
     pub async fn serve_peer(self: Rc<Self>, node: NodeId, mut stream: Stream) -> io::Result<()> {
         loop {
             let response = match timeout(2 * IDLE_LIFE, frame::read(&mut stream, MESSAGE_LIMIT_BYTES)).await?? {
-                Request::Room { key, wanted, report, cpu } => {
+                Request::Room { key, label, wanted, report, cpu } => {
+                    self.note_label(key, label);
                     self.hear_reports(vec![report]);
                     Response::Room(self.make_room(&node, key, wanted, cpu).await, self.own_report())
                 }
+                Request::Jobs { limit_bytes } => Response::Jobs(self.jobs_for(&node, limit_bytes).await),
                 Request::CallBack => {
                     let is_heard = self.gossip.members.borrow().is_up(&node);
                     let by_tcp = match self.find_member(&node).await {

@@ -23,7 +23,7 @@ pub enum Resource {
     Job,
     /// The connection of a command that waits for one reply.
     Command,
-    /// The connection of a `roam events --follow`.
+    /// The connection of a `roam events --follow` or a `roam wait`.
     Follower,
 }
 
@@ -73,7 +73,7 @@ impl Resource {
         let (what, remedy) = match self {
             Self::Job => ("jobs", "start many processes from one job instead"),
             Self::Command => ("roam commands waiting", "try again when some have ended"),
-            Self::Follower => ("followers of events", "end some of them"),
+            Self::Follower => ("followers of events or jobs", "end some of them"),
         };
         match held {
             0 => format!("other users have as many {what} as this node allows; try again later"),

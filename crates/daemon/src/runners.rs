@@ -1,6 +1,6 @@
 //! The jobs that this node hosts: starting their runners, and handing them the connections that ask for them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use roam_net::link::JobTag;
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
-use roam_protocol::local::{FromRunner, RunnerSpec, Terms, ToRunner};
+use roam_protocol::listing::GuestRow;
+use roam_protocol::local::{FromRunner, JobLabel, RunnerSpec, Terms, ToRunner};
 use roam_protocol::{JobKey, NodeId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_local;
@@ -22,6 +23,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(6);
 /// Connections that a runner has not taken yet. More are dropped, and their senders try again.
 const DOOR_LIMIT: usize = 256;
 
+const NAME_LIMIT_BYTES: usize = 256;
 const CGROUP_REMOVALS: u32 = 60;
 
 #[derive(Default)]
@@ -29,6 +31,8 @@ pub struct Runners {
     connected: HashMap<JobTag, Runner>,
     /// An entry goes when its runner connects or ends, which wakes those who wait for it.
     starting: HashMap<JobTag, Start>,
+    /// Of the jobs that have asked for room. A runner is given its job's, and brings that to the next daemon.
+    labels: HashMap<JobKey, JobLabel>,
 }
 
 struct Start {
@@ -42,6 +46,7 @@ pub struct Runner {
     pub key: JobKey,
     pub pid: i32,
     pub home: NodeId,
+    label: JobLabel,
     pub guests: u32,
     pub cgroup: JobCgroup,
     terms: watch::Sender<Terms>,
@@ -81,6 +86,32 @@ impl Runners {
 }
 
 impl Daemon {
+    pub fn note_label(&self, key: JobKey, JobLabel { job, user }: JobLabel) {
+        let labels = &mut self.runners.borrow_mut().labels;
+        if !labels.contains_key(&key) {
+            let present: HashSet<_> = self.placing.node.borrow().ledger.guest_jobs().map(|(key, ..)| key).collect();
+            labels.retain(|key, _| present.contains(key));
+        }
+        labels.insert(key, JobLabel { job, user: user[..user.floor_char_boundary(NAME_LIMIT_BYTES)].to_owned() });
+    }
+
+    pub fn guest_rows(&self) -> Vec<GuestRow> {
+        let (runners, node, machine) =
+            (self.runners.borrow(), self.placing.node.borrow(), self.placing.machine.borrow());
+        let row = |runner: &Runner| GuestRow {
+            home: runner.home.clone(),
+            user: runner.label.user.clone(),
+            job: runner.label.job,
+            cores: node.ledger.part(runner.key).cores,
+            processes: runner.guests,
+            memory_bytes: machine.guests.bytes_of(&runner.cgroup),
+            cpu_seconds: machine.guests.cpu_time_of(&runner.cgroup).as_secs_f64(),
+        };
+        let mut rows: Vec<_> = runners.iter().filter(|runner| runner.guests > 0).map(row).collect();
+        rows.sort_by(|one, other| (&one.home, one.job).cmp(&(&other.home, other.job)));
+        rows
+    }
+
     /// Returns once the job has a runner here that is ready for connections.
     pub async fn ensure_runner(self: &Rc<Self>, key: JobKey, home: &NodeId) -> Result<(), String> {
         let tag = JobTag::from(key);
@@ -102,9 +133,16 @@ impl Daemon {
         }
         runners.check_share(key, home)?;
         let cgroup = self.placing.machine.borrow().guests.new_name(runners.users_cgroups(key, home).next());
-        let spec =
-            RunnerSpec { node: self.spec.clone(), key, home: home.clone(), cache: self.settings.cache(), cgroup };
-        let mut child = spawn::start("runner", &spec).map_err(|error| format!("{error:#}"))?;
+        let label = runners.labels.get(&key).cloned().unwrap_or_default();
+        let spec = RunnerSpec {
+            node: self.spec.clone(),
+            key,
+            home: home.clone(),
+            label,
+            cache: self.settings.cache(),
+            cgroup,
+        };
+        let mut child = spawn::start("runner", &spec, None).map_err(|error| format!("{error:#}"))?;
         let (waiters, started) = watch::channel(());
         runners.starting.insert(tag, Start { key, home: home.clone(), cgroup: spec.cgroup, waiters });
         let (daemon, own_start) = (self.clone(), started.clone());
@@ -141,7 +179,8 @@ impl Daemon {
         let (key, tag) = (spec.key, JobTag::from(spec.key));
         let (door, mut arrivals) = mpsc::channel(DOOR_LIMIT);
         let (terms, mut new_terms) = watch::channel(self.placing.node.borrow().ledger.terms(key));
-        let runner = Runner { key, pid, home: spec.home.clone(), guests: 0, cgroup: spec.cgroup.clone(), terms, door };
+        let (home, label, cgroup) = (spec.home.clone(), spec.label.clone(), spec.cgroup.clone());
+        let runner = Runner { key, pid, home, label, guests: 0, cgroup, terms, door };
         self.runners.borrow_mut().connected.insert(tag, runner);
         self.runners.borrow_mut().starting.remove(&tag);
 

@@ -12,7 +12,7 @@ use roam_net::identity::Identity;
 use roam_net::link::{self, Knock, Tag};
 use roam_net::local::{self, Greeting, Reader, Writer};
 use roam_net::version::Protocol;
-use roam_protocol::local::{Hello, Request};
+use roam_protocol::local::Hello;
 use tokio::net::unix::UCred;
 use tokio::net::{TcpListener, TcpStream, UnixListener};
 use tokio::task::spawn_local;
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::commands::{Caller, resource_for, send_reply};
 use crate::floods::{Exempt, FloodFilter};
 use crate::pre_auth::{Place, PreAuth, Source};
+use crate::quotas::Resource;
 use crate::{Daemon, Settings};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
@@ -110,7 +111,7 @@ impl Daemon {
         drop(place);
         match hello {
             Hello::Command(request) => {
-                let _share = share.filter(|_| !matches!(request, Request::Events { follow: true }));
+                let _share = share.filter(|_| !matches!(resource_for(&request), Resource::Follower));
                 let claim = match self.quotas.claim(caller.account, resource_for(&request)) {
                     Ok(claim) => Rc::new(claim),
                     Err(refusal) => return send_reply(&mut writer, Err(refusal)).await,

@@ -1,6 +1,6 @@
 //! Starting keepers and runners, which are this same program under hidden subcommands.
 
-use std::fs;
+use std::fs::{self, File};
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
@@ -13,14 +13,14 @@ pub const SPEC_VARIABLE: &str = "ROAM_SPEC";
 pub const KEEPER_NAME: &str = "roam-keeper";
 pub const RUNNER_NAME: &str = "roam-runner";
 
-pub fn start(subcommand: &str, spec: &impl Serialize) -> Result<Child> {
+pub fn start(subcommand: &str, spec: &impl Serialize, input: Option<File>) -> Result<Child> {
     // This is the daemon's own version even after an upgrade has replaced the file.
     Command::new("/proc/self/exe")
         .arg0("roam")
         .arg(subcommand)
         .env(SPEC_VARIABLE, serde_json::to_string(spec)?)
         .current_dir("/")
-        .stdin(Stdio::null())
+        .stdin(input.map_or_else(Stdio::null, Stdio::from))
         .stdout(Stdio::null())
         .spawn()
         .with_context(|| format!("starting a {subcommand}"))

@@ -6,11 +6,12 @@ use roam_protocol::Pid;
 use roam_protocol::listing::{Event, EventKind, JobRow, Overview};
 use roam_protocol::local::{Answer, Question};
 use roam_protocol::timeline::Timeline;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::Daemon;
 use crate::commands::{ANSWER_TIMEOUT, Caller};
 use crate::nodes::POLL_LIMIT;
+use crate::{Daemon, job_files};
 
 /// `roam top` may be left on all night, so each screen asks only a few nodes, and relies on gossip for the rest.
 const POLLS_PER_SCREEN: usize = 32;
@@ -20,8 +21,9 @@ const ENDED_JOBS_PER_SCREEN: usize = 5;
 impl Daemon {
     pub async fn overview(&self, caller: Caller, everyone: bool, first: bool) -> Overview {
         let (nodes, jobs) =
-            tokio::join!(self.nodes(if first { POLL_LIMIT } else { POLLS_PER_SCREEN }), self.jobs(caller));
-        let chosen = jobs.into_iter().rev().filter(|(uid, _)| everyone || *uid == caller.uid).map(|(_, job)| job);
+            tokio::join!(self.nodes(if first { POLL_LIMIT } else { POLLS_PER_SCREEN }), self.jobs(Some(caller.uid)));
+        let chosen =
+            jobs.into_iter().rev().filter(|(uid, _)| everyone || *uid == caller.uid).map(|job| caller.view_job(job));
         let (mut jobs, ended): (Vec<JobRow>, Vec<JobRow>) = chosen.partition(|job| job.running);
         jobs.extend(ended.into_iter().take(ENDED_JOBS_PER_SCREEN));
 
@@ -37,25 +39,25 @@ impl Daemon {
     }
 
     pub async fn timeline(&self, caller: Caller, job: Option<u64>) -> Result<Timeline, String> {
-        let running = self.keepers.borrow().specs();
-        let mut known: Vec<(u64, u32)> = running.iter().map(|spec| (spec.job, spec.uid)).collect();
-        known.extend(self.history.borrow().timelines().map(|(uid, timeline)| (timeline.job, uid)));
-        let is_meant = |&(number, uid): &(u64, u32)| job.map_or(uid == caller.uid, |job| job == number);
-        let forgotten = "there is no timeline of such a job; this node keeps those of the latest in `roam jobs`";
-        let (job, uid) = known.into_iter().filter(is_meant).max().ok_or(forgotten)?;
-        if caller.uid != 0 && caller.uid != uid {
+        let latest = || {
+            let (keepers, history) = (self.keepers.borrow(), self.history.borrow());
+            keepers.rows().chain(history.jobs()).filter(|(uid, _)| *uid == caller.uid).map(|(_, row)| row.job).max()
+        };
+        let job = job.or_else(latest).ok_or("you have no job on this node; `roam jobs` lists those that it has")?;
+        if !caller.may_see(self.find_job(job)?.0) {
             return Err(format!("job {job} belongs to another user; only that user or root may trace it"));
         }
-        // A keeper that ends before it answers has left its timeline in the history.
-        if let Some(spec) = running.iter().find(|spec| spec.job == job)
-            && let Ok(Some(Answer::Timeline(timeline))) =
-                timeout(ANSWER_TIMEOUT, self.ask_keeper(spec.key, Question::Timeline)).await
-        {
+        // A keeper that ends before it answers has left the timeline in its file.
+        if let Some(Answer::Timeline(timeline)) = self.ask_job(job, Question::Timeline).await {
             return Ok(timeline);
         }
-        let history = self.history.borrow();
-        let kept = history.timelines().find(|(_, timeline)| timeline.job == job);
-        kept.map(|(_, timeline)| timeline.clone()).ok_or_else(|| format!("the keeper of job {job} did not answer"))
+        let saved = async {
+            let file = self.state.on_disk(move |state| job_files::open(state, job)).await?.ok()?;
+            spawn_blocking(|| job_files::timeline(file)).await.ok()?
+        };
+        saved.await.ok_or_else(|| {
+            format!("job {job} has no timeline: its keeper has died or is silent, or the disk has failed")
+        })
     }
 
     pub async fn why(&self, caller: Caller, pid: Pid) -> Result<String, String> {

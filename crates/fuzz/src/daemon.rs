@@ -60,7 +60,7 @@ fn hear(input: &mut &[u8], now: Duration, placer: &mut Node, members: &mut Membe
             _ => Vec::new(),
         },
         1 => match take(input)? {
-            Request::Room { key, wanted, report, cpu } => {
+            Request::Room { key, wanted, report, cpu, .. } => {
                 let _ = cpu.fits(&cpu);
                 let _ = match wanted {
                     Wanted::Grant(claim) => placer.ledger.claim(now, key, &report.node, claim).map(drop),

@@ -10,9 +10,11 @@ use anyhow::{Context, anyhow};
 use roam_net::identity::Identity;
 use roam_net::local::LineSender;
 use roam_net::pages::PageTransport;
+use roam_os::procfs;
+use roam_os::task::Task;
 use roam_os::tracer::Tracer;
 use roam_protocol::image::FileId;
-use roam_protocol::listing::{Event, EventKind, JobRow};
+use roam_protocol::listing::{Event, EventKind, JobRow, quoted};
 use roam_protocol::local::{FromKeeper, KeeperSpec, Reservation};
 use roam_protocol::relay::Relay;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
@@ -25,7 +27,7 @@ use crate::files::Files;
 use crate::files::inotify::Inotify;
 use crate::fscache::{CacheServer, SurveyBudget};
 use crate::link::{self, Host, Links, Stamper};
-use crate::record::{Processes, Record};
+use crate::record::{Broadcast, Processes, Record};
 use crate::recovery::Store;
 use crate::report::{Reports, unix_seconds};
 
@@ -55,6 +57,7 @@ pub struct Job {
     pub store: OnceCell<Arc<Store>>,
     pub balancer: Balancer,
     pub reports: Reports,
+    pub broadcast: Broadcast,
     reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, String>>>>,
     last_number: Cell<u64>,
     emptied: Notify,
@@ -92,7 +95,8 @@ impl Job {
             transport: PageTransport::new(identity, spec.key),
             store: OnceCell::new(),
             balancer: Balancer::new(&spec),
-            reports: Reports::new(&spec),
+            reports: Reports::new(&spec).context("taking the job's file")?,
+            broadcast: Broadcast::default(),
             reservations: RefCell::default(),
             last_number: Cell::new(0),
             emptied: Notify::new(),
@@ -126,7 +130,14 @@ impl Job {
         while !self.processes.is_empty() || !self.tracer.strays().is_empty() {
             self.emptied.notified().await;
         }
-        self.reports.count(|totals| totals.running = false);
+    }
+
+    /// If the job ends with its first process, the summary can come before the shell's next prompt.
+    pub fn before_root_is_reaped(&self) {
+        let is_over = |record: &Rc<Record>| record.pid == self.spec.root || self.tracer.has_died(record.pid.0);
+        if self.reports.is_long() && self.processes.all().iter().all(is_over) {
+            self.reports.sum_up(&self.row());
+        }
     }
 
     pub fn row(&self) -> JobRow {
@@ -166,9 +177,25 @@ impl Job {
     }
 
     pub fn announce(&self, kind: EventKind, pid: Pid, from: Option<NodeId>, to: Option<NodeId>, reason: String) {
+        self.daemon.send(FromKeeper::Event(self.event(kind, pid, from, to, reason)));
+    }
+
+    /// With what it takes to run the process again. To be called while it is still listed on its host.
+    pub fn announce_loss(&self, record: &Record, reason: String) {
+        let arguments: Vec<_> = procfs::arguments(record.pid.0).iter().map(|argument| quoted(argument)).collect();
+        let directory = Task::of(record.pid.0).and_then(|task| task.read_link("cwd")).ok();
+        let loss = Event {
+            command: Some(arguments.join(" ")),
+            directory: directory.map(|path| path.display().to_string()),
+            ..self.event(EventKind::Lost, record.pid, record.host(), None, reason)
+        };
+        self.reports.file.add_loss(&loss);
+        self.daemon.send(FromKeeper::Event(loss));
+    }
+
+    fn event(&self, kind: EventKind, pid: Pid, from: Option<NodeId>, to: Option<NodeId>, reason: String) -> Event {
         tracing::debug!(?kind, %pid, ?from, ?to, reason);
-        let time = unix_seconds();
-        self.daemon.send(FromKeeper::Event(Event { time, kind, job: self.spec.job, pid, from, to, reason }));
+        Event { time: unix_seconds(), kind, job: self.spec.job, pid, from, to, reason, command: None, directory: None }
     }
 
     pub fn next_number(&self) -> u64 {

@@ -51,6 +51,8 @@ use crate::job::Job;
 
 /// How long a keeper whose job is over waits for the daemon to take its last word.
 const FAREWELL: Duration = Duration::from_secs(5);
+/// One report takes 5 ms for 2,000 processes.
+const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 
 /// Keeps the job until its last process has ended.
 pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
@@ -91,14 +93,25 @@ async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
     tokio::task::spawn_local(placement::balance(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
     tokio::task::spawn_local(process::end_own_strays(job.clone()));
+    tokio::task::spawn_local(report_progress(job.clone()));
     tokio::task::spawn_local(tell_of_changed_files(job.clone()));
     tokio::select! {
         outcome = job.tracer.run_with(async || roam_faults::job_point("collecting").await) => outcome.context("waiting for the job's processes")?,
         () = job.over() => {}
     }
-    job.daemon.send(FromKeeper::Timeline(job.reports.whole_timeline(&job.processes)));
-    job.daemon.send(FromKeeper::Finished(job.row()));
+    let (row, file_bytes) = job.reports.finish(job.row(), &job.processes).await;
+    job.daemon.send(FromKeeper::Finished(row, file_bytes));
     Ok(())
+}
+
+async fn report_progress(job: Rc<Job>) {
+    loop {
+        tokio::time::sleep(PROGRESS_PERIOD).await;
+        let row = job.row();
+        job.reports.file.add_progress(&row);
+        job.reports.terminal.keep_open(&job.processes);
+        job.daemon.send(FromKeeper::Progress(row));
+    }
 }
 
 /// Even a process that makes no calls has to come home when a file that it maps has been written to.

@@ -156,6 +156,11 @@ impl Register {
         })
     }
 
+    /// The node that keeps the authority, if the authority's certificate names it.
+    pub fn first_node(&self) -> Option<NodeId> {
+        crate::identity::named_in(&self.authority).ok()
+    }
+
     pub fn current(&self) -> Arc<Charter> {
         self.fresh().charter.clone()
     }

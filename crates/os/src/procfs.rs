@@ -162,11 +162,15 @@ pub fn mounts(tid: i32) -> io::Result<impl Iterator<Item = Mount>> {
 }
 
 /// Cut short where it is too long to list.
-pub fn command_line(tid: i32) -> String {
+pub fn arguments(tid: i32) -> Vec<String> {
     const LONGEST: u64 = 4096;
     let mut bytes = Vec::with_capacity(LONGEST as usize);
     let _ = open(tid, "cmdline").and_then(|file| file.take(LONGEST).read_to_end(&mut bytes));
-    String::from_utf8_lossy(&bytes).trim_end_matches('\0').replace('\0', " ")
+    String::from_utf8_lossy(&bytes).trim_end_matches('\0').split('\0').map(str::to_owned).collect()
+}
+
+pub fn command_line(tid: i32) -> String {
+    arguments(tid).join(" ")
 }
 
 /// Names and arguments need not be UTF-8.

@@ -47,6 +47,8 @@ pub enum Status {
     /// Dead and reaped. `cpu_ns` is its whole process's, and zero unless it was the leader.
     Ended {
         cpu_ns: u64,
+        /// As a shell's `$?`.
+        code: u8,
     },
 }
 

@@ -29,6 +29,9 @@ const BATCH: usize = 64;
 const FEW_TRACEES: usize = 128;
 const SWEEP_PAUSE_PER_TRACEE: Duration = Duration::from_micros(1);
 
+/// The end of a leader that another thread's exec has killed.
+const VANISHED: Status = Status::Ended { cpu_ns: 0, code: 128 + libc::SIGKILL as u8 };
+
 pub struct Tracer {
     tracees: RefCell<HashMap<i32, Tracee>>,
     /// Those that stopped or were born last.
@@ -79,7 +82,7 @@ impl Tracer {
         let vanished = self.tracees.borrow().get(&pid).filter(|tracee| tracee.live_tid().is_err()).cloned();
         if let Some(tracee) = vanished {
             self.forget(pid);
-            tracee.push(Status::Ended { cpu_ns: 0 });
+            tracee.push(VANISHED);
         }
     }
 
@@ -107,6 +110,11 @@ impl Tracer {
     /// Collects what this one tracee has to report, without waiting for its SIGCHLD to be read.
     pub fn collect(&self, tid: i32) {
         self.collect_one(Some(tid));
+    }
+
+    /// Does nothing if the process has ended.
+    pub fn signal_process(&self, pid: i32, signal: i32) {
+        self.tracees.borrow().get(&pid).inspect(|tracee| _ = tracee.signal_process(signal));
     }
 
     pub fn is_job_stopped(&self, tid: i32) -> bool {
@@ -207,7 +215,8 @@ fn peek(of: Option<i32>) -> Option<(i32, bool)> {
 
 fn decode(raw: i32, cpu_ns: u64) -> Status {
     if !libc::WIFSTOPPED(raw) {
-        return Status::Ended { cpu_ns };
+        let code = if libc::WIFSIGNALED(raw) { 128 + libc::WTERMSIG(raw) } else { libc::WEXITSTATUS(raw) };
+        return Status::Ended { cpu_ns, code: code as u8 };
     }
     match (raw >> 16, libc::WSTOPSIG(raw)) {
         (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) => Status::Trap,
@@ -249,7 +258,7 @@ mod tests {
         assert_eq!(leader.signal_process(0).unwrap_err().raw_os_error(), Some(libc::ESRCH));
         assert!(leader.task().is_err() && crate::task::borrow_descriptor(leader.tid(), 0).is_err());
         tracer.check_leader(leader.tid());
-        assert_eq!(leader.take_status(), Some(Status::Ended { cpu_ns: 0 }));
+        assert_eq!(leader.take_status(), Some(VANISHED));
         shell.wait().unwrap();
     }
 

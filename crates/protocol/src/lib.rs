@@ -7,6 +7,7 @@ pub mod forecast;
 pub mod fscache;
 pub mod ids;
 pub mod image;
+pub mod job_file;
 pub mod lease;
 pub mod link;
 pub mod listing;

@@ -41,8 +41,10 @@ pub enum ProcessState {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct JobRow {
     pub job: u64,
+    pub home: Option<NodeId>,
     pub user: String,
     pub command: String,
     /// Every process that the job has had, `finished` and `lost` ones included.
@@ -50,7 +52,6 @@ pub struct JobRow {
     pub finished: u64,
     pub lost: u64,
     /// How often a process has gone on after the loss of its host.
-    #[serde(default)]
     pub recovered: u64,
     pub moves: u64,
     pub cpu_seconds: f64,
@@ -59,11 +60,44 @@ pub struct JobRow {
     pub calls_local: u64,
     pub calls_forwarded: u64,
     pub running: bool,
+    /// That of its first process, as a shell's `$?`, once all its processes have ended.
+    pub status: Option<u8>,
+    /// Unix seconds.
+    pub started: f64,
+    pub ended: Option<f64>,
+    /// The nodes other than home on which its processes have run.
+    pub hosts: Vec<NodeId>,
     pub progress: Progress,
+}
+
+impl JobRow {
+    /// The status of a job that died with its keeper or its home.
+    pub const KILLED: u8 = 128 + libc::SIGKILL as u8;
+
+    pub fn ended(self, status: u8, at: f64) -> JobRow {
+        let progress = Progress { done: self.progress.done, seconds: self.progress.seconds, ..Progress::default() };
+        JobRow { running: false, status: Some(status), ended: Some(at), progress, ..self }
+    }
+}
+
+/// One job's processes on a host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GuestRow {
+    pub home: NodeId,
+    /// The user's name and the job's number at home.
+    pub user: String,
+    pub job: u64,
+    /// Those that it has been granted.
+    pub cores: u32,
+    pub processes: u32,
+    pub memory_bytes: u64,
+    /// What it has had of this host since its runner started.
+    pub cpu_seconds: f64,
 }
 
 /// How far a job has come. It counts the processes that do the work, and not their launchers and helpers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Progress {
     pub done: u64,
     pub working: u64,
@@ -111,6 +145,16 @@ pub struct Event {
     pub from: Option<NodeId>,
     pub to: Option<NodeId>,
     pub reason: String,
+    /// Of a lost process: its arguments, quoted for a shell where they need it, and its working directory.
+    pub command: Option<String>,
+    pub directory: Option<String>,
+}
+
+impl Event {
+    /// Of the parts whose length a user decides.
+    pub fn text_bytes(&self) -> usize {
+        self.command.iter().chain(&self.directory).chain([&self.reason]).map(String::len).sum()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,4 +198,23 @@ pub enum NodeState {
 /// Command lines and reasons are the words of other users and machines, and must not drive this user's terminal.
 pub fn printable(text: &str) -> String {
     text.chars().map(|character| if character.is_control() { ' ' } else { character }).collect()
+}
+
+/// A word as a shell has to be given it.
+pub fn quoted(word: &str) -> String {
+    let is_plain = |character: char| character.is_alphanumeric() || "%+,-./:=@_".contains(character);
+    if !word.is_empty() && word.chars().all(is_plain) {
+        word.to_owned()
+    } else {
+        format!("'{}'", word.replace('\'', r"'\''"))
+    }
+}
+
+pub fn seconds(count: f64) -> String {
+    let whole = count as u64;
+    match whole {
+        ..60 => format!("{count:.2}s"),
+        60..3600 => format!("{}m{:02}s", whole / 60, whole % 60),
+        _ => format!("{}h{:02}m", whole / 3600, whole / 60 % 60),
+    }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::Cpu;
-use crate::listing::{Event, JobRow, MoveRow, NodeRow, Overview, ProcessRow};
+use crate::listing::{Event, GuestRow, JobRow, MoveRow, NodeRow, Overview, ProcessRow};
 use crate::placement::{Claim, Grant, Need, Outlook};
 use crate::timeline::Timeline;
 use crate::{JobKey, NodeId, Peer, Pid};
@@ -50,6 +50,8 @@ pub struct KeeperSpec {
     pub key: JobKey,
     /// The job's number in listings.
     pub job: u64,
+    /// Unix seconds.
+    pub started: f64,
     /// The `roam run` that waits to be seized.
     pub root: Pid,
     pub uid: u32,
@@ -65,16 +67,31 @@ pub struct KeeperSpec {
     pub free_bytes: u64,
 }
 
+impl KeeperSpec {
+    pub fn first_row(&self) -> JobRow {
+        let (home, user, command) = (Some(self.node.node.clone()), self.user.clone(), self.command.clone());
+        JobRow { job: self.job, home, user, command, running: true, started: self.started, ..JobRow::default() }
+    }
+}
+
 /// All that a runner starts from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunnerSpec {
     pub node: NodeSpec,
     pub key: JobKey,
     pub home: NodeId,
+    pub label: JobLabel,
     /// The folder of mapped files, which all runners of the node share.
     pub cache: PathBuf,
     /// The cgroup that it makes for its bodies, as a child of its own or from the top if this starts with `/`.
     pub cgroup: PathBuf,
+}
+
+/// What a job is called at its home. A host is told this for the sake of `roam guests`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobLabel {
+    pub job: u64,
+    pub user: String,
 }
 
 /// The first message on a connection to the daemon's socket.
@@ -112,6 +129,14 @@ pub enum Request {
     Timeline(Option<u64>),
     /// Answered once the guests have gone, wherever they could.
     Vacate,
+    Kill {
+        job: u64,
+        signal: i32,
+    },
+    /// Answered by `Done` at once, and by the job's row when it has ended.
+    Wait(u64),
+    Guests,
+    ClusterJobs,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +155,12 @@ pub enum Reply {
     Done,
     Overview(Overview),
     Timeline(Timeline),
+    Guests(Vec<GuestRow>),
+    ClusterJobs {
+        jobs: Vec<JobRow>,
+        /// The nodes whose jobs are missing.
+        silent: Vec<NodeId>,
+    },
 }
 
 /// Where a user wants a process.
@@ -163,8 +194,10 @@ pub enum FromKeeper {
         id: u64,
         answer: Answer,
     },
-    /// The job's last word.
-    Finished(JobRow),
+    /// Sent every few seconds, and answered by [`ToKeeper::SpareCores`].
+    Progress(JobRow),
+    /// The job's last word, with the length of its file if the keeper could finish that.
+    Finished(JobRow, Option<u64>),
     /// Answered by [`Advice::Answer`].
     Claim(Destination, Claim),
     /// The job could not link to this host, though its daemon answered.
@@ -172,15 +205,21 @@ pub enum FromKeeper {
     /// The job had processes on this host when it was lost.
     Lost(NodeId),
     Need(Need),
-    /// Comes just before the last word.
-    Timeline(Timeline),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToKeeper {
-    Reserved { id: u64, reservation: Result<Reservation, String> },
-    Ask { id: u64, question: Question },
+    Reserved {
+        id: u64,
+        reservation: Result<Reservation, String>,
+    },
+    Ask {
+        id: u64,
+        question: Question,
+    },
     Advice(Advice),
+    /// Those of all other nodes.
+    SpareCores(u32),
 }
 
 /// News for the job's placement policy.
@@ -205,6 +244,8 @@ pub enum Question {
     Move(Pid, Destination),
     Pace(Pid),
     Timeline,
+    /// Sends this signal to every process.
+    Kill(i32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -216,6 +257,7 @@ pub enum Answer {
     /// The process is not in this job.
     Unknown,
     Pace(Option<String>),
+    Killed,
     Timeline(Timeline),
 }
 

@@ -7,6 +7,7 @@ mod package;
 mod policy;
 mod shutdown;
 mod upgrade;
+mod usage;
 
 use std::path::{Path, PathBuf};
 

@@ -1,7 +1,10 @@
 //! What a user is shown: `roam top`, `roam why`, `roam trace`, the news of a loss, and the fields of every listing.
 
+mod history;
+mod kill;
 mod listings;
 mod losses;
+mod summary;
 mod top;
 mod trace;
 mod why;

@@ -56,6 +56,6 @@ fn a_pipe_gets_one_plain_screen_with_no_reason_of_another_users() {
     assert!(own.contains("read secret") && own.contains("started with --on") && !own.contains('\x1b'), "{own}");
     assert!(!top(MALLORY, &[]).contains("secret"));
     for all in [top(MALLORY, &["--all"]), top(MALLORY, &["--all", "--json"])] {
-        assert!(all.contains("read secret") && !all.contains("started with --on"), "{all}");
+        assert!(all.contains("(hidden)") && !all.contains("secret") && !all.contains("started with --on"), "{all}");
     }
 }

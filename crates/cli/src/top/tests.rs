@@ -41,6 +41,8 @@ fn institute(nodes: usize, jobs: u64) -> Screen {
         from: Some(name(777)),
         to: None,
         reason: "it was so \x07".repeat(30),
+        command: None,
+        directory: None,
     };
     let (nodes, jobs, events) = ((0..nodes).map(node), (1..=jobs).map(job), (0..100).map(event));
     let overview = Overview { nodes: nodes.collect(), jobs: jobs.collect(), events: events.collect() };

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use roam_net::local::{Incoming, LineReceiver};
 use roam_os::clock::now_ns;
-use roam_os::procfs::{self, Stat};
+use roam_os::procfs;
 use roam_protocol::listing::{MoveRow, ProcessRow, ProcessState};
 use roam_protocol::local::{Answer, Destination, FromKeeper, Question, ToKeeper};
 use roam_protocol::timeline::Doing;
@@ -38,6 +38,7 @@ pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
                 evacuation.handle(&job, &advice);
                 job.balancer.advise(advice);
             }
+            Incoming::Message(ToKeeper::SpareCores(cores), _) => job.reports.summary.note_demand(&job.processes, cores),
             Incoming::Message(ToKeeper::Reserved { id, reservation }, _) => job.reserved(id, reservation),
             Incoming::Message(ToKeeper::Ask { id, question }, _) if is_public(&question) => {
                 let _ = public.send((id, question));
@@ -84,6 +85,10 @@ async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
         Question::Why(pid) => Answer::Why(why::place(job, &*job.record(pid)?)),
         Question::Pace(pid) => Answer::Pace(why::pace(job, &*job.record(pid)?).await),
         Question::Timeline => Answer::Timeline(job.reports.whole_timeline(&job.processes)),
+        Question::Kill(signal) => {
+            job.broadcast.send(signal, &job.processes, &job.tracer);
+            Answer::Killed
+        }
         Question::Move(pid, destination) => {
             let asked = std::time::Instant::now();
             let moved = move_now(job, &*job.record(pid)?, destination).await;
@@ -93,18 +98,12 @@ async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
 }
 
 fn row(job: &Job, record: &Record) -> ProcessRow {
-    let is_runnable = || match record.live() {
-        Some(body) => body.report.get().runnable > 0,
-        None => {
-            Stat::of_thread(record.pid.0).is_ok_and(|stat| procfs::threads_in(&['R', 't'], record.pid.0, &stat) > 0)
-        }
-    };
     let state = match record.doing() {
         Doing::Moving => ProcessState::Moving,
         _ if job.tracer.is_job_stopped(record.pid.0) => ProcessState::Stopped,
         Doing::Recovering => ProcessState::Recovering,
         Doing::Held => ProcessState::Held,
-        _ if is_runnable() => ProcessState::Running,
+        _ if record.is_runnable() => ProcessState::Running,
         _ => ProcessState::Sleeping,
     };
     ProcessRow {

@@ -113,6 +113,7 @@ impl Process {
     }
 
     fn spawn(mut self) {
+        self.job.broadcast.pass_on_to(&self.record, &self.job.tracer);
         tokio::task::spawn_local(Box::pin(async move {
             while !self.threads.is_empty() || self.transit.is_some() {
                 self.job.reports.update_timeline(&self.record);

@@ -1,5 +1,6 @@
 //! The part of a process that the rest of the keeper can see and write to: where it is, what it has used, and its inbox.
 
+mod broadcast;
 mod children;
 mod sample;
 mod table;
@@ -11,7 +12,7 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::Rc;
 
 use roam_os::clock::{self, Cpu};
-use roam_os::procfs::Stat;
+use roam_os::procfs::{self, Stat};
 use roam_os::tracee::Wakeup;
 use roam_protocol::link::News;
 use roam_protocol::listing::MoveRow;
@@ -21,6 +22,7 @@ use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::oneshot;
 
+pub use self::broadcast::Broadcast;
 use self::children::Children;
 use self::sample::Sampler;
 pub use self::table::Processes;
@@ -206,8 +208,20 @@ impl Record {
         self.children.borrow_mut().reaped_away()
     }
 
+    pub fn is_runnable(&self) -> bool {
+        match self.live() {
+            Some(body) => body.report.get().runnable > 0,
+            None => {
+                Stat::of_thread(self.pid.0).is_ok_and(|stat| procfs::threads_in(&['R', 't'], self.pid.0, &stat) > 0)
+            }
+        }
+    }
+
+    /// The last reading, once it has been reaped.
     pub fn cpu_ns_at_home(&self) -> u64 {
-        clock::process_cpu_ns(self.pid.0, Cpu::Total).unwrap_or(0)
+        let last = &self.sampler.cpu_ns_at_home;
+        last.set(clock::process_cpu_ns(self.pid.0, Cpu::Total).unwrap_or(last.get()));
+        last.get()
     }
 
     /// Wherever it was spent.

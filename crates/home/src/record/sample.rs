@@ -12,6 +12,7 @@ use super::Record;
 /// Saves asking the kernel for what cannot have changed.
 #[derive(Default)]
 pub(super) struct Sampler {
+    pub cpu_ns_at_home: Cell<u64>,
     last_at_home: Cell<Option<Sample>>,
     /// Its reads and writes and their bytes as the kernel had counted them, after so many calls by its deputy.
     kernel_io: Cell<Option<(u64, [u64; 3])>>,

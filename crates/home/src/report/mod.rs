@@ -1,41 +1,56 @@
-//! What the keeper tells users of a job: its totals, its timeline, its progress, and lines on its terminal.
+//! What the keeper tells users of a job: its totals, timeline and progress, its file on the disk, and lines on its terminal.
 
+mod file;
 mod progress;
+mod summary;
 mod terminal;
 mod timeline;
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
+use std::io;
+use std::time::Duration;
 
 use roam_os::tracer::Tracer;
-use roam_protocol::NodeId;
 use roam_protocol::listing::JobRow;
 use roam_protocol::local::KeeperSpec;
 use roam_protocol::timeline::Timeline;
+use roam_protocol::{NodeId, Pid};
 
+use self::file::JobFile;
 use self::progress::Tracker;
+use self::summary::Summary;
 pub use self::terminal::Terminal;
 pub use self::timeline::{JobTimeline, unix_seconds};
 use crate::record::{Processes, Record};
 
 const NS_PER_S: f64 = 1e9;
+/// A job that has taken this long ends with a summary, and waits until its record is safe on the disk.
+const LONG: Duration = Duration::from_secs(60);
 
 pub struct Reports {
     /// Its times and calls cover the processes that have ended; `row` adds the living.
     totals: RefCell<JobRow>,
     timeline: RefCell<JobTimeline>,
     tracker: RefCell<Tracker>,
+    root: Pid,
+    root_status: Cell<Option<u8>>,
     pub terminal: Terminal,
+    pub summary: Summary,
+    pub file: JobFile,
 }
 
 impl Reports {
-    pub fn new(spec: &KeeperSpec) -> Self {
-        let (job, user, command) = (spec.job, spec.user.clone(), spec.command.clone());
-        Self {
-            totals: RefCell::new(JobRow { job, user, command, running: true, ..JobRow::default() }),
+    pub fn new(spec: &KeeperSpec) -> io::Result<Self> {
+        Ok(Self {
+            totals: RefCell::new(spec.first_row()),
             timeline: RefCell::new(JobTimeline::new(spec)),
             tracker: RefCell::default(),
+            root: spec.root,
+            root_status: Cell::new(None),
             terminal: Terminal::new(spec),
-        }
+            summary: Summary::new(spec),
+            file: JobFile::inherit()?,
+        })
     }
 
     pub fn count(&self, change: impl FnOnce(&mut JobRow)) {
@@ -49,11 +64,16 @@ impl Reports {
         }
     }
 
-    /// `is_root`: it is the job's first process, and so probably only the launcher of its work.
-    pub fn ended(&self, record: &Record, cpu_ns_at_home: u64, is_root: bool) {
+    pub fn ended(&self, record: &Record, cpu_ns_at_home: u64, status: u8) {
+        // A later process may get the same PID.
+        let is_root = record.pid == self.root && self.root_status.get().is_none();
+        if is_root {
+            self.root_status.set(Some(status));
+        }
         let (mut totals, mut tracker) = (self.totals.borrow_mut(), self.tracker.borrow_mut());
         let cpu_seconds = add_into(&mut totals, record, cpu_ns_at_home);
         self.timeline.borrow_mut().close(record, (cpu_seconds * NS_PER_S) as u64);
+        // The first process is probably only the launcher of the work.
         if !(record.is_lost() || is_root && tracker.has_seen_work()) {
             tracker.ended(cpu_seconds, totals.processes);
         }
@@ -63,7 +83,27 @@ impl Reports {
         let (mut row, records) = (self.totals.borrow().clone(), processes.all());
         let living: Vec<_> = records.iter().map(|it| (&**it, add_into(&mut row, it, it.cpu_ns_at_home()))).collect();
         let age = self.timeline.borrow().age();
+        row.hosts = self.timeline.borrow().hosts().to_vec();
         JobRow { progress: self.tracker.borrow_mut().progress(age, &living, row.cpu_seconds, tracer, home), ..row }
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.timeline.borrow().age() >= LONG
+    }
+
+    /// Only the first call says anything.
+    pub fn sum_up(&self, row: &JobRow) {
+        self.terminal.say_last(&self.summary.line(row));
+    }
+
+    /// Returns the job's final row, and the length of its file if that could be written.
+    pub async fn finish(&self, row: JobRow, processes: &Processes) -> (JobRow, Option<u64>) {
+        let row = row.ended(self.root_status.get().unwrap_or(JobRow::KILLED), unix_seconds());
+        if self.is_long() {
+            self.sum_up(&row);
+        }
+        let file_bytes = self.file.finish(row.clone(), self.whole_timeline(processes), self.is_long()).await;
+        (row, file_bytes)
     }
 
     pub fn timeline(&self) -> Ref<'_, JobTimeline> {

@@ -1,4 +1,4 @@
-//! How far the job has come, for `roam jobs` and `roam top`. It is worked out only when somebody asks.
+//! How far the job has come, for `roam jobs` and `roam top`. It is worked out when somebody asks, and for each periodic report.
 
 use roam_os::tracer::Tracer;
 use roam_protocol::NodeId;

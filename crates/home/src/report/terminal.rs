@@ -1,4 +1,4 @@
-//! Telling a user that a process is lost, and where and why.
+//! Telling a user that a process is lost, and where and why; and how a long job has ended.
 //!
 //! The job's own descriptors are never touched, so its files and pipes get nothing of roam's. The line goes to the
 //! process's controlling terminal, as one from `write`(1) would, and to nobody if it has none.
@@ -23,6 +23,8 @@ const SAME_EVENT: Duration = Duration::from_secs(2);
 /// After so many, the user has got the idea.
 const LINE_LIMIT: usize = 10;
 const REASON_LIMIT_BYTES: usize = 300;
+/// Once its user has logged out, none of thousands of processes has the terminal.
+const MOST_LOOKS: usize = 64;
 const PSEUDO_TERMINALS: u32 = 136;
 const CONSOLES: u32 = 4;
 
@@ -30,11 +32,28 @@ pub struct Terminal {
     job: u64,
     is_quiet: bool,
     told: RefCell<Vec<(NodeId, Instant)>>,
+    /// The terminal at which the job was started. Any other may be one that the job has made, and so part of its output.
+    device: Option<u64>,
+    /// It has to be open before the last process has gone. This also keeps its number from going to another login.
+    open: RefCell<Option<File>>,
 }
 
 impl Terminal {
     pub fn new(spec: &KeeperSpec) -> Self {
-        Self { job: spec.job, is_quiet: spec.options.quiet, told: RefCell::default() }
+        let (told, open) = Default::default();
+        Self { job: spec.job, is_quiet: spec.options.quiet, told, device: device_of(spec.root), open }
+    }
+
+    /// Has the job's terminal open for as long as it controls one of the job's processes.
+    pub fn keep_open(&self, processes: &Processes) {
+        if self.device.is_some() && !self.is_quiet {
+            let pids = processes.all().into_iter().map(|record| record.pid).take(MOST_LOOKS);
+            self.open.replace(pids.filter(|pid| device_of(*pid) == self.device).find_map(|pid| terminal(pid).ok()));
+        }
+    }
+
+    pub fn say_last(&self, line: &str) {
+        self.open.take().map(|mut terminal| terminal.write(format!("\r{line}\r\n").as_bytes()));
     }
 
     /// To be called while the process is still listed on its host.
@@ -80,9 +99,13 @@ impl Terminal {
     }
 }
 
+fn device_of(pid: Pid) -> Option<u64> {
+    Some(Stat::of_thread(pid.0).ok()?.field(7)).filter(|device| *device != 0)
+}
+
 /// The process's root may have another terminal of that name, so this opens nothing until it has seen the very device.
 fn terminal(pid: Pid) -> io::Result<File> {
-    let (task, device) = (Task::of(pid.0)?, Stat::of_thread(pid.0)?.field(7));
+    let (task, device) = (Task::of(pid.0)?, device_of(pid).ok_or(io::ErrorKind::NotFound)?);
     let path = match major(device) {
         PSEUDO_TERMINALS => format!("/dev/pts/{}", minor(device)),
         CONSOLES => format!("/dev/tty{}", minor(device)),

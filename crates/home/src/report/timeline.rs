@@ -45,6 +45,10 @@ impl JobTimeline {
         self.began.elapsed()
     }
 
+    pub fn hosts(&self) -> &[NodeId] {
+        &self.past.nodes[1..]
+    }
+
     pub fn now_us(&self) -> u64 {
         self.age().as_micros() as u64
     }

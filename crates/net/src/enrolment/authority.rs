@@ -59,7 +59,9 @@ impl Authority {
             made.with_context(|| format!("making {}", part.display()))?;
         }
         write_file(&own.join(KEY_FILE), SECRET, key.serialize_pem().as_bytes())?;
-        write_file(&folder.join(AUTHORITY_FILE), PUBLIC, parameters().self_signed(&key)?.pem().as_bytes())?;
+        let mut root = parameters();
+        root.subject_alt_names.push(SanType::DnsName(identity::server_name(node)?.to_str().as_ref().try_into()?));
+        write_file(&folder.join(AUTHORITY_FILE), PUBLIC, root.self_signed(&key)?.pem().as_bytes())?;
         write_file(&folder.join(CHARTER_FILE), SECRET, &Charter::first().sign(&key)?.to_bytes())?;
         let term = lifetime.map(|lifetime| Term { expires: SystemTime::now(), lifetime, first_node: node.clone() });
         let authority = Self { identity: folder.to_owned(), issuer: Issuer::new(parameters(), key), term };

@@ -50,6 +50,8 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     if let Some(recovery) = &job.spec.recovery {
         let _ = job.store.set(Store::open(&recovery.folder).context("making a file for the logs of --recover")?);
     }
+    let weak = Rc::downgrade(job);
+    tracee.before_reaping(move || _ = weak.upgrade().inspect(|job| job.before_root_is_reaped()));
     process.threads.insert(pid, Thread::new(tracee, pid));
     process.record.timeline.borrow_mut().begin_program("roam run");
     job.reports.count(|totals| totals.processes += 1);

@@ -11,7 +11,6 @@ use roam_image::script::{self, Script};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
-use roam_protocol::listing::EventKind;
 use tokio::time::Instant;
 
 use crate::process::Process;
@@ -49,7 +48,7 @@ impl Process {
     pub fn lose(&mut self, reason: String) {
         self.order(Order::End(self.pid));
         self.job.reports.terminal.tell_of_loss(&self.job.processes, &self.record, &reason);
-        self.job.announce(EventKind::Lost, self.pid, self.record.host(), None, reason.clone());
+        self.job.announce_loss(&self.record, reason.clone());
         self.job.reports.count(|totals| totals.lost += 1);
         self.record.facts.borrow_mut().lost = Some(reason);
         self.record.hold.set(None);
@@ -138,7 +137,7 @@ impl Process {
         Ok(tracee.resume(0)?)
     }
 
-    pub async fn on_ended(&mut self, tid: Pid, cpu_ns: u64) -> anyhow::Result<()> {
+    pub async fn on_ended(&mut self, tid: Pid, cpu_ns: u64, code: u8) -> anyhow::Result<()> {
         if let Some(sequence) = self.own_exit(tid) {
             self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
         }
@@ -151,7 +150,7 @@ impl Process {
         }
         self.end_body().await;
         self.placing.ended(cpu_ns);
-        self.job.reports.ended(&self.record, cpu_ns, self.pid == self.job.spec.root);
+        self.job.reports.ended(&self.record, cpu_ns, code);
         let away = self.record.away() + self.record.children_away();
         if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)).filter(|_| away.cpu_ns > 0)
         {

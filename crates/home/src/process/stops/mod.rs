@@ -71,7 +71,7 @@ impl Process {
             Status::Birth => self.on_birth(tid).await,
             Status::Exec => self.on_exec(tid).await,
             Status::Exiting => self.on_exiting(tid).await,
-            Status::Ended { cpu_ns } => self.on_ended(tid, cpu_ns).await,
+            Status::Ended { cpu_ns, code } => self.on_ended(tid, cpu_ns, code).await,
         }
     }
 

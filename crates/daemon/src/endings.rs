@@ -1,0 +1,120 @@
+//! The ends of this home's jobs: bringing one about, waiting for one, recording it, and learning of those that nobody reported.
+
+use std::io;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_net::local::Writer;
+use roam_protocol::Pid;
+use roam_protocol::listing::JobRow;
+use roam_protocol::local::{Answer, Question, Reply};
+use tokio::task::spawn_local;
+use tokio::time::{sleep, timeout};
+
+use crate::commands::{ANSWER_TIMEOUT, Caller, send_reply};
+use crate::fair_log::User;
+use crate::job_files::{self, SavedJob};
+use crate::{Daemon, spawn};
+
+const UNHEARD_CHECK: Duration = Duration::from_millis(300);
+
+impl Daemon {
+    /// With its user's ID, as it was last described.
+    pub fn find_job(&self, job: u64) -> Result<(u32, JobRow), String> {
+        let (keepers, history) = (self.keepers.borrow(), self.history.borrow());
+        let found = history.jobs().chain(keepers.rows()).find(|(_, row)| row.job == job);
+        let unknown = || format!("this node has no job {job}; `roam jobs` lists those that it has");
+        found.map(|(uid, row)| (uid, row.clone())).ok_or_else(unknown)
+    }
+
+    /// `None` if the job's keeper is not here, ends first or is too slow.
+    pub async fn ask_job(&self, job: u64, question: Question) -> Option<Answer> {
+        let spec = self.keepers.borrow().specs().into_iter().find(|spec| spec.job == job)?;
+        timeout(ANSWER_TIMEOUT, self.ask_keeper(spec.key, question)).await.ok()?
+    }
+
+    pub async fn kill(&self, caller: Caller, job: u64, signal: i32) -> Result<Reply, String> {
+        let (uid, JobRow { user, status, .. }) = self.find_job(job)?;
+        if !caller.may_see(uid) {
+            return Err(format!("job {job} belongs to another user, {user}; only that user or root may signal it"));
+        }
+        if let Some(status) = status {
+            return Err(format!("job {job} has ended already, with status {status}"));
+        }
+        if !(1..=libc::SIGRTMAX()).contains(&signal) {
+            return Err(format!("there is no signal {signal}; `kill -l` lists those that there are"));
+        }
+        let is_done = self.ask_job(job, Question::Kill(signal)).await.is_some() || !self.find_job(job)?.1.running;
+        is_done.then_some(Reply::Done).ok_or_else(|| format!("the keeper of job {job} has not answered; try again"))
+    }
+
+    pub async fn wait_for_job(&self, caller: Caller, job: u64, writer: &mut Writer) -> io::Result<()> {
+        let mut ends = self.job_ends.subscribe();
+        if let Err(unknown) = self.find_job(job) {
+            return send_reply(writer, Err(unknown)).await;
+        }
+        let is_inside = spawn::is_in_job(caller.pid)
+            && matches!(self.ask_job(job, Question::Why(Pid(caller.pid))).await, Some(Answer::Why(_)));
+        if is_inside {
+            return send_reply(writer, Err(format!("this command is part of job {job}, so it would wait for ever")))
+                .await;
+        }
+        send_reply(writer, Ok(Reply::Done)).await?;
+        while self.find_job(job).is_ok_and(|(_, row)| row.running) && ends.changed().await.is_ok() {}
+        send_reply(writer, self.find_job(job).map(|found| Reply::Jobs(vec![caller.view_job(found)]))).await
+    }
+
+    /// `file_bytes` is `None` if the end has yet to be written to the job's file.
+    pub fn finish_job(self: &Rc<Self>, user: User, row: JobRow, file_bytes: Option<u64>) {
+        // A keeper that was ending as this daemon started has told it twice.
+        if self.find_job(row.job).is_ok_and(|(_, known)| !known.running) {
+            return;
+        }
+        let unwritten = file_bytes.is_none().then(|| row.clone());
+        let forgotten = self.history.borrow_mut().finish(user, row, file_bytes.unwrap_or(0));
+        self.job_ends.send_replace(());
+        if unwritten.is_some() || !forgotten.is_empty() {
+            let daemon = self.clone();
+            let work = move |state: &Path| {
+                unwritten.into_iter().for_each(|row| _ = job_files::close(state, row));
+                forgotten.into_iter().for_each(|job| job_files::remove(state, job));
+            };
+            spawn_local(async move { daemon.state.on_disk(work).await });
+        }
+    }
+
+    /// To be called before the daemon serves anyone.
+    pub fn restore_history(self: &Rc<Self>) {
+        let state = self.settings.state();
+        let jobs = job_files::read_all(&state);
+        jobs.iter().for_each(|job| self.state.note_job(job.row.job));
+        self.history.borrow_mut().restore(jobs).into_iter().for_each(|job| job_files::remove(&state, job));
+        spawn_local(self.clone().watch_unheard_jobs());
+    }
+
+    /// A keeper may end before it has found this daemon, or speak another protocol. Its file then tells of its end.
+    async fn watch_unheard_jobs(self: Rc<Self>) {
+        loop {
+            sleep(UNHEARD_CHECK).await;
+            let unheard: Vec<_> = self.history.borrow().unheard().cloned().collect();
+            if unheard.is_empty() {
+                return;
+            }
+            for (user, row) in unheard {
+                let job = row.job;
+                let look = move |state: &Path| match job_files::open(state, job) {
+                    Ok(file) if job_files::has_keeper(&file) => None,
+                    file => file.ok().and_then(job_files::read).or_else(|| {
+                        Some(SavedJob { user, row: job_files::without_keeper(row), losses: Vec::new(), bytes: 0 })
+                    }),
+                };
+                let is_unheard = || self.history.borrow().unheard().any(|(_, row)| row.job == job);
+                if let Some(saved) = self.state.on_disk(look).await.flatten().filter(|_| is_unheard()) {
+                    saved.losses.into_iter().for_each(|loss| self.history.borrow_mut().keep(user, loss));
+                    self.finish_job(user, saved.row, Some(saved.bytes));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! `roam kill`: one signal to all of a job's processes, and to the children whose forks it has crossed.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use roam_abi::cpu::signal_bit;
+use roam_os::procfs::Fields;
+use roam_os::tracer::Tracer;
+
+use super::{Processes, Record};
+
+/// Several times as long as it takes to adopt the child of a parent that was killed in its fork.
+const CROSSING: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Broadcast {
+    latest: Cell<Option<(i32, Instant)>>,
+}
+
+impl Broadcast {
+    pub fn send(&self, signal: i32, processes: &Processes, tracer: &Tracer) {
+        self.latest.set(Some((signal, Instant::now())));
+        for record in processes.all() {
+            tracer.signal_process(record.pid.0, signal);
+            // As a shell does, since a stopped process would not end before somebody continued it.
+            let asks_to_end = matches!(signal, libc::SIGHUP | libc::SIGINT | libc::SIGQUIT | libc::SIGTERM);
+            if asks_to_end && tracer.is_job_stopped(record.pid.0) {
+                tracer.signal_process(record.pid.0, libc::SIGCONT);
+            }
+        }
+    }
+
+    /// A child that was born before its parent took the signal gets it too. One that a handler starts does not.
+    pub fn pass_on_to(&self, newborn: &Record, tracer: &Tracer) {
+        let Some((signal, _)) = self.latest.get().filter(|(_, sent)| sent.elapsed() < CROSSING) else { return };
+        let parent = newborn.parent.and_then(|parent| Fields::of(parent.0, "status").ok());
+        if parent.is_none_or(|status| status.number("ShdPnd", 16) & signal_bit(signal) != 0) {
+            tracer.signal_process(newborn.pid.0, signal);
+        }
+    }
+}

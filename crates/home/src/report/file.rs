@@ -1,0 +1,79 @@
+//! The keeper's part of [the job's file](roam_protocol::job_file). Other threads write it, so a slow disk delays no process.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roam_protocol::job_file::Entry;
+use roam_protocol::listing::{Event, JobRow};
+use roam_protocol::timeline::Timeline;
+use tokio::sync::Mutex;
+use tokio::task::{JoinHandle, spawn_blocking, spawn_local};
+
+/// Room for some 15,000 losses of ordinary processes.
+const LOSS_LIMIT_BYTES: usize = 4 << 20;
+/// A row is written whenever the job has grown this much older, which makes about 150 in a month.
+const AGE_FACTOR: f64 = 1.08;
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct JobFile {
+    /// The lock is fair, and so keeps the entries in order.
+    file: Arc<Mutex<File>>,
+    loss_bytes: Cell<usize>,
+    seconds_at_last_row: Cell<f64>,
+}
+
+impl JobFile {
+    pub fn inherit() -> io::Result<Self> {
+        let file = Arc::new(Mutex::new(io::stdin().as_fd().try_clone_to_owned()?.into()));
+        Ok(Self { file, loss_bytes: Cell::new(0), seconds_at_last_row: Cell::new(0.0) })
+    }
+
+    pub fn add_loss(&self, loss: &Event) {
+        let line = encode(Entry::Loss(loss.clone()));
+        self.loss_bytes.update(|bytes| bytes + line.len());
+        if self.loss_bytes.get() <= LOSS_LIMIT_BYTES {
+            self.work(move |file| file.write_all(&line));
+        }
+    }
+
+    /// The last of these is all that is known of a job whose home loses its power.
+    pub fn add_progress(&self, row: &JobRow) {
+        if row.progress.seconds >= self.seconds_at_last_row.get() * AGE_FACTOR {
+            self.seconds_at_last_row.set(row.progress.seconds);
+            let line = encode(Entry::Job(row.clone()));
+            self.work(move |file| file.write_all(&line));
+        }
+    }
+
+    /// Returns the file's length, unless the disk has failed or is too slow.
+    pub async fn finish(&self, row: JobRow, timeline: Timeline, must_sync: bool) -> Option<u64> {
+        let written = self.work(move |file| {
+            file.write_all(&[Entry::Job(row), Entry::Timeline(timeline)].map(encode).concat())?;
+            if must_sync {
+                file.sync_data()?;
+            }
+            Ok(file.metadata()?.len())
+        });
+        tokio::time::timeout(DISK_PATIENCE, written).await.ok()?.ok()?
+    }
+
+    fn work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut File) -> io::Result<T> + Send + 'static,
+    ) -> JoinHandle<Option<T>> {
+        let file = self.file.clone();
+        spawn_local(async move {
+            let mut file = file.lock_owned().await;
+            let outcome = spawn_blocking(move || work(&mut file)).await.ok()?;
+            outcome.inspect_err(|error| tracing::debug!(%error, "the job's file was not written")).ok()
+        })
+    }
+}
+
+fn encode(entry: Entry) -> Vec<u8> {
+    format!("\n{}", serde_json::to_string(&entry).expect("entries are plain data")).into_bytes()
+}

@@ -1,0 +1,25 @@
+//! The file in which a job's record outlives its keeper, the daemon and a power cut.
+//!
+//! The daemon makes the file, locks it, and gives it to the keeper as its standard input. So the lock lasts exactly as long
+//! as the keeper, which can finish the record while there is no daemon. Entries are lines of JSON, which any later version can read.
+//! Each begins with its newline, so that one which a full disk has cut short spoils no other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::listing::{Event, JobRow};
+use crate::timeline::Timeline;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Entry {
+    /// Comes first. `account` is the user ID to which the job is charged.
+    Owner {
+        uid: u32,
+        account: u32,
+    },
+    /// Each replaces the one before.
+    Job(JobRow),
+    Loss(Event),
+    /// Comes after the row of a job that has ended, so that a daemon which is starting need not read it.
+    Timeline(Timeline),
+}
