@@ -50,9 +50,15 @@ pub(super) struct Outstanding {
 }
 
 impl Outstanding {
-    /// Whether its answer will change the body's mappings, or copy them for a child.
+    /// Whether its answer may change the body's mappings, or copy them for a child.
     pub fn changes_mappings(&self) -> bool {
-        matches!(self.then, Then::Map(_) | Then::Unmap(_) | Then::Clone(_))
+        match self.then {
+            Then::Map(_) | Then::Unmap(_) | Then::Attach(_) | Then::Detach(_) | Then::Access(_) | Then::Clone(_) => {
+                true
+            }
+            Then::Nothing | Then::Result | Then::Unpack(_) | Then::Learn(..) | Then::Times(..) => false,
+            Then::Exit | Then::ReturnFromSignal | Then::AnsweredEarly => false,
+        }
     }
 }
 
