@@ -16,7 +16,7 @@ stalls then released one at home, held it at the next sample, and released it ag
 | Hold home's processes while another returns | 10 of 31 failed |
 | The banker's algorithm | It needs each process's largest size, which is just what is unknown. Without that, only one grower on a node is safe, and an interpreter that gains a page a second is a grower |
 | Never release at a full home, and hold nothing twice | No kill, but 1 run of 9 stood still for good. That is the deadlock without its disguise |
-| **The same, and take memory away: the smallest paused guests go to the disk** | see the end |
+| **The same, and take memory away: the smallest paused guests go to the disk** | 30 of 30 passed, in 43 to 52 s |
 
 Only the last removes one of the deadlock's conditions. A host now always finishes its largest guest, if that fits it at all, and then the next. So hosts come free, and home, which has no
 disk, only has to wait for them. A guest that is too large for its host goes to the disk too, which lets it change places with smaller ones that fill its home.
@@ -50,6 +50,9 @@ and is sampled every 3 ms when it is nearly full.
 
 A sibling of the defect needed no growth at all. Three guests of 600 MB made a call that works only at home, and all came home to 1 GB. Such a thread now simply stays in its call,
 as it would in a blocking one, and the job orders the move when there is room.
+
+A test of the disk then failed in two of some 25 runs, on busy cores. Its guest had been ordered home on a grant that was up to 2 s old, and another program had filled home since. The kernel killed
+that program. A large process now moves home only on an answer of the last 200 ms.
 
 "A job never does less than it would without roam" had been taken to mean that one process may always go on at home. But a job that has processes away would have been dead long before
 without roam, and loses nothing by waiting. So the last memory is now used only by a job's single worker, or when all are at home and nothing has helped for 20 s.

@@ -298,7 +298,8 @@ impl Refill<'_> {
         let (is_here, is_home) = (*place == process.place, *place == Destination::Home);
         let can_get_there = match is_here {
             true => process.held_for().is_some(),
-            false if is_home => process.may_move(self.now),
+            // On a host the guest would be the one to die. At home it could be any program.
+            false if is_home => process.may_move(self.now) && (process.is_small() || site.is_fresh(self.now)),
             false => self.may_leave(process, reason, phase),
         };
         // A core is kept for a small image until its link is free. For a large one, it would be idle for seconds.

@@ -38,6 +38,7 @@ pub(super) struct Site {
     grew: Duration,
     claim: Claim,
     claimed: Duration,
+    answered: Duration,
     /// While a claim is unanswered: what the job had there when it made it.
     open_on_bytes: Option<u64>,
     is_prompted: bool,
@@ -304,6 +305,11 @@ impl Site {
         (1..=own_bytes).contains(&bytes.saturating_sub(self.room_bytes()))
     }
 
+    /// Whether the node has just answered. Its other programs can take all its memory between two renewals.
+    pub fn is_fresh(&self, now: Duration) -> bool {
+        now < self.answered + 2 * TICK
+    }
+
     /// A claim that was refused says nothing of that.
     pub fn is_out_of_memory(&self) -> bool {
         self.room_bytes() == 0 && (self.grant.most_bytes > 0 || self.grant.pressure.is_some())
@@ -376,7 +382,7 @@ impl Site {
         }
         self.granted_on_bytes = self.open_on_bytes.take().unwrap_or(self.usage.bytes);
         self.is_short = grant.most_bytes > 0 && grant.bytes < self.claim.bytes;
-        self.grant = grant;
+        (self.grant, self.answered) = (grant, now);
     }
 
     /// Nothing is sent there for a while, and so its cores go back.
