@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use roam_tests::{Lab, roam_binary};
+use roam_tests::{Lab, Node, roam_binary};
 
 use crate::breakdown::{Breakdown, Sampler, Tally, sample_during};
 use crate::workload::{Plan, Results, Workload};
@@ -36,6 +36,33 @@ pub struct Score {
     pub worst: f64,
 }
 
+/// One way to run a job.
+struct Contender {
+    binary: PathBuf,
+    recovers: bool,
+    crashes: usize,
+}
+
+impl std::fmt::Display for Contender {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}{}", self.binary.display(), if self.recovers { " --recover" } else { "" })?;
+        if self.crashes > 0 { write!(f, ", {} crashed", self.crashes) } else { Ok(()) }
+    }
+}
+
+fn contenders(size: &Size) -> Result<Vec<Contender>> {
+    let ways =
+        [Some((false, 0)), size.recover.then_some((true, 0)), (size.crashes > 0).then_some((true, size.crashes))];
+    let each_way = |binary: PathBuf| {
+        ways.into_iter().flatten().map(move |(recovers, crashes)| Contender {
+            binary: binary.clone(),
+            recovers,
+            crashes,
+        })
+    };
+    Ok(binaries(size)?.into_iter().flat_map(each_way).collect())
+}
+
 /// The lab's desktops.
 pub struct Cluster<'a> {
     nodes: usize,
@@ -43,9 +70,9 @@ pub struct Cluster<'a> {
     size: &'a Size,
 }
 
-/// Returns a score for each binary. In each run they all get the same job, and are held against the same native run.
+/// Returns a score for each binary and way of running. In each run they all get the same job, and are held against the same native run.
 pub fn measure(case: &Case, size: &Size) -> Result<Vec<Score>> {
-    let (cluster, binaries, megabytes) = (Cluster::of(size), binaries(size)?, size.megabytes);
+    let (cluster, contenders, megabytes) = (Cluster::of(size), contenders(size)?, size.megabytes);
     let processes = size.processes.unwrap_or((case.processes_on_24_cores * cluster.cores()).div_ceil(24));
     let seconds = size.seconds.unwrap_or(case.seconds);
     let label = format!("{processes} x {seconds} s x {megabytes} MB; {cluster}");
@@ -53,30 +80,30 @@ pub fn measure(case: &Case, size: &Size) -> Result<Vec<Score>> {
 
     let plan = Plan { processes, ..Plan::calibrate(cluster.one_machine().node(0), case.workload, megabytes, seconds)? };
     machine::warm(2 * cluster.cores() * megabytes);
-    let mut scores = vec![Vec::new(); binaries.len()];
+    let mut scores = vec![Vec::new(); contenders.len()];
     for run in 1..=size.runs {
         let plan = Plan { seed: machine::new_seed(), ..plan };
         print!("  run {run}: seed {}", plan.seed);
         let (ideal, expected) = cluster.run_natively(&plan)?;
         // Each goes first in its turn.
-        for turn in (0..binaries.len()).map(|turn| (turn + run as usize - 1) % binaries.len()) {
-            let outcome = cluster.run(&binaries[turn], &plan, ideal, &expected);
+        for turn in (0..contenders.len()).map(|turn| (turn + run as usize - 1) % contenders.len()) {
+            let outcome = cluster.run(&contenders[turn], &plan, ideal, &expected);
             timed::check_interrupt()?;
             let (score, story) = match outcome {
                 Ok((turnaround, travel)) => (ideal / turnaround, format!("{turnaround:.2} s, {travel}")),
                 Err(error) => (0.0, format!("FAILED: {error:#}")),
             };
-            println!("    {score:.3}   {}: {story}", binaries[turn].display());
+            println!("    {score:.3}   {}: {story}", contenders[turn]);
             scores[turn].push(score);
         }
     }
-    let score = |(binary, scores): (&PathBuf, Vec<f64>)| Score {
+    let score = |(contender, scores): (&Contender, Vec<f64>)| Score {
         name: case.name.clone(),
-        label: if size.binaries.is_empty() { label.clone() } else { format!("{label}; {}", binary.display()) },
+        label: if contenders.len() == 1 { label.clone() } else { format!("{label}; {contender}") },
         worst: scores.iter().copied().fold(f64::MAX, f64::min),
         median: median(scores),
     };
-    Ok(binaries.iter().zip(scores).map(score).collect())
+    Ok(contenders.iter().zip(scores).map(score).collect())
 }
 
 pub fn binaries(size: &Size) -> Result<Vec<PathBuf>> {
@@ -140,8 +167,8 @@ impl Cluster<'_> {
     }
 
     /// The turnaround under roam, and a few lines on how the job spread and where the time went.
-    fn run(&self, binary: &Path, plan: &Plan, ideal: f64, expected: &Results) -> Result<(f64, String)> {
-        let lab = self.up(binary);
+    fn run(&self, contender: &Contender, plan: &Plan, ideal: f64, expected: &Results) -> Result<(f64, String)> {
+        let lab = self.up(&contender.binary);
         let home = lab.node(0);
 
         // Longer than home would need on its own.
@@ -149,10 +176,18 @@ impl Cluster<'_> {
         let processes = plan.at_once(self.cores());
         let samplers =
             lab.nodes().zip(0..).map(|(node, index)| Sampler::of_node(node, None, (index == 0).then_some(*plan)));
-        let job = || timed::watch(home, &plan.command("roam run", processes), hang, || {});
+        let command = plan.command(if contender.recovers { "roam run --recover" } else { "roam run" }, processes);
+        let (start, mut victims) = (Instant::now(), 1..=contender.crashes);
+        let strike = || {
+            if start.elapsed().as_secs_f64() > ideal / 2.0 {
+                victims.by_ref().for_each(|host| lab.node(host).crash());
+            }
+        };
+        let job = || timed::watch(home, &command, hang, strike);
         let (turnaround, samples) = sample_during(samplers.collect(), Instant::now(), PERIOD, job);
         timed::check_interrupt()?;
         let account = format!("\n{:12}{}\n{:12}{}", "", Breakdown::of(&samples), "", Tally::of(home, processes));
+        let account = if contender.crashes > 0 { format!("{account}\n{:12}{}", "", recoveries(home)) } else { account };
         let turnaround = turnaround.map_err(|error| anyhow!("{error:#}{account}"))?;
         ensure!(Results::read(home) == *expected, "the results differ from the native run's{account}");
         let travel = home.last_travel();
@@ -161,6 +196,13 @@ impl Cluster<'_> {
         let sent = home.bytes_sent() >> 20;
         Ok((turnaround, format!("{away:.0}% of CPU time away, {calls}, home sent {sent} MB{account}")))
     }
+}
+
+fn recoveries(home: Node) -> String {
+    let job = home.jobs().pop().unwrap_or_default();
+    let reasons: Vec<_> =
+        home.events().iter().filter(|it| it["kind"] == "lost").map(|it| it["reason"].to_string()).collect();
+    format!("{} recovered, {} lost {}", job["recovered"], job["lost"], reasons.join(" "))
 }
 
 /// The headline is sweep's figure, or that of the last workload if sweep was not run.

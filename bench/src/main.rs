@@ -141,6 +141,12 @@ struct Size {
     /// The roam to measure, for whole jobs. Several take turns on the same jobs [default: the one that was built]
     #[arg(long = "binary", value_name = "PATH")]
     binaries: Vec<PathBuf>,
+    /// Also run each whole job with --recover
+    #[arg(long)]
+    recover: bool,
+    /// And once more with --recover, crashing so many hosts when half of the ideal time has passed
+    #[arg(long, value_name = "HOSTS", default_value_t = 0)]
+    crashes: usize,
     /// Processes in the job [default: by workload, in proportion to the cluster's cores]
     #[arg(long)]
     processes: Option<usize>,
