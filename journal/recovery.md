@@ -48,5 +48,7 @@ A build for tests lets bodies die at random calls, before and after the log is s
 - **A buffer's place within its page** is kept for the sake of direct I/O, so a heap that lay 16 bytes differently changed a `readlink`. Calls with a path no longer keep it.
 - **Threads that hand work to each other in memory.** Replies used to be given as fast as the log could be read, which made races of what had been orderly. Now each thread has a millisecond to
   reach its next call before another hears anything. With LAMMPS losing its host again and again during Open MPI's start, failures of this kind went from 3 in 148 replays to 4 in 962.
+- **A hang.** After the deputy has made a thread, the keeper waits to hear that the host has too. If the loss fell just before, it waited for a body that needed the keeper to be built.
+- **CPU time that did not add up.** A replay that uses less time than the log has shown is given the difference. Making up user and system time separately let their sum pass the CPU clock.
 - **A Python parent with helper threads** can stall: one thread holds the interpreter's lock at a call, while the log's next entry is another's. Matching each thread by itself would get past that,
   but could give a thread a reply whose cause has not happened yet in the replay. We kept the strict order. Such parents mostly wait, and so stay at home.

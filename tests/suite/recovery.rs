@@ -342,6 +342,16 @@ fn a_build_is_replayed() {
 }
 
 #[test]
+fn children_that_borrow_its_memory_are_replayed() {
+    (0..5).for_each(|_| gives_native_results_through_losses("spawning"));
+}
+
+#[test]
+fn cpu_time_adds_up_after_a_replay() {
+    gives_native_results_through_losses("hot_calls");
+}
+
+#[test]
 fn python_is_replayed() {
     gives_native_results_through_losses("python.py");
 }

@@ -11,11 +11,11 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use roam_faults::{Bug, point};
 use roam_net::pages::Memory;
-use roam_protocol::NodeId;
 use roam_protocol::image::Image;
 use roam_protocol::link::{News, Order, Plan, Step};
 use roam_protocol::listing::EventKind;
 use roam_protocol::replay::ReplayPlan;
+use roam_protocol::{NodeId, Pid};
 use tokio::task::spawn_blocking;
 
 use super::Process;
@@ -40,6 +40,8 @@ pub struct Recovery {
     pub(super) start: Option<Start>,
     losses: u32,
     attempt: Option<Attempt>,
+    /// Threads and vfork children that the deputy has, and that no body has yet said that it has too.
+    unconfirmed: Vec<Pid>,
 }
 
 /// What a replay starts from.
@@ -65,6 +67,10 @@ impl Recovery {
     /// The process is at home again, or its program is over.
     pub fn forget(&mut self) {
         (self.start, self.attempt) = (None, None);
+    }
+
+    pub fn note_unconfirmed_birth(&mut self, child: Pid) {
+        self.unconfirmed.push(child);
     }
 
     /// Something has happened that a replay would not repeat.
@@ -182,6 +188,14 @@ impl Process {
 
     /// From the live body.
     pub async fn on_replay_news(&mut self, news: News) {
+        if let News::Forked { child, is_refused } = news {
+            let was_unconfirmed = self.recovery.unconfirmed.extract_if(.., |it| *it == child).count() > 0;
+            // It is too late to take the birth back.
+            if is_refused && (was_unconfirmed || self.record.is_recovering()) {
+                self.fail_recovery(&anyhow!("its new host refused it a thread"));
+            }
+            return;
+        }
         let Some(attempt) = self.recovery.attempt.as_mut().filter(|attempt| attempt.reader.is_some()) else { return };
         match news {
             News::WantsLog => {

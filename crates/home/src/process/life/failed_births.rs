@@ -25,20 +25,29 @@ const SIGINFO_WORDS: usize = 16;
 
 impl Process {
     /// Waits for the host's half of a birth. If the parent ends or is lost first, the child shares its fate.
-    pub async fn has_host_refused(&self, parent: &Tracee, child: Pid) -> bool {
+    /// A body that is being replayed will come to it only later.
+    pub async fn has_host_refused(&mut self, parent: &Tracee, child: Pid) -> bool {
+        let verdict = self.hosts_verdict(parent, child).await;
+        if verdict.is_none() {
+            self.recovery.note_unconfirmed_birth(child);
+        }
+        verdict == Some(true)
+    }
+
+    async fn hosts_verdict(&self, parent: &Tracee, child: Pid) -> Option<bool> {
         let verdict = |mail: &Mail| match mail {
             Mail::News(epoch, _) if !self.record.is_live(*epoch) => None,
-            Mail::News(_, News::Forked { child: of, is_refused }) if *of == child => Some(*is_refused),
-            Mail::News(_, News::Died(_)) => Some(false),
+            Mail::News(_, News::Forked { child: of, is_refused }) if *of == child => Some(Some(*is_refused)),
+            Mail::News(_, News::Died(_)) => Some(None),
             _ => None,
         };
-        while !parent.has_final_status() {
+        while !parent.has_final_status() && !self.record.is_recovering() {
             if let Some(is_refused) = self.record.inbox.borrow().iter().find_map(verdict) {
                 return is_refused;
             }
             self.record.wakeup.notified().await;
         }
-        false
+        None
     }
 
     /// `parent` is parked, and has made `child` by `clone` with these flags.

@@ -188,7 +188,9 @@ impl Process {
     /// `None` if the process is at home.
     async fn look(&self, subject: &Record, tid: Pid, view: View) -> anyhow::Result<Option<ProcSample>> {
         while let Some((host, epoch)) = subject.live().map(|body| (body.host.clone(), body.epoch)) {
+            let was_recovering = subject.is_recovering();
             let sample = host.look(self.job.next_number(), epoch, tid, view).await;
+            anyhow::ensure!(!was_recovering && !subject.is_recovering(), "its body is still catching up");
             // Another process may have moved meanwhile.
             if subject.is_live(epoch) {
                 return sample.map(Some).context("its host could not show it");

@@ -125,10 +125,12 @@ impl Body {
         let Value::Usage(usage) = self.given(tid, || key_of(notice), Value::Usage(fresh.into()))? else {
             bail!(replay::DIFFERS)
         };
-        match of {
-            _ if *usage == fresh => {}
-            Some(thread) => self.thread(thread)?.tally().add_before(*usage - fresh),
-            None => self.meter(|meter| meter.tally().add_before(*usage - fresh)),
+        if *usage != fresh {
+            let mut missing = *usage - fresh;
+            missing.cpu_ns = missing.cpu_ns.max(missing.user_ns + missing.system_ns);
+            missing.user_ns = missing.cpu_ns - missing.system_ns;
+            self.meter(|meter| meter.tally().add_before(missing));
+            of.map(|thread| self.thread(thread)).transpose()?.map(|thread| thread.tally().add_before(missing));
         }
         Ok(*usage)
     }
