@@ -1,10 +1,12 @@
 //! `roam run`: being seized by a keeper, and then becoming the command with nothing else changed.
 
+use std::env;
 use std::ffi::OsString;
 use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use roam_protocol::NodeId;
 use roam_protocol::local::{COMMAND_LIMIT_CHARS, Reply, Request, RunOptions};
 
@@ -29,6 +31,15 @@ pub struct Run {
     /// Do not, whatever this site's default is
     #[arg(long)]
     no_recover: bool,
+    /// Let the job write only in this folder, and read only there and in the system's. Repeatable [default: $ROAM_CONFINE, a list like $PATH]
+    #[arg(long, value_name = "FOLDER", conflicts_with = "no_confine")]
+    confine: Vec<PathBuf>,
+    /// Do not confine it, whatever your default or this site's is
+    #[arg(long)]
+    no_confine: bool,
+    /// Use only these hosts, named singly or by a group of the settings; or `all` [default: $ROAM_HOSTS]
+    #[arg(long, value_name = "A,B", value_delimiter = ',', value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    hosts: Vec<String>,
     /// Say nothing on the terminal when a process is lost
     #[arg(long, short, env = "ROAM_QUIET", value_parser = clap::builder::FalseyValueParser::new())]
     quiet: bool,
@@ -51,20 +62,64 @@ impl Run {
     fn enter_job(&self) -> Result<()> {
         // The daemon would say the same, but a job must go on while there is none.
         if roam_daemon::is_in_job(std::process::id() as i32) {
+            ensure!(
+                self.confine.is_empty() && self.hosts.is_empty(),
+                "inside a job, --confine and --hosts cannot be changed"
+            );
             return Ok(());
         }
         let command = self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
         let recover = (self.recover || self.no_recover).then_some(self.recover);
-        let options =
-            RunOptions { recover, on: self.on.clone().map(NodeId), shuffle_ms: self.shuffle, quiet: self.quiet };
+        let options = RunOptions {
+            recover,
+            confine: self.confinement()?,
+            hosts: self.hosts(),
+            on: self.on.clone().map(NodeId),
+            shuffle_ms: self.shuffle,
+            quiet: self.quiet,
+        };
         // The keeper insists on it. A user namespace's root, to whom / does not belong, is an ordinary user.
         if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {
             rustix::thread::set_no_new_privs(true)?;
         }
         let reply = Client::ask(Request::Run { command, options })?.reply()?;
         match reply {
-            Reply::Seized { shows_baseline } => roam_home::enter_job(shows_baseline).context("entering the job"),
+            Reply::Seized { shows_baseline, confine } => {
+                let what = if confine.is_empty() { "entering the job" } else { "confining the job" };
+                roam_home::enter_job(shows_baseline, &resolve(&confine)?).context(what)
+            }
             _ => Ok(()),
         }
     }
+
+    fn confinement(&self) -> Result<Option<Vec<PathBuf>>> {
+        match env::var_os("ROAM_CONFINE").filter(|list| !list.is_empty()) {
+            _ if self.no_confine || !self.confine.is_empty() => resolve(&self.confine).map(Some),
+            list => list.map(|list| resolve(&env::split_paths(&list).collect::<Vec<_>>())).transpose(),
+        }
+    }
+
+    fn hosts(&self) -> Vec<String> {
+        let default = env::var("ROAM_HOSTS").unwrap_or_default();
+        let default = default.split(',').filter(|name| !name.is_empty()).map(String::from);
+        if self.hosts.is_empty() { default.collect() } else { self.hosts.clone() }
+    }
+}
+
+/// Canonical paths, each before those below it.
+fn resolve(folders: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let resolve = |folder: &PathBuf| {
+        let at_home = folder.strip_prefix("~").ok().zip(env::home_dir()).map(|(rest, home)| home.join(rest));
+        let path = at_home.as_ref().unwrap_or(folder).canonicalize();
+        let path = path.with_context(|| format!("cannot confine the job to {}", folder.display()))?;
+        ensure!(
+            path.is_dir() && path.parent().is_some(),
+            "--confine needs a folder other than /, not {}",
+            path.display()
+        );
+        Ok(path)
+    };
+    let mut folders = folders.iter().map(resolve).collect::<Result<Vec<_>>>()?;
+    folders.sort();
+    Ok(folders)
 }

@@ -1,6 +1,8 @@
 //! What the daemon does for `roam` commands, and who may ask for what.
 
+use roam_protocol::NodeId;
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -139,14 +141,40 @@ impl Daemon {
         if spawn::is_in_job(caller.pid) {
             return Ok(Reply::InJob);
         }
+        if caller.uid == 0 && self.settings.root_jobs == Some(false) {
+            return Err("a job of root's would give root here to each of its hosts. Run it as a user, or set `root_jobs = true`".into());
+        }
+        let hosts = self.choose_hosts(&options).await?;
+        let confine = options.confine.get_or_insert_with(|| self.settings.confine.clone()).clone();
         match &mut options.on {
             Some(node) if node.0 == "home" || node == self.node() => *node = self.node().clone(),
+            Some(node) if hosts.as_ref().is_some_and(|hosts| !hosts.contains(node)) => {
+                return Err(format!("{node} is not among the job's hosts"));
+            }
             Some(node) => drop(self.find_member(node).await?),
             None => {}
         }
-        self.start_job(caller, claim, command, options)
+        self.start_job(caller, claim, command, options, hosts)
             .await
-            .map(|()| Reply::Seized { shows_baseline: self.spec.shown.faults })
+            .map(|()| Reply::Seized { shows_baseline: self.spec.shown.faults, confine })
+    }
+
+    /// `None` stands for all. A name that the user gives must be known, but the settings may name a node that is yet to come.
+    async fn choose_hosts(&self, options: &RunOptions) -> Result<Option<BTreeSet<NodeId>>, String> {
+        let names = if options.hosts.is_empty() { &self.settings.hosts } else { &options.hosts };
+        if names.is_empty() || names.iter().any(|name| name == "all") {
+            return Ok(None);
+        }
+        let mut hosts = BTreeSet::new();
+        for name in names {
+            let node = NodeId(name.clone());
+            match self.settings.group(name) {
+                Some(nodes) => hosts.extend(nodes.map(|node| NodeId(node.to_owned()))),
+                None if options.hosts.is_empty() || node == *self.node() => drop(hosts.insert(node)),
+                None => drop(hosts.insert(self.find_member(&node).await?.node)),
+            }
+        }
+        Ok(Some(hosts))
     }
 
     async fn processes(&self, caller: Caller) -> Reply {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use roam_protocol::cpu::Class;
-use roam_protocol::local::{Advice, Destination, Reservation};
+use roam_protocol::local::{Advice, Destination, KeeperSpec, Reservation};
 use roam_protocol::placement::{Claim, Grant, Refusal};
 use roam_protocol::{JobKey, NodeId, Peer};
 
@@ -42,12 +42,14 @@ impl Daemon {
     /// Gets room for one process on `node` however busy its cores are; with no `node`, on any but `avoid`.
     pub async fn reserve(
         self: &Rc<Self>,
-        key: JobKey,
+        job: &KeeperSpec,
         node: Option<NodeId>,
         avoid: Option<NodeId>,
         memory_bytes: u64,
     ) -> Result<Reservation, String> {
+        let key = job.key;
         let hosts = match node {
+            Some(node) if !job.may_use(&node) => return Err(format!("{node} is not among the job's hosts")),
             // Only a replay asks for this, when no other node will have it.
             Some(node) if node == *self.node() => {
                 let number =
@@ -57,7 +59,8 @@ impl Daemon {
             Some(node) => vec![self.find_member(&node).await?],
             None => {
                 let members = self.gossip.members.borrow();
-                let others = members.up().filter(|member| Some(&member.node) != avoid.as_ref());
+                let others =
+                    members.up().filter(|member| Some(&member.node) != avoid.as_ref() && job.may_use(&member.node));
                 let mut hosts: Vec<Peer> = others.map(|member| member.peer()).collect();
                 hosts.shuffle(&mut self.gossip.random.borrow_mut());
                 let peer_reports = &self.placing.node.borrow().peer_reports;

@@ -1,5 +1,7 @@
 //! The jobs whose home this is: starting their keepers, listening to them and asking them questions.
 
+use roam_protocol::NodeId;
+use std::collections::BTreeSet;
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::rc::Rc;
@@ -80,6 +82,7 @@ impl Daemon {
         claim: &Rc<Claim>,
         command: String,
         options: RunOptions,
+        hosts: Option<BTreeSet<NodeId>>,
     ) -> Result<(), String> {
         let job = self.state.next_job().await.map_err(|error| explain(&error))?;
         let user = self.users.name(caller.account).await;
@@ -94,6 +97,7 @@ impl Daemon {
             command: command.chars().take(COMMAND_LIMIT_CHARS).collect(),
             recovery: options.recover.unwrap_or(self.settings.recover).then(|| self.settings.recovery()),
             options,
+            hosts,
             automatic: !self.settings.manual,
             slots: self.placing.node.borrow().ledger.limits().slots,
             free_bytes: self.placing.node.borrow().ledger.free_home_bytes(),
@@ -202,7 +206,7 @@ impl Daemon {
         self.users.mend_name(job.key.uid(), &job.user)
     }
 
-    fn hear_keeper(self: &Rc<Self>, job: &KeeperSpec, message: FromKeeper, outbox: &mpsc::Sender<ToKeeper>) {
+    fn hear_keeper(self: &Rc<Self>, job: &Rc<KeeperSpec>, message: FromKeeper, outbox: &mpsc::Sender<ToKeeper>) {
         let key = job.key;
         match message {
             FromKeeper::Seized(outcome) => {
@@ -214,15 +218,18 @@ impl Daemon {
                 }
             }
             FromKeeper::Reserve { id, node, avoid, memory_bytes } => {
-                let (daemon, outbox) = (self.clone(), outbox.clone());
+                let (daemon, outbox, job) = (self.clone(), outbox.clone(), job.clone());
                 spawn_local(async move {
-                    let reservation = daemon.reserve(key, node, avoid, memory_bytes).await;
+                    let reservation = daemon.reserve(&job, node, avoid, memory_bytes).await;
                     let _ = outbox.send(ToKeeper::Reserved { id, reservation }).await;
                 });
             }
             FromKeeper::Need(need) => {
                 let need = Need { home_cpu: self.placing.machine.borrow().in_slots(need.home_cpu), ..need };
-                self.placing.tell(|placer| placer.set_need(key, &self.user_of(job), need));
+                self.placing.tell(|placer| {
+                    placer.set_need(key, &self.user_of(job), need);
+                    job.hosts.iter().for_each(|hosts| placer.restrict(key, hosts));
+                });
             }
             FromKeeper::Lost(host) => self.placing.tell(|placer| placer.lost(self.now(), &host)),
             FromKeeper::Avoid(host) => self.placing.tell(|placer| placer.avoid(self.now(), &host)),

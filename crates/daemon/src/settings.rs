@@ -79,6 +79,18 @@ pub struct Settings {
     /// Under --recover, take a new image of a process before it has computed for this long [default: 600]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub image_seconds: Option<u32>,
+    /// Confine this home's jobs to these folders, unless they say otherwise. `.` is a job's own, and `~` its user's home
+    #[arg(long, value_name = "FOLDER")]
+    pub confine: Vec<PathBuf>,
+    /// The nodes or groups that this home's jobs use, unless they say otherwise [default: all]
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    pub hosts: Vec<String>,
+    /// A name for some nodes, for use in --hosts, like "lab=desk1,desk2". Repeatable
+    #[arg(long, value_name = "NAME=NODES")]
+    pub groups: Vec<String>,
+    /// Whether root may run jobs, which gives each of their hosts root here [default: true; the package says false]
+    #[arg(long, value_name = "BOOL")]
+    pub root_jobs: Option<bool>,
     /// The guests' cgroup: below the daemon's own, or from the top if it starts with / [default: guests]
     #[arg(long, value_name = "PATH")]
     pub guests_cgroup: Option<PathBuf>,
@@ -138,6 +150,10 @@ impl Settings {
             manual: self.manual || file.manual,
             recover: self.recover || file.recover,
             image_seconds: self.image_seconds.or(file.image_seconds),
+            confine: if self.confine.is_empty() { file.confine } else { self.confine },
+            hosts: if self.hosts.is_empty() { file.hosts } else { self.hosts },
+            groups: if self.groups.is_empty() { file.groups } else { self.groups },
+            root_jobs: self.root_jobs.or(file.root_jobs),
             guests_cgroup: self.guests_cgroup.or(file.guests_cgroup),
             identity: self.identity.or(file.identity),
             state: self.state.or(file.state),
@@ -148,6 +164,9 @@ impl Settings {
 
     /// What the types alone cannot say.
     fn check(&self) -> Result<()> {
+        if let Some(group) = self.groups.iter().find(|group| !group.contains('=')) {
+            anyhow::bail!("the group `{group}` should be like \"lab=desk1,desk2\"");
+        }
         ensure!(self.port != Some(0), "`port` must be from 1 to 65535");
         ensure!(self.slots != Some(0), "`slots` must be 1 or more; `roam drain` keeps guests away");
         let (limits, kept) = (machine::limits(self, None), self.reserve_cores.unwrap_or(0));
@@ -201,7 +220,14 @@ impl Settings {
         absolute(&self.identity, "/etc/roam")
     }
 
-    pub fn recovery(&self) -> RecoverySpec {
+    /// The nodes of a group.
+    pub(crate) fn group(&self, name: &str) -> Option<impl Iterator<Item = &str>> {
+        let (_, nodes) =
+            self.groups.iter().filter_map(|group| group.split_once('=')).find(|(it, _)| it.trim() == name)?;
+        Some(nodes.split(',').map(str::trim))
+    }
+
+    pub(crate) fn recovery(&self) -> RecoverySpec {
         let seconds = self.image_seconds.unwrap_or(600).max(1);
         RecoverySpec { folder: self.state(), image_period: Duration::from_secs(seconds.into()) }
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use roam_protocol::fscache::{BLOCK_BYTES, FromCache, MOST_BLOCKS, MOST_DESCRIPTORS};
 use roam_protocol::image::FileId;
@@ -39,6 +39,7 @@ pub async fn reserve(
 }
 
 pub async fn connect(job: &Rc<Job>, peer: Peer, reservation: u64) -> anyhow::Result<ReservedHost> {
+    ensure!(job.spec.may_use(&peer.node), "{} is not among the job's hosts", peer.node);
     let known = job.hosts.borrow().get(&peer.node).cloned();
     known.map_or_else(|| Listener::start(job, peer), Ok)?.reserved(reservation).await
 }

@@ -38,6 +38,7 @@ mod commands;
 mod process;
 
 use std::io;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -123,7 +124,11 @@ async fn tell_of_changed_files(job: Rc<Job>) {
 }
 
 /// To be called by `roam run` once it is seized: shows the keeper the few calls that it has to know of.
-pub fn enter_job(shows_baseline: bool) -> io::Result<()> {
+pub fn enter_job(shows_baseline: bool, confined_to: &[PathBuf]) -> io::Result<()> {
+    if !confined_to.is_empty() {
+        roam_os::confine::confine(confined_to)?;
+        roam_os::seccomp::wear(&roam_abi::filter::confined())?;
+    }
     if shows_baseline {
         roam_os::seccomp::wear(&roam_abi::filter::baseline())?;
     }

@@ -31,7 +31,7 @@ pub async fn capture(thread: &Tracee) -> io::Result<ProcessState> {
     let membarriers = script.attempt(libc::SYS_membarrier, &[MEMBARRIER_GET_REGISTRATIONS]);
     let results = script.run(thread).await?;
 
-    let stat = Stat::of_thread(thread.live_tid()?)?;
+    let stat = Stat::with_addresses(&thread.task()?)?;
     let mut bounds = BOUNDS.map(|field| stat.field(field));
     bounds[HEAP_END] = results.result(heap_end) as u64;
     let membarriers = results.result(membarriers).max(0) as u64;

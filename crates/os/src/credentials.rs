@@ -140,6 +140,11 @@ impl Privilege {
     }
 }
 
+/// In root's job, every process that is not dumpable would pass for its user's, but root may trace those too.
+pub(crate) fn is_jobs_user(uid: u32) -> bool {
+    USER.get().is_some_and(|user| user.uid == uid)
+}
+
 /// Does the node's own business as root: reading its keys, or making a socket for a link. No path or number in `work` may
 /// come from a job.
 pub fn as_node<T>(work: impl FnOnce() -> T) -> T {

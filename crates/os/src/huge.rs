@@ -23,7 +23,7 @@ impl Gatherer {
         // SAFETY: the kernel only reads `span`, whose address is in another process.
         let advise =
             || unsafe { libc::syscall(libc::SYS_process_madvise, self.0.as_raw_fd(), &span, 1, MADV_COLLAPSE, 0) };
-        Privilege::Schedule.exercise(advise) > 0
+        Privilege::Schedule.exercise(|| Privilege::Trace.exercise(advise)) > 0
     }
 }
 

@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 pub mod cgroup;
 pub mod clock;
+pub mod confine;
 pub mod cpu;
 pub mod credentials;
 pub mod huge;

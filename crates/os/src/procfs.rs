@@ -29,6 +29,12 @@ impl Stat {
         Self::parse(&read(tid, &format!("task/{tid}/stat"))?)
     }
 
+    /// Whoever may not trace a process is shown zeros for its addresses.
+    pub fn with_addresses(task: &Task) -> io::Result<Self> {
+        let text = task.read_as_itself(&format!("task/{}/stat", task.tid()), LONGEST_BYTES)?;
+        Self::parse(&String::from_utf8_lossy(&text))
+    }
+
     fn parse(text: &str) -> io::Result<Self> {
         let mut fields = text.rsplit_once(") ").ok_or(io::ErrorKind::InvalidData)?.1.split_ascii_whitespace();
         let state = fields.next().and_then(|state| state.chars().next()).unwrap_or('?');

@@ -17,7 +17,7 @@ use rustix::fs::{AtFlags, Dir, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 
-use crate::credentials::Privilege;
+use crate::credentials::{Privilege, is_jobs_user};
 use crate::procfs::read_to_end;
 use crate::tracee::gone;
 
@@ -109,7 +109,26 @@ impl Task {
     /// reading it takes a `reopen`.
     pub fn mapped_file(&self, range: &Range<u64>) -> io::Result<OwnedFd> {
         let name = format!("map_files/{:x}-{:x}", range.start, range.end);
-        Privilege::FindMappedFile.exercise(|| self.open(&name, OFlags::PATH)).map(OwnedFd::from)
+        Privilege::FindMappedFile.exercise(|| self.follow(&name)).map(OwnedFd::from)
+    }
+
+    /// Where one of its links leads, open with `O_PATH`.
+    pub fn follow(&self, link: &str) -> io::Result<File> {
+        self.even_in_a_namespace(|| self.open(link, OFlags::PATH))
+    }
+
+    /// The text that another process of its user's would read.
+    pub fn read_as_its_user(&self, name: &str, limit_bytes: u64) -> io::Result<Vec<u8>> {
+        self.even_in_a_namespace(|| read_to_end(&self.open(name, OFlags::RDONLY)?, limit_bytes))
+    }
+
+    /// A user may look into the user namespaces that he has made, such as a confined job's. But the kernel knows him by his
+    /// effective uid, which a keeper does not take on. The file `status` is his only if the process is his and is dumpable.
+    fn even_in_a_namespace<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        work().or_else(|refusal| {
+            let owner = rustix::fs::statat(&self.folder, "status", AtFlags::empty())?.st_uid;
+            if is_jobs_user(owner) { Privilege::Trace.exercise(&work) } else { Err(refusal) }
+        })
     }
 
     /// The kernel refuses this if the process hides its memory from its user.

@@ -1,5 +1,6 @@
 //! What a daemon says to the keepers, runners and commands on its own node, and they to it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,10 @@ pub struct RunOptions {
     pub quiet: bool,
     /// `None` leaves it to the site.
     pub recover: Option<bool>,
+    /// The folders to which it is confined, if there are any. `None` leaves it to the site.
+    pub confine: Option<Vec<PathBuf>>,
+    /// Names of nodes and groups, or `all`. With none, it is left to the site.
+    pub hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +63,8 @@ pub struct KeeperSpec {
     pub user: String,
     pub command: String,
     pub options: RunOptions,
+    /// The only hosts that it may use, unless it may use all.
+    pub hosts: Option<BTreeSet<NodeId>>,
     /// Set if its processes are to be recovered.
     pub recovery: Option<RecoverySpec>,
     /// Whether this home's processes move without being asked to.
@@ -143,6 +150,8 @@ pub enum Request {
 pub enum Reply {
     Seized {
         shows_baseline: bool,
+        /// As asked for, or the site's default.
+        confine: Vec<PathBuf>,
     },
     /// The sender of `Run` is part of a job already.
     InJob,
@@ -290,4 +299,10 @@ pub struct Terms {
     pub is_gentle: bool,
     /// The part of a core that the runner itself may use for calls, while other users' guests want to run. Never zero.
     pub runner_cores: Option<f32>,
+}
+
+impl KeeperSpec {
+    pub fn may_use(&self, node: &NodeId) -> bool {
+        *node == self.node.node || self.hosts.as_ref().is_none_or(|hosts| hosts.contains(node))
+    }
 }

@@ -1,6 +1,7 @@
 //! The lines of docs/security.md, each tried by the attacker that it is about. Strangers are also in `enrolment`.
 
 mod cache;
+mod confinement;
 mod daemon;
 mod guests;
 mod keepers;

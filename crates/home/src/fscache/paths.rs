@@ -62,7 +62,7 @@ impl Place {
 impl Asker {
     /// `number` is an index into `known`.
     pub fn new(process: &Task, tid: Pid, number: Option<u32>, known: &mut Vec<Rights>) -> anyhow::Result<Self> {
-        let place = |name: &str| Place::of(process.open(&format!("task/{tid}/{name}"), OFlags::PATH)?.into());
+        let place = |name: &str| Place::of(process.follow(&format!("task/{tid}/{name}"))?.into());
         let (root, folder) = (place("root")?, place("cwd")?);
         let number = match number {
             Some(number) => number,

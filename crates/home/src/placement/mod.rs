@@ -66,7 +66,7 @@ async fn send_off(job: Rc<Job>, pid: Pid, place: Destination, reason: Reason) {
     let to = async {
         let Destination::Node(node) = &place else { return Ok(None) };
         if !record.is_away() {
-            obstacles::at_a_glance(pid)
+            obstacles::at_a_glance(pid, &job.spec)
                 .inspect_err(|_| job.balancer.consult(|scheduler, _| scheduler.must_stay(pid)))?;
         }
         let host = job.balancer.address_of(node).context("its host's address is unknown")?;

@@ -4,6 +4,7 @@
 //! Its process tells it what happens and wakes it when `due`. It asks for a reservation in the background, and the answer comes
 //! back through the process's inbox as a `MoveOrder`.
 
+use roam_os::task::Task;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -77,7 +78,7 @@ impl Placing {
     pub fn began_program(&mut self) {
         let Record { pid, parent, .. } = *self.record;
         self.job.balancer.tell_of(pid, |policy, now| {
-            let program = std::fs::read_link(format!("/proc/{pid}/exe")).unwrap_or_default();
+            let program = Task::of(pid.0).and_then(|task| task.read_link("exe")).unwrap_or_default();
             policy.exec(now, pid, parent, &program.to_string_lossy(), self.cpu(self.record.cpu_ns_at_home()));
         });
         self.fresh();
@@ -307,7 +308,7 @@ async fn seek(job: &Rc<Job>, record: &Record) -> MoveOrder {
 }
 
 async fn leave_home(job: &Rc<Job>, record: &Record) -> anyhow::Result<ReservedHost> {
-    obstacles::at_a_glance(record.pid)?;
+    obstacles::at_a_glance(record.pid, &job.spec)?;
     let to = hosts::reserve(job, wanted_on(job).cloned(), None, record.resident_bytes()).await;
     job.balancer.is_room_refused.set(to.is_err());
     to

@@ -14,7 +14,7 @@ use roam_os::task::{Task, cached_status, reopen};
 use roam_protocol::link::News;
 use roam_protocol::listing::printable;
 use roam_protocol::{NodeId, Pid};
-use rustix::fs::{FileType, OFlags, major, makedev, minor};
+use rustix::fs::{FileType, Mode, OFlags, major, makedev, minor};
 
 use crate::record::{Mail, Processes, Record};
 
@@ -111,7 +111,12 @@ fn terminal(pid: Pid) -> io::Result<File> {
         CONSOLES => format!("/dev/tty{}", minor(device)),
         _ => return Err(io::ErrorKind::NotFound.into()),
     };
-    let found = task.open(&format!("root{path}"), OFlags::PATH)?;
+    // A confined job has it under the second name.
+    let open = |path: &str| {
+        rustix::fs::openat(task.follow("root")?, &path[1..], OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+            .map_err(io::Error::from)
+    };
+    let found = open(&path).or_else(|_| open("/dev/console"))?;
     let status = cached_status(&found, "")?;
     let is_device = FileType::from_raw_mode(status.stx_mode.into()) == FileType::CharacterDevice;
     if !is_device || makedev(status.stx_rdev_major, status.stx_rdev_minor) != device {

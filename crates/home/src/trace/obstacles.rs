@@ -8,6 +8,7 @@ use roam_os::maps::{self, Region};
 use roam_os::procfs::{Fields, Stat};
 use roam_os::task::Task;
 use roam_protocol::Pid;
+use roam_protocol::local::KeeperSpec;
 use roam_stub::layout::ZONE;
 
 use super::views::ProcFile;
@@ -23,14 +24,16 @@ const MAPPING_FLAGS: [(&str, &str); 7] = [
 ];
 
 /// What can be seen without stopping the process.
-pub fn at_a_glance(Pid(pid): Pid) -> anyhow::Result<()> {
+pub fn at_a_glance(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<()> {
     let (task, regions) = (Task::of(pid)?, maps::list(pid)?);
     ensure!(
         !regions.iter().any(|region| overlaps(&region.range, &ZONE) && region.range.start < ZONE.start),
         ZONE_TAKEN
     );
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
-    for kind in ["pid", "pid_for_children", "ipc", "time", "user"] {
+    // A confined job has the last two from its start.
+    let kinds = ["pid", "pid_for_children", "time", "ipc", "user"];
+    for kind in &kinds[..if job.options.confine.as_ref().is_some_and(|folders| !folders.is_empty()) { 3 } else { 5 }] {
         let (its, own) = (task.read_link(&format!("ns/{kind}")), fs::read_link(format!("/proc/self/ns/{kind}")));
         ensure!(its.ok() == own.ok(), "it is in a namespace of its own");
     }

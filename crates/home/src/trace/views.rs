@@ -59,8 +59,13 @@ impl ProcFile {
         if process_of(reader) == Some(self.pid) {
             return task.read_as_itself(&name, LIMIT_BYTES);
         }
-        FileCredentials::of(reader.0)?
-            .exercise(|| procfs::read_to_end(&task.open(&name, OFlags::RDONLY)?, LIMIT_BYTES))?
+        let is_in_namespace =
+            |task: &Task| task.read_link("ns/user").ok() != std::fs::read_link("/proc/self/ns/user").ok();
+        let (credentials, readers) = (FileCredentials::of(reader.0)?, Task::of(reader.0)?);
+        if is_in_namespace(&task) && task.read_link("ns/user")? == readers.read_link("ns/user")? {
+            return credentials.exercise(|| task.read_as_its_user(&name, LIMIT_BYTES))?;
+        }
+        credentials.exercise(|| procfs::read_to_end(&task.open(&name, OFlags::RDONLY)?, LIMIT_BYTES))?
     }
 
     pub fn at(path: PathBuf) -> Option<Self> {

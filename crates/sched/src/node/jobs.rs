@@ -42,6 +42,8 @@ struct Job {
     need: Need,
     /// Those on which it has a claim. They have its files already.
     hosts: BTreeSet<NodeId>,
+    /// The only ones that it may use, unless it may use all.
+    allowed: Option<BTreeSet<NodeId>>,
     told: Option<(Outlook, Duration)>,
 }
 
@@ -58,10 +60,14 @@ impl Jobs {
     pub fn set_need(&mut self, key: JobKey, user: &str, need: Need) {
         // FNV-1a, since all nodes must agree and the standard hasher may change between releases.
         let user = user.bytes().fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
-        let job = self.jobs.entry(key).or_insert(Job { user, need, hosts: BTreeSet::new(), told: None });
+        let job = self.jobs.entry(key).or_insert(Job { user, need, hosts: BTreeSet::new(), allowed: None, told: None });
         // Its name may have been found only now.
         job.user = user;
         self.workers_cpu += need.home_cpu.saturating_sub(std::mem::replace(&mut job.need, need).home_cpu);
+    }
+
+    pub fn restrict(&mut self, key: JobKey, hosts: &BTreeSet<NodeId>) {
+        self.jobs.get_mut(&key).map(|job| job.allowed.get_or_insert_with(|| hosts.clone()));
     }
 
     pub fn set_claiming(&mut self, key: JobKey, host: &NodeId, has_claim: bool) {
@@ -155,6 +161,7 @@ impl Jobs {
     fn vacancies(&self, job: &Job, share: u32, hosts: &[&Report], peer_reports: &PeerReports) -> Outlook {
         let is_of_use = |report: &&Report| job.need.waiting > 0 && (report.spare_cores > 0 || job.need.cores < share);
         let mut hosts: Vec<&Report> = hosts.iter().copied().filter(is_of_use).collect();
+        hosts.retain(|report| job.allowed.as_ref().is_none_or(|allowed| allowed.contains(&report.node)));
         let any_is_idle = hosts.iter().any(|report| report.spare_cores > 0);
         hosts.retain(|report| peer_reports.may_fit(report));
         let shortfall = if hosts.is_empty() { Shortfall::Cpu } else { Shortfall::Memory };

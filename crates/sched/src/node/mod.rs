@@ -159,6 +159,11 @@ impl Node {
         self.peer_reports.withhold(&node);
     }
 
+    /// The job, whose need is known, is to hear of no other hosts.
+    pub fn restrict(&mut self, key: JobKey, hosts: &BTreeSet<NodeId>) {
+        self.jobs.restrict(key, hosts);
+    }
+
     pub fn set_need(&mut self, key: JobKey, user: &str, need: Need) {
         self.jobs.set_need(key, user, need);
     }

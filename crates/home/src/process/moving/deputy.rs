@@ -56,7 +56,7 @@ impl Process {
     /// Gives the process the stub and captures it. `detach` undoes this.
     pub async fn attach(&mut self) -> anyhow::Result<(Image, Memory)> {
         ensure!(!self.threads.has_vfork_child(self.pid), "it is in the middle of a vfork");
-        obstacles::at_a_glance(self.pid)?;
+        obstacles::at_a_glance(self.pid, &self.job.spec)?;
         privileges::check_all(&self.threads.tids(), self.job.spec.uid)?;
         ensure!(self.received_bytes()? <= MOST_RECEIVED_BYTES, "it is in the middle of a long read");
         self.views.take_over(self.pid)?;

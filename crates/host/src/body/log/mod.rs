@@ -130,7 +130,9 @@ impl Body {
             missing.cpu_ns = missing.cpu_ns.max(missing.user_ns + missing.system_ns);
             missing.user_ns = missing.cpu_ns - missing.system_ns;
             self.meter(|meter| meter.tally().add_before(missing));
-            of.map(|thread| self.thread(thread)).transpose()?.map(|thread| thread.tally().add_before(missing));
+            if let Some(thread) = of {
+                self.thread(thread)?.tally().add_before(missing);
+            }
         }
         Ok(*usage)
     }

@@ -1,0 +1,162 @@
+//! Confines the calling process, and all that it starts, to a few folders. It needs no privilege, and cannot be undone.
+//!
+//! Whoever is root on a host can have a deputy make any call, so the kernel at home has to hold the line. Landlock's rules for
+//! files would let `chmod` and named sockets through. So the process gets a root of its own, in which nothing else exists.
+//! Landlock closes what has no path: abstract sockets, and signalling or tracing other processes.
+
+use std::ffi::CStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::CWD;
+use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags};
+use rustix::process::{getegid, geteuid, pivot_root};
+use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, UnshareFlags};
+
+/// Readable, where they exist. None of them should hold a socket, or anything of a user's.
+const SYSTEM: [&str; 11] =
+    ["/bin", "/etc", "/lib", "/lib32", "/lib64", "/libx32", "/opt", "/sbin", "/sys", "/usr", "/var/cache/fontconfig"];
+const DEVICES: [&str; 6] = ["/dev/full", "/dev/null", "/dev/random", "/dev/tty", "/dev/urandom", "/dev/zero"];
+/// What root could write to even without capabilities.
+const KERNEL_SETTINGS: [&str; 6] =
+    ["/proc/acpi", "/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"];
+const OWN_FOLDERS: [&str; 3] = ["/dev/shm", "/tmp", "/var/tmp"];
+const LINKS: [(&str, &str); 5] = [
+    ("/dev/fd", "/proc/self/fd"),
+    ("/dev/stdin", "/proc/self/fd/0"),
+    ("/dev/stdout", "/proc/self/fd/1"),
+    ("/dev/stderr", "/proc/self/fd/2"),
+    ("/dev/ptmx", "pts/ptmx"),
+];
+/// Where the new root is put together, in the process's own view of the mounts.
+const STAGE: &str = "/tmp";
+
+/// A copy of a part of the present tree, and the path that it is to have in the new one.
+struct Part {
+    path: PathBuf,
+    tree: OwnedFd,
+    is_folder: bool,
+}
+
+/// For a process with one thread. `folders` are canonical paths, to which it may go on writing.
+pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
+    let scopes = landlock_scopes().map_err(step("it needs Landlock's scopes, which came with Linux 6.12"))?;
+    let (working_folder, resolver) = (std::env::current_dir()?, fs::canonicalize("/etc/resolv.conf").ok());
+    check_descriptors()?;
+    enter_namespaces().map_err(step("making a user namespace"))?;
+
+    let (mut links, mut parts) = (Vec::from(LINKS.map(|(path, to)| (path, PathBuf::from(to)))), Vec::new());
+    for path in SYSTEM.into_iter().chain(DEVICES).filter(|path| Path::new(path).exists()) {
+        match fs::read_link(path) {
+            Ok(target) => links.push((path, target)),
+            Err(_) => parts.push(Part::copy(path, false)?),
+        }
+    }
+    parts.push(Part::copy("/proc", true)?);
+    let present = KERNEL_SETTINGS.map(PathBuf::from).into_iter().chain(resolver).filter(|path| path.exists());
+    parts.extend(present.map(|path| Part::copy(path, false)).collect::<io::Result<Vec<_>>>()?);
+    parts.extend(folders.iter().map(|folder| Part::copy(folder, true)).collect::<io::Result<Vec<_>>>()?);
+    // So that `ttyname` finds it.
+    if let Ok(terminal) = rustix::termios::ttyname(io::stdin(), Vec::new()) {
+        let copy = Part::copy(terminal.to_string_lossy().as_ref(), false);
+        parts.extend(copy.map(|part| Part { path: "/dev/console".into(), ..part }));
+    }
+    build_root(&parts, &links).map_err(step("making a root of its own"))?;
+    std::env::set_current_dir(&working_folder).map_err(step("the working folder is not within the confinement"))?;
+
+    let no_root = CapabilitiesSecureBits::NO_ROOT | CapabilitiesSecureBits::NO_ROOT_LOCKED;
+    thread::set_capabilities_secure_bits(no_root)?;
+    let none = CapabilitySet::empty();
+    thread::set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none })?;
+    thread::set_no_new_privs(true)?;
+    // SAFETY: it takes no pointer.
+    crate::check(unsafe { libc::syscall(libc::SYS_landlock_restrict_self, scopes.as_raw_fd(), 0) }).map(drop)
+}
+
+/// Any path could be reached from a folder of the old tree.
+fn check_descriptors() -> io::Result<()> {
+    let names: Vec<_> = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.path()).collect();
+    match names.iter().find(|name| name.is_dir()) {
+        Some(name) => {
+            Err(io::Error::other(format!("it would inherit the open folder {}", fs::read_link(name)?.display())))
+        }
+        None => Ok(()),
+    }
+}
+
+fn enter_namespaces() -> io::Result<()> {
+    let (uid, gid) = (geteuid().as_raw(), getegid().as_raw());
+    // SAFETY: the table of descriptors is not among what is unshared.
+    unsafe { thread::unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS | UnshareFlags::NEWIPC) }?;
+    fs::write("/proc/self/setgroups", "deny")?;
+    fs::write("/proc/self/uid_map", format!("{uid} {uid} 1"))?;
+    fs::write("/proc/self/gid_map", format!("{gid} {gid} 1"))
+}
+
+fn build_root(parts: &[Part], links: &[(&str, PathBuf)]) -> io::Result<()> {
+    let make = |path: &str, kind: &str, options: &CStr| {
+        fs::create_dir_all(staged(path))?;
+        io::Result::Ok(mount::mount(kind, staged(path), kind, MountFlags::NOSUID, options)?)
+    };
+    // Nothing that is mounted here goes out to the machine. What it mounts or unmounts later still comes in.
+    mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+    make("/", "tmpfs", c"mode=755")?;
+    make("/dev/pts", "devpts", c"newinstance,ptmxmode=666")?;
+    OWN_FOLDERS.into_iter().try_for_each(|path| make(path, "tmpfs", c"mode=1777"))?;
+    links.iter().try_for_each(|(path, target)| symlink(target, staged(path)))?;
+    parts.iter().try_for_each(Part::attach)?;
+    set_attributes(&File::open(STAGE)?.into(), libc::MOUNT_ATTR_RDONLY, 0)?;
+    std::env::set_current_dir(STAGE)?;
+    pivot_root(".", ".")?;
+    Ok(mount::unmount(".", UnmountFlags::DETACH)?)
+}
+
+impl Part {
+    fn copy(path: impl AsRef<Path>, is_writable: bool) -> io::Result<Self> {
+        let (path, flags) = (path.as_ref(), OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC);
+        let tree = mount::open_tree(CWD, path, flags | OpenTreeFlags::AT_RECURSIVE);
+        let tree = tree.map_err(|error| step(&path.to_string_lossy())(error.into()))?;
+        set_attributes(&tree, if is_writable { 0 } else { libc::MOUNT_ATTR_RDONLY }, libc::AT_RECURSIVE)?;
+        Ok(Self { path: path.into(), tree, is_folder: path.is_dir() })
+    }
+
+    fn attach(&self) -> io::Result<()> {
+        let place = staged(&self.path);
+        if !place.exists() {
+            fs::create_dir_all(if self.is_folder { &place } else { place.parent().unwrap_or(&place) })?;
+            (!self.is_folder).then(|| File::create(&place)).transpose()?;
+        }
+        Ok(mount::move_mount(&self.tree, "", CWD, &place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
+    }
+}
+
+fn staged(path: impl AsRef<Path>) -> PathBuf {
+    Path::new(STAGE).join(path.as_ref().strip_prefix("/").unwrap_or(path.as_ref()))
+}
+
+/// A tree that is read-only also becomes private, or what the machine mounted below it later would be writable.
+fn set_attributes(tree: &OwnedFd, set: u64, flags: i32) -> io::Result<()> {
+    let propagation = if set == 0 { 0 } else { libc::MS_PRIVATE };
+    let attributes = libc::mount_attr { attr_set: set, attr_clr: 0, propagation, userns_fd: 0 };
+    let (nr, flags, size) = (libc::SYS_mount_setattr, flags | libc::AT_EMPTY_PATH, size_of_val(&attributes));
+    // SAFETY: the path is terminated, and the attributes are a live value of that size.
+    crate::check(unsafe { libc::syscall(nr, tree.as_raw_fd(), c"".as_ptr(), flags, &attributes, size) }).map(drop)
+}
+
+/// A set of rules that keeps abstract sockets and signals within the domain. Any domain does so for tracing.
+fn landlock_scopes() -> io::Result<OwnedFd> {
+    const ABSTRACT_SOCKETS_AND_SIGNALS: u64 = 0b11;
+    let attributes = [0, 0, ABSTRACT_SOCKETS_AND_SIGNALS];
+    // SAFETY: that is a `landlock_ruleset_attr` of the given size, and the result is a new descriptor.
+    unsafe {
+        let result = libc::syscall(libc::SYS_landlock_create_ruleset, attributes.as_ptr(), size_of_val(&attributes), 0);
+        crate::check(result).map(|descriptor| OwnedFd::from_raw_fd(descriptor as i32))
+    }
+}
+
+fn step(what: &str) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{what}: {error}"))
+}

@@ -1,0 +1,130 @@
+//! `--confine`, `--hosts` and root's jobs. Root on a host can have a deputy make any call, which a guest's own calls stand for here.
+
+use roam_tests::{Job, Lab, Node, Outcome, PATIENCE, program, wait_until};
+
+use crate::administration::set;
+
+const ADA: u32 = 1000;
+const OUTSIDER: &str = r#"
+import ctypes, os, socket, sys
+sockets = [socket.socket(socket.AF_UNIX) for _ in range(2)]
+for listener, name in zip(sockets, ["/tmp/agent", "\0bus"]):
+    listener.bind(name)
+    listener.listen()
+open("/dev/shm/secret", "w").close()
+ctypes.CDLL(None).shmget(4242, 4096, 0o1600)
+print("ready", os.getpid(), flush=True)
+sys.stdin.read()
+"#;
+
+/// Ada has a key, a folder `work`, and a process with what a desktop session has.
+fn set_up(home: Node) -> (Job, i32) {
+    ["escape.py", "pools.py"].into_iter().for_each(|name| home.install(&program(name)));
+    home.shell("mkdir -p ada/.ssh ada/work && echo secret >ada/.ssh/key && mv *.py ada/work && chown -R 1000:1000 ada")
+        .ok();
+    let outsider = home.command_as(ADA, &["python3", "-c", OUTSIDER]).spawn();
+    let pid = outsider.ready();
+    (outsider, pid)
+}
+
+fn as_ada(home: Node, script: &str) -> Outcome {
+    home.command_as(ADA, &["bash", "-c", &format!("export HOME=/home/ada; cd ~/work && {script}")]).finish()
+}
+
+#[test]
+fn a_confined_job_has_no_way_out_at_home_or_through_its_deputy() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let (_outsider, pid) = set_up(home);
+    let open = as_ada(home, &format!("roam run --on n1 ./escape.py {pid} && rm linked ../.profile")).ok();
+    assert!(open.lines().count() >= 15, "the attempts prove nothing: {open}");
+    for options in ["", "--on n1"] {
+        assert_eq!(as_ada(home, &format!("roam run --confine . {options} ./escape.py {pid}")).ok(), "");
+    }
+    assert!(home.last_travel().calls_forwarded > 100);
+    let as_root = format!("cd /home/ada/work && roam run --confine . --on n1 ./escape.py {pid}");
+    assert_eq!(home.shell(&as_root).ok(), "");
+    let settings = "roam run --confine . sh -c 'test -w /proc/sys/kernel/core_pattern || test -w /etc/passwd'";
+    assert_eq!(home.shell(settings).code, 1);
+}
+
+#[test]
+fn a_pool_and_a_build_run_confined() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    let native = as_ada(home, "./pools.py multiprocessing").ok();
+    assert_eq!(as_ada(home, "roam run --confine . --on n1 ./pools.py multiprocessing").ok(), native);
+    assert!(home.last_travel().share_away() > 0.8);
+
+    let build =
+        "echo \"int main() { return 7; }\" >a.c && cc a.c && chmod 700 a.out && echo >/tmp/own >/dev/null && ./a.out";
+    assert_eq!(as_ada(home, &format!("roam run --confine . --on n1 sh -c '{build}'")).code, 7);
+    home.shell("test -x ada/work/a.out && test ! -e /tmp/own").ok();
+}
+
+#[test]
+fn confined_programs_that_look_at_each_other_and_share_memory_give_their_native_results() {
+    let lab = Lab::builder(3).cpus(2).up();
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    for name in ["other_processes", "proc_self", "segments", "shared_file_mappings", "file_io", "terminal", "positions"]
+    {
+        home.install(&program(name));
+        let native = as_ada(home, &format!("cp /home/{name} . && ./{name}")).ok();
+        for options in ["--on n1", "--shuffle 10"] {
+            assert_eq!(as_ada(home, &format!("roam run --confine . {options} ./{name}")).ok(), native);
+            assert!(home.last_travel().moves > 0);
+        }
+    }
+}
+
+#[test]
+fn confinement_has_defaults_and_refuses_what_it_cannot_hold() {
+    let lab = Lab::with_nodes(1);
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    let reads_key =
+        |before: &str, options: &str| as_ada(home, &format!("{before} roam run {options} cat ../.ssh/key")).code == 0;
+    assert!(reads_key("", "") && !reads_key("ROAM_CONFINE=.", "") && reads_key("ROAM_CONFINE=.:~/.ssh", ""));
+    set(home, r#"confine = ["~/work"]"#);
+    assert!(!reads_key("", "") && reads_key("", "--no-confine"));
+
+    for (command, complaint) in [
+        ("roam run --confine missing true", "cannot confine the job to missing"),
+        ("roam run --confine ../.ssh true", "working folder"),
+        ("roam run --confine . true 3</home/ada", "open folder /home/ada"),
+        ("roam run --no-confine roam run --confine . true", "inside a job"),
+    ] {
+        let outcome = as_ada(home, command);
+        assert!(outcome.code == 125 && outcome.stderr.contains(complaint), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_job_uses_only_its_hosts() {
+    let lab = Lab::builder(4).automatic().up();
+    let home = lab.node(0);
+    home.install(&program("spin"));
+    set(home, r#"groups = ["trusted=n2,n9"]"#);
+    let job = home.run("--hosts trusted,n3", "bash -c 'for i in 1 2 3 4 5 6; do spin & done; wait'");
+    let pid = job.ready();
+    let is_used = |node: &str| home.ps().iter().any(|row| row["node"] == node);
+    wait_until("it to spread", PATIENCE, || is_used("n2") && is_used("n3"));
+    assert!(home.mover(pid, "n1").finish().failure().contains("not among the job's hosts"));
+    assert!(!lab.node(1).processes().iter().any(|process| process.command_line == "roam runner"));
+
+    for (command, complaint) in
+        [("roam run --hosts n7 true", "unknown node n7"), ("ROAM_HOSTS=n2 roam run --on n1 true", "not among")]
+    {
+        assert!(home.shell(command).failure().contains(complaint), "{command}");
+    }
+}
+
+#[test]
+fn a_site_can_refuse_roots_jobs() {
+    let lab = Lab::with_nodes(1);
+    set(lab.node(0), "root_jobs = false");
+    assert!(lab.node(0).shell("roam run true").failure().contains("root_jobs = true"));
+    lab.node(0).command_as(ADA, &["roam", "run", "true"]).finish().ok();
+}
