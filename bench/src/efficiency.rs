@@ -174,8 +174,11 @@ impl Cluster<'_> {
         // Longer than home would need on its own.
         let hang = Duration::from_secs_f64(60.0 + 1.5 * ideal * self.nodes as f64);
         let processes = plan.at_once(self.cores());
-        let samplers =
-            lab.nodes().zip(0..).map(|(node, index)| Sampler::of_node(node, None, (index == 0).then_some(*plan)));
+        let samplers = lab
+            .nodes()
+            .zip(0..)
+            .filter(|(_, index)| !(1..=contender.crashes).contains(index))
+            .map(|(node, index)| Sampler::of_node(node, None, (index == 0).then_some(*plan)));
         let command = plan.command(if contender.recovers { "roam run --recover" } else { "roam run" }, processes);
         let (start, mut victims) = (Instant::now(), 1..=contender.crashes);
         let strike = || {

@@ -21,6 +21,8 @@ use crate::job::Job;
 use crate::link::{BACKLOG_LIMIT, Body, Host, Incoming, Link, ReservedHost};
 use crate::record::{Mail, Record};
 
+/// In the place of a reservation's number, for room that is part of the job's grant.
+pub const UNDER_GRANT: u64 = 0;
 /// A link that has had no use for this long is closed, which lets its runner go.
 const IDLE: Duration = Duration::from_secs(20);
 const CHECK_PERIOD: Duration = Duration::from_millis(250);

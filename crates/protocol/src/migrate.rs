@@ -17,11 +17,11 @@ use std::rc::Rc;
 use crate::Epoch;
 
 /// A copy of a process on a host.
-pub trait Body {
+pub trait HasEpoch {
     fn epoch(&self) -> Epoch;
 }
 
-impl<B: Body> Body for Rc<B> {
+impl<B: HasEpoch> HasEpoch for Rc<B> {
     fn epoch(&self) -> Epoch {
         B::epoch(self)
     }
@@ -138,7 +138,7 @@ impl<B> From<Option<B>> for Place<B> {
     }
 }
 
-impl<B: Body> Copies<B> {
+impl<B: HasEpoch> Copies<B> {
     pub fn new(live: Place<B>) -> Self {
         Self { live, moving: None }
     }
@@ -284,7 +284,7 @@ mod tests {
     const NEW: Place<Epoch> = Place::Host(Epoch(2));
     const READY: Event = Event::Ready { is_fresh: true };
 
-    impl Body for Epoch {
+    impl HasEpoch for Epoch {
         fn epoch(&self) -> Epoch {
             *self
         }

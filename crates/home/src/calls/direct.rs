@@ -41,7 +41,7 @@ const POLLED_FROM: usize = 8;
 const POLL_DELAY: Duration = Duration::from_micros(500);
 
 pub struct DirectCalls {
-    bodies: Mutex<HashMap<Epoch, Body>>,
+    bodies: Mutex<HashMap<Epoch, BodyEntry>>,
     outbox: Outbox<ToHost>,
     changes: Arc<Changes>,
     /// The bodies whose deputies may have finished a call.
@@ -52,7 +52,7 @@ pub struct DirectCalls {
     has_polled: Notify,
 }
 
-struct Body {
+struct BodyEntry {
     pid: Pid,
     /// Its messages that the tracing thread has yet to take.
     queued: u32,
@@ -108,7 +108,7 @@ impl DirectCalls {
     // What the tracing thread uses.
 
     pub fn add(&self, epoch: Epoch, pid: Pid) {
-        self.bodies.lock().insert(epoch, Body { pid, queued: 0, loan: None, log: None });
+        self.bodies.lock().insert(epoch, BodyEntry { pid, queued: 0, loan: None, log: None });
     }
 
     pub fn remove(&self, epoch: Epoch) {
@@ -253,7 +253,7 @@ impl DirectCalls {
                 let threads = loan.threads.iter().enumerate();
                 results.extend(threads.filter_map(|(at, thread)| Some((epoch, at, thread.slot.result()?))));
             }
-            // Only after the results are in, since one of them may be news of a write.
+            // Changed files are looked for only now, since a result may reveal another process's write.
             let current = self.changes.current();
             for (epoch, at, result) in results.drain(..) {
                 let Some(loan) = bodies.get_mut(&epoch).and_then(|body| body.loan.as_mut()) else { continue };
@@ -290,7 +290,7 @@ impl DirectCalls {
     }
 
     /// The caller has the lock, so the log and the link get orders in the same order.
-    fn send(&self, body: Option<&Body>, epoch: Epoch, order: Order) {
+    fn send(&self, body: Option<&BodyEntry>, epoch: Epoch, order: Order) {
         if let Some(log) = body.and_then(|body| body.log.as_ref().filter(|_| order.is_logged(body.pid))) {
             log.add_order(&order);
         }

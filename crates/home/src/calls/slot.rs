@@ -54,7 +54,7 @@ pub struct PostedCall {
     pub began_ns: u64,
 }
 
-/// Whether a result that looks cut short may still be taken back: see `process::stops::ignored_signals`.
+/// Whether a result that looks cut short may still be taken back: see `process::ignored_signals`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Review {
     Open,

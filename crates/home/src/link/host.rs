@@ -163,7 +163,7 @@ impl Body {
     }
 }
 
-impl migrate::Body for Body {
+impl migrate::HasEpoch for Body {
     fn epoch(&self) -> Epoch {
         self.epoch
     }

@@ -70,7 +70,7 @@ async fn send_off(job: Rc<Job>, pid: Pid, place: Destination, reason: Reason) {
                 .inspect_err(|_| job.balancer.consult(|scheduler, _| scheduler.must_stay(pid)))?;
         }
         let host = job.balancer.address_of(node).context("its host's address is unknown")?;
-        hosts::connect(&job, host, 0).await.map(Some).inspect_err(|_| {
+        hosts::connect(&job, host, hosts::UNDER_GRANT).await.map(Some).inspect_err(|_| {
             job.daemon.send(FromKeeper::Avoid(node.clone()));
             job.balancer.tell(|scheduler, now| scheduler.unreachable(now, pid, place.clone()));
         })

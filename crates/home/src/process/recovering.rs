@@ -69,6 +69,11 @@ impl Recovery {
         (self.start, self.attempt) = (None, None);
     }
 
+    /// A replay starts a body where this order is in the log.
+    pub fn note_run(&self) {
+        self.start.iter().for_each(|start| start.log.add_order(&Order::Run));
+    }
+
     pub fn note_unconfirmed_birth(&mut self, child: Pid) {
         self.unconfirmed.push(child);
     }
@@ -89,12 +94,6 @@ impl Process {
             Start { image, snapshot, stored: None, log, schedule }
         });
         body.host.direct.set_log(body.epoch, start.log.clone());
-    }
-
-    /// Starts the body of a move that has been committed.
-    pub fn start_body(&self, body: &Body) {
-        self.recovery.start.iter().for_each(|start| start.log.add_order(&Order::Run));
-        body.order(Order::Run);
     }
 
     /// The process has just left home, where its memory is still as it was in the image.

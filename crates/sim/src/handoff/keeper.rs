@@ -28,7 +28,7 @@ struct InHand {
     is_done: bool,
 }
 
-impl migrate::Body for Site {
+impl migrate::HasEpoch for Site {
     fn epoch(&self) -> Epoch {
         self.epoch
     }

@@ -228,7 +228,7 @@ impl Process {
         }
     }
 
-    /// Takes from the inbox the first news of these bodies that is not of their own making.
+    /// Takes from the inbox the first news of these bodies that is not a call, a signal or a title.
     pub fn take_answer(&self, epochs: &[Epoch]) -> Option<(Epoch, News)> {
         let mut inbox = self.record.inbox.borrow_mut();
         let is_answer = |news: &News| !matches!(news, News::Call(_) | News::Raise(_) | News::Title { .. });

@@ -12,7 +12,7 @@ use roam_protocol::link::{Call, News, Order, Request};
 use roam_protocol::migrate::Event;
 use tokio::time::Instant;
 
-use super::steps::Outcome;
+use super::steps::NextEvent;
 use super::transit::Mode;
 use crate::process::Process;
 use crate::record::{Mail, MoveOrder};
@@ -29,7 +29,7 @@ impl Process {
         may_run && self.transit().rounds.want_another(bytes)
     }
 
-    pub async fn begin_round(&mut self) -> Outcome {
+    pub async fn begin_round(&mut self) -> NextEvent {
         let (epoch, slack_bytes) = (self.transit().epoch, self.transit().rounds.slack_bytes());
         if let Some(body) = self.record.live() {
             body.order(Order::Precopy { epoch, slack_bytes });
@@ -59,7 +59,7 @@ impl Process {
         Ok(())
     }
 
-    pub async fn end_round(&mut self) -> Outcome {
+    pub async fn end_round(&mut self) -> NextEvent {
         let transit = self.transit();
         (transit.image, transit.snapshot) = (None, None);
         point("drafted", self.pid).await;
@@ -68,7 +68,7 @@ impl Process {
     }
 
     /// Fails if the move can no longer be made, and halts the process once its round is over.
-    pub async fn next_event_in_round(&mut self) -> Outcome {
+    pub async fn next_event_in_round(&mut self) -> NextEvent {
         self.check_round()?;
         let is_lent = self.threads.has_vfork_child(self.pid);
         if self.transit().halt_by.take_if(|by| !is_lent || *by <= Instant::now()).is_none() {

@@ -30,11 +30,11 @@ const FEW_BYTES: u64 = 512 << 10;
 const FRESH: Duration = Duration::from_millis(10);
 
 /// `None` if the event that follows has to be waited for.
-pub type Outcome = anyhow::Result<Option<Event>>;
+pub type NextEvent = anyhow::Result<Option<Event>>;
 
 impl Process {
     /// While the process is frozen, this waits a little if there is none.
-    pub async fn next_event(&mut self) -> Outcome {
+    pub async fn next_event(&mut self) -> NextEvent {
         let (epoch, ends) = (self.transit().epoch, [self.record.live(), self.record.next()]);
         let ends: Vec<_> = ends.into_iter().flatten().map(|body| body.epoch).collect();
         self.check_for_failure(epoch, &ends)?;
@@ -71,7 +71,7 @@ impl Process {
         self.record.inbox.borrow().iter().find_map(failure).map_or(Ok(()), |reason| Err(anyhow!(reason)))
     }
 
-    async fn on_step(&mut self, from: Epoch, step: Step) -> Outcome {
+    async fn on_step(&mut self, from: Epoch, step: Step) -> NextEvent {
         let is_awaited = self.record.copies.borrow().awaited() == Some(from);
         let (is_whole, transit) = (self.is_sent_whole(), self.transit());
         Ok(Some(match step {
@@ -99,7 +99,7 @@ impl Process {
         self.record.next().is_none() || self.travels_whole
     }
 
-    pub async fn settle(&mut self) -> Outcome {
+    pub async fn settle(&mut self) -> NextEvent {
         // The body would wait for ever for a call that was dropped here.
         self.settle_each_call().await.inspect_err(|error| self.fail(error))?;
         if !self.transit().rounds.have_begun() {
@@ -130,7 +130,7 @@ impl Process {
         Ok(())
     }
 
-    pub async fn freeze(&mut self) -> Outcome {
+    pub async fn freeze(&mut self) -> NextEvent {
         if let Some(body) = self.record.live() {
             self.threads.slots().for_each(|slot| slot.sequence_check.withdraw());
             body.order(Order::Freeze { epoch: self.transit().epoch, whole: self.is_sent_whole() });
@@ -143,11 +143,12 @@ impl Process {
     }
 
     /// `bytes` is the size of the pages that go with it.
-    async fn on_image(&mut self, image: Image, bytes: u64) -> Outcome {
+    async fn on_image(&mut self, image: Image, bytes: u64) -> NextEvent {
         point(if image.revision.is_some() { "frozen-again" } else { "frozen" }, self.pid).await;
         if self.transit().is_for_image() {
             let epoch = self.transit().epoch;
             self.save_image(epoch, image);
+            // Only the freeze was needed, and giving the move up thaws the process.
             return Ok(Some(Event::Failed));
         } else if let Some(recall) = self.recall.as_ref().filter(|_| self.record.next().is_some()) {
             bail!(recall.reason.clone());
@@ -159,7 +160,7 @@ impl Process {
         Ok(Some(Event::Frozen { wants_round }))
     }
 
-    pub async fn build(&mut self, is_round: bool) -> Outcome {
+    pub async fn build(&mut self, is_round: bool) -> NextEvent {
         let (image, next) = (self.image()?, self.record.next());
         if let Some(next) = &next {
             let (limits, source) = (deputy::limits(&self.any_thread()?)?, self.job.node_of(&self.record));
@@ -186,7 +187,7 @@ impl Process {
         Ok(next.is_none().then_some(Event::Built))
     }
 
-    pub async fn send_pages(&mut self) -> Outcome {
+    pub async fn send_pages(&mut self) -> NextEvent {
         point("built", self.pid).await;
         let (transport, wakeup) = (self.job.transport.clone(), self.record.wakeup.clone());
         let (live, next, transit) = (self.record.live(), self.record.next(), self.transit());
@@ -205,12 +206,12 @@ impl Process {
         Ok(None)
     }
 
-    pub fn confirm(&self) -> Outcome {
+    pub fn confirm(&self) -> NextEvent {
         self.record.next().context("no destination")?.order(Order::Confirm);
         Ok(None)
     }
 
-    pub async fn verify(&mut self) -> Outcome {
+    pub async fn verify(&mut self) -> NextEvent {
         let (next, lead) = (self.record.next(), clock_lead(&*self.image()?));
         if next.is_none() && !lead.is_zero() {
             tokio::time::sleep(lead).await;
@@ -254,7 +255,8 @@ impl Process {
         self.record.facts.borrow_mut().at_move = image.usage;
         self.hand_over_descriptors(was_away);
         if let Some(new) = new {
-            self.start_body(&new);
+            self.recovery.note_run();
+            new.order(Order::Run);
             self.transit().note_thaw();
             if !was_away {
                 let pages = self.transit().pages_to_save.take();
