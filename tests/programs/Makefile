@@ -18,6 +18,7 @@ check: all
 $(OUT)/static_binary: LDFLAGS += -static
 $(OUT)/vsyscall: LDFLAGS += -no-pie
 $(OUT)/openmp_%: OPENMP := -fopenmp
+$(OUT)/count_cpus: OPENMP := -fopenmp
 $(OUT)/positions $(OUT)/read_on $(OUT)/busy_reader: records.h
 $(OUT)/empower_deputy: mailbox.h
 $(OUT)/random_calls: random_arguments.h random_steps.h random_rare_steps.h

@@ -4,6 +4,7 @@ mod administration;
 mod bad_input;
 mod blocking_calls;
 mod clocks;
+mod cpu_count;
 mod cpython;
 mod debian_programs;
 mod direct_writes;

@@ -36,11 +36,15 @@ pub fn print(request: Request, json: bool) -> Result<()> {
     }
 }
 
-/// The cores of every node that takes guests, and of this one.
 pub fn print_slots() -> Result<()> {
+    Ok(writeln!(io::stdout(), "{}", slots()?)?)
+}
+
+/// The cores of every node that takes guests, and of this one.
+pub fn slots() -> Result<u32> {
     let Reply::Nodes(nodes) = Client::ask(Request::Nodes)?.reply()? else { bail!("the daemon answered out of turn") };
     let usable = nodes.iter().filter(|node| node.state == NodeState::Up || node.this_node);
-    Ok(writeln!(io::stdout(), "{}", usable.map(|node| node.slots).sum::<u32>())?)
+    Ok(usable.map(|node| node.slots).sum())
 }
 
 fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod client;
 mod control;
+mod cpus;
 mod doctor;
 mod journal;
 mod listings;

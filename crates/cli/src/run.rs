@@ -7,10 +7,13 @@ use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, ensure};
+use roam_daemon::Size;
 use roam_protocol::NodeId;
-use roam_protocol::local::{COMMAND_LIMIT_CHARS, Reply, Request, RunOptions};
+use roam_protocol::local::{COMMAND_LIMIT_CHARS, MOST_CPUS, Reply, Request, RunOptions};
 
 use crate::client::Client;
+use crate::cpus::{self, Cpus};
+use crate::listings;
 
 /// The statuses of `env` and `nice`.
 pub const ROAM_FAILED: u8 = 125;
@@ -40,7 +43,16 @@ pub struct Run {
     /// Use only these hosts, named singly or by a group of the settings; or `all` [default: $ROAM_HOSTS]
     #[arg(long, value_name = "A,B", value_delimiter = ',', value_parser = clap::builder::NonEmptyStringValueParser::new())]
     hosts: Vec<String>,
-    /// Say nothing on the terminal when a process is lost
+    /// Have the job's programs find this many CPUs when they count them; `all` is `roam slots`
+    #[arg(long, value_name = "N", value_parser = cpus::parse)]
+    cpus: Option<Cpus>,
+    /// What one process will grow to, like 4G, so that it starts only where that is free
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory)]
+    memory: Option<u64>,
+    /// The most cores that the job takes
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), conflicts_with_all = ["on", "shuffle"])]
+    max_cores: Option<u32>,
+    /// Say nothing on the terminal when a process is lost, or when the job ends
     #[arg(long, short, env = "ROAM_QUIET", value_parser = clap::builder::FalseyValueParser::new())]
     quiet: bool,
     #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
@@ -50,16 +62,17 @@ pub struct Run {
 impl Run {
     /// Returns only on failure.
     pub fn become_command(self) -> ExitCode {
-        if let Err(error) = self.enter_job() {
+        let mut command = Command::new(&self.command[0]);
+        if let Err(error) = self.enter_job(&mut command) {
             eprintln!("roam run: {error:#}");
             return ExitCode::from(ROAM_FAILED);
         }
-        let error = roam_os::inherit::exec(Command::new(&self.command[0]).args(&self.command[1..]));
+        let error = roam_os::inherit::exec(command.args(&self.command[1..]));
         eprintln!("roam run: {}: {error}", self.command[0].display());
         ExitCode::from(if error.kind() == ErrorKind::NotFound { NOT_FOUND } else { CANNOT_EXECUTE })
     }
 
-    fn enter_job(&self) -> Result<()> {
+    fn enter_job(&self, program: &mut Command) -> Result<()> {
         // The daemon would say the same, but a job must go on while there is none.
         if roam_daemon::is_in_job(std::process::id() as i32) {
             ensure!(
@@ -68,6 +81,12 @@ impl Run {
             );
             return Ok(());
         }
+        let cpus = match self.cpus {
+            Some(Cpus::All) => Some(listings::slots()?.clamp(1, MOST_CPUS)),
+            Some(Cpus::Count(count)) => Some(count),
+            None => None,
+        };
+        cpus.into_iter().for_each(|count| cpus::prepare(program, count));
         let command = self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
         let recover = (self.recover || self.no_recover).then_some(self.recover);
         let options = RunOptions {
@@ -77,6 +96,9 @@ impl Run {
             on: self.on.clone().map(NodeId),
             shuffle_ms: self.shuffle,
             quiet: self.quiet,
+            cpus,
+            memory_bytes: self.memory,
+            max_cores: self.max_cores,
         };
         // The keeper insists on it. A user namespace's root, to whom / does not belong, is an ordinary user.
         if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {
@@ -86,7 +108,7 @@ impl Run {
         match reply {
             Reply::Seized { shows_baseline, confine } => {
                 let what = if confine.is_empty() { "entering the job" } else { "confining the job" };
-                roam_home::enter_job(shows_baseline, &resolve(&confine)?).context(what)
+                roam_home::enter_job(shows_baseline, cpus.is_some(), &resolve(&confine)?).context(what)
             }
             _ => Ok(()),
         }
@@ -122,4 +144,12 @@ fn resolve(folders: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let mut folders = folders.iter().map(resolve).collect::<Result<Vec<_>>>()?;
     folders.sort();
     Ok(folders)
+}
+
+fn parse_memory(text: &str) -> Result<u64, String> {
+    match text.parse()? {
+        // Any process is larger, so the unit has been forgotten.
+        Size(..0x10_0000) => Err("give a size of 1M or more, like 512M or 8G".to_owned()),
+        Size(bytes) => Ok(bytes),
+    }
 }

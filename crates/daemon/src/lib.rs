@@ -59,6 +59,7 @@ pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, is_in_job};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{LocalSet, spawn_local};
 pub use trouble::{BadSetting, explain};
+pub use written::Size;
 
 /// What a daemon reads from other daemons, for fuzzing.
 pub mod wire {

@@ -34,7 +34,8 @@ impl Balancer {
             () if Bug::AtBirthOnly.is_planted() => Mode::AtBirth,
             () => Mode::Automatic,
         };
-        let scheduler = RefCell::new(Scheduler::new(Duration::ZERO, spec.root, mode, spec.slots, spec.free_bytes));
+        let scheduler = Scheduler::new(Duration::ZERO, spec.root, mode, spec.slots, spec.free_bytes);
+        let scheduler = RefCell::new(scheduler.as_stated(spec.options.memory_bytes, spec.options.max_cores));
         let (is_room_refused, addresses, has_news, is_calm) = Default::default();
         Self { scheduler, is_directed, is_room_refused, addresses, started: Instant::now(), has_news, is_calm }
     }

@@ -23,6 +23,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::balancer::Balancer;
 use crate::calls::duplicate::Duplicates;
 use crate::calls::mailbox::Mailboxes;
+use crate::cpus::ShownCpus;
 use crate::files::Files;
 use crate::files::inotify::Inotify;
 use crate::fscache::{CacheServer, SurveyBudget};
@@ -43,6 +44,7 @@ pub struct Job {
     pub has_subreaper: Cell<bool>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
     pub shares_descriptors: Cell<bool>,
+    pub cpus: Option<ShownCpus>,
     pub mailboxes: Mailboxes,
     pub duplicates: Duplicates,
     pub files: Rc<Files>,
@@ -84,6 +86,7 @@ impl Job {
             processes: Processes::default(),
             has_subreaper: Cell::new(false),
             shares_descriptors: Cell::new(false),
+            cpus: spec.options.cpus.map(ShownCpus::new),
             mailboxes: Mailboxes::default(),
             duplicates: Duplicates::default(),
             files,

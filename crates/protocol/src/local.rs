@@ -14,12 +14,20 @@ use crate::{JobKey, NodeId, Peer, Pid};
 /// Listings show this much of a job's command line.
 pub const COMMAND_LIMIT_CHARS: usize = 1024;
 
+/// The most that Linux itself supports, and so the most that programs are ready for.
+pub const MOST_CPUS: u32 = 8192;
+
 /// The options of `roam run`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RunOptions {
     pub on: Option<NodeId>,
     pub shuffle_ms: Option<u64>,
     pub quiet: bool,
+    /// How many CPUs the job's programs find when they count them.
+    pub cpus: Option<u32>,
+    /// What one of its processes will grow to.
+    pub memory_bytes: Option<u64>,
+    pub max_cores: Option<u32>,
     /// `None` leaves it to the site.
     pub recover: Option<bool>,
     /// The folders to which it is confined, if there are any. `None` leaves it to the site.

@@ -7,6 +7,7 @@ mod owner;
 mod shares;
 mod spreading;
 mod starts;
+mod stated;
 
 use roam_tests::{Job, Node, Value, program};
 

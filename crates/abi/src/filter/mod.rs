@@ -175,6 +175,16 @@ pub fn baseline() -> Vec<Instruction> {
     })
 }
 
+/// Worn as well by a job that is shown more CPUs than its home has: the calls by which a program may count them.
+pub fn cpu_count() -> Vec<Instruction> {
+    compile(ALLOW, |nr| match nr {
+        _ if nr == __NR_sched_getaffinity || nr == __NR_sched_setaffinity => TRACE,
+        _ if nr == __NR_open => Decision::when(has!(1: O_ACCMODE, O_DIRECTORY, O_PATH), ALLOW, TRACE),
+        _ if nr == __NR_openat => Decision::when(has!(2: O_ACCMODE, O_DIRECTORY, O_PATH), ALLOW, TRACE),
+        _ => ALLOW,
+    })
+}
+
 /// Worn as well by a body whose host has other limits than its home. It stops the calls that may allocate `least_bytes`
 /// or more, unless they come from the `stub`. With 0 it stops them whatever they ask for.
 pub fn allocations(least_bytes: u64, heap_start: u64, stub: Range<u64>) -> Vec<Instruction> {

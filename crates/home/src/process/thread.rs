@@ -60,6 +60,10 @@ pub struct Thread {
     pub asks_usage: bool,
     /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or a wake-up may cut it short.
     pub needs_exit_stop: bool,
+    /// Its last `sched_getaffinity` had too little room, so it is one that tries again with more.
+    pub grows_cpu_set: bool,
+    /// The open that its call stands in for, and the text of that file.
+    pub opens_cpu_list: Option<Box<(Registers, String)>>,
     pub tracing: CallTracing,
     pub kill: Option<Kill>,
     /// It is returning from a handler that began on another kind of CPU.
@@ -147,6 +151,8 @@ impl Thread {
             entry: Entry::default(),
             asks_usage: false,
             needs_exit_stop: false,
+            grows_cpu_set: false,
+            opens_cpu_list: None,
             tracing: CallTracing::default(),
             kill: None,
             foreign_frame: None,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use roam_protocol::listing::{JobRow, seconds};
-use roam_protocol::local::KeeperSpec;
+use roam_protocol::local::{KeeperSpec, RunOptions};
 
 use crate::record::Processes;
 
@@ -20,7 +20,8 @@ pub struct Summary {
 
 impl Summary {
     pub fn new(spec: &KeeperSpec) -> Self {
-        let takes_advice = spec.options.on.is_none() && spec.options.shuffle_ms.is_none();
+        let RunOptions { on, shuffle_ms, cpus, max_cores, .. } = &spec.options;
+        let takes_advice = on.is_none() && shuffle_ms.is_none() && cpus.is_none() && max_cores.is_none();
         Self { slots: spec.slots.max(1), takes_advice, votes: Cell::new(0) }
     }
 

@@ -85,6 +85,8 @@ pub fn process_of(tid: Pid) -> Option<Pid> {
 pub struct Views {
     /// Whether it may have one open. If not, its deputy's reads need no look.
     pub is_reader: bool,
+    /// At home it is followed for this many more calls, whatever it has spent.
+    pub calls_to_follow: u32,
     bookmarks: VecDeque<Bookmark>,
 }
 

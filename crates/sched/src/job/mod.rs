@@ -4,6 +4,7 @@
 //! `queue` lists what wants a core, `refill` hands out the cores that the job has, and `claims` asks for the rest.
 
 mod claims;
+mod core_limit;
 mod holds;
 mod kinds;
 mod meter;
@@ -21,6 +22,7 @@ mod why;
 use std::time::Duration;
 
 use claims::{Claims, Lack, Sites};
+use core_limit::CoreLimit;
 pub use meter::Sample;
 use process::{Process, Role, State};
 use queue::Waiting;
@@ -109,6 +111,9 @@ pub struct Scheduler {
     tick_period: Duration,
     told: Option<(Need, Duration)>,
     has_warned: bool,
+    most_cores: Option<u32>,
+    /// As of the last decision.
+    core_limit: Option<CoreLimit>,
 }
 
 impl Scheduler {
@@ -127,7 +132,15 @@ impl Scheduler {
             tick_period: TICK,
             told: None,
             has_warned: false,
+            most_cores: None,
+            core_limit: None,
         }
+    }
+
+    /// With what its user has said: the size that a worker grows to, and the most cores that the job may take.
+    pub fn as_stated(mut self, worker_bytes: Option<u64>, most_cores: Option<u32>) -> Scheduler {
+        self.table.stated_bytes = worker_bytes.unwrap_or(0);
+        Scheduler { most_cores, ..self }
     }
 
     /// A process has forked. The child may be held from the start.
@@ -339,6 +352,7 @@ impl Scheduler {
             let bytes = if home.pressure().is_none() { home.spare_bytes(false) } else { 0 };
             self.table.classify(now, HomeRoom { slots: self.home_slots, load: home.usage.load, bytes }, &mut orders);
             cannot_fit = holds::save_memory(now, &mut self.table, &self.sites, &mut orders);
+            self.core_limit = self.most_cores.map(|most| CoreLimit::enforce(now, &mut self.table, most, &mut orders));
         }
         if !orders.is_empty() {
             self.count_usage(now);
@@ -353,7 +367,7 @@ impl Scheduler {
         }
         self.stall.check(now, &self.table, self.sites.values().map(Site::cores).sum());
         let Scheduler { table, sites, stall, outlook, .. } = self;
-        let lack = Refill { now, table, sites, stall, outlook, orders: &mut orders }.run(&queue);
+        let lack = Refill { now, table, sites, stall, outlook, orders: &mut orders }.run(&queue, self.core_limit);
         if self.mode == Mode::Automatic && !is_any_held {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
         }

@@ -32,7 +32,7 @@ pub(super) struct Waiting {
 
 /// First those that a host wants gone; then the held, begun ones first; then those that share a core or wait for home.
 pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, home_slots: u32) -> Vec<Waiting> {
-    let [mut evicted, mut begun, mut newborn, mut slowed] = [const { Vec::new() }; 4];
+    let [mut evicted, mut begun, mut newborn, mut limited, mut slowed] = [const { Vec::new() }; 5];
     let mut oversubscribed: BTreeMap<&Destination, Vec<(Birth, &Process)>> = BTreeMap::new();
     let is_passing = |home: &Site| {
         let is_recent = home.oversubscribed_since().is_some_and(|since| now < since + PASSING_LOAD);
@@ -45,6 +45,7 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
             (_, Some(reason)) => evicted.push(waiting(reason)),
             _ if process.is_stopped || !mode.spreads() || table.awaits_verdict(process) => {}
             (State::Held { reason: Reason::TimeSlice, .. }, _) => {}
+            (State::Held { reason: Reason::CoreLimit, .. }, _) => limited.push(waiting(Reason::CoreLimit)),
             (State::Held { reason, .. }, _) if process.role != Role::Newborn => begun.push(waiting(*reason)),
             (State::Held { reason, .. }, _) => newborn.push(waiting(*reason)),
             _ if mode == Mode::AtBirth => {}
@@ -60,11 +61,13 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
     }
     // The furthest grown is the likeliest to finish in the memory that is left, and frees the most.
     begun.sort_by_key(|waiting: &Waiting| std::cmp::Reverse(table.processes[&waiting.birth].meter.own_bytes()));
+    // These come after the newborns and in turn, since those that run may be waiting for any of them.
+    limited.sort_by_key(|waiting: &Waiting| table.processes[&waiting.birth].since);
     let mut oversubscribed: Vec<_> =
         oversubscribed.into_iter().map(|(place, processes)| (&sites[place], processes)).collect();
     oversubscribed.sort_by(|(one, _), (other, _)| one.speed().total_cmp(&other.speed()));
     let surplus = oversubscribed.into_iter().flat_map(|(site, processes)| surplus(now, table, site, processes));
-    evicted.into_iter().chain(begun).chain(newborn).chain(surplus).chain(slowed).collect()
+    evicted.into_iter().chain(begun).chain(newborn).chain(limited).chain(surplus).chain(slowed).collect()
 }
 
 /// Why the process cannot stay on its host.

@@ -10,6 +10,7 @@ use roam_protocol::local::Destination;
 use roam_protocol::placement::Outlook;
 
 use super::claims::{self, Lack, Sites, Size};
+use super::core_limit::CoreLimit;
 use super::process::{Process, Role, State};
 use super::queue::{NO_SLOWER, Waiting};
 use super::site::{MOST_PER_CORE, Packing, Site, bytes_needed, work_left};
@@ -61,12 +62,16 @@ pub(super) fn is_saturated(now: Duration, table: &Table) -> bool {
 
 impl Refill<'_> {
     /// Returns what is needed for the processes that are left.
-    pub fn run(mut self, queue: &[Waiting]) -> Lack {
+    pub fn run(mut self, queue: &[Waiting], mut limit: Option<CoreLimit>) -> Lack {
         let (phase, mut lack) = (self.phase(queue), Lack::default());
         // Newborns of a kind are alike, so thousands are passed over once one has found no place.
         let (mut unplaced_kinds, mut link_is_full, mut is_one_returning) = (BTreeSet::new(), false, false);
         for &waiting in queue {
             let process = &self.table.processes[&waiting.birth];
+            if limit.as_mut().is_some_and(|limit| !limit.admit(process, process.threads(&self.table.kinds))) {
+                self.break_stall(waiting, phase);
+                continue;
+            }
             let is_plain = process.role == Role::Newborn && process.is_home() && process.may_move(self.now);
             // A running process does not take a core that a newborn will have as soon as the link is free.
             let is_passed_over = (is_plain && unplaced_kinds.contains(&process.kind))
@@ -150,8 +155,13 @@ impl Refill<'_> {
             self.start(waiting, place, None);
             return true;
         }
+        is_held && self.break_stall(waiting, phase)
+    }
+
+    fn break_stall(&mut self, waiting: Waiting, phase: Phase) -> bool {
+        let process = &self.table.processes[&waiting.birth];
         let bytes = self.size(process).bytes;
-        let Some(urgency) = self.stall.allows(bytes).filter(|_| is_held) else { return false };
+        let Some(urgency) = self.stall.allows(bytes) else { return false };
         let Some(place) = self.urgent_place(process, waiting.reason, phase, urgency) else { return false };
         self.stall.spend(bytes);
         self.start(waiting, place, Some(urgency));
@@ -250,7 +260,7 @@ impl Refill<'_> {
             Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => {
                 phase.is_last_wave && site.usage.sending.has_room_for(process)
             }
-            Reason::Drain | Reason::TimeSlice | Reason::NativeCall => false,
+            Reason::Drain | Reason::TimeSlice | Reason::NativeCall | Reason::CoreLimit => false,
         };
         let is_open = |place: &Destination, site: &Site| {
             self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)

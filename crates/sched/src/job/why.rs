@@ -23,6 +23,7 @@ pub enum Reason {
     Calls,
     /// It has a call to make that works only at home, and has had to wait for the memory.
     NativeCall,
+    CoreLimit,
 }
 
 impl fmt::Display for Reason {
@@ -31,6 +32,7 @@ impl fmt::Display for Reason {
             Reason::Newborn => "as a newborn it needed a core of its own",
             Reason::Load => "its node had more to run than cores",
             Reason::TimeSlice => "it was ahead of a sibling that shared its core",
+            Reason::CoreLimit => "its job had more to run than --max-cores allows",
             Reason::Memory => "its node was short of memory",
             Reason::Owner => "its host's owner was at work",
             Reason::Drain => "its host was draining",
@@ -61,6 +63,9 @@ impl Scheduler {
             () if self.mode != super::Mode::Automatic && is_oversubscribed && !is_out_of_memory => "its user pinned it",
             () if self.table.awaits_verdict(process) => {
                 "the first of its kind have yet to show whether they compute for long"
+            }
+            () if is_held && self.core_limit.is_some_and(|limit| limit.is_reached()) => {
+                "its job has all the cores that --max-cores allows"
             }
             () if process.is_pinned(now) => "it must be at home, which has no core for it yet",
             () if process.place == Destination::Home && (is_slower_away || refill::is_saturated(now, &self.table)) => {

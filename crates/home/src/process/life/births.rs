@@ -91,6 +91,7 @@ impl Process {
     fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
         let group = self.thread(parent)?.group;
         self.handle_kinship(flags);
+        self.job.cpus.iter().for_each(|cpus| cpus.inherit(parent, child));
         self.job.reports.count(|totals| totals.processes += u64::from(flags & THREAD == 0));
         if flags & VM != 0 {
             let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
@@ -213,6 +214,8 @@ impl Process {
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));
         self.placing.began_program();
         self.survey_descriptors(was_away);
+        // It only makes the count exact, and must not cost the process its life.
+        let _ = self.let_nproc_count(&command);
         self.show_baseline().await
     }
 

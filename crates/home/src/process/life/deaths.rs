@@ -141,6 +141,7 @@ impl Process {
         if let Some(sequence) = self.own_exit(tid) {
             self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
         }
+        self.job.cpus.iter().for_each(|cpus| cpus.forget(tid));
         if self.threads.remove(&tid).is_none_or(|thread| thread.group != tid) {
             return Ok(());
         }

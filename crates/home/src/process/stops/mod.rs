@@ -2,6 +2,7 @@
 
 pub mod accounting;
 pub mod baseline;
+mod cpus;
 mod parking;
 pub mod views;
 
@@ -64,6 +65,7 @@ impl Process {
             Status::Seccomp => self.on_watched_call(tid).await,
             Status::Syscall if thread.tracee.is_entering_call()? => {
                 self.trace_budget.spent_calls += u64::from(self.is_followed());
+                self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
                 self.thread(tid)?.note_entry();
                 self.proceed(tid, 0)
             }
@@ -154,6 +156,9 @@ impl Process {
         if is_native && nr == libc::SYS_waitid as u64 && args[0] as u32 == libc::P_PIDFD {
             self.collect_child(tid, args[1] as i32);
         }
+        if is_native {
+            self.show_cpus(tid, registers).await?;
+        }
         self.note_for_baseline(tid, nr, &args);
         self.handle_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
@@ -169,6 +174,7 @@ impl Process {
 
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.finish_foreign_return(tid)?;
+        self.fill_cpu_list(tid).await?;
         self.ignored.note_exit(&mut self.threads, tid)?;
         let thread = self.thread(tid)?;
         (thread.has_native_call, thread.needs_exit_stop) = (false, false);

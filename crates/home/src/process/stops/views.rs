@@ -15,6 +15,7 @@ use roam_protocol::views::{Amendment, Counts, ProcSample, View};
 use roam_stub::layout::ZONE;
 use tokio::sync::oneshot;
 
+use super::cpus::CALLS_TO_READ;
 use crate::process::Process;
 use crate::record::{Mail, MoveOrder, Record};
 use crate::trace::views::{self, ProcFile, Read, Unread};
@@ -38,10 +39,12 @@ impl TraceBudget {
 impl Process {
     pub fn is_followed(&self) -> bool {
         let earned = || self.trace_budget.since.elapsed().div_duration_f32(LIFE_FOR_EACH_CALL) as u64;
+        let has_cause = || self.record.used_away.get().cpu_ns >= TICK_NS || self.views.has_bookmarks();
+        let has_budget =
+            || self.trace_budget.spent_calls < CALLS_FOR_EACH_MOVE * self.record.facts.borrow().moves + earned();
         self.deputy.is_none()
             && !self.record.is_held_here()
-            && (self.record.used_away.get().cpu_ns >= TICK_NS || self.views.has_bookmarks())
-            && self.trace_budget.spent_calls < CALLS_FOR_EACH_MOVE * self.record.facts.borrow().moves + earned()
+            && (self.views.calls_to_follow > 0 || has_cause() && has_budget())
     }
 
     /// For a native thread that is leaving a call.
@@ -136,6 +139,9 @@ impl Process {
         let is_own = self.threads.contains_key(&file.tid);
         let subject = if is_own { Some(self.record.clone()) } else { self.job.record(file.pid) };
         let (Some(view), Some(subject)) = (file.view, subject) else { return Ok(None) };
+        if self.views.calls_to_follow > 0 {
+            self.views.calls_to_follow = CALLS_TO_READ;
+        }
         let thread = self.thread(tid)?;
         let (reader, group) = (thread.tracee.clone(), thread.group);
         let Ok(read) = Read::of(&reader, group, nr, args, len) else { return Ok(None) };
@@ -182,7 +188,11 @@ impl Process {
             is_reading: file.tid == reader,
             is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
         };
-        Ok(view.compose(file.read_for(reader, view)?, sample.as_ref(), &amendment, &ZONE))
+        let text = view.compose(file.read_for(reader, view)?, sample.as_ref(), &amendment, &ZONE);
+        Ok(match &self.job.cpus {
+            Some(cpus) if view == View::Status => cpus.amend_status(file.tid, &text),
+            _ => text,
+        })
     }
 
     /// `None` if the process is at home.
