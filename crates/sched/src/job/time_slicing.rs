@@ -23,7 +23,11 @@ pub(super) fn even_out(now: Duration, table: &mut Table, sites: &mut Sites, orde
         let site = &sites[&process.place];
         let only_computes =
             process.meter.speed_despite_calls() == 1.0 && process.meter.demand() < 1.5 && !process.has_many_children();
-        if site.oversubscribed_since().is_some() && site.cores() > 1 && now >= site.next_time_slice && only_computes {
+        if site.oversubscribed_since().is_some()
+            && site.core_fraction().is_none()
+            && now >= site.next_time_slice
+            && only_computes
+        {
             sharing.entry(process.place.clone()).or_default().push(process);
         }
     }
