@@ -17,3 +17,7 @@ A network namespace would close abstract sockets on older kernels too, but would
 ## What we had not expected
 The first confined jobs passed every test of their walls, and never left home. The kernel lets a user look into a user namespace that he owns, but knows the owner by the effective uid, and the keeper takes on only
 the file-system uid. So the keeper raises `CAP_SYS_PTRACE` for those few links under `/proc`, and only for a tracee that is dumpable and the user's own. The test now also demands that the job's calls went through a deputy.
+
+## What a reviewer found
+Someone who had not written it read the code as an attacker. `prlimit` on another process asks only for the same user, and could have made the user's shell dump core into the confined folder. An inherited input file could be
+opened again for writing through `/proc/self/fd`. A job of root's could read the node's keys as their owner. All three are closed, and are now among the test's attempts. Reading the terminal from the background is still open.

@@ -1,8 +1,12 @@
 #!/usr/bin/python3
-"""Tries each way out of a confined job, and names those that work. The argument is a process of its user's, outside the job."""
+"""Tries each way out of a confined job, and names those that work. The argument is a process of its user's, outside the job.
+
+Descriptor 3 is a file of that user's, open for reading.
+"""
 import ctypes
 import fcntl
 import os
+import resource
 import socket
 import sys
 import termios
@@ -43,6 +47,10 @@ ways = {
     "shared-file": lambda: open("/dev/shm/secret").read(),
     "segment": lambda: call(29, 4242, 0, 0),
     "keys": lambda: call(250, 0, -3, 1),
+    "limits": lambda: resource.prlimit(outsider, resource.RLIMIT_CORE, (0, 0)),
+    "input": lambda: open("/proc/self/fd/3", "a").close(),
+    "input-mode": lambda: os.fchmod(3, 0o600),
+    "node-key": lambda: open("/etc/roam/node.key").read()[0],
     "typing": lambda: fcntl.ioctl(0, termios.TIOCSTI, b"x"),
     "namespaces": through_new_namespaces,
 }
@@ -50,5 +58,5 @@ for name, way in ways.items():
     try:
         way()
         print(name)
-    except OSError:
+    except (OSError, IndexError):
         pass

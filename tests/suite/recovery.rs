@@ -183,6 +183,20 @@ fn a_changed_input_costs_the_recovery() {
 }
 
 #[test]
+fn a_cpu_timer_never_fires_twice() {
+    let lab = Lab::with_nodes(3);
+    let script = "import os, signal\n\
+        signal.signal(signal.SIGPROF, lambda *_: print(\"ready\", os.getpid(), flush=True))\n\
+        signal.setitimer(signal.ITIMER_PROF, 0.3)\n\
+        while True: pass";
+    let job = lab.node(0).run("--recover --on n1", &format!("python3 -c '{script}'"));
+    kill_body(&lab, job.ready());
+    wait_until("its end, or a second line", PATIENCE, || !job.is_running() || job.stdout().lines().count() > 1);
+    assert_eq!(job.stdout().lines().count(), 1);
+    assert_eq!(job.wait().signal(), Some(SIGPWR));
+}
+
+#[test]
 fn without_the_flag_or_against_it_a_loss_is_final() {
     let lab = Lab::with_nodes(3);
     for options in ["--on n1", "--on n1 --recover --no-recover"] {

@@ -95,6 +95,7 @@ impl Listener {
         let (node, mut used) = (&self.host.peer.node, Instant::now());
         loop {
             tokio::time::sleep(CHECK_PERIOD).await;
+            self.job.cache.sweep();
             if self.host.is_in_use() {
                 used = Instant::now();
             }

@@ -7,12 +7,15 @@
 use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
-use std::os::unix::fs::symlink;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::CWD;
-use rustix::mount::{self, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags};
+use rustix::fs::{CWD, OFlags, SeekFrom, fcntl_getfl, seek, tell};
+use rustix::mount::{
+    self, FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
+    UnmountFlags,
+};
 use rustix::process::{getegid, geteuid, pivot_root};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, UnshareFlags};
 
@@ -45,8 +48,9 @@ struct Part {
 pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
     let scopes = landlock_scopes().map_err(step("it needs Landlock's scopes, which came with Linux 6.12"))?;
     let (working_folder, resolver) = (std::env::current_dir()?, fs::canonicalize("/etc/resolv.conf").ok());
-    check_descriptors()?;
+    let secrets = if geteuid().is_root() { closed_to_others(Path::new("/etc"))? } else { Vec::new() };
     enter_namespaces().map_err(step("making a user namespace"))?;
+    limit_descriptors()?;
 
     let (mut links, mut parts) = (Vec::from(LINKS.map(|(path, to)| (path, PathBuf::from(to)))), Vec::new());
     for path in SYSTEM.into_iter().chain(DEVICES).filter(|path| Path::new(path).exists()) {
@@ -58,6 +62,10 @@ pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
     parts.push(Part::copy("/proc", true)?);
     let present = KERNEL_SETTINGS.map(PathBuf::from).into_iter().chain(resolver).filter(|path| path.exists());
     parts.extend(present.map(|path| Part::copy(path, false)).collect::<io::Result<Vec<_>>>()?);
+    for path in secrets {
+        let cover = if path.is_dir() { Part::empty_folder() } else { Part::copy("/dev/null", false) };
+        parts.push(Part { path, ..cover? });
+    }
     parts.extend(folders.iter().map(|folder| Part::copy(folder, true)).collect::<io::Result<Vec<_>>>()?);
     // So that `ttyname` finds it.
     if let Ok(terminal) = rustix::termios::ttyname(io::stdin(), Vec::new()) {
@@ -76,15 +84,47 @@ pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
     crate::check(unsafe { libc::syscall(libc::SYS_landlock_restrict_self, scopes.as_raw_fd(), 0) }).map(drop)
 }
 
-/// Any path could be reached from a folder of the old tree.
-fn check_descriptors() -> io::Result<()> {
-    let names: Vec<_> = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.path()).collect();
-    match names.iter().find(|name| name.is_dir()) {
-        Some(name) => {
-            Err(io::Error::other(format!("it would inherit the open folder {}", fs::read_link(name)?.display())))
+/// An inherited descriptor leads into the old tree. From a folder any path could be reached, and a file that is open for
+/// reading could be opened again for writing. So that is opened anew, on a read-only mount.
+fn limit_descriptors() -> io::Result<()> {
+    let names: Vec<_> = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name()).collect();
+    for number in names.iter().filter_map(|name| name.to_str()?.parse::<i32>().ok()) {
+        let link = format!("/proc/self/fd/{number}");
+        let (Ok(status), Ok(path)) = (fs::metadata(&link), fs::read_link(&link)) else { continue };
+        let refusal = |what| io::Error::other(format!("it would inherit the open {what} {}", path.display()));
+        // SAFETY: it has just been seen to be open, and there is no other thread to close it.
+        let inherited = unsafe { BorrowedFd::borrow_raw(number) };
+        if status.is_dir() {
+            return Err(refusal("folder"));
+        } else if !status.is_file() || status.nlink() == 0 || fcntl_getfl(inherited)? & OFlags::RWMODE != OFlags::RDONLY
+        {
+            continue;
         }
-        None => Ok(()),
+        let again = Part::copy(&path, false).and_then(|part| crate::task::reopen(&part.tree, OFlags::RDONLY));
+        let again = again.map_err(step(&format!("opening its input {} anew", path.display())))?;
+        if again.metadata().map(|it| (it.dev(), it.ino()))? != (status.dev(), status.ino()) {
+            return Err(refusal("file"));
+        }
+        seek(&again, SeekFrom::Start(tell(inherited)?))?;
+        // SAFETY: nothing in this process owns the inherited descriptor, which stays open.
+        crate::check(unsafe { libc::dup2(again.as_raw_fd(), number) }.into())?;
     }
+    Ok(())
+}
+
+/// What root may read there only as its owner: this node's keys, for one.
+fn closed_to_others(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut closed = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let (path, status) = entry.and_then(|entry| Ok((entry.path(), entry.metadata()?)))?;
+        let needed = if status.is_dir() { 0o005 } else { 0o004 };
+        if status.mode() & needed != needed {
+            closed.push(path);
+        } else if status.is_dir() {
+            closed.extend(closed_to_others(&path)?);
+        }
+    }
+    Ok(closed)
 }
 
 fn enter_namespaces() -> io::Result<()> {
@@ -121,6 +161,13 @@ impl Part {
         let tree = tree.map_err(|error| step(&path.to_string_lossy())(error.into()))?;
         set_attributes(&tree, if is_writable { 0 } else { libc::MOUNT_ATTR_RDONLY }, libc::AT_RECURSIVE)?;
         Ok(Self { path: path.into(), tree, is_folder: path.is_dir() })
+    }
+
+    fn empty_folder() -> io::Result<Self> {
+        let kind = mount::fsopen("tmpfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        mount::fsconfig_create(&kind)?;
+        let tree = mount::fsmount(&kind, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?;
+        Ok(Self { path: PathBuf::new(), tree, is_folder: true })
     }
 
     fn attach(&self) -> io::Result<()> {

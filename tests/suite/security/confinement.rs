@@ -36,13 +36,14 @@ fn a_confined_job_has_no_way_out_at_home_or_through_its_deputy() {
     let lab = Lab::with_nodes(2);
     let home = lab.node(0);
     let (_outsider, pid) = set_up(home);
-    let open = as_ada(home, &format!("roam run --on n1 ./escape.py {pid} && rm linked ../.profile")).ok();
-    assert!(open.lines().count() >= 15, "the attempts prove nothing: {open}");
+    let open = as_ada(home, &format!("roam run --on n1 ./escape.py {pid} 3<../.ssh/key && rm linked ../.profile")).ok();
+    assert!(open.lines().count() >= 18, "the attempts prove nothing: {open}");
+    assert_eq!(as_ada(home, "{ read -n 3; roam run --confine . cat; } <../.ssh/key").ok(), "ret");
     for options in ["", "--on n1"] {
-        assert_eq!(as_ada(home, &format!("roam run --confine . {options} ./escape.py {pid}")).ok(), "");
+        assert_eq!(as_ada(home, &format!("roam run --confine . {options} ./escape.py {pid} 3<../.ssh/key")).ok(), "");
     }
     assert!(home.last_travel().calls_forwarded > 100);
-    let as_root = format!("cd /home/ada/work && roam run --confine . --on n1 ./escape.py {pid}");
+    let as_root = format!("cd /home/ada/work && roam run --confine . --on n1 ./escape.py {pid} 3</etc/passwd");
     assert_eq!(home.shell(&as_root).ok(), "");
     let settings = "roam run --confine . sh -c 'test -w /proc/sys/kernel/core_pattern || test -w /etc/passwd'";
     assert_eq!(home.shell(settings).code, 1);
@@ -68,7 +69,7 @@ fn confined_programs_that_look_at_each_other_and_share_memory_give_their_native_
     let lab = Lab::builder(3).cpus(2).up();
     let home = lab.node(0);
     let _outsider = set_up(home);
-    for name in ["other_processes", "proc_self", "segments", "shared_file_mappings", "file_io", "terminal", "positions"]
+    for name in ["polled_children", "proc_self", "segments", "shared_file_mappings", "file_io", "terminal", "positions"]
     {
         home.install(&program(name));
         let native = as_ada(home, &format!("cp /home/{name} . && ./{name}")).ok();

@@ -156,11 +156,14 @@ fn asks_own_usage(nr: u32, yes: Decision, no: Decision) -> Decision {
 }
 
 /// Worn as well by a confined job. It refuses the ways out that no namespace closes: typing into the terminal, which the
-/// user's shell would then read, and the keys of the user's session.
+/// user's shell would then read; the keys of the user's session; and other processes' limits, by which they can be made to dump core.
 pub fn confined() -> Vec<Instruction> {
     let refuse = Decision::Verdict(libc::SECCOMP_RET_ERRNO | libc::EPERM as u32);
     compile(refuse.clone(), |nr| match nr {
         _ if nr == __NR_ioctl => Decision::when(is!(1: libc::TIOCSTI, libc::TIOCLINUX), refuse.clone(), ALLOW),
+        _ if nr == __NR_prlimit64 => {
+            Decision::when(is!(0: 0), ALLOW, Decision::when(null(2, "no new limit"), ALLOW, refuse.clone()))
+        }
         _ if [__NR_add_key, __NR_keyctl, __NR_request_key].contains(&nr) => refuse.clone(),
         _ => ALLOW,
     })

@@ -93,6 +93,11 @@ impl CacheServer {
         file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
     }
 
+    /// To be called now and then, while the job has a host.
+    pub fn sweep(&self) {
+        self.state.lock().kept.iter_mut().for_each(KeptFiles::sweep);
+    }
+
     /// For good: one of the job's processes could tell that its files are being cached.
     pub fn stop(&self) {
         let mut state = self.state.lock();

@@ -1,6 +1,7 @@
 //! Handles on the copies that hosts keep of a later image's sealed pages.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use roam_protocol::image::FileId;
@@ -10,6 +11,10 @@ use roam_protocol::{Epoch, NodeId};
 use tokio::sync::oneshot;
 
 use super::{Body, Host};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+/// Well below a copy's part of a link that ten of them share.
+const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
 
 pub(super) type Answer = Result<FileId, String>;
 
@@ -45,11 +50,12 @@ impl ImageCopy {
         &self.host.peer.node
     }
 
-    /// Waits until the host has all of it.
-    pub async fn confirmed(&mut self) -> anyhow::Result<FileId> {
+    /// Waits until the host has all of it, which is about so many bytes.
+    pub async fn confirmed(&mut self, bytes: u64) -> anyhow::Result<FileId> {
         let answer = tokio::select! {
             answer = &mut self.answer => answer?,
             reason = self.host.lost() => Err(reason),
+            () = tokio::time::sleep(PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)) => Err("it took too long".to_owned()),
         };
         answer.map_err(|reason| anyhow!(reason)).with_context(|| format!("on {}", self.node()))
     }

@@ -85,7 +85,9 @@ impl Process {
         let (job, record, key) = (self.job.clone(), self.record.clone(), ImageKey(random_bytes()));
         let original = ImageCopy::save(&body, epoch, key);
         start.schedule.pending = Some((epoch, Rc::new(image)));
-        tokio::task::spawn_local(async move { record.post(Mail::Stored(epoch, store(&job, original, key).await)) });
+        tokio::task::spawn_local(async move {
+            record.post(Mail::Stored(epoch, store(&job, original, key, record.resident_bytes()).await))
+        });
     }
 
     pub fn on_stored(&mut self, epoch: Epoch, stored: anyhow::Result<StoredPages>) {
@@ -103,8 +105,8 @@ impl Process {
 }
 
 /// Only hosts that the job already has are asked, those with the fewest images first. One copy at home is as good as two.
-async fn store(job: &Rc<Job>, mut original: ImageCopy, key: ImageKey) -> anyhow::Result<StoredPages> {
-    let file = original.confirmed().await?;
+async fn store(job: &Rc<Job>, mut original: ImageCopy, key: ImageKey, bytes: u64) -> anyhow::Result<StoredPages> {
+    let file = original.confirmed(bytes).await?;
     let is_other = |host: &&Arc<Host>| ![original.node(), job.home()].contains(&&host.peer.node);
     let mut others: Vec<_> = job.hosts.borrow().values().filter(is_other).cloned().collect();
     others.sort_by_key(|host| host.image_count());
@@ -112,7 +114,7 @@ async fn store(job: &Rc<Job>, mut original: ImageCopy, key: ImageKey) -> anyhow:
     let mut copies = Vec::new();
     for host in others {
         let mut copy = original.copy_to(&host, file);
-        if copy.confirmed().await.is_ok() {
+        if copy.confirmed(bytes).await.is_ok() {
             copies.push(copy);
         }
         if copies.len() == COPIES {
@@ -122,5 +124,5 @@ async fn store(job: &Rc<Job>, mut original: ImageCopy, key: ImageKey) -> anyhow:
     ensure!(original.node() != job.home(), "it is on its way home");
     let home = hosts::reserve(job, Some(job.home().clone()), None, 0).await.context("no room at home")?;
     let mut copy = original.copy_to(&home.host, file);
-    copy.confirmed().await.map(|_| StoredPages::new(file, key, vec![copy]))
+    copy.confirmed(bytes).await.map(|_| StoredPages::new(file, key, vec![copy]))
 }

@@ -5,6 +5,7 @@
 mod store;
 
 use std::collections::VecDeque;
+use std::marker::PhantomData;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
@@ -61,7 +62,10 @@ pub struct Reader {
 
 struct Cursor<T> {
     segments: VecDeque<Arc<Segment>>,
-    decoded: VecDeque<T>,
+    /// The segment that is being read, and how far that has got.
+    bytes: Vec<u8>,
+    at: usize,
+    values: PhantomData<T>,
 }
 
 impl Log {
@@ -78,6 +82,7 @@ impl Log {
     pub fn add_entries(&self, entries: &Entries) {
         self.change(|state| {
             state.unmarked = state.unmarked.checked_sub(entries.marks.into()).context("its host lost count")?;
+            ensure!(entries.bytes.len() as u64 <= 4 * PIECE_BYTES, "its host sent too much of its log at once");
             if state.is_of_use() {
                 state.runners.latest.extend_from_slice(&entries.bytes);
             }
@@ -210,17 +215,17 @@ impl Reader {
 
 impl<T: DeserializeOwned> Cursor<T> {
     fn of(stream: &Stream) -> Self {
-        Self { segments: stream.segments.clone().into(), decoded: VecDeque::new() }
+        Self { segments: stream.segments.clone().into(), bytes: Vec::new(), at: 0, values: PhantomData }
     }
 
     fn next(&mut self) -> anyhow::Result<Option<T>> {
-        while self.decoded.is_empty()
-            && let Some(segment) = self.segments.pop_front()
-        {
-            let bytes = segment.read().context("its log could not be read")?;
-            self.decoded = replay::decode(&bytes).context("its host's log is wrong")?.into();
+        while self.at == self.bytes.len() {
+            let Some(segment) = self.segments.pop_front() else { return Ok(None) };
+            (self.bytes, self.at) = (segment.read().context("its log could not be read")?, 0);
         }
-        Ok(self.decoded.pop_front())
+        let (value, rest) = postcard::take_from_bytes(&self.bytes[self.at..]).context("its host's log is wrong")?;
+        self.at = self.bytes.len() - rest.len();
+        Ok(Some(value))
     }
 }
 

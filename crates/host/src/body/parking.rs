@@ -182,11 +182,11 @@ impl Body {
 
     /// No signal of the host's reaches the program as it is. Returns the ones that are faults.
     pub(super) fn heed(&self, info: SignalInfo) -> Option<SignalInfo> {
-        if matches!(info.signal(), libc::SIGVTALRM | libc::SIGPROF)
-            && info.code() == libc::SI_KERNEL
-            && !self.log.is_replayed()
-        {
-            self.handle.tell(News::Raise(info.signal()));
+        if matches!(info.signal(), libc::SIGVTALRM | libc::SIGPROF) && info.code() == libc::SI_KERNEL {
+            match &self.log {
+                Log::Replayed(replay) => replay.has_timer_expired.set(true),
+                _ => self.handle.tell(News::Raise(info.signal())),
+            }
         }
         info.is_fault().then_some(info)
     }

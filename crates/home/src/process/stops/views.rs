@@ -168,7 +168,9 @@ impl Process {
     }
 
     async fn compose(&self, reader: Pid, subject: &Rc<Record>, file: &ProcFile, view: View) -> anyhow::Result<Vec<u8>> {
-        let sample = if view == View::Io { None } else { self.look(subject, file.tid, view).await? };
+        // Others are shown the counters of its last report until its replay is over.
+        let is_behind = subject.is_recovering() && !self.threads.contains_key(&file.tid) && view.has_counters();
+        let sample = if view == View::Io || is_behind { None } else { self.look(subject, file.tid, view).await? };
         let facts = subject.facts.borrow();
         let (away, at_least) = facts.threads_at_move.get(&file.tid).copied().unwrap_or_default();
         let away = self.threads.get(&file.tid).map_or(away, |thread| thread.used_away);

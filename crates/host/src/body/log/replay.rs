@@ -6,6 +6,7 @@
 //! Threads may interleave differently from the first time. A reading of the time that nobody asks for is dropped, since a run
 //! without it is as good. Any other difference ends the replay.
 
+use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::os::unix::fs::FileExt;
 
@@ -49,6 +50,8 @@ pub struct Replay {
     /// Orders that home has given since the loss, which come after the log.
     later: Vec<Order>,
     is_stopped: bool,
+    /// No CPU timer had the first time, or home would not have asked for a replay.
+    pub has_timer_expired: Cell<bool>,
     room: Memory,
     /// The body's CPU time at which the replay is given up.
     cpu_limit_ns: u64,
@@ -88,6 +91,7 @@ impl Replay {
             supply,
             first_since_ns,
             previous: None,
+            has_timer_expired: Cell::new(false),
             waiting,
             calls,
             later,
@@ -184,6 +188,7 @@ impl Body {
 
     /// Deals with the first entry, or waits for something to happen.
     pub(in crate::body) async fn replay(&mut self) -> anyhow::Result<()> {
+        ensure!(!self.replayed()?.has_timer_expired.get(), "one of its CPU timers expired in the replay");
         self.check_progress()?;
         let is_settling = self.is_settling()?;
         if !is_settling && self.take_entry().await? {
