@@ -45,10 +45,10 @@ impl Case {
             cases.extend(points.iter().map(|point| Case { operation, from, to, point, held, stage }));
         };
         for way @ (from, to) in [(HOME, DESTINATION), (SOURCE, DESTINATION), (SOURCE, HOME)] {
-            add(Operation::Move, way, HOME, Early, &["seated", "halted", "frozen", "built"]);
+            add(Operation::Move, way, HOME, Early, &["reserved", "halted", "frozen", "built"]);
             add(Operation::Move, way, HOME, Ready, &["ready"]);
             add(Operation::Move, way, HOME, Committed, &["committed", "moved"]);
-            add(Operation::Precopy, way, HOME, Early, &["thawed", "built", "drafted", "frozen-again"]);
+            add(Operation::Precopy, way, HOME, Early, &["thawed", "built", "precopied", "frozen-again"]);
             add(Operation::Precopy, way, HOME, Ready, &["ready"]);
             if from != HOME {
                 add(Operation::Precopy, way, from, Early, &["thawing"]);
@@ -57,7 +57,7 @@ impl Case {
             }
             if to != HOME {
                 add(Operation::Precopy, way, to, Early, &["filled", "revising"]);
-                add(Operation::Move, way, to, Early, &["building", "furnished"]);
+                add(Operation::Move, way, to, Early, &["building", "mapped"]);
                 add(Operation::Move, way, to, Unconfirmed, &["filled"]);
                 add(Operation::Move, way, to, Committed, &["starting"]);
             }

@@ -13,7 +13,7 @@ pub const POINTS: [(&str, usize); 6] = [
     ("wanting", DESTINATION),
     ("drawing", DESTINATION),
     ("drawn", DESTINATION),
-    ("stocked", DESTINATION),
+    ("fetched", DESTINATION),
     ("frozen", HOME),
     ("feeding", SOURCE),
 ];
@@ -39,11 +39,11 @@ impl<'lab> Kin<'lab> {
             job.send("fork\n");
             job.ready()
         });
-        let furnished = Hold::arm(lab.node(SOURCE), "furnished", first);
+        let mapped = Hold::arm(lab.node(SOURCE), "mapped", first);
         let movers = vec![home.mover(first, &lab.node(SOURCE).name()).spawn()];
-        furnished.wait();
+        mapped.wait();
         let hold = Hold::arm(lab.node(held), point, if held == HOME { second } else { megabytes });
-        Self { point, job, holds: [furnished, hold], second, movers }
+        Self { point, job, holds: [mapped, hold], second, movers }
     }
 
     pub fn set_off(&mut self, lab: &Lab) {

@@ -88,15 +88,15 @@ fn a_move_to_a_silent_host_does_not_keep_a_parent_from_seeing_a_loss() {
     home.install(&program("spin"));
     let parent = home.run("", "bash -c 'spin; echo status $?; read'");
     home.move_to(parent.ready(), "n1");
-    let seated = Hold::arm(home, "seated", parent.pid());
+    let reserved = Hold::arm(home, "reserved", parent.pid());
     let _mover = home.mover(parent.pid(), "n2").spawn();
-    seated.wait();
+    reserved.wait();
 
     let start = Instant::now();
     lab.node(1).crash();
     sleep(seconds(6).saturating_sub(start.elapsed()));
     lab.node(2).crash();
-    seated.release();
+    reserved.release();
     let limit = seconds(10).saturating_sub(start.elapsed());
     wait_until("the parent to see the loss", limit, || parent.stdout().contains("status 158"));
 }
@@ -109,18 +109,18 @@ fn a_loss_that_crosses_an_exec_still_ends_by_sigpwr() {
     let job = home.run("", "env --ignore-signal=PWR witness");
     let pid = job.ready();
     home.move_to(pid, "n1");
-    let (asked, doomed) = (Hold::arm(home, "exec-asked", pid), Hold::arm(home, "doomed", pid));
+    let (asked, killing) = (Hold::arm(home, "exec-asked", pid), Hold::arm(home, "killing", pid));
     job.send("e");
     asked.wait();
     lab.node(1).crash();
     // By then the news of the loss waits behind the call.
     sleep(seconds(10));
     asked.release();
-    doomed.wait();
+    killing.wait();
     // An exec that has stopped the other thread cannot be taken back.
     let states = format!("cat /proc/{pid}/task/*/status");
     wait_until("the exec to begin", PATIENCE, || home.shell(&states).stdout.contains("tracing stop"));
-    doomed.release();
+    killing.release();
     assert_eq!(job.wait().signal(), Some(SIGPWR));
 }
 
@@ -144,7 +144,7 @@ fn a_file_that_is_replaced_while_it_is_fetched_is_not_mapped() {
     // The padding gives the program a size by which its fetch can be held.
     home.shell("truncate --size 20M hold_memory").ok();
     let (job, pid) = home.start_program("", "hold_memory 1");
-    let stored = Hold::arm(host, "stocked", 20);
+    let stored = Hold::arm(host, "fetched", 20);
     let mover = home.mover(pid, "n1").spawn();
     stored.wait();
     host.shell("draft=$(find /var/cache/roam -size 20M) && rm $draft && truncate --size 20M $draft").ok();
@@ -179,11 +179,11 @@ fn a_pause_of_home_as_it_declares_a_loss_does_not_turn_sigpwr_into_sigkill() {
     let lab = Lab::builder(2).faulty().up();
     let (home, host) = (lab.node(0), lab.node(1));
     let (job, pid) = home.start_program("--on n1", "spin");
-    let doomed = Hold::arm(home, "doomed", pid);
+    let killing = Hold::arm(home, "killing", pid);
     host.shell(&format!("kill -KILL {}", host.body(pid).expect("a body on n1").pid)).ok();
-    doomed.wait();
+    killing.wait();
     let collecting = Hold::arm(home, "collecting", 0);
-    doomed.release();
+    killing.release();
     collecting.wait();
 
     home.pause();

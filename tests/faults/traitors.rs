@@ -49,7 +49,7 @@ fn run_garbled(lab: &Lab, traitor: Node) {
     });
 }
 
-/// An honest job between the same two nodes, from before the treason.
+/// An honest job between the same two nodes, from before the host turns hostile.
 fn bystander(lab: &Lab) -> Job {
     lab.node(0).start_program("--on n1", "hold_memory 8").0
 }

@@ -81,7 +81,7 @@ fn an_exec_or_a_death_in_mid_copy_ends_the_move_and_leaves_nothing_behind() {
                 job.kill(SIGTERM);
             }
             mover.wait().failure();
-            wait_until("the draft to go", PATIENCE, || lab.node(2).body(pid).is_none());
+            wait_until("the pre-copy to go", PATIENCE, || lab.node(2).body(pid).is_none());
             job.close_input();
             assert_eq!(job.wait().signal(), (!execs).then_some(SIGTERM));
         }

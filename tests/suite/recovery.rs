@@ -250,7 +250,7 @@ fn a_process_that_is_stopped_during_its_recovery_goes_on_when_it_is_continued() 
 fn a_crash_of_the_new_host_during_a_replay_costs_only_time() {
     let lab = Lab::builder(4).faulty().up();
     let chain = Chain::start(&lab, &format!("1 {ALL_INPUTS}"));
-    let point = format!("furnished.{}", chain.pid);
+    let point = format!("mapped.{}", chain.pid);
     (2..4).for_each(|host| lab.node(host).write(&point, ""));
     kill_body(&lab, chain.pid);
     let is_held = |host: &usize| lab.node(*host).home().join(format!("{point}.held")).exists();

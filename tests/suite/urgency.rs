@@ -86,7 +86,7 @@ fn a_periodic_timer_does_not_keep_a_frozen_process_from_moving() {
 fn a_process_that_comes_home_for_a_call_handles_a_signal_on_the_way() {
     let lab = Lab::builder(2).link("200mbit").up();
     let (home, host) = (lab.node(0), lab.node(1));
-    let (job, pid) = home.start_program("--on n1", "slow_to_notice 200 errand");
+    let (job, pid) = home.start_program("--on n1", "slow_to_notice 200 native");
     wait_until("home to know its size", PATIENCE, || {
         home.ps().iter().any(|row| row["pid"] == pid && row["memory_bytes"].as_u64() > Some(200 << 20))
     });
@@ -102,7 +102,7 @@ fn a_process_that_comes_home_for_a_call_handles_a_signal_on_the_way() {
 fn a_guest_that_leaves_a_busy_owner_takes_its_signals_on_the_way() {
     let lab = Lab::builder(2).link("1gbit").automatic().up();
     let (home, host) = (lab.node(0), lab.node(1));
-    let (job, pid) = home.start_program("--on n1", "slow_to_notice 400 errand");
+    let (job, pid) = home.start_program("--on n1", "slow_to_notice 400 native");
     let _owner = host.spawn("while :; do :; done");
     wait_until("the owner to be noticed", PATIENCE, || home.nodes()[1]["state"] == "owner-active");
     let mover = move_to_mid_copy(home, pid, home);

@@ -27,18 +27,18 @@ fn it_follows_a_process_from_node_to_node_while_it_runs_and_afterwards() {
     let home = lab.node(0);
     let (job, pid) = home.start_program("", "hold_memory 1");
     ["n1", "n2"].into_iter().for_each(|node| drop(home.move_to(pid, node)));
-    let story = || {
+    let timeline = || {
         let trace = trace(home);
         let own = slices(&trace).into_iter().filter(|slice| slice["args"]["command"] == "hold_memory 1");
         own.map(|slice| format!("{} {}", slice["cat"], slice["args"]["node"]).replace('"', "")).collect::<Vec<_>>()
     };
     let expected = ["running n0", "moving n0", "running n1", "moving n1", "running n2"];
-    assert_eq!(story(), expected);
+    assert_eq!(timeline(), expected);
     job.close_input();
     job.wait().ok();
-    assert_eq!(story(), expected);
+    assert_eq!(timeline(), expected);
     home.last_travel();
-    assert_eq!(story(), expected);
+    assert_eq!(timeline(), expected);
 }
 
 #[test]

@@ -95,7 +95,7 @@ impl Fetcher {
             bail!("another host passed on a wrong copy");
         }
         ensure!(blob.is_true(), "it has changed at home since it was named");
-        blob_point("stocked", blob.id.len).await;
+        blob_point("fetched", blob.id.len).await;
         Ok(())
     }
 

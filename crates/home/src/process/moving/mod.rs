@@ -89,7 +89,7 @@ impl Process {
         let (node, started) = (self.node_of(to.as_ref()), Instant::now());
         let halted = async {
             self.check_move(&node)?;
-            point("seated", self.pid).await;
+            point("reserved", self.pid).await;
             let frozen_since = Instant::now();
             self.halt_for_move().await?;
             // It may have exec'd, or pinned itself, on the way to the halt.

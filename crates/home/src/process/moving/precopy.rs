@@ -62,7 +62,7 @@ impl Process {
     pub async fn end_round(&mut self) -> NextEvent {
         let transit = self.transit();
         (transit.image, transit.snapshot) = (None, None);
-        point("drafted", self.pid).await;
+        point("precopied", self.pid).await;
         self.transit().halt_by = Some(Instant::now() + VFORK_PATIENCE);
         Ok(None)
     }

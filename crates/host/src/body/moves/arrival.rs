@@ -145,7 +145,7 @@ impl Body {
             self.complete(image, plan.limits, script).await?;
         }
 
-        point("furnished", self.pid).await;
+        point("mapped", self.pid).await;
         let (epoch, session, pid) = (self.handle.epoch, self.session.clone(), self.pid);
         let (ports, room) = (&session.runner.ports, memory::room_for_pages(&leader, image)?);
         if let Some(replay) = &plan.replay {
