@@ -9,7 +9,7 @@ use roam_protocol::placement::Pressure;
 use super::claims::Sites;
 use super::process::{Process, Role, State};
 use super::site::Site;
-use super::table::{Birth, Table};
+use super::table::{Birth, HOME_SLACK, Table};
 use super::{LONGEST_MOVE, Mode, Reason};
 
 /// A process waits this long, and as long again as its move would take, before it leaves an oversubscribed place. It may get a core
@@ -88,7 +88,14 @@ pub(super) fn eviction(mode: Mode, process: &Process, site: &Site) -> Option<Rea
 fn is_worth_moving(now: Duration, process: &Process, site: &Site, table: &Table) -> bool {
     let outlasts_move =
         table.lengths().left_to(process).is_none_or(|left| left >= move_time(process, table).mul_f32(site.speed()));
-    outlasts_move && (!process.is_home() || process.speed_away(now) >= NO_SLOWER * site.speed())
+    outlasts_move && !(process.is_home() && is_better_at_home(now, process, site))
+}
+
+/// It would be slower away, or would be sent back for its calls as soon as it had left.
+pub(super) fn is_better_at_home(now: Duration, process: &Process, home: &Site) -> bool {
+    let would_return =
+        process.is_io_bound() && home.usage.load - process.meter.load < (home.cores() + HOME_SLACK) as f32;
+    would_return || process.speed_away(now) < NO_SLOWER * home.speed()
 }
 
 fn move_time(process: &Process, table: &Table) -> Duration {

@@ -54,7 +54,7 @@ impl Scheduler {
             let stays = process.is_home() && process.is_io_bound();
             return stays.then(|| "it mostly reads and writes, which home would have to do for it anyway".to_owned());
         }
-        let is_slower_away = !is_held && process.speed_away(now) < queue::NO_SLOWER * site.speed();
+        let is_slower_away = !is_held && queue::is_better_at_home(now, process, site);
         let is_out_of_memory = self.outlook.shortfall == Some(Shortfall::Memory)
             || process.held_for() == Some(Reason::Memory)
             || process.meter.is_paused();
