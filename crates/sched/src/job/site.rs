@@ -118,7 +118,9 @@ impl Usage {
         if process.uses_core() {
             let meter = &process.meter;
             self.rate += meter.rate;
-            self.load += meter.load.max(meter.demand() / MOST_PER_CORE);
+            // Callers come back at random, so cores are all busy only if some of them queue.
+            let steady = (meter.load - 0.75 * meter.waiting).max(meter.rate.min(meter.load));
+            self.load += steady.max(meter.demand() / MOST_PER_CORE);
             self.demand += meter.recent_demand;
             self.pausing += meter.recent_demand - meter.demand();
             let unstarted = if meter.cpu() < STARTED { (1.0 - meter.demand()).max(0.0) } else { 0.0 };
