@@ -1,7 +1,7 @@
 //! What is mapped where in another process, and which pages hold data of its own.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -41,7 +41,16 @@ pub fn list(tid: i32) -> io::Result<Vec<Region>> {
 
 /// Slower than `list`: the kernel walks the page tables.
 pub fn detailed(tid: i32) -> io::Result<Vec<Region>> {
-    Ok(parse(&procfs::read(tid, "smaps")?))
+    // The kernel walks a region's pages to write its entry, and again if that then overflows its buffer of one page. With
+    // short reads it never does. For 800 MB a walk takes 13 ms, during which a process that is moving is frozen.
+    let (mut file, mut text, mut piece) = (procfs::open(tid, "smaps")?, Vec::new(), [0; 2048]);
+    while let len @ 1.. = file.read(&mut piece)? {
+        text.extend_from_slice(&piece[..len]);
+        if text.len() as u64 > procfs::LONGEST_BYTES {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+    }
+    Ok(parse(&String::from_utf8_lossy(&text)))
 }
 
 fn parse(text: &str) -> Vec<Region> {

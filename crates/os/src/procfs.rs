@@ -11,7 +11,7 @@ use crate::task::Task;
 pub const TICK_NS: u64 = 10_000_000;
 
 /// A process decides how long some of its files are. This is enough for the `smaps` of as many mappings as Linux allows.
-const LONGEST_BYTES: u64 = 80 << 20;
+pub(crate) const LONGEST_BYTES: u64 = 80 << 20;
 
 /// `/proc/TID/stat`.
 pub struct Stat {

@@ -26,7 +26,9 @@ impl Rounds {
     pub fn want_another(&mut self, bytes: u64) -> bool {
         let before = std::mem::replace(&mut self.last_bytes, bytes);
         self.in_vain += u32::from(self.have_begun() && bytes > before - before / 4);
-        bytes > self.slack_bytes() && self.count < MOST_ROUNDS && self.in_vain < MOST_IN_VAIN
+        // While rounds still shrink fast, another costs little, and leaves time in the freeze for capturing the image.
+        let is_worthwhile = self.have_begun() && bytes > self.slack_bytes() / 3 && bytes < before / 4;
+        (bytes > self.slack_bytes() || is_worthwhile) && self.count < MOST_ROUNDS && self.in_vain < MOST_IN_VAIN
     }
 
     /// How much may be left for the last image.
