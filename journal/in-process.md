@@ -54,3 +54,12 @@ Half of a cached answer is a reading of the host's clock, to see that the lease 
 
 **A clock reading stays at 2.15 times `getppid`** (181 and 84 ns). The bare call for the host's clock is 1.62 times, and the filter is
 most of the rest. Only `rdtsc` is faster, and that has to trap.
+
+## What a forwarded call costs
+Twelve appenders on a four-core host, 1 ms from home. Of the runner's 55 µs for each call, 22 are in user code, in which no function has more than a
+twentieth. Sending takes 14, `epoll` 7, receiving 4, the notification 4 and copying from the body 3. Each call finds the caches cold.
+
+- **Gathering calls did not pay.** Pausing up to 0.8 ms whenever two more bodies than cores were runnable cut home's cost from 78 to 54 µs with sixteen processes, and the
+  runner's not at all. It would also have delayed every other call, so it was taken out.
+- **The hosts were a quarter idle.** Callers come back at random, so a four-core host is 80% busy with eight of them, and 94% with twelve. The scheduler counted their
+  queueing as load, and stopped too soon. It now discounts three quarters of the time that they wait for home, and that loss fell from 24% to 9%.

@@ -23,14 +23,14 @@ use crate::memory::{self, span};
 use crate::process;
 use crate::script::Script;
 
-/// A process that outruns its link runs for this long at a time, and rests in between. It may get ten times as much if it
+/// A process that outruns its link runs for this long at a time, and is paused in between. It may get ten times as much if it
 /// shares a core with its keeper, since only guests are preempted at once.
 const SLICE: Duration = Duration::from_micros(150);
 /// A process that has a signal to handle, or has lost a child, is not slowed for this long.
 pub const FULL_SPEED: Duration = Duration::from_secs(3);
-/// A rest lets the link carry this many times what the process can write in its usual slice.
-const REST_FACTOR: f64 = 2.5;
-const RESTS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(1);
+/// A pause lets the link carry this many times what the process can write in its usual slice.
+const PAUSE_FACTOR: f64 = 2.5;
+const PAUSES: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(1);
 /// About as fast as a thread can take guards off.
 const FASTEST_BYTES_PER_S: f64 = 2e9;
 /// Looking for written pages may take one part in this many of the tracer's time.
@@ -48,8 +48,8 @@ pub struct Precopy {
     budget_bytes: u64,
     /// `None` once it has written more, until the end of the move.
     next_look: Option<Instant>,
-    /// Its CPU time when it last rested.
-    rested: Option<Duration>,
+    /// Its CPU time when it was last paused.
+    paused_at: Option<Duration>,
     usual_slice: Duration,
     link_bytes_per_s: f64,
 }
@@ -68,7 +68,7 @@ impl Precopy {
             mappings: Vec::new(),
             touched: Ranges::new(),
             budget_bytes: 0,
-            rested: None,
+            paused_at: None,
             usual_slice: SLICE,
             link_bytes_per_s: 1.0,
             next_look: Some(Instant::now()),
@@ -119,13 +119,13 @@ impl Precopy {
         Ok(Memory { blank, guards: Some(self.pagemap.try_clone()?), ..Memory::new(pages.file.try_clone()?, due) })
     }
 
-    /// When `must_rest` should be asked next.
+    /// When `must_throttle` should be asked next.
     pub fn due(&self) -> Instant {
         self.next_look.unwrap_or_else(Instant::now)
     }
 
     /// Whether the process writes so much that the rounds would not get shorter.
-    pub fn must_rest(&mut self) -> bool {
+    pub fn must_throttle(&mut self) -> bool {
         let start = Instant::now();
         if self.next_look.is_some_and(|due| due <= start) {
             let anonymous = anonymous(&self.mappings);
@@ -142,23 +142,23 @@ impl Precopy {
 
     /// For a parked process. One that did not get a core in its last slice gets another slice at once.
     ///
-    /// The rest ends early when `next_step` of the move is due. Making that wait would lengthen the freeze, and would
-    /// pass for a slow link, which makes the next rest longer still.
-    pub async fn rest(&mut self, thread: &Tracee, next_step: impl Future<Output = ()>) {
+    /// The pause ends early when `next_step` of the move is due. Making that wait would lengthen the freeze, and would
+    /// pass for a slow link, which makes the next pause longer still.
+    pub async fn throttle(&mut self, thread: &Tracee, next_step: impl Future<Output = ()>) {
         let Ok(cpu) = thread.live_tid().and_then(|pid| process_cpu_ns(pid, Cpu::Total)).map(Duration::from_nanos)
         else {
             return;
         };
-        let slice = self.rested.map_or(SLICE, |before| cpu.saturating_sub(before));
+        let slice = self.paused_at.map_or(SLICE, |before| cpu.saturating_sub(before));
         if slice >= SLICE {
-            (self.rested, self.usual_slice) = (Some(cpu), (15 * self.usual_slice + slice) / 16);
-            let rest = self.usual_slice.mul_f64(REST_FACTOR * FASTEST_BYTES_PER_S / self.link_bytes_per_s);
-            let _ = tokio::time::timeout(rest.clamp(*RESTS.start(), *RESTS.end()), next_step).await;
+            (self.paused_at, self.usual_slice) = (Some(cpu), (15 * self.usual_slice + slice) / 16);
+            let pause = self.usual_slice.mul_f64(PAUSE_FACTOR * FASTEST_BYTES_PER_S / self.link_bytes_per_s);
+            let _ = tokio::time::timeout(pause.clamp(*PAUSES.start(), *PAUSES.end()), next_step).await;
         }
     }
 }
 
-/// Returns when a process that has just been released from its rest has had its slice.
+/// Returns when a process that has just been released from its pause has had its slice.
 pub async fn wait_for_slice() {
     // No timer of the runtime's is this fine.
     std::thread::sleep(SLICE);

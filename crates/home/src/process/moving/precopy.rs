@@ -99,7 +99,7 @@ impl Process {
 
     pub fn must_throttle(&mut self) -> bool {
         let precopy = self.transit.as_mut().and_then(|transit| transit.precopy.as_mut());
-        precopy.is_some_and(|precopy| self.urgency.until().is_none() && precopy.must_rest())
+        precopy.is_some_and(|precopy| self.urgency.until().is_none() && precopy.must_throttle())
     }
 
     /// When a round next needs attention, if nothing else happens.
@@ -124,7 +124,7 @@ impl Process {
                     record.wakeup.notified().await;
                 }
             };
-            precopy.rest(&leader, next_step).await;
+            precopy.throttle(&leader, next_step).await;
         }
         self.release_all().await?;
         precopy::wait_for_slice().await;

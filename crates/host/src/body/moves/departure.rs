@@ -125,7 +125,7 @@ impl Body {
             self.handle.wakeup.notified().await;
             return Ok(());
         };
-        if Instant::now() < self.full_speed_until || !precopy.must_rest() {
+        if Instant::now() < self.full_speed_until || !precopy.must_throttle() {
             let pause = if self.session.runner.transport.is_gentle() { GENTLE_LOOK_PAUSE } else { Duration::ZERO };
             let due = precopy.due().max(self.full_speed_until).max(Instant::now() + pause);
             let _ = tokio::time::timeout_at(due.into(), self.handle.wakeup.notified()).await;
@@ -134,7 +134,7 @@ impl Body {
         self.park_all().await?;
         point("slowed", self.pid).await;
         if let Some(precopy) = self.departure.as_mut().and_then(|departure| departure.precopy.as_mut()) {
-            precopy.rest(self.threads[&self.pid].tracee(), self.handle.next_step_of_move()).await;
+            precopy.throttle(self.threads[&self.pid].tracee(), self.handle.next_step_of_move()).await;
         }
         self.is_suspended = self.must_suspend();
         self.release_all().await?;
