@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::fscache;
 use crate::job::Job;
-use crate::link::{BACKLOG_LIMIT, Body, Host, Incoming, Link, ReservedHost};
+use crate::link::{BACKLOG_LIMIT, Host, Incoming, Link, RemoteBody, ReservedHost};
 use crate::record::{Mail, Record};
 
 /// In the place of a reservation's number, for room that is part of the job's grant.
@@ -47,11 +47,11 @@ pub async fn connect(job: &Rc<Job>, peer: Peer, reservation: u64) -> anyhow::Res
 }
 
 /// A body of the process that the host is about to make.
-pub fn new_body(host: &Arc<Host>, record: &Record, epoch: Epoch) -> Rc<Body> {
+pub fn new_body(host: &Arc<Host>, record: &Record, epoch: Epoch) -> Rc<RemoteBody> {
     if let Some(reason) = host.why_lost() {
         record.post(Mail::News(epoch, News::Died(reason)));
     }
-    Rc::new(Body::new(host, epoch, record.pid))
+    Rc::new(RemoteBody::new(host, epoch, record.pid))
 }
 
 struct Listener {

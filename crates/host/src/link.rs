@@ -75,7 +75,7 @@ impl Links {
         check_newest()?;
         self.session.replace(Rc::downgrade(&session));
         let (reader, writer) = tokio::io::split(stream);
-        let inbox = Inbox(session.clone());
+        let inbox = LinkReader(session.clone());
         let outcome = tokio::select! {
             biased;
             outcome = session.sandbox.listen() => outcome.context("listening to the sandbox"),
@@ -89,9 +89,9 @@ impl Links {
     }
 }
 
-struct Inbox(Rc<Session>);
+struct LinkReader(Rc<Session>);
 
-impl Recipient for Inbox {
+impl Recipient for LinkReader {
     type Preface = Preface;
     type Message = ToHost;
 

@@ -54,7 +54,7 @@ pub struct ReservedHost {
 }
 
 /// One body on one host. News of it reaches its process's inbox for as long as this lasts.
-pub struct Body {
+pub struct RemoteBody {
     pub host: Arc<Host>,
     pub epoch: Epoch,
     /// The latest.
@@ -136,7 +136,7 @@ impl Host {
     }
 }
 
-impl Body {
+impl RemoteBody {
     pub fn new(host: &Arc<Host>, epoch: Epoch, pid: Pid) -> Self {
         host.direct.add(epoch, pid);
         let (report, usage_on_arrival) = Default::default();
@@ -163,13 +163,13 @@ impl Body {
     }
 }
 
-impl migrate::HasEpoch for Body {
+impl migrate::HasEpoch for RemoteBody {
     fn epoch(&self) -> Epoch {
         self.epoch
     }
 }
 
-impl Drop for Body {
+impl Drop for RemoteBody {
     fn drop(&mut self) {
         self.host.direct.remove(self.epoch);
         self.host.lookers.lock().retain(|_, (epoch, _)| *epoch != self.epoch);

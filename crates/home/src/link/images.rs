@@ -10,7 +10,7 @@ use roam_protocol::replay::{ImageKey, SealedPages};
 use roam_protocol::{Epoch, NodeId};
 use tokio::sync::oneshot;
 
-use super::{Body, Host};
+use super::{Host, RemoteBody};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Well below a copy's part of a link that ten of them share.
@@ -34,7 +34,7 @@ pub struct StoredPages {
 
 impl ImageCopy {
     /// For a body that is frozen for the move with this epoch.
-    pub fn save(body: &Body, image: Epoch, key: ImageKey) -> Self {
+    pub fn save(body: &RemoteBody, image: Epoch, key: ImageKey) -> Self {
         let copy = Self::expect(&body.host, image);
         body.order(Order::Save { image, key });
         copy

@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 pub use self::connection::{BACKLOG_LIMIT, Incoming, Shared};
-pub use self::host::{Body, Host, ReservedHost};
+pub use self::host::{Host, RemoteBody, ReservedHost};
 pub use self::images::{ImageCopy, StoredPages};
 pub use self::stamp::Stamper;
 

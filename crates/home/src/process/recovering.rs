@@ -22,7 +22,7 @@ use super::Process;
 use super::later_images::Schedule;
 use super::moving::{Recall, deputy};
 use crate::hosts;
-use crate::link::{Body, ReservedHost, StoredPages};
+use crate::link::{RemoteBody, ReservedHost, StoredPages};
 use crate::memory::Snapshot;
 use crate::record::Mail;
 use crate::recovery::{Log, Reader};
@@ -86,7 +86,7 @@ impl Recovery {
 
 impl Process {
     /// A move to this body has been committed, and it has been sent nothing since.
-    pub fn log_move(&mut self, body: &Body, image: &Image, snapshot: Option<Rc<Snapshot>>) {
+    pub fn log_move(&mut self, body: &RemoteBody, image: &Image, snapshot: Option<Rc<Snapshot>>) {
         let Some((store, spec)) = self.job.store.get().zip(self.job.spec.recovery.as_ref()) else { return };
         let start = self.recovery.start.get_or_insert_with(|| {
             let image = Rc::new(Image { revision: None, ..image.clone() });

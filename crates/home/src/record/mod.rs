@@ -30,7 +30,7 @@ use self::timeline::{ProcessTimeline, Standing};
 use crate::calls::direct::Loan;
 use crate::calls::tally::Tally;
 use crate::fscache::Reading;
-use crate::link::{Body, ReservedHost};
+use crate::link::{RemoteBody, ReservedHost};
 
 pub struct Record {
     pub pid: Pid,
@@ -38,7 +38,7 @@ pub struct Record {
     pub wakeup: Wakeup,
     pub inbox: RefCell<VecDeque<Mail>>,
     /// Where it lives, and any move under way. Only its own task changes this.
-    pub copies: RefCell<Copies<Rc<Body>>>,
+    pub copies: RefCell<Copies<Rc<RemoteBody>>>,
     pub hold: Cell<Option<Hold>>,
     pub facts: RefCell<Facts>,
     /// By bodies that are over, and by writer threads.
@@ -138,12 +138,12 @@ impl Record {
     }
 
     /// The body that lives, unless it is at home.
-    pub fn live(&self) -> Option<Rc<Body>> {
+    pub fn live(&self) -> Option<Rc<RemoteBody>> {
         self.copies.borrow().live().cloned()
     }
 
     /// The body that a move is making.
-    pub fn next(&self) -> Option<Rc<Body>> {
+    pub fn next(&self) -> Option<Rc<RemoteBody>> {
         self.copies.borrow().next().cloned()
     }
 

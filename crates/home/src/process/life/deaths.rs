@@ -1,6 +1,6 @@
 //! The end of threads and processes, and of their bodies.
 
-use crate::link::Body;
+use crate::link::RemoteBody;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -170,7 +170,7 @@ impl Process {
     }
 
     /// Its program is over. Counts what its body has reported so far, and returns that body.
-    fn drop_body(&mut self) -> Option<Rc<Body>> {
+    fn drop_body(&mut self) -> Option<Rc<RemoteBody>> {
         self.recovery.forget();
         self.record.facts.borrow_mut().recovering = None;
         let body = self.record.copies.borrow_mut().end();

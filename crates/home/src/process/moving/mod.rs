@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use self::transit::{Cause, Mode};
 pub use self::transit::{Recall, Transit};
 use crate::hosts;
-use crate::link::{Body, ReservedHost};
+use crate::link::{RemoteBody, ReservedHost};
 use crate::process::Process;
 use crate::process::thread::Thread;
 use crate::record::{Hold, Mail, MoveOrder};
@@ -118,7 +118,7 @@ impl Process {
     }
 
     /// Carries out actions until the move has to wait, or is over.
-    async fn drive(&mut self, mut action: Option<Action<Rc<Body>>>) -> anyhow::Result<()> {
+    async fn drive(&mut self, mut action: Option<Action<Rc<RemoteBody>>>) -> anyhow::Result<()> {
         let moved = loop {
             let outcome = match action {
                 None => return Ok(()),
@@ -141,7 +141,7 @@ impl Process {
         self.conclude(cause, moved.map(|()| row)).await
     }
 
-    fn report(&mut self, outcome: anyhow::Result<Event>) -> Option<Action<Rc<Body>>> {
+    fn report(&mut self, outcome: anyhow::Result<Event>) -> Option<Action<Rc<RemoteBody>>> {
         let event = outcome.unwrap_or_else(|error| {
             self.transit().failure = Some(error);
             Event::Failed

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::deputy;
 use crate::calls::slot::Progress;
-use crate::link::Body;
+use crate::link::RemoteBody;
 use crate::process::Process;
 use crate::record::Mail;
 use crate::trace::interrupted::SavedCall;
@@ -222,7 +222,7 @@ impl Process {
         Ok(Some(Event::Verified))
     }
 
-    pub async fn commit(&mut self, old: Place<Rc<Body>>) -> anyhow::Result<()> {
+    pub async fn commit(&mut self, old: Place<Rc<RemoteBody>>) -> anyhow::Result<()> {
         let (image, new, was_away) = (self.image()?, self.record.live(), old.body().is_some());
         if let Some(old) = old.body() {
             self.record.add_used_away(old.used(Some(image.usage)));
@@ -272,7 +272,7 @@ impl Process {
     }
 
     /// Returns why.
-    pub async fn give_up(&mut self, new: Place<Rc<Body>>, is_frozen: bool) -> anyhow::Error {
+    pub async fn give_up(&mut self, new: Place<Rc<RemoteBody>>, is_frozen: bool) -> anyhow::Error {
         self.transit().stop_carrying().await;
         if let Some(new) = new.body() {
             new.order(Order::End(self.pid));

@@ -9,14 +9,14 @@ use roam_protocol::marshal::Packet;
 
 use crate::calls::direct::{LentThread, Loan, Write};
 use crate::calls::duplicate::Affected;
-use crate::link::Body;
+use crate::link::RemoteBody;
 use crate::process::Process;
 use crate::record::Mail;
 
 /// Shows that the slots are with a link thread.
 #[must_use]
 pub struct Lent {
-    body: Rc<Body>,
+    body: Rc<RemoteBody>,
     since_ns: u64,
 }
 
