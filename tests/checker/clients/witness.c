@@ -1,8 +1,9 @@
 // An ordinary job that writes down all that it does and sees. It knows nothing of roam.
 //
-//   witness TOKEN WORKERS PAGES MB mixed|steady|chatty     the job's first process, which keeps WORKERS children going
+//   witness TOKEN WORKERS PAGES MB KIND                    the job's first process, which keeps WORKERS children going
 //   witness TOKEN STEP PAGES MB END again                  a worker, after an exec
 //
+// KIND is mixed, steady, chatty or rdrand. The last is like chatty, but writes what `rdrand` gave it, which no replay can repeat.
 // Each thread marks PAGES pages. Unless MB is 0, each process also has a dataset of between an eighth of MB and MB.
 #include "dataset.h"
 
@@ -19,7 +20,7 @@ struct slot {
 static volatile struct slot *const card = (void *)0x200000000000;
 
 struct stream {
-    u64 thread, step, first_step, *memory, last_reading, worst_fall;
+    u64 thread, step, first_step, *memory, last_reading, worst_fall, mark;
     int file;
 };
 
@@ -96,10 +97,17 @@ static u64 read_clock(struct stream *stream) {
     return stream->last_reading = reading;
 }
 
+// Its low half is new. Its high half is a hash of the mark before, so a copy that remembers another past shows that.
+static u64 next_mark(struct stream *stream) {
+    u64 fresh = read_clock(stream);
+    if (!strcmp(kind, "rdrand")) __asm__ volatile("rdrand %0" : "=r"(fresh) : : "cc");
+    return stream->mark = (stream->mark ? mix(stream->mark) << 32 : 0) | (uint32_t)fresh;
+}
+
 // Returns whether to go on. A second copy would get a different mark, and show it before any call could hold it up.
 static int take_step(struct stream *stream) {
     stream->step++;
-    u64 mark = read_clock(stream);
+    u64 mark = next_mark(stream);
     show(stream, mark, stream->step - 1);
     mark_memory(stream);
     struct notice notice = read_notice();
@@ -211,7 +219,7 @@ static _Noreturn void be_worker(u64 steps) {
 static enum role choose_role(u64 child_token) {
     static const enum role SMALL[8] = {PLAIN, PLAIN, CHATTY, PIPING, THREADED, THREADED, EXECUTING, EXECUTING};
     static const enum role LARGE[8] = {PLAIN, CALLING, CALLING, PIPING, THREADED, THREADED, EXECUTING, FORKING};
-    if (!strcmp(kind, "chatty")) return WRITING;
+    if (!strcmp(kind, "chatty") || !strcmp(kind, "rdrand")) return WRITING;
     if (!strcmp(kind, "steady") || child_token % 32 == 0) return SPINNING;
     return (most_megabytes ? LARGE : SMALL)[mix(child_token) % 8];
 }

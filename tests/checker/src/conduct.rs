@@ -12,7 +12,7 @@ use fastrand::Rng;
 use roam_tests::{Job, Lab, PATIENCE, millis, wait_until};
 
 use crate::plan::{JobPlan, Options, Planned, REST_SECONDS, Scenario};
-use crate::record::{Blow, Boot, Fault, Lane, Node, Run, Time};
+use crate::record::{Blow, Boot, Fault, Lane, Listing, Node, Run, Time};
 use crate::watch::{USER, Watcher, now};
 
 const CLIENTS: [(&str, &[u8]); 3] = [
@@ -21,6 +21,11 @@ const CLIENTS: [(&str, &[u8]); 3] = [
     ("hog", include_bytes!(concat!(env!("OUT_DIR"), "/hog"))),
 ];
 const SATURATED_LINK: &str = "100mbit";
+/// A daemon that is killed takes its events with it, and each new follower is first told all that there are.
+const FOLLOW_EVENTS: &str = r#"while :; do
+    roam events --follow --json | grep --line-buffered -E '"kind": ?"(lost|recover)' >>events.txt
+    sleep 0.2
+done"#;
 
 pub fn install_clients(folder: &Path) -> std::io::Result<()> {
     CLIENTS.iter().try_for_each(|(name, program)| {
@@ -35,6 +40,7 @@ struct Presence {
     enough: Arc<AtomicBool>,
     watching: JoinHandle<()>,
     overseers: Vec<Job>,
+    _follower: Option<Job>,
 }
 
 impl Presence {
@@ -68,21 +74,35 @@ pub fn conduct(options: &Options, folder: &Path) {
     if let Some(size) = &options.host_memory {
         lab = (usize::from(options.homes)..nodes).fold(lab, |lab, host| lab.node_memory(host, size));
     }
-    let run = Mutex::new(Run { automatic: options.is_automatic(), slots: options.slots(), ..Run::default() });
+    let (automatic, slots, recover) = (options.is_automatic(), options.slots(), options.recover);
+    let run = Mutex::new(Run { automatic, slots, recover, ..Run::default() });
     let places = (0..=nodes).map(|_| Mutex::default()).collect();
     let conductor = Conductor { options, folder, lab: lab.up(), run, places };
     for node in conductor.lab.nodes() {
         install_clients(&node.home()).expect("install the clients");
     }
+    if let Some(seconds) = options.image_seconds {
+        (0..options.homes).for_each(|home| conductor.configure(home.into(), &format!("image_seconds = {seconds}")));
+    }
     conductor.run().began = now();
     for node in 0..nodes {
         *conductor.place(node) = Some(conductor.arrive(node));
     }
-    match options.scenario {
-        Scenario::Saturation | Scenario::Crowding => conductor.saturate(),
-        _ => conductor.play(),
-    }
-    conductor.finish();
+    thread::scope(|scope| {
+        let conductor = &conductor;
+        // The listings go on for as long as this end is kept, which a panic ends too.
+        let going_on = Arc::new(());
+        for home in (0..usize::from(options.homes)).filter(|_| recover) {
+            let going_on = Arc::downgrade(&going_on);
+            scope.spawn(move || conductor.keep_listing(home, || going_on.strong_count() == 0));
+        }
+        match options.scenario {
+            Scenario::Saturation | Scenario::Crowding => conductor.saturate(),
+            _ => conductor.play(),
+        }
+        conductor.wind_down();
+    });
+    conductor.write_record();
 }
 
 impl Conductor<'_> {
@@ -92,6 +112,14 @@ impl Conductor<'_> {
 
     fn place(&self, index: usize) -> MutexGuard<'_, Option<Presence>> {
         self.places[index].lock().expect("no thread has panicked")
+    }
+
+    fn configure(&self, node: Node, line: &str) {
+        let node = self.lab.node(node);
+        let starts = || node.log().matches("the daemon is up").count();
+        let before = starts();
+        node.shell(&format!("echo '{line}' >>/etc/roam/roam.toml && kill -HUP {}", node.daemon().pid)).ok();
+        wait_until("the daemon to start again", PATIENCE, || starts() > before);
     }
 
     /// Starts watching a node that has just booted, and starts its jobs.
@@ -110,7 +138,9 @@ impl Conductor<'_> {
         });
         let jobs = self.options.jobs().into_iter().enumerate().filter(|(_, job)| job.home == node);
         let overseers = jobs.map(|(number, job)| self.oversee(home, number, &job)).collect();
-        Presence { watcher, enough, watching, overseers }
+        let has_events = self.options.recover && node < usize::from(self.options.homes);
+        let _follower = has_events.then(|| self.lab.node(node).command(&["sh", "-c", FOLLOW_EVENTS]).spawn());
+        Presence { watcher, enough, watching, overseers, _follower }
     }
 
     fn oversee(&self, home: Boot, number: usize, job: &JobPlan) -> Job {
@@ -118,7 +148,8 @@ impl Conductor<'_> {
         let seed = crate::entry::seal(&[self.options.seed, home.number as u64, number as u64]);
         let JobPlan { workers, pages, megabytes, signal_ms, kind, .. } = job;
         let witness = format!("witness TOKEN {workers} {pages} {megabytes} {kind}");
-        let line = format!("overseer {name} {seed} {signal_ms} roam run {} -- {witness}", job.options.join(" "));
+        let (flag, options) = (if self.options.recover { "--recover" } else { "" }, job.options.join(" "));
+        let line = format!("overseer {name} {seed} {signal_ms} roam run {flag} {options} -- {witness}");
         let node = self.lab.node(home.node);
         let overseer = node.command_as(USER, &line.split_whitespace().collect::<Vec<_>>()).spawn();
         wait_until("an overseer's first entry", PATIENCE, || !node.read(&format!("{name}.log")).is_empty());
@@ -158,6 +189,38 @@ impl Conductor<'_> {
             let (cores, rate) = (node.cpu_seconds() / (now() - start), bytes * 8e-6 / (now() - start));
             println!("{}: {cores:.2} cores busy; its hog got {rate:.0} Mbit/s of {SATURATED_LINK}", node.name());
         }
+    }
+
+    /// Notes which processes `roam ps` shows as recovering.
+    fn keep_listing(&self, home: Node, enough: impl Fn() -> bool) {
+        while !enough() {
+            sleep(millis(300));
+            let (from, listing) = (now(), self.lab.node(home).command_as(USER, &["roam", "ps", "--json"]).spawn());
+            happens_by(Time::INFINITY, || enough() || !listing.is_running());
+            let Ok(rows) = serde_json::from_str::<Vec<serde_json::Value>>(&listing.stdout()) else { continue };
+            let place =
+                |row: &serde_json::Value| Some((row["pid"].as_u64()?, row["node"].as_str()?[1..].parse().ok()?));
+            let recovering = rows.iter().filter(|row| row["state"] == "recovering").filter_map(place).collect();
+            self.run().listings.push(Listing { home, from, to: now(), recovering });
+        }
+    }
+
+    /// The nodes that have just been listed with a process that is recovering.
+    fn nodes_in_recovery(&self) -> Vec<Node> {
+        let run = self.run();
+        let recent = run.listings.iter().rev().take_while(|listing| listing.to > now() - 0.3);
+        recent.flat_map(|listing| listing.recovering.values().copied()).collect()
+    }
+
+    /// Turns a fault that can end a host's bodies on a host where a replay is under way, if there is one within a second.
+    fn aim_at_replay(&self, fault: &Fault, rng: &mut Rng) -> Option<Fault> {
+        let is_host = |node: &Node| *node >= usize::from(self.options.homes);
+        let planned = fault.endangered().filter(is_host)?;
+        // A node that has a fault already is locked.
+        let is_free = |node: &Node| is_host(node) && self.places[*node].try_lock().is_ok();
+        let targets = || self.nodes_in_recovery().into_iter().filter(is_free).collect::<Vec<_>>();
+        happens_by(now() + 1.0, || !targets().is_empty());
+        rng.choice(targets()).map(|node| fault.swapped(planned, node))
     }
 
     /// `roam ps` only suggests whom to move. Refusals are allowed.
@@ -224,9 +287,12 @@ impl Conductor<'_> {
         // The other half are left to chance: aiming them all would let few moves end.
         let mut rng = Rng::with_seed(!at.to_bits());
         let aimed = (self.options.large && rng.bool()).then(|| self.aim(fault, &mut rng)).flatten();
-        let (fault, called) = (aimed.as_ref().unwrap_or(fault), now());
+        let is_for_replay = self.options.recover && aimed.is_none() && rng.usize(..3) == 0;
+        let at_replay = is_for_replay.then(|| self.aim_at_replay(fault, &mut rng)).flatten();
+        let (fault, called) = (aimed.as_ref().or(at_replay.as_ref()).unwrap_or(fault), now());
         let mut place = self.place(fault.node().unwrap_or(self.places.len() - 1));
         let in_mid_move = aimed.is_some() && now() < called + 0.05;
+        let in_recovery = fault.endangered().is_some_and(|node| self.nodes_in_recovery().contains(&node));
         let node = self.lab.node(fault.node().unwrap_or(0));
         let disks = |verb| node.exec(&["sh", "-c", include_str!("disks.sh"), "disks.sh", verb]).ok();
         let (begun, mut victim) = (now(), None);
@@ -265,6 +331,7 @@ impl Conductor<'_> {
             fault: fault.clone(),
             victim,
             in_mid_move,
+            in_recovery,
             begun,
             struck,
             mending,
@@ -276,32 +343,43 @@ impl Conductor<'_> {
         sleep_until(mending + REST_SECONDS);
     }
 
-    fn finish(self) {
+    fn wind_down(&self) {
         self.run().stopped = now();
         self.lab.nodes().for_each(|node| node.write("stop", ""));
-        let presences: Vec<Presence> = (0..self.places.len()).filter_map(|index| self.place(index).take()).collect();
+        let places: Vec<_> = (0..self.places.len()).map(|index| self.place(index)).collect();
+        let presences = || places.iter().filter_map(|place| place.as_ref());
         // If either wait is in vain, the rules say what was left.
-        let overseers = || presences.iter().flat_map(|presence| &presence.overseers);
+        let overseers = || presences().flat_map(|presence| &presence.overseers);
         happens_by(now() + self.options.grace_seconds, || !overseers().any(Job::is_running));
         let is_empty = |presence: &Presence| {
             presence.watcher.scan().is_none_or(|scan| scan.cards.is_empty() && scan.blanks.is_empty())
         };
-        happens_by(now() + self.options.grace_seconds / 2.0, || presences.iter().all(is_empty));
+        happens_by(now() + self.options.grace_seconds / 2.0, || presences().all(is_empty));
+    }
 
+    fn write_record(self) {
+        let mut presences: Vec<_> = (0..self.places.len()).filter_map(|index| self.place(index).take()).collect();
+        let overseers = presences.iter().flat_map(|presence| &presence.overseers);
         let keep = |name: String, bytes: &[u8]| fs::write(self.folder.join(name), bytes).expect("write the record");
         // These are for whoever has to find a bug. No rule reads them.
-        keep("errors.txt".into(), overseers().map(Job::stderr).collect::<String>().as_bytes());
+        keep("errors.txt".into(), overseers.map(Job::stderr).collect::<String>().as_bytes());
         for node in self.lab.nodes() {
             keep(format!("{}.roam.txt", node.name()), node.log().as_bytes());
             let account =
                 node.shell("ps -eLo pid,tid,ppid,stat,wchan:20,args; timeout 5 roam ps; timeout 5 roam events");
             keep(format!("{}.last.txt", node.name()), account.stdout.as_bytes());
         }
+        if self.options.recover {
+            let of_home = |home: u16| {
+                let events = self.lab.node(home.into()).read("events.txt");
+                events.lines().map(|event| format!("n{home} {event}\n")).collect::<String>()
+            };
+            keep("events.txt".into(), (0..self.options.homes).map(of_home).collect::<String>().as_bytes());
+        }
         let mut run = self.run();
         run.blows.sort_by(|one, other| one.begun.total_cmp(&other.begun));
         keep("run.json".into(), &serde_json::to_vec(&*run).expect("plain data"));
         // The scans end before the logs are copied, and the overseers after.
-        let mut presences = presences;
         let _overseers: Vec<Job> = presences.iter_mut().flat_map(|presence| presence.overseers.drain(..)).collect();
         presences.iter().for_each(|presence| presence.enough.store(true, SeqCst));
         presences.into_iter().for_each(Presence::end);

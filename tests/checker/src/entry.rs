@@ -11,7 +11,8 @@ pub const OVERSEER: Token = 0;
 pub enum Kind {
     /// A process's first entry.
     Hello,
-    /// The `step`th piece of output of a `thread`, counted from 1. `subject` is its mark: the clock when it began.
+    /// The `step`th piece of output of a `thread`, counted from 1. `subject` is its mark: in the low half the clock
+    /// when it began, and in the high half a hash of the mark before, or 0 if its program has made none.
     /// `value` is the most that the thread has seen the clock fall from one reading to the next.
     Step,
     /// `fork` returned `value` for the child with the token `subject`. `step` of its threads never sleep.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use crate::entry::{Entry, Kind, OVERSEER, Token};
-use crate::record::{Blow, Boot, Card, Fault, Lane, Listed, Record, Scan, Time};
+use crate::record::{Blow, Boot, Card, Fault, Lane, Listed, Listing, Record, Scan, Time};
 
 /// An entry and its position in the log.
 pub type Placed<'r> = (usize, &'r Entry);
@@ -210,6 +210,17 @@ impl<'r> History<'r> {
 
     pub fn blows(&self) -> impl DoubleEndedIterator<Item = &'r Blow> + Clone + use<'r> {
         self.record.run.blows.iter()
+    }
+
+    /// The answers of `roam ps` at its home in its lifetime, and whether each showed it as recovering.
+    pub fn recovery_listings(&self, process: &Process) -> impl Iterator<Item = (&'r Listing, bool)> + use<'r> {
+        let (home, pid, began) = (process.lane.home, process.pid, process.began());
+        let crash = self.crash_of(home).map_or(Time::INFINITY, |crash| crash.struck);
+        let ended = process.waited_at().unwrap_or(crash);
+        let listings = self.record.run.listings.iter();
+        let own =
+            listings.filter(move |listing| listing.home == home.node && began < listing.to && listing.from < ended);
+        own.map(move |listing| (listing, listing.recovering.contains_key(&pid)))
     }
 
     /// The crash that ended a boot.

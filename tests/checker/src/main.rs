@@ -10,6 +10,7 @@ mod plan;
 mod record;
 mod report;
 mod rules;
+mod tally;
 mod watch;
 
 use std::path::{Path, PathBuf};
@@ -108,7 +109,7 @@ fn judge(folder: &Path) -> Result<Figures> {
     let record = Record::load(folder)?;
     let history = History::new(&record);
     let verdict = rules::judge(&history);
-    let figures = Figures::new(&history, &verdict);
+    let figures = Figures { recoveries: tally::Tally::load(folder), ..Figures::new(&history, &verdict) };
     report::print_verdict(&verdict, &figures);
     Ok(figures)
 }

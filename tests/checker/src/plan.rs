@@ -23,6 +23,8 @@ pub enum Scenario {
     HomeCrash,
     /// Daemons are killed, over and over
     DaemonRestarts,
+    /// The hosts' runners are killed, over and over
+    RunnerKills,
     /// No faults, but every link is flooded and every core is taken by its owner
     Saturation,
     /// The same, with every core taken by guests
@@ -66,6 +68,15 @@ pub struct Options {
     /// Let roam move processes by itself too, and drain nodes
     #[arg(long)]
     pub automatic: bool,
+    /// Start the jobs with `--recover`, and aim some faults at the replays
+    #[arg(long)]
+    pub recover: bool,
+    /// That setting, for the homes
+    #[arg(long, requires = "recover")]
+    pub image_seconds: Option<u32>,
+    /// Give each home one more job, whose workers write what `rdrand` gave them
+    #[arg(long, requires = "recover")]
+    pub rdrand: bool,
 }
 
 pub struct JobPlan {
@@ -79,7 +90,7 @@ pub struct JobPlan {
     pub megabytes: usize,
     /// Between two signals to the job. Every fortieth is fatal.
     pub signal_ms: usize,
-    /// Its workers are `mixed`, or only compute (`steady`), or mostly write (`chatty`).
+    /// Its workers are `mixed`, or only compute (`steady`), or mostly write (`chatty`, `rdrand`).
     pub kind: &'static str,
 }
 
@@ -108,12 +119,18 @@ impl Options {
         for home in 0..homes {
             let mut add = |options: &str, workers, pages, kind| {
                 let options = options.split_whitespace().map(String::from).collect();
-                let megabytes = if self.large && kind != "chatty" { 800 } else { 0 };
+                let megabytes = if self.large && !["chatty", "rdrand"].contains(&kind) { 800 } else { 0 };
                 // A signal changes how a move goes, and a large process needs time to be moved at all.
                 let signal_ms = if megabytes > 0 { 1000 } else { 100 };
                 jobs.push(JobPlan { home, options, workers, pages, megabytes, signal_ms, kind });
             };
             let on = format!("--on n{}", nodes - 1 - home % (nodes - 1));
+            if self.rdrand {
+                add(&on, self.workers, 8, "rdrand");
+            }
+            if self.scenario == Scenario::RunnerKills {
+                add(&on, 2, 8, "chatty");
+            }
             if self.scenario == Scenario::Balance && self.large {
                 // A third of the workers have two threads.
                 add("", nodes * self.slots() * 3 / 4 / homes + 1, 8, "steady");
@@ -182,6 +199,12 @@ impl Options {
             Scenario::HomeCrash => vec![Planned { at: 5.0, lasts: 15.0, fault: Fault::Crash { node: 0, wipe: false } }],
             Scenario::DaemonRestarts => {
                 let kill = |turn| Fault::Kill(turn % nodes, Part::Daemon);
+                let turns = 0..self.seconds as usize;
+                turns.map(|turn| Planned { at: 3.0 + turn as f64, lasts: 0.0, fault: kill(turn) }).collect()
+            }
+            Scenario::RunnerKills => {
+                let homes = usize::from(self.homes);
+                let kill = |turn| Fault::Kill(homes + turn % (nodes - homes), Part::Runner);
                 let turns = 0..self.seconds as usize;
                 turns.map(|turn| Planned { at: 3.0 + turn as f64, lasts: 0.0, fault: kill(turn) }).collect()
             }

@@ -1,5 +1,6 @@
 //! The record of a run, which is all that the rules see. On disk it is a folder:
 //! `run.json` (a [`Run`]), `LANE.log` (a lane's entries) and `NODE-BOOT.scans` (a [`Scan`] on each line).
+//! With `--recover` there is also `events.txt`, from `roam events`, which is for a tally and which no rule reads.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -42,6 +43,22 @@ pub struct Run {
     pub boots: Vec<Boot>,
     pub lanes: Vec<Lane>,
     pub blows: Vec<Blow>,
+    /// Whether the jobs had `--recover`.
+    #[serde(default)]
+    pub recover: bool,
+    /// Taken only with that flag, whose promise speaks of them. Those of one home are in order of time.
+    #[serde(default)]
+    pub listings: Vec<Listing>,
+}
+
+/// An answer of `roam ps` to the user at a home, given between `from` and `to`.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Listing {
+    pub home: Node,
+    pub from: Time,
+    pub to: Time,
+    /// The PIDs that it showed as recovering, and on which node.
+    pub recovering: BTreeMap<u64, Node>,
 }
 
 /// An overseer and its jobs, which share one log.
@@ -90,6 +107,11 @@ impl Fault {
         }
     }
 
+    /// The one node whose bodies it may end.
+    pub fn endangered(&self) -> Option<Node> {
+        self.node().filter(|_| matches!(self, Fault::Crash { .. } | Fault::Pause(_) | Fault::Kill(_, Part::Runner)))
+    }
+
     /// The same fault with two nodes in each other's place.
     pub fn swapped(&self, one: Node, other: Node) -> Fault {
         let swap = |node: &Node| [(one, other), (other, one)].iter().find(|it| it.0 == *node).map_or(*node, |it| it.1);
@@ -124,6 +146,9 @@ pub struct Blow {
     /// Whether its node was sending or receiving memory, or had just ceased to. No rule reads this.
     #[serde(default)]
     pub in_mid_move: bool,
+    /// Whether its node had just been listed with a process that was recovering. No rule reads this.
+    #[serde(default)]
+    pub in_recovery: bool,
     pub begun: Time,
     pub struck: Time,
     pub mending: Time,
@@ -187,7 +212,7 @@ pub struct Card {
 pub struct Slot {
     pub thread: u64,
     pub step: u64,
-    /// The clock when that step began.
+    /// As in the entry of that step.
     pub mark: u64,
     /// The last step whose `write` had returned.
     pub returned: u64,

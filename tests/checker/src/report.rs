@@ -6,6 +6,7 @@ use crate::entry::Kind;
 use crate::history::{History, Process};
 use crate::record::{Fault, Listed, Time};
 use crate::rules::Verdict;
+use crate::tally::Tally;
 
 const EVIDENCE_SHOWN: usize = 5;
 
@@ -17,6 +18,9 @@ pub struct Figures {
     pub faults_by_kind: BTreeMap<String, usize>,
     /// Those that were aimed at a move. Others fall in one by chance.
     pub faults_in_mid_move: usize,
+    /// Crashes, pauses and killed runners on a node that had just been listed with a process that was recovering.
+    pub faults_in_recovery: usize,
+    pub recoveries: Option<Tally>,
     pub processes: usize,
     /// The median over the run.
     pub processes_alive: usize,
@@ -77,6 +81,8 @@ impl Figures {
             faults: run.blows.len(),
             faults_by_kind,
             faults_in_mid_move: history.blows().filter(|blow| blow.in_mid_move).count(),
+            faults_in_recovery: history.blows().filter(|blow| blow.in_recovery).count(),
+            recoveries: None,
             processes: history.processes.len(),
             processes_alive: alive.get(alive.len() / 2).copied().unwrap_or(0),
             moves_seen: processes().map(|process| moves_seen(process, 0)).sum(),
@@ -135,6 +141,10 @@ pub fn print_total(all: &[Figures]) {
     println!(
         "exempt: no reachable idle node {unreachable} s, pinned {pinned} s; the other exemptions are never granted"
     );
+    if all.iter().any(|run| run.recoveries.is_some()) {
+        println!("{} of the faults struck a node with a replay", count(|run| run.faults_in_recovery));
+        all.iter().flat_map(|run| &run.recoveries).fold(Tally::default(), Tally::add).print();
+    }
     println!("breaches: {}", count(|run| run.breaches));
 }
 
@@ -162,6 +172,11 @@ pub fn print_story(history: &History, process: &Process) {
     for stretch in listings.chunk_by(|one, next| is_halted(&one.1) && is_halted(&next.1)).filter(|it| it.len() > 4) {
         let until = history.clock(stretch[stretch.len() - 1].0.to);
         lines.push((stretch[0].0.from, format!("stopped by its keeper until {until}")));
+    }
+    let answers: Vec<_> = history.recovery_listings(process).collect();
+    for stretch in answers.chunk_by(|one, next| one.1 == next.1).filter(|stretch| stretch[0].1) {
+        let until = history.clock(stretch[stretch.len() - 1].0.to);
+        lines.push((stretch[0].0.from, format!("listed as recovering until {until}")));
     }
     lines.push((process.last_alive(), "last listed alive at home".into()));
     let end = process.waited_at().unwrap_or(Time::INFINITY);

@@ -34,6 +34,16 @@ fn a_write_that_is_made_twice() {
 }
 
 #[test]
+fn a_replay_that_makes_a_write_again() {
+    is_caught("ReplayedWrite", "runner-kills --recover --seconds=15 --workers=1", &["OnceAndInOrder"]);
+}
+
+#[test]
+fn a_replay_that_is_not_compared_with_its_log() {
+    is_caught("UncheckedReplay", "runner-kills --recover --rdrand --seconds=15 --workers=1", &["OnePast"]);
+}
+
+#[test]
 fn a_write_that_returns_early() {
     is_caught("EarlyWrite", "churn --seconds=15", &["ReturnedIsWritten"]);
 }

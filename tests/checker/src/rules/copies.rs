@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use super::loss::LIMIT_SECONDS;
-use super::{Rule, Verdict};
+use super::{Rule, Verdict, recovery};
+use crate::entry::seal;
 use crate::history::{History, Instance, Process};
 use crate::record::{Fault, Time};
 
@@ -15,6 +16,9 @@ pub fn one_history(history: &History, process: &Process) -> Option<String> {
         for (scan, slot) in
             copy.sightings.iter().flat_map(|(scan, card)| card.slots.iter().map(move |slot| (scan, slot)))
         {
+            if recovery::may_be_undone(history, process, copy, slot) {
+                continue;
+            }
             let known = *readings.entry((slot.thread, slot.step)).or_insert(slot.mark);
             if known != slot.mark {
                 let (node, time) = (copy.boot.node, history.clock(scan.to));
@@ -25,6 +29,16 @@ pub fn one_history(history: &History, process: &Process) -> Option<String> {
         }
     }
     None
+}
+
+/// Each step's mark is made from the one before, so a process must remember what the log says that it wrote.
+pub fn one_past(_: &History, process: &Process) -> Option<String> {
+    process.steps.values().flat_map(|steps| steps.windows(2)).find_map(|pair| {
+        let ((_, earlier), (position, later)) = (pair[0], pair[1]);
+        let (remembered, written) = (later.subject >> 32, seal(&[earlier.subject]) & 0xffff_ffff);
+        let is_wrong = later.step == earlier.step + 1 && remembered != 0 && remembered != written;
+        is_wrong.then(|| format!("remembered at entry {position} another step {} than it had written", earlier.step))
+    })
 }
 
 /// A body never runs again once another copy has. (The process at home does, after a return.)

@@ -1,6 +1,6 @@
 //! A process whose host dies ends by SIGPWR within 10 s. No other process does, and none hangs.
 
-use super::{Rule, Verdict};
+use super::{Rule, Verdict, recovery};
 use crate::entry::{Entry, OVERSEER};
 use crate::history::{History, Instance, Process};
 use crate::record::{Blow, Fault, Part, Time};
@@ -40,6 +40,8 @@ pub fn judge(history: &History, process: &Process, verdict: &mut Verdict) {
             let wrote = process.entries.last().map_or(0.0, |(_, entry)| process.time_of(entry));
             verdict.loss_seconds.push(seen - wrote.clamp(cause.begun, cause.struck));
         }
+    } else if !causes.is_empty() && recovery::was_replayed_until(history, process, seen) {
+        // That the replay began in time is for `RecoveryInTime` to say.
     } else if let Some(cause) = causes.iter().find(|blow| is_final(history, process, blow)) {
         let (seen, cause) = (history.clock(seen), history.describe(cause));
         verdict.accuse(Rule::LossSeenInTime, process, Some(format!("was not seen to end until {seen}, after {cause}")));
@@ -51,7 +53,7 @@ pub fn judge(history: &History, process: &Process, verdict: &mut Verdict) {
 }
 
 /// Whether a body that it strikes is certainly lost: a pause or a cut must go on for 10 s in which home is awake.
-fn is_final(history: &History, process: &Process, blow: &Blow) -> bool {
+pub fn is_final(history: &History, process: &Process, blow: &Blow) -> bool {
     matches!(blow.fault, Fault::Crash { .. } | Fault::Kill(..))
         || history.deadline(process.lane.home.node, blow.struck, LIMIT_SECONDS) < blow.mending
 }
@@ -69,7 +71,11 @@ fn end_seen(history: &History, process: &Process) -> Time {
 }
 
 /// Whether, between two times, a fault parted any two nodes among its home and those that had a copy of it.
+/// Being recovered counts too.
 pub fn was_disturbed(history: &History, process: &Process, from: Time, to: Time) -> bool {
+    if recovery::was_under_way(history, process, from, to) {
+        return true;
+    }
     history.blows().filter(|blow| blow.begun < to && from < blow.mended + HARMLESS_SECONDS).any(|blow| {
         let was_there = |body: &&Instance| body.first_seen() < to && blow.begun.max(from - LIMIT_SECONDS) < body.gone;
         let hosts = process.bodies().chain(&process.shadows).filter(was_there).map(|body| body.boot.node);
@@ -98,7 +104,7 @@ fn causes_of_loss<'r>(history: &History<'r>, process: &Process) -> Vec<&'r Blow>
 }
 
 /// From when on the fault keeps no one else from running.
-fn over(blow: &Blow) -> Time {
+pub fn over(blow: &Blow) -> Time {
     if matches!(blow.fault, Fault::Crash { .. } | Fault::Kill(..)) { blow.struck } else { blow.mended }
 }
 
@@ -128,7 +134,7 @@ fn can_end(blow: &Blow) -> bool {
 }
 
 /// A paused home does not blame its hosts, so only what happens to the host or the path counts.
-fn strikes(history: &History, process: &Process, body: &Instance, blow: &Blow) -> bool {
+pub fn strikes(history: &History, process: &Process, body: &Instance, blow: &Blow) -> bool {
     let host = body.boot.node;
     let reaches = match blow.fault {
         Fault::Crash { .. } => history.crash_of(body.boot).is_some_and(|crash| std::ptr::eq(crash, blow)),
@@ -162,7 +168,7 @@ fn may_strike_unseen(history: &History, process: &Process, blow: &Blow) -> bool 
     let left_home = at_home.map(|(scan, _)| scan.from).filter(|time| *time < blow.struck);
     can_end(blow)
         && reaches
-        && !ran_later
+        && (!ran_later || history.record.run.recover)
         && process.began() < over(blow) + HARMLESS_SECONDS
         && blow.begun < left_home.map_or(vanished, |time| time.max(vanished)) + HARMLESS_SECONDS
 }

@@ -8,6 +8,7 @@ mod identity;
 mod idle;
 mod loss;
 mod output;
+mod recovery;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use crate::record::Time;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rule {
     OneHistory,
+    OnePast,
     OneCopyRuns,
     StillAfterItsEnd,
     StillAfterHomesCrash,
@@ -34,6 +36,7 @@ pub enum Rule {
     NeverBackward,
     HomesClock,
     LossSeenInTime,
+    RecoveryInTime,
     NoFalseDeath,
     NeverHangs,
     NoIdleWaiting,
@@ -73,8 +76,9 @@ impl Verdict {
 /// Gives the first evidence that one process breaks a rule.
 type Check = fn(&History, &Process) -> Option<String>;
 
-const CHECKS: [(Rule, Check); 15] = [
+const CHECKS: [(Rule, Check); 17] = [
     (Rule::OneHistory, copies::one_history),
+    (Rule::OnePast, copies::one_past),
     (Rule::OneCopyRuns, copies::one_copy_runs),
     (Rule::StillAfterItsEnd, copies::still_after_its_end),
     (Rule::StillAfterHomesCrash, copies::still_after_homes_crash),
@@ -88,6 +92,7 @@ const CHECKS: [(Rule, Check); 15] = [
     (Rule::TrueStatus, identity::true_status),
     (Rule::NeverBackward, clocks::never_backward),
     (Rule::HomesClock, clocks::homes_clock),
+    (Rule::RecoveryInTime, recovery::recovery_in_time),
     (Rule::NeverHangs, loss::never_hangs),
 ];
 

@@ -160,6 +160,13 @@ impl Replay {
         self.entries.pop_front()
     }
 
+    /// For a planted bug: if the entry just taken was the last, and for a thread in a write, that write counts as never made.
+    fn forget_last_write(&mut self) -> bool {
+        let call = self.previous.filter(|_| self.entries.is_empty()).and_then(|tid| self.calls.get_mut(&tid));
+        let is_write = |request: &Request| matches!(request, Request::Packet(it) if it.nr() == libc::SYS_write as u64);
+        call.is_some_and(|call| is_write(&call.request) && call.numbers.take().is_some())
+    }
+
     fn note_progress(&mut self) {
         (self.first_since_ns, self.idle_checks) = (monotonic_ns(), 0);
     }
@@ -256,6 +263,9 @@ impl Body {
             }
             Some(Entry::Order(_)) => {
                 let Some(Entry::Order(order)) = self.replayed()?.pop() else { bail!("the log has changed") };
+                if Bug::ReplayedWrite.is_planted() && self.replayed()?.forget_last_write() {
+                    return Ok(true);
+                }
                 self.obey_again(*order).await.map(|()| true)
             }
             Some(Entry::Resumed(counters)) => {

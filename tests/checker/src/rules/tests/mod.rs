@@ -1,6 +1,7 @@
 //! The checker can fail: each rule catches a record that is spoilt in one way, and lets its innocent twin pass.
 
 mod faults;
+mod recovery;
 mod sample;
 
 use super::Rule::*;

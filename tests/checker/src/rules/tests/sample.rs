@@ -130,7 +130,17 @@ impl Sample {
             self.scans(node).retain(|scan| scan.to < from);
         }
         let (struck, mended) = (from + 0.01, to + 0.01);
-        self.0.run.blows.push(Blow { fault, victim, in_mid_move: false, begun: from, struck, mending: to, mended });
+        let (in_mid_move, in_recovery) = (false, false);
+        self.0.run.blows.push(Blow {
+            fault,
+            victim,
+            in_mid_move,
+            in_recovery,
+            begun: from,
+            struck,
+            mending: to,
+            mended,
+        });
         self
     }
 
