@@ -12,6 +12,8 @@ pub type Entries = [u64; 6];
 const JUMP_LEN: u64 = 12;
 /// The three instructions with which each stand-in saves its arguments.
 const PROLOGUE_LEN: u64 = 15;
+/// `syscall; ret`
+const CALL_AND_RETURN: &[u8] = b"\x0f\x05\xc3";
 
 fn functions() -> [(&'static str, u64); 6] {
     [
@@ -55,12 +57,13 @@ pub fn call_site(vdso: &[u8]) -> Option<u64> {
 }
 
 /// Takes a thread that is inside a stand-in back to the vDSO's entry point, which means the same on every node.
-/// `saved` reads the three words at an address on the thread's stack.
+/// One that has had its answer from the runner returns instead: that answer may be in a log, and a replay would use it.
+/// `read` gives the three words at an address of the thread's.
 pub fn undo<E>(
     registers: Registers,
     vdso: u64,
     entries: &Entries,
-    saved: impl FnOnce(u64) -> Result<[u64; 3], E>,
+    read: impl Fn(u64) -> Result<[u64; 3], E>,
 ) -> Result<Registers, E> {
     let rip = registers.rip;
     let mut starts = entries.iter().filter(|entry| **entry != 0).map(|entry| vdso.wrapping_add(*entry));
@@ -70,6 +73,9 @@ pub fn undo<E>(
     if !(code::clock_gettime()..code::functions_end()).contains(&rip) {
         return Ok(registers);
     }
+    if read(rip - 2)?[0].to_le_bytes().starts_with(CALL_AND_RETURN) {
+        return Ok(Registers { rip: read(registers.rsp)?[0], rsp: registers.rsp.wrapping_add(8), ..registers });
+    }
     let index = match rip {
         _ if rip >= code::time_tail() => 2,
         _ if rip >= code::gettimeofday_tail() => 1,
@@ -78,7 +84,30 @@ pub fn undo<E>(
     };
     let mut undone = Registers { rip: vdso.wrapping_add(entries[index]), ..registers };
     if rip >= functions()[index].1 + PROLOGUE_LEN {
-        [undone.rcx, undone.rsi, undone.rdi] = saved(registers.rsp.wrapping_sub(24))?;
+        [undone.rcx, undone.rsi, undone.rdi] = read(registers.rsp.wrapping_sub(24))?;
     }
     Ok(undone)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::CODE;
+
+    #[test]
+    fn a_call_that_has_been_answered_is_not_made_again() {
+        const STACK: u64 = 0x7000;
+        const CALLER: u64 = 0x1234;
+        let read = |address: u64| match address.checked_sub(CODE) {
+            Some(offset) => code::bytes()[offset as usize..][..8].try_into().map(|it| [u64::from_le_bytes(it); 3]),
+            None => Ok([CALLER; 3]),
+        };
+        let leave = |rip| {
+            let left = undo(Registers { rip, rsp: STACK, ..Registers::default() }, 0, &[0x10; 6], read).unwrap();
+            (left.rip, left.rsp)
+        };
+        // After `mov eax, nr`, and after `syscall`.
+        assert_eq!(leave(code::clock_gettime_tail() + 5), (0x10, STACK));
+        assert_eq!(leave(code::clock_gettime_tail() + 7), (CALLER, STACK + 8));
+    }
 }
