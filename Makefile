@@ -10,14 +10,14 @@ TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))
 ONLY ?=
 # Passed to the benchmark: `make bench BENCH="sweep --nodes 8 --runs 1"`. See `make bench BENCH=--help`.
 BENCH ?=
-# For `make check-promises` and `make check-large`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
+# For `make check-promises`, `check-large` and `check-recovery`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
 SEEDS ?= 1 2 3 4
 JOBS ?= 1
 # For `make fuzz`: how long each target runs, JOBS at a time. ONLY names some of them. Also for `make check-random`.
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb check-package faulty test test-faults check-promises check-large check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
+.PHONY: build deb check-package faulty test test-faults check-promises check-large check-recovery check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -43,6 +43,10 @@ check-promises: packages build
 # The same with processes like real ones. It wants 8 cores and 50 GB, and takes 7 minutes for each seed.
 check-large: packages build
 	scripts/check-large $(SEEDS)
+
+# Storms with `--recover`. They want six cores, and take 4 minutes for each seed.
+check-recovery: packages build
+	scripts/check-recovery $(SEEDS)
 
 check-planted-bugs: packages tools build faulty
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) --test planted_bugs

@@ -361,6 +361,11 @@ fn children_that_borrow_its_memory_are_replayed() {
 }
 
 #[test]
+fn a_loss_just_after_the_deputy_has_made_a_thread_leaves_nothing_hanging() {
+    (0..3).for_each(|_| gives_native_results_through_losses("killing_threads"));
+}
+
+#[test]
 fn cpu_time_adds_up_after_a_replay() {
     gives_native_results_through_losses("hot_calls");
 }

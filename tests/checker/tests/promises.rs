@@ -20,6 +20,12 @@ fn the_promises_hold_in_a_short_storm() {
 }
 
 #[test]
+fn the_promises_hold_through_recoveries() {
+    let figures = check("runner-kills --recover --image-seconds 1 --nodes 3 --workers 2 --seconds 15");
+    assert!(figures["recoveries"]["recovered"].as_u64() > Some(0), "too little happened: {figures}");
+}
+
+#[test]
 fn a_home_paused_for_60_s_resumes_with_its_processes_alive() {
     assert_eq!(check("home-pause --nodes 3")["lost"], 0);
 }
