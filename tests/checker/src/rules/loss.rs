@@ -212,8 +212,10 @@ fn outlives_its_host(history: &History, process: &Process) -> Option<String> {
             let mut sightings = others().flat_map(|other| &other.sightings);
             let was_alone = !sightings.any(|(scan, _)| blow.struck < scan.from && scan.to < blow.mending);
             // Otherwise it had just left by an exec, and waited elsewhere without a card.
+            let stayed = body.gone > blow.mending && others().all(|other| other.gone < blow.mending);
+            // Or it had been given up, and its replay was over before a scan found the new body's card.
             let went_on_here = body.advances().any(|advance| advance.to > blow.mending)
-                || body.gone > blow.mending && others().all(|other| other.gone < blow.mending);
+                || stayed && !recovery::was_listed(history, process, blow.struck, blow.mending);
             let later = body.sightings.iter().filter(|(scan, _)| scan.from > blow.mended);
             let mut returned = later.map(|(_, card)| card.slots[0].returned);
             // One reply may have been under way all along.

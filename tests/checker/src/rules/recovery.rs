@@ -28,7 +28,7 @@ fn ran_on(process: &Process, copy: &Instance) -> bool {
     process.entries.last().is_some_and(|(_, entry)| process.time_of(entry) > copy.first_seen())
 }
 
-fn was_listed(history: &History, process: &Process, from: Time, to: Time) -> bool {
+pub fn was_listed(history: &History, process: &Process, from: Time, to: Time) -> bool {
     history.recovery_listings(process).any(|(listing, is_listed)| is_listed && from < listing.to && listing.from < to)
 }
 

@@ -29,6 +29,21 @@ fn a_loss_may_come_late_only_at_the_end_of_a_replay_that_began_in_time() {
     listed(Sample::ending(20.6, 45.0, LOST), 28.0..45.0).breaks(&[NoFalseDeath]);
 }
 
+#[test]
+fn a_body_must_not_sit_out_a_cut_even_if_its_process_is_listed_as_recovering() {
+    let cut = || Sample::new().strike(Fault::Partition { from: vec![0], to: vec![1], one_way: false }, 20.6, 35.0);
+    listed(cut(), 28.0..36.0).breaks(&[LossSeenInTime]);
+    let given_up = |span| {
+        let mut sample = cut();
+        let last = sample.scans(1)[20].cards.clone();
+        sample.scans(1)[21..].iter_mut().for_each(|scan| scan.cards.clear());
+        sample.scans(1)[21..35].iter_mut().for_each(|scan| scan.cards = last.clone());
+        listed(sample, span)
+    };
+    given_up(28.0..36.0).breaks(&[]);
+    given_up(0.0..0.0).breaks(&[LossSeenInTime]);
+}
+
 /// The host crashes at 20.6 s, and the process goes on on n2. The last card of the old body has the wrong mark.
 fn with_last_mark_undone(step: u64, returned: u64) -> Sample {
     let mut sample = Sample::new().strike(CRASH, 20.6, 40.0);
