@@ -238,8 +238,12 @@ impl Body {
         self.threads.iter().find_map(|(tid, thread)| Some((*tid, thread.tracee().take_status()?)))
     }
 
+    fn takes_calls(&self) -> bool {
+        !self.session.backlog.is_full() && !self.session.pace.is_throttled()
+    }
+
     fn next_notice(&self) -> Option<(Pid, Notice)> {
-        (!self.session.backlog.is_full() && !self.session.pace.is_throttled()).then_some(())?;
+        self.takes_calls().then_some(())?;
         let mut free = self.threads.iter().filter(|(_, thread)| thread.call().is_none());
         free.find_map(|(tid, thread)| Some((*tid, thread.take_notice()?)))
     }

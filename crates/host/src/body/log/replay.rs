@@ -371,10 +371,12 @@ impl Body {
         }
         let (cpu_ns, is_runnable, is_suspended) =
             (self.meter(Meter::cpu).cpu_ns, self.meter(|it| it.is_runnable()), self.is_suspended);
+        let takes_calls = self.takes_calls();
         let replay = self.replayed()?;
         let (_, before_ns) = std::mem::replace(&mut replay.check, (monotonic_ns() + CHECK_PERIOD_NS, cpu_ns));
         ensure!(cpu_ns <= replay.cpu_limit_ns, "its replay took more than twice as long as the first time");
-        let is_idle = cpu_ns == before_ns && !is_runnable && !is_suspended;
+        // A thread whose call the runner has put off has not stalled: it is asking for the first entry.
+        let is_idle = cpu_ns == before_ns && !is_runnable && !is_suspended && takes_calls;
         replay.idle_checks = if is_idle { replay.idle_checks + 1 } else { 0 };
         match replay.entries.front() {
             Some(Entry::Input { value, .. }) if replay.idle_checks > 1 && value.is_only_time() => replay.skip_first(),
