@@ -1,6 +1,7 @@
 //! What the checker prints: the figures and verdict of a run, and the story of one process.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crate::entry::Kind;
 use crate::history::{History, Process};
@@ -21,6 +22,8 @@ pub struct Figures {
     /// Crashes, pauses and killed runners on a node that had just been listed with a process that was recovering.
     pub faults_in_recovery: usize,
     pub recoveries: Option<Tally>,
+    /// The longest that a process was listed as recovering without a break.
+    pub longest_recovery_seconds: Time,
     pub processes: usize,
     /// The median over the run.
     pub processes_alive: usize,
@@ -83,6 +86,10 @@ impl Figures {
             faults_in_mid_move: history.blows().filter(|blow| blow.in_mid_move).count(),
             faults_in_recovery: history.blows().filter(|blow| blow.in_recovery).count(),
             recoveries: None,
+            longest_recovery_seconds: processes()
+                .flat_map(|it| recoveries(history, it))
+                .map(|it| it.end - it.start)
+                .fold(0.0, Time::max),
             processes: history.processes.len(),
             processes_alive: alive.get(alive.len() / 2).copied().unwrap_or(0),
             moves_seen: processes().map(|process| moves_seen(process, 0)).sum(),
@@ -103,6 +110,13 @@ impl Figures {
             breaches: verdict.broken.values().map(Vec::len).sum(),
         }
     }
+}
+
+/// The spans in which it was listed as recovering.
+fn recoveries(history: &History, process: &Process) -> Vec<Range<Time>> {
+    let answers: Vec<_> = history.recovery_listings(process).collect();
+    let stretches = answers.chunk_by(|one, next| one.1 == next.1).filter(|stretch| stretch[0].1);
+    stretches.map(|stretch| stretch[0].0.from..stretch[stretch.len() - 1].0.to).collect()
 }
 
 fn ticks_seen(process: &Process) -> u64 {
@@ -143,6 +157,7 @@ pub fn print_total(all: &[Figures]) {
     );
     if all.iter().any(|run| run.recoveries.is_some()) {
         println!("{} of the faults struck a node with a replay", count(|run| run.faults_in_recovery));
+        println!("longest that a process was listed as recovering: {:.1} s", worst(|run| run.longest_recovery_seconds));
         all.iter().flat_map(|run| &run.recoveries).fold(Tally::default(), Tally::add).print();
     }
     println!("breaches: {}", count(|run| run.breaches));
@@ -173,10 +188,8 @@ pub fn print_story(history: &History, process: &Process) {
         let until = history.clock(stretch[stretch.len() - 1].0.to);
         lines.push((stretch[0].0.from, format!("stopped by its keeper until {until}")));
     }
-    let answers: Vec<_> = history.recovery_listings(process).collect();
-    for stretch in answers.chunk_by(|one, next| one.1 == next.1).filter(|stretch| stretch[0].1) {
-        let until = history.clock(stretch[stretch.len() - 1].0.to);
-        lines.push((stretch[0].0.from, format!("listed as recovering until {until}")));
+    for span in recoveries(history, process) {
+        lines.push((span.start, format!("listed as recovering until {}", history.clock(span.end))));
     }
     lines.push((process.last_alive(), "last listed alive at home".into()));
     let end = process.waited_at().unwrap_or(Time::INFINITY);

@@ -13,26 +13,18 @@ pub struct Tally {
     pub recovered: usize,
     /// Losses by SIGPWR, by their reason.
     pub not_recovered: BTreeMap<String, usize>,
-    /// From a process's first `recovering` to its `recovered`.
-    pub longest_recovery_seconds: f64,
 }
 
 impl Tally {
     /// `None` for a run without the flag.
     pub fn load(record: &Path) -> Option<Tally> {
         let text = fs::read_to_string(record.join("events.txt")).ok()?;
-        let (mut tally, mut seen, mut began) = (Tally::default(), BTreeSet::new(), BTreeMap::new());
-        for (home, event) in text.lines().filter(|line| seen.insert(*line)).filter_map(|line| line.split_once(' ')) {
+        let (mut tally, mut seen) = (Tally::default(), BTreeSet::new());
+        for (_home, event) in text.lines().filter(|line| seen.insert(*line)).filter_map(|line| line.split_once(' ')) {
             let Ok(event) = serde_json::from_str::<Value>(event) else { continue };
-            let process = (home, event["job"].as_u64(), event["pid"].as_u64());
-            let time = event["time"].as_f64().unwrap_or_default();
             match event["kind"].as_str() {
-                Some("recovering") => drop(began.entry(process).or_insert(time)),
-                Some("recovered") => {
-                    let seconds = time - began.remove(&process).unwrap_or(time);
-                    tally.recovered += 1;
-                    tally.longest_recovery_seconds = tally.longest_recovery_seconds.max(seconds);
-                }
+                Some("recovering") => {}
+                Some("recovered") => tally.recovered += 1,
                 _ => *tally.not_recovered.entry(reason(&event)).or_default() += 1,
             }
         }
@@ -41,7 +33,6 @@ impl Tally {
 
     pub fn add(mut self, other: &Tally) -> Tally {
         self.recovered += other.recovered;
-        self.longest_recovery_seconds = self.longest_recovery_seconds.max(other.longest_recovery_seconds);
         for (reason, count) in &other.not_recovered {
             *self.not_recovered.entry(reason.clone()).or_default() += count;
         }
@@ -49,9 +40,8 @@ impl Tally {
     }
 
     pub fn print(&self) {
-        let (recovered, longest) = (self.recovered, self.longest_recovery_seconds);
-        let all = recovered + self.not_recovered.values().sum::<usize>();
-        println!("recovered from {recovered} of {all} losses, in {longest:.1} s at most");
+        let all = self.recovered + self.not_recovered.values().sum::<usize>();
+        println!("recovered from {} of {all} losses", self.recovered);
         self.not_recovered.iter().for_each(|(reason, count)| println!("{count:>6}  {reason}"));
     }
 }
