@@ -53,6 +53,26 @@ struct Phase {
     may_fit_home: bool,
 }
 
+/// What decides whether a running process finds a better place. To look for one takes a pass over all the job's hosts, so
+/// once one has found none, those that would have it no easier are passed over.
+#[derive(Clone, Copy)]
+struct Mover {
+    size: Size,
+    /// How many times faster it would be on a host's idle core.
+    gain: f32,
+    is_home: bool,
+    is_starting: bool,
+}
+
+impl Mover {
+    fn is_no_easier_than(self, other: Mover) -> bool {
+        let is_no_smaller = self.size.cores >= other.size.cores && self.size.bytes >= other.size.bytes;
+        is_no_smaller
+            && self.gain <= other.gain
+            && (self.is_home, self.is_starting) == (other.is_home, other.is_starting)
+    }
+}
+
 /// Whether home is so slow to answer that more processes away would only queue for it.
 pub(super) fn is_saturated(now: Duration, table: &Table) -> bool {
     let away = || table.processes.values().filter(|process| process.is_busy() && !process.is_home());
@@ -66,8 +86,10 @@ impl Refill<'_> {
         let (phase, mut lack) = (self.phase(queue), Lack::default());
         // Newborns of a kind are alike, so thousands are passed over once one has found no place.
         let (mut unplaced_kinds, mut link_is_full, mut is_one_returning) = (BTreeSet::new(), false, false);
+        let mut unplaced: Option<Mover> = None;
         for &waiting in queue {
             let process = &self.table.processes[&waiting.birth];
+            let mover = (waiting.reason == Reason::Load).then(|| self.mover(process));
             if limit.as_mut().is_some_and(|limit| !limit.admit(process, process.threads(&self.table.kinds))) {
                 self.break_stall(waiting, phase);
                 continue;
@@ -75,12 +97,16 @@ impl Refill<'_> {
             let is_plain = process.role == Role::Newborn && process.is_home() && process.may_move(self.now);
             // A running process does not take a core that a newborn will have as soon as the link is free.
             let is_passed_over = (is_plain && unplaced_kinds.contains(&process.kind))
-                || (waiting.reason == Reason::Load && link_is_full);
+                || mover
+                    .is_some_and(|mover| link_is_full || unplaced.is_some_and(|other| mover.is_no_easier_than(other)));
             if !is_passed_over && self.place(waiting, phase) {
                 continue;
             }
             let process = &self.table.processes[&waiting.birth];
             unplaced_kinds.extend(is_plain.then_some(process.kind));
+            if !is_passed_over && self.sites[&process.place].usage.sending.has_room_for(process) {
+                unplaced = mover.or(unplaced);
+            }
             let (size, is_first) = (self.size(process), lack.cores == 0);
             lack.cores += size.cores;
             // Home takes in one process at a time.
@@ -105,6 +131,17 @@ impl Refill<'_> {
             }
         }
         lack
+    }
+
+    fn mover(&self, process: &Process) -> Mover {
+        let (size, gain) = (self.size(process), process.speed_away(self.now) / self.speed(process));
+        Mover { size, gain, is_home: process.is_home(), is_starting: process.has_heavy_start(&self.table.kinds) }
+    }
+
+    /// The part of its full speed that a running process has where it is.
+    fn speed(&self, process: &Process) -> f32 {
+        let despite_calls = if process.is_home() { 1.0 } else { process.speed_away(self.now) };
+        (self.sites[&process.place].speed() * despite_calls).max(f32::MIN_POSITIVE)
     }
 
     fn phase(&self, queue: &[Waiting]) -> Phase {
@@ -289,10 +326,8 @@ impl Refill<'_> {
         if !matches!(reason, Reason::Load | Reason::Calls) {
             return f32::INFINITY;
         }
-        let calls = |place: &Destination| if *place == Destination::Home { 1.0 } else { process.speed_away(self.now) };
-        let here = self.sites[&process.place].speed() * calls(&process.place);
-        site.speed_with(process.threads(&self.table.kinds) + site.usage.pausing) * calls(place)
-            / here.max(f32::MIN_POSITIVE)
+        let despite_calls = if *place == Destination::Home { 1.0 } else { process.speed_away(self.now) };
+        site.speed_with(process.threads(&self.table.kinds) + site.usage.pausing) * despite_calls / self.speed(process)
     }
 
     /// Whether the process could run in a place, however busy its cores are.
