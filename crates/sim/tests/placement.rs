@@ -48,6 +48,18 @@ fn a_job_that_fits_at_home_stays_there() {
 }
 
 #[test]
+fn a_job_that_fits_at_home_stays_although_another_program_has_just_had_every_core() {
+    for mut world in clusters(3).map(|cluster| World::new(Cluster { cores: 4, ..cluster })) {
+        world.nodes[0].owner_threads = 4;
+        world.run_for(5.0);
+        world.nodes[0].owner_threads = 0;
+        world.start(0, "ada", Workload::sweep(4, 5.0));
+        world.finish(100.0).unwrap();
+        assert_eq!(world.counts.moves, 0);
+    }
+}
+
+#[test]
 fn no_node_runs_out_of_memory() {
     for behaviour in [Behaviour::Compute, Behaviour::ComputeThenSleep, Behaviour::SleepThenCompute] {
         for mut world in clusters(3).map(|cluster| World::new(Cluster { memory_bytes: 2 << 30, cores: 2, ..cluster })) {

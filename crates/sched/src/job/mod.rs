@@ -103,6 +103,7 @@ pub enum Arrival {
 pub struct Scheduler {
     mode: Mode,
     home_slots: u32,
+    started: Duration,
     table: Table,
     sites: Sites,
     outlook: Outlook,
@@ -124,6 +125,7 @@ impl Scheduler {
         Scheduler {
             mode,
             home_slots,
+            started: now,
             table: Table::new(now, root, mode.spreads().then_some(room)),
             sites: Sites::from([(Destination::Home, home)]),
             outlook: Outlook::default(),
@@ -366,8 +368,10 @@ impl Scheduler {
             self.stall.end(now)
         }
         self.stall.check(now, &self.table, self.sites.values().map(Site::cores).sum());
+        let assured_cores = if now < self.started + queue::PASSING_LOAD { self.home_slots } else { 0 };
         let Scheduler { table, sites, stall, outlook, .. } = self;
-        let lack = Refill { now, table, sites, stall, outlook, orders: &mut orders }.run(&queue, self.core_limit);
+        let lack = Refill { now, assured_cores, table, sites, stall, outlook, orders: &mut orders }
+            .run(&queue, self.core_limit);
         if self.mode == Mode::Automatic && !is_any_held {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
         }

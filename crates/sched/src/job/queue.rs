@@ -18,7 +18,7 @@ const HESITATION: Duration = Duration::from_millis(300);
 /// A host that has lost its cores to its owner says so a second later, and the guests then leave for that reason.
 const HESITATION_WITHOUT_CORE: Duration = Duration::from_millis(1500);
 /// Processes that would fit their home put up with other programs there for this long.
-const PASSING_LOAD: Duration = Duration::from_secs(5);
+pub(super) const PASSING_LOAD: Duration = Duration::from_secs(5);
 /// A process that keeps less of its speed than this away would be better off on an idle core at home.
 const SLOWED_BY_CALLS: f32 = 0.8;
 /// One that would keep this much of its present speed leaves an oversubscribed home, since those that stay gain.

@@ -33,6 +33,9 @@ const GAIN_PER_MOVE_TIME: f32 = 10.0;
 /// One round of decisions.
 pub(super) struct Refill<'a> {
     pub now: Duration,
+    /// Those that a job which fits its home may use there without a grant. In its first seconds that is all of them, since
+    /// the node may still be counting the load of whatever ran before it.
+    pub assured_cores: u32,
     pub table: &'a mut Table,
     pub sites: &'a mut Sites,
     pub stall: &'a mut Stall,
@@ -51,6 +54,8 @@ struct Phase {
     /// All of the job is at home, and only a few of its processes have just begun to wait. A job that fits its home is
     /// often over by one for a moment, and its processes may share memory, which is slow away.
     may_fit_home: bool,
+    /// The same job needs no more than its assured cores.
+    fits_home: bool,
 }
 
 /// What decides whether a running process finds a better place. To look for one takes a pass over all the job's hosts, so
@@ -150,7 +155,9 @@ impl Refill<'_> {
             queue.iter().map(|waiting| &table.processes[&waiting.birth]).filter(|process| process.held_for().is_some())
         };
         let cores: u32 = self.sites.values().map(Site::cores).sum();
-        let is_deep = held().map(|process| process.threads(&table.kinds)).sum::<f32>() > cores as f32;
+        let held_threads: f32 = held().map(|process| process.threads(&table.kinds)).sum();
+        let is_deep = held_threads > cores as f32;
+        let is_all_home = || table.processes.values().all(|process| process.is_home() && !process.is_moving());
         let has_callers =
             || table.processes.values().any(|process| process.is_busy() && process.meter.speed_despite_calls() < 0.8);
         let is_complete = || held().all(|process| now >= process.since + SETTLED);
@@ -169,7 +176,9 @@ impl Refill<'_> {
             is_saturated: is_saturated(now, table),
             may_fit_home: held().count() <= HOME_SLACK as usize
                 && now < self.stall.queue_since() + SETTLED
-                && table.processes.values().all(|process| process.is_home() && !process.is_moving()),
+                && is_all_home(),
+            fits_home: (self.sites[&Destination::Home].usage.load + held_threads).round() <= self.assured_cores as f32
+                && is_all_home(),
         }
     }
 
@@ -179,7 +188,12 @@ impl Refill<'_> {
             return self.bring_home(waiting);
         }
         let is_held = process.lacks_room();
+        let (home, is_newborn) = (Destination::Home, waiting.reason == Reason::Newborn);
+        let stays = is_newborn
+            && phase.fits_home
+            && self.may_go(process, waiting.reason, phase, &home, &self.sites[&home], None);
         let place = match process.role == Role::Newborn && process.has_heavy_start(&self.table.kinds) {
+            false if stays => Some(home),
             true => self.place_for_start(process, waiting.reason, phase),
             false => self
                 .idle_place(process, waiting.reason, phase)
@@ -352,6 +366,7 @@ impl Refill<'_> {
         let has_link = is_here || (can_receive && self.sites[&process.place].usage.sending.has_room_for(process));
         let needs_no_cores = is_home
             && (urgency >= Some(Urgency::Essential)
+                || (phase.fits_home && reason == Reason::Newborn)
                 || (is_here && !matches!(process.role, Role::Worker | Role::Newborn)));
         // Home has what the process would have had without roam.
         let has_cores = needs_no_cores || site.cores() >= if is_home { 1 } else { self.size(process).cores };
