@@ -139,7 +139,13 @@ What remains is the lock, at about 25 tasks a second, and a last wave of 11% on 
   which gave the core away. Rates are now in the host's own cores, and a sleeper's demand falls over 4 s. On 256 nodes the herd went from 53 to 60 moves to 16 to 19, where 16 is the
   least, and the checker's night on 60 nodes from about 700 moves to about 160.
 - **Claims seemed never to come to rest on 2,500 simulated nodes.** They do. A job works through its stale reports of spare cores with one round trip for each, and the simulator
-  let round trips take no time.
+  let round trips take no time. At 10,000 nodes nothing else broke, but that start costs 13 million claims.
+
+## Two more that the lab showed
+- **Four MPI ranks left a four-core home**, but only in the benchmark. Its native run had ended a moment before, and the node's average load still had it. A job that fits its home now
+  starts there without a grant in its first 5 s.
+- **A decision took 36 ms with 500 processes that shared cores on 500 hosts**, since each looked at every host. Passing over those that can do no better than one that has failed made it 2 ms.
+  We had expected that to mend the healed split of 1,000 nodes, and it did not.
 
 ## Memory
 A process at a cgroup's limit cannot be stopped for a move, so the runner polls its job's cgroup and pauses the bodies that are growing. The first version
