@@ -125,6 +125,9 @@ The third to fifth rows are on top of the second. Only fewer moves and the idle 
 that its owner was using, so a move now has to gain more the longer it takes. The idle cores were left: guests do not preempt each other, so a caller that lent its core would wait for
 the borrower's time slice after every call, and callers are the slowest jobs already.
 
+**The real night did not gain from any of this**: 0.65 before, and 0.62 and 0.60 after, with a tenth fewer moves. With processes four and eight times as long, roam and the tunnels take
+half as much, and the median is still only 0.68 and 0.65. A job lasts for the same few process lengths, so its last wave is as large a part of it. That, and not the overhead, is what to work on next.
+
 ## A pool's start
 A pool's workers leave home small, and then sleep until it is their turn at the queue's lock. A sleeper's core was given to the next process at once, so some hosts got 30 workers
 while half had none, and a hundred had to move again with 300 MB each. Now a process that has not begun its work keeps its core while other cores can be had.
