@@ -45,7 +45,7 @@ A replay takes old steps again on a new body, so "one step, one reading" looked 
 Only the step that a lost body had begun can differ, since its reading may never have reached home. That one case is excused.
 
 - **Cards cannot catch a wrong replay**, which is usually over between two scans. So each mark now carries a hash of the one before it, and the first write after a wrong replay
-  gives it away (`OnePast`). With `UncheckedReplay` and a witness that writes what `rdrand` gave it, that was caught in the first run of 15 s, as was `ReplayedWrite`.
+  gives it away (`OnePast`). With `UncheckedReplay` and a witness that writes what `rdrand` gave it, that is caught in about every other run of 15 s on two cores, as is `ReplayedWrite`.
 - **"Listed as recovering" is read from `roam ps`.** Asking instead for a new body within 10 s would need nothing from roam, but is more than is promised: finding a host took 5.6 s in one storm, after a lease of 7 s.
   A process that is listed so for ever is still caught, by `NeverHangs`.
 - **One false alarm.** A process was accused of sitting out a pause of 14 s. It had been given up in time, and was replayed and had ended between two scans, so the rule saw no other copy.
@@ -53,6 +53,7 @@ Only the step that a lost body had begun can differ, since its reading may never
 - **The tally found what no rule could**, since a failed replay breaks no promise. Witnesses with one thread should always be recovered, and 1 in 25 was not. Most had a write that differed,
   and were in the jobs that move most. A signal or a move that found a thread just after its call in the vDSO's stand-in took it back to the entry, so it read the clock twice, and the replay only once.
   The few that were left had asked for a reading that was no longer in the log. By reading, a runner that puts calls off for its job's CPU limit made the replay look stalled, which drops a reading.
+  Replays that differed went from 32 beside 748 recoveries to 8 beside 687 with the first mend, and to none beside 1,028 with both. The second has no test of its own.
 
 ## Large clients
 Clients of a few megabytes move in one piece and never fill a link or a host, so storms of them missed defects that real programs found at once.
