@@ -14,8 +14,9 @@ use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, fstatvfs};
 
 /// What may wait in memory for the disk. Beyond that, a log is given up rather than its process held up.
 const MOST_QUEUED_BYTES: u64 = 128 << 20;
-/// Logs leave this part of the disk free.
+/// Logs leave this part of the disk free, or this much if that is less.
 const SPARED_DIVISOR: u64 = 10;
+const SPARED_BYTES: u64 = 1 << 30;
 
 pub struct Store {
     disk: Arc<Disk>,
@@ -100,7 +101,8 @@ impl Disk {
     /// A job takes no more than it leaves for others, so several jobs share the disk without knowing of each other.
     fn write(&self, bytes: &[u8]) -> io::Result<u64> {
         let (len, status) = ((bytes.len() as u64).next_multiple_of(PAGE), fstatvfs(&self.file)?);
-        let free_bytes = status.f_bavail.saturating_sub(status.f_blocks / SPARED_DIVISOR) * status.f_frsize;
+        let spared_bytes = SPARED_BYTES.min(status.f_blocks * status.f_frsize / SPARED_DIVISOR);
+        let free_bytes = (status.f_bavail * status.f_frsize).saturating_sub(spared_bytes);
         if self.used_bytes.load(Relaxed) + len > free_bytes {
             return Err(io::ErrorKind::StorageFull.into());
         }
