@@ -3,8 +3,8 @@
 use std::io;
 use std::ops::Range;
 
-use roam_abi::cpu::PAGE;
-use roam_os::procfs::Stat;
+use roam_abi::cpu::{PAGE, signal_bit};
+use roam_os::procfs::{Fields, Stat};
 use roam_os::tracee::Tracee;
 use roam_protocol::image::ProcessState;
 
@@ -36,6 +36,17 @@ pub async fn capture(thread: &Tracee) -> io::Result<ProcessState> {
     bounds[HEAP_END] = results.result(heap_end) as u64;
     let membarriers = results.result(membarriers).max(0) as u64;
     Ok(ProcessState { bounds, cpu_timers: timers.map(|room| results.words(room)), membarriers })
+}
+
+/// For a body, whose pending signals stay behind. A timer that has expired since the body last ran expires again at once.
+pub fn keep_expired_timers(state: &mut ProcessState, thread: &Tracee) -> io::Result<()> {
+    let pending = Fields::of(thread.live_tid()?, "status")?.number("ShdPnd", 16);
+    for (timer, signal) in state.cpu_timers.iter_mut().zip([libc::SIGVTALRM, libc::SIGPROF]) {
+        if pending & signal_bit(signal) != 0 && *timer == [0; 4] {
+            *timer = [0, 0, 0, 1];
+        }
+    }
+    Ok(())
 }
 
 pub fn restore(script: &mut Script, state: &ProcessState) {

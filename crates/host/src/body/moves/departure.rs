@@ -174,7 +174,8 @@ impl Body {
 
     async fn capture(&mut self) -> anyhow::Result<(Image, Memory)> {
         let (leader, mut threads) = (self.tracee(self.pid)?, Vec::new());
-        let state = process::capture(&leader).await?;
+        let mut state = process::capture(&leader).await?;
+        process::keep_expired_timers(&mut state, &leader)?;
         for tid in self.tids() {
             self.leave_stub(tid)?;
             let mut script = Script::default();
