@@ -52,3 +52,5 @@ A build for tests lets bodies die at random calls, before and after the log is s
 - **CPU time that did not add up.** A replay that uses less time than the log has shown is given the difference. Making up user and system time separately let their sum pass the CPU clock.
 - **A Python parent with helper threads** can stall: one thread holds the interpreter's lock at a call, while the log's next entry is another's. Matching each thread by itself would get past that,
   but could give a thread a reply whose cause has not happened yet in the replay. We kept the strict order. Such parents mostly wait, and so stay at home.
+- **A rule that only separate machines showed to be wrong.** Logs left a tenth of home's disk free. The first night with a power cut ran on disks with 24 of 258 GB free, and recovered nothing. They now spare 1 GB at most.
+  A job whose logs cannot be written is still told only when it loses a process.
