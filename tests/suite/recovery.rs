@@ -274,7 +274,7 @@ fn images_on(node: Node) -> Vec<PathBuf> {
     let open = runners.filter_map(|runner| fs::read_dir(format!("/proc/{}/fd", runner.machine_pid)).ok()).flatten();
     let is_image = |path: &PathBuf| {
         let is_nameless = fs::read_link(path).is_ok_and(|name| name.to_string_lossy().contains("/files/#"));
-        is_nameless && fs::read(path).is_ok_and(|bytes| bytes.len() > 100_000 && !bytes.starts_with(b"\x7fELF"))
+        is_nameless && fs::read(path).is_ok_and(|bytes| bytes.len() > 50_000 && !bytes.starts_with(b"\x7fELF"))
     };
     open.flatten().map(|entry| entry.path()).filter(is_image).collect()
 }
