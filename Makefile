@@ -6,7 +6,7 @@ export ROAM_QUIET = 1
 
 # A test keeps about two cores busy, and two tests can share the smallest machine.
 TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))
-# Passed to cargo-nextest: `make test ONLY=lab::` runs the tests whose names contain that.
+# `make test ONLY=lab::` runs the tests and cases whose names contain that.
 ONLY ?=
 # Passed to the benchmark: `make bench BENCH="sweep --nodes 8 --runs 1"`. See `make bench BENCH=--help`.
 BENCH ?=
@@ -31,7 +31,8 @@ faulty:
 	cargo build --release --locked --features roam-cli/faults --target-dir target/faulty --config 'build.build-dir="target"'
 
 test: packages tools lint build faulty
-	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) -E 'not test(matrix::further)' $(ONLY)
+	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) -E 'not test(matrix::further)' $(if $(ONLY),--no-tests pass $(ONLY))
+	tests/cases/run --containing '$(ONLY)'
 
 # Every kind of fault at every fault point. `make test` has the crashes, pauses and cuts.
 test-faults: packages tools build faulty
@@ -93,7 +94,7 @@ lint: tools
 	cargo deny --locked check licenses bans sources
 
 packages:
-	@scripts/install-missing build lab test suites
+	@scripts/install-missing build lab test cases suites
 
 tools:
 	@scripts/install-missing build tools
