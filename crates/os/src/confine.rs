@@ -4,6 +4,7 @@
 //! files would let `chmod` and named sockets through. So the process gets a root of its own, in which nothing else exists.
 //! Landlock closes what has no path: abstract sockets, and signalling or tracing other processes.
 
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io;
@@ -36,6 +37,7 @@ const LINKS: [(&str, &str); 5] = [
 ];
 /// Where the new root is put together, in the process's own view of the mounts.
 const STAGE: &str = "/tmp";
+const NO_WORKING_FOLDER: &str = "the working folder is not within the confinement";
 
 /// A copy of a part of the present tree, and the path that it is to have in the new one.
 struct Part {
@@ -48,6 +50,9 @@ struct Part {
 pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
     let scopes = landlock_scopes().map_err(step("it needs Landlock's scopes, which came with Linux 6.12"))?;
     let (working_folder, resolver) = (std::env::current_dir()?, fs::canonicalize("/etc/resolv.conf").ok());
+    if is_in_own_folder(&working_folder, folders) {
+        return Err(io::Error::other(NO_WORKING_FOLDER));
+    }
     let secrets = if geteuid().is_root() { closed_to_others(Path::new("/etc"))? } else { Vec::new() };
     enter_namespaces().map_err(step("making a user namespace"))?;
     limit_descriptors()?;
@@ -72,8 +77,8 @@ pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
         let copy = Part::copy(terminal.to_string_lossy().as_ref(), false);
         parts.extend(copy.map(|part| Part { path: "/dev/console".into(), ..part }));
     }
-    build_root(&parts, &links).map_err(step("making a root of its own"))?;
-    std::env::set_current_dir(&working_folder).map_err(step("the working folder is not within the confinement"))?;
+    build_root(&parts, &links, folders).map_err(step("making a root of its own"))?;
+    std::env::set_current_dir(&working_folder).map_err(step(NO_WORKING_FOLDER))?;
 
     let no_root = CapabilitiesSecureBits::NO_ROOT | CapabilitiesSecureBits::NO_ROOT_LOCKED;
     thread::set_capabilities_secure_bits(no_root)?;
@@ -82,6 +87,11 @@ pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
     thread::set_no_new_privs(true)?;
     // SAFETY: it takes no pointer.
     crate::check(unsafe { libc::syscall(libc::SYS_landlock_restrict_self, scopes.as_raw_fd(), 0) }).map(drop)
+}
+
+/// Whether what the job wrote at this path would go with it.
+fn is_in_own_folder(path: &Path, folders: &[PathBuf]) -> bool {
+    OWN_FOLDERS.iter().any(|own| path.starts_with(own)) && !folders.iter().any(|folder| path.starts_with(folder))
 }
 
 /// An inherited descriptor leads into the old tree. From a folder any path could be reached, and a file that is open for
@@ -136,19 +146,26 @@ fn enter_namespaces() -> io::Result<()> {
     fs::write("/proc/self/gid_map", format!("{gid} {gid} 1"))
 }
 
-fn build_root(parts: &[Part], links: &[(&str, PathBuf)]) -> io::Result<()> {
-    let make = |path: &str, kind: &str, options: &CStr| {
+fn build_root(parts: &[Part], links: &[(&str, PathBuf)], folders: &[PathBuf]) -> io::Result<()> {
+    let make = |path: &Path, kind: &str, options: &CStr| {
         fs::create_dir_all(staged(path))?;
         io::Result::Ok(mount::mount(kind, staged(path), kind, MountFlags::NOSUID, options)?)
     };
     // Nothing that is mounted here goes out to the machine. What it mounts or unmounts later still comes in.
     mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-    make("/", "tmpfs", c"mode=755")?;
-    make("/dev/pts", "devpts", c"newinstance,ptmxmode=666")?;
-    OWN_FOLDERS.into_iter().try_for_each(|path| make(path, "tmpfs", c"mode=1777"))?;
+    make("/".as_ref(), "tmpfs", c"mode=755")?;
+    make("/dev/pts".as_ref(), "devpts", c"newinstance,ptmxmode=666")?;
+    OWN_FOLDERS.into_iter().try_for_each(|path| make(path.as_ref(), "tmpfs", c"mode=1777"))?;
+    // The way down to one of its folders is read-only there too, or a result written to `..` would be lost without an error.
+    let above = folders.iter().flat_map(|folder| folder.ancestors());
+    let is_top = |path: &&Path| OWN_FOLDERS.iter().any(|own| path.parent() == Some(own.as_ref()));
+    let ways_down: BTreeSet<_> = above.filter(is_top).filter(|path| is_in_own_folder(path, folders)).collect();
+    ways_down.iter().try_for_each(|path| make(path, "tmpfs", c"mode=755"))?;
     links.iter().try_for_each(|(path, target)| symlink(target, staged(path)))?;
     parts.iter().try_for_each(Part::attach)?;
-    set_attributes(&File::open(STAGE)?.into(), libc::MOUNT_ATTR_RDONLY, 0)?;
+    for path in ways_down.into_iter().chain([Path::new("/")]) {
+        set_attributes(&File::open(staged(path))?.into(), libc::MOUNT_ATTR_RDONLY, 0)?;
+    }
     std::env::set_current_dir(STAGE)?;
     pivot_root(".", ".")?;
     Ok(mount::unmount(".", UnmountFlags::DETACH)?)

@@ -103,6 +103,15 @@ fn confinement_has_defaults_and_refuses_what_it_cannot_hold() {
 }
 
 #[test]
+fn a_write_above_a_folder_in_tmp_fails_and_is_not_lost() {
+    let lab = Lab::with_nodes(1);
+    let job = "roam run --confine . sh -c 'echo >kept && echo >/tmp/own && echo >../result'";
+    let outcome = lab.node(0).shell(&format!("mkdir -p /tmp/run/1/work && cd /tmp/run/1/work && {job}"));
+    assert!(outcome.failure().contains("../result: Read-only"), "{outcome:?}");
+    lab.node(0).shell("test -e /tmp/run/1/work/kept").ok();
+}
+
+#[test]
 fn a_job_uses_only_its_hosts() {
     let lab = Lab::builder(4).automatic().up();
     let home = lab.node(0);
