@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use roam_daemon::Size;
 use roam_protocol::NodeId;
 use roam_protocol::local::{COMMAND_LIMIT_CHARS, MOST_CPUS, Reply, Request, RunOptions};
@@ -19,6 +19,9 @@ use crate::listings;
 pub const ROAM_FAILED: u8 = 125;
 const CANNOT_EXECUTE: u8 = 126;
 const NOT_FOUND: u8 = 127;
+/// A user's default, and the variable that keeps the value with which the job began.
+const CONFINE: (&str, &str) = ("ROAM_CONFINE", "ROAM_JOB_CONFINE");
+const HOSTS: (&str, &str) = ("ROAM_HOSTS", "ROAM_JOB_HOSTS");
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -75,11 +78,7 @@ impl Run {
     fn enter_job(&self, program: &mut Command) -> Result<()> {
         // The daemon would say the same, but a job must go on while there is none.
         if roam_daemon::is_in_job(std::process::id() as i32) {
-            ensure!(
-                self.confine.is_empty() && self.hosts.is_empty(),
-                "inside a job, --confine and --hosts cannot be changed"
-            );
-            return Ok(());
+            return self.stay_in_job();
         }
         let cpus = match self.cpus {
             Some(Cpus::All) => Some(listings::slots()?.clamp(1, MOST_CPUS)),
@@ -92,7 +91,7 @@ impl Run {
         let options = RunOptions {
             recover,
             confine: self.confinement()?,
-            hosts: self.hosts(),
+            hosts: self.hosts()?,
             on: self.on.clone().map(NodeId),
             shuffle_ms: self.shuffle,
             quiet: self.quiet,
@@ -107,24 +106,55 @@ impl Run {
         let reply = Client::ask(Request::Run { command, options })?.reply()?;
         match reply {
             Reply::Seized { shows_baseline, confine } => {
+                for (name, at_start) in self.wanted_defaults() {
+                    program.envs(env::var_os(name).map(|value| (at_start, value)));
+                }
                 let what = if confine.is_empty() { "entering the job" } else { "confining the job" };
                 roam_home::enter_job(shows_baseline, cpus.is_some(), &resolve(&confine)?).context(what)
             }
-            _ => Ok(()),
+            // Under `hidepid` only the daemon can tell.
+            Reply::InJob => self.stay_in_job(),
+            _ => bail!("the daemon did not start a job"),
         }
     }
 
+    /// A command inside a job has that job's confinement and hosts, so it must not ask for others.
+    fn stay_in_job(&self) -> Result<()> {
+        ensure!(
+            self.confine.is_empty() && self.hosts.is_empty(),
+            "inside a job, --confine and --hosts cannot be changed"
+        );
+        for (name, at_start) in self.wanted_defaults() {
+            let value = env::var_os(name).filter(|value| !value.is_empty());
+            ensure!(
+                value.is_none() || value == env::var_os(at_start),
+                "inside a job, ${name} cannot be changed; set it for the outer `roam run`, or unset it here"
+            );
+        }
+        Ok(())
+    }
+
+    /// The user's defaults that the flags do not turn off.
+    fn wanted_defaults(&self) -> impl Iterator<Item = (&str, &str)> {
+        let has_all_hosts = self.hosts.iter().any(|name| name == "all");
+        [(!self.no_confine).then_some(CONFINE), (!has_all_hosts).then_some(HOSTS)].into_iter().flatten()
+    }
+
     fn confinement(&self) -> Result<Option<Vec<PathBuf>>> {
-        match env::var_os("ROAM_CONFINE").filter(|list| !list.is_empty()) {
+        match env::var_os(CONFINE.0).filter(|list| !list.is_empty()) {
             _ if self.no_confine || !self.confine.is_empty() => resolve(&self.confine).map(Some),
             list => list.map(|list| resolve(&env::split_paths(&list).collect::<Vec<_>>())).transpose(),
         }
     }
 
-    fn hosts(&self) -> Vec<String> {
-        let default = env::var("ROAM_HOSTS").unwrap_or_default();
-        let default = default.split(',').filter(|name| !name.is_empty()).map(String::from);
-        if self.hosts.is_empty() { default.collect() } else { self.hosts.clone() }
+    fn hosts(&self) -> Result<Vec<String>> {
+        let Some(list) = env::var_os(HOSTS.0).filter(|list| self.hosts.is_empty() && !list.is_empty()) else {
+            return Ok(self.hosts.clone());
+        };
+        let names = list.to_str().unwrap_or_default().split(',').filter(|name| !name.is_empty());
+        let names: Vec<_> = names.map(String::from).collect();
+        ensure!(!names.is_empty(), "$ROAM_HOSTS should be like desk1,desk2 or `all`, not {list:?}");
+        Ok(names)
     }
 }
 

@@ -164,9 +164,7 @@ impl Settings {
 
     /// What the types alone cannot say.
     fn check(&self) -> Result<()> {
-        if let Some(group) = self.groups.iter().find(|group| !group.contains('=')) {
-            anyhow::bail!("the group `{group}` should be like \"lab=desk1,desk2\"");
-        }
+        self.check_trust()?;
         ensure!(self.port != Some(0), "`port` must be from 1 to 65535");
         ensure!(self.slots != Some(0), "`slots` must be 1 or more; `roam drain` keeps guests away");
         let (limits, kept) = (machine::limits(self, None), self.reserve_cores.unwrap_or(0));
@@ -179,6 +177,27 @@ impl Settings {
                 !host.is_empty() && host.chars().all(|letter| letter.is_alphanumeric() || "-._".contains(letter));
             let is_address = peer.parse::<SocketAddr>().is_ok() || peer.parse::<IpAddr>().is_ok();
             ensure!(is_name || is_address, "'{peer}' in `peers` is not like HOST or HOST:PORT");
+        }
+        Ok(())
+    }
+
+    /// Whether jobs can be held to `confine`, `hosts` and `groups`. A folder or a node may be yet to come.
+    fn check_trust(&self) -> Result<()> {
+        for folder in &self.confine {
+            let found = folder.canonicalize().ok().filter(|_| folder.is_absolute());
+            let is_folder = found.is_none_or(|path| path.is_dir() && path.parent().is_some());
+            let is_named = folder.to_str().is_some_and(|name| !name.is_empty());
+            ensure!(is_named && is_folder, "`confine` needs folders other than /, not {folder:?}");
+        }
+        let is_name = |name: &str| !name.is_empty() && !name.contains([',', ' ']);
+        for host in &self.hosts {
+            ensure!(is_name(host), "'{host}' in `hosts` is not the name of one node or group");
+        }
+        for group in &self.groups {
+            let (name, nodes) = group.split_once('=').unwrap_or_default();
+            let is_sound = is_name(name.trim()) && nodes.split(',').map(str::trim).any(is_name);
+            ensure!(is_sound, "the group `{group}` should be like \"lab=desk1,desk2\"");
+            ensure!(name.trim() != "all", "no group can be called `all`, which means every node");
         }
         Ok(())
     }

@@ -29,6 +29,11 @@ fn a_bad_setting_is_named() {
         ("hours = [\"nights\"]", "'nights' is not a period like"),
         ("yield_to = \"cat\"", "expected one of `load`, `keyboard`, `login`"),
         ("metrics = \"on\"", "'on' is neither an address"),
+        ("confine = [\"\"]", "`confine` needs folders other than /"),
+        ("confine = [\"/\"]", "`confine` needs folders other than /"),
+        ("confine = [\"/usr/..\"]", "`confine` needs folders other than /"),
+        ("hosts = [\"n1,n2\"]", "'n1,n2' in `hosts` is not the name of one"),
+        ("groups = [\"all=n1\"]", "no group can be called `all`"),
         ("peers = [\"a, b\"]", "'a, b' in `peers` is not like HOST"),
     ] {
         lab.node(0).write("bad.toml", format!("# A comment\n{line}\n"));

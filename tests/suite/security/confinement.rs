@@ -88,6 +88,7 @@ fn confinement_has_defaults_and_refuses_what_it_cannot_hold() {
     let reads_key =
         |before: &str, options: &str| as_ada(home, &format!("{before} roam run {options} cat ../.ssh/key")).code == 0;
     assert!(reads_key("", "") && !reads_key("ROAM_CONFINE=.", "") && reads_key("ROAM_CONFINE=.:~/.ssh", ""));
+    as_ada(home, "cp $(command -v roam) . && ROAM_CONFINE=. ROAM_HOSTS=n0 roam run ./roam run true").ok();
     set(home, r#"confine = ["~/work"]"#);
     assert!(!reads_key("", "") && reads_key("", "--no-confine"));
 
@@ -96,6 +97,11 @@ fn confinement_has_defaults_and_refuses_what_it_cannot_hold() {
         ("roam run --confine ../.ssh true", "working folder"),
         ("roam run --confine . true 3</home/ada", "open folder /home/ada"),
         ("roam run --no-confine roam run --confine . true", "inside a job"),
+        ("roam run --no-confine env ROAM_CONFINE=. roam run true", "inside a job, $ROAM_CONFINE"),
+        ("ROAM_CONFINE=. roam run --no-confine roam run true", "inside a job, $ROAM_CONFINE"),
+        ("ROAM_HOSTS=all roam run --no-confine env ROAM_HOSTS=n0 roam run true", "inside a job, $ROAM_HOSTS"),
+        (r"ROAM_HOSTS=$'n\xff' roam run true", "$ROAM_HOSTS should be like"),
+        ("ROAM_HOSTS=, roam run true", "$ROAM_HOSTS should be like"),
     ] {
         let outcome = as_ada(home, command);
         assert!(outcome.code == 125 && outcome.stderr.contains(complaint), "{outcome:?}");
