@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -18,6 +18,7 @@ const DRAINING_FILE: &str = "draining";
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct State {
+    _lock: File,
     folder: PathBuf,
     last_job: Cell<u64>,
     jobs: Arc<Counter>,
@@ -29,9 +30,12 @@ impl State {
     /// Also makes sure that no other daemon uses the folder.
     pub fn open(folder: &Path) -> Result<State> {
         fs::create_dir_all(folder).with_context(|| format!("making {}", folder.display()))?;
+        // Whoever can open a file can lock it. This one has never been open to users, as the counters once were.
+        let lock = open_privately(&folder.join("lock"))?;
+        lock.try_lock().map_err(|_| anyhow!("another daemon is using {}; stop it first", folder.display()))?;
         let jobs = Counter::open(&folder.join("last-job"))?;
-        jobs.0.try_lock().map_err(|_| anyhow!("another daemon is using {}; stop it first", folder.display()))?;
         Ok(State {
+            _lock: lock,
             folder: folder.to_owned(),
             last_job: jobs.last()?.into(),
             jobs: Arc::new(jobs),
@@ -93,13 +97,17 @@ pub fn unix_seconds() -> f64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
+fn open_privately(path: &Path) -> Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
+    file.with_context(|| format!("opening {}", path.display()))
+}
+
 /// A file with one number of fixed width, which is rewritten in place.
 struct Counter(File);
 
 impl Counter {
     fn open(path: &Path) -> Result<Counter> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
-        file.map(Counter).with_context(|| format!("opening {}", path.display()))
+        open_privately(path).map(Counter)
     }
 
     fn last(&self) -> Result<u64> {
