@@ -1,7 +1,7 @@
 //! The daemon's side of placement: it feeds measurements and messages to its [`Node`], and carries out its steps.
 
 use std::cell::RefCell;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -83,6 +83,7 @@ impl Daemon {
         let (machine, mut node) = (self.placing.machine.borrow(), self.placing.node.borrow_mut());
         for runner in self.runners.borrow().iter() {
             node.ledger.set_use(runner.key, &runner.home, runner.guests, machine.guests.bytes_of(&runner.cgroup));
+            node.ledger.set_cached(runner.key, runner.cached_bytes);
         }
         node.ledger.set_available(machine.available_bytes());
     }
@@ -99,11 +100,15 @@ impl Daemon {
         let (jobs, guests): (Vec<_>, _) = (jobs.collect(), &mut self.placing.machine.borrow_mut().guests);
         let runner_cores = guests.runner_cores(&jobs);
         guests.divide(jobs, node.ledger.available_bytes());
+        let mut jobs_of = HashMap::<_, u64>::new();
+        runners.iter().for_each(|runner| *jobs_of.entry((&runner.home, runner.key.uid())).or_default() += 1);
+        let users_cache_bytes = node.ledger.cache_bytes() / jobs_of.len().max(1) as u64;
         for runner in runners.iter() {
             let (terms, runner_cores) = (node.ledger.terms(runner.key), runner_cores.get(&runner.cgroup).copied());
             let room_bytes = guests.hard_limit_bytes(&runner.cgroup).saturating_sub(terms.limit_bytes);
-            let harmless_bytes = terms.harmless_bytes.min((room_bytes + 1).next_power_of_two() / 2);
-            runner.set_terms(Terms { runner_cores, harmless_bytes, ..terms });
+            let harmless_bytes = terms.harmless_bytes.min(rounded_down(room_bytes));
+            let cache_bytes = rounded_down(users_cache_bytes / jobs_of[&(&runner.home, runner.key.uid())]);
+            runner.set_terms(Terms { runner_cores, harmless_bytes, cache_bytes, ..terms });
         }
     }
 
@@ -137,4 +142,9 @@ impl Daemon {
             Step::Release(key, node) => drop(spawn_local(self.clone().pass_on_claim(key, node, Claim::default()))),
         }
     }
+}
+
+/// To a power of two, so that a runner is not told of every flicker.
+fn rounded_down(bytes: u64) -> u64 {
+    (bytes + 1).next_power_of_two() / 2
 }

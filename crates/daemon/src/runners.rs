@@ -48,6 +48,7 @@ pub struct Runner {
     pub home: NodeId,
     label: JobLabel,
     pub guests: u32,
+    pub cached_bytes: u64,
     pub cgroup: JobCgroup,
     terms: watch::Sender<Terms>,
     door: mpsc::Sender<OwnedFd>,
@@ -104,7 +105,7 @@ impl Daemon {
             job: runner.label.job,
             cores: node.ledger.part(runner.key).cores,
             processes: runner.guests,
-            memory_bytes: machine.guests.bytes_of(&runner.cgroup),
+            memory_bytes: machine.guests.bytes_of(&runner.cgroup) + runner.cached_bytes,
             cpu_seconds: machine.guests.cpu_time_of(&runner.cgroup).as_secs_f64(),
         };
         let mut rows: Vec<_> = runners.iter().filter(|runner| runner.guests > 0).map(row).collect();
@@ -180,7 +181,7 @@ impl Daemon {
         let (door, mut arrivals) = mpsc::channel(DOOR_LIMIT);
         let (terms, mut new_terms) = watch::channel(self.placing.node.borrow().ledger.terms(key));
         let (home, label, cgroup) = (spec.home.clone(), spec.label.clone(), spec.cgroup.clone());
-        let runner = Runner { key, pid, home, label, guests: 0, cgroup, terms, door };
+        let runner = Runner { key, pid, home, label, guests: 0, cached_bytes: 0, cgroup, terms, door };
         self.runners.borrow_mut().connected.insert(tag, runner);
         self.runners.borrow_mut().starting.remove(&tag);
 
@@ -207,6 +208,9 @@ impl Daemon {
                         });
                         self.measure_memory();
                     }
+                    FromRunner::Cached { bytes } => {
+                        self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.cached_bytes = bytes);
+                    }
                     FromRunner::NeedsMemory { least_bytes } => {
                         self.measure_memory();
                         self.placing.tell(|placer| placer.ledger.grow(key, least_bytes));
@@ -220,7 +224,10 @@ impl Daemon {
         };
         if self.runners.borrow().connected.get(&tag).is_some_and(|runner| runner.pid == pid) {
             self.runners.borrow_mut().connected.remove(&tag);
-            self.placing.tell(|placer| placer.ledger.set_use(key, &spec.home, 0, 0));
+            self.placing.tell(|placer| {
+                placer.ledger.set_use(key, &spec.home, 0, 0);
+                placer.ledger.set_cached(key, 0);
+            });
         }
         // The kernel is still ending the bodies of a runner that was killed.
         for _ in 0..CGROUP_REMOVALS {

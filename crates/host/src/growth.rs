@@ -50,6 +50,7 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
     };
     let mut terms = session.runner.terms.subscribe();
     loop {
+        session.limit_cache(terms.borrow().cache_bytes);
         let pause = guard.look(*terms.borrow_and_update());
         tokio::select! {
             () = tokio::time::sleep(pause) => {}

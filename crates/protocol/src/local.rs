@@ -285,6 +285,8 @@ pub enum FromRunner {
     Guests { count: u32, arriving: Vec<u64> },
     /// Its bodies are paused. They have outgrown their limit, or one needs `least_bytes` to come back from the disk.
     NeedsMemory { least_bytes: u64 },
+    /// The memory that its file cache takes. Sent when that changes, and on reconnecting.
+    Cached { bytes: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -301,6 +303,8 @@ pub struct Terms {
     pub limit_bytes: u64,
     /// Roughly by how much they could pass that before it harms anyone.
     pub harmless_bytes: u64,
+    /// The memory of its file cache, which falls as the node fills up.
+    pub cache_bytes: u64,
     /// The node's owner cannot wait for the bodies to be moved, so they go to the disk.
     pub must_page_out: bool,
     /// The node's owner is using every core, so that even sending guests away must take little.

@@ -7,7 +7,7 @@ use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -18,7 +18,8 @@ use roam_stub::answer::cache::{EVICTIONS, TAG_COUNT, TAGS};
 use roam_stub::answer::table::POSITION_BITS;
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
-pub const CAPACITY_BYTES: u64 = 128 << 20;
+/// However little or much the node can spare. The least has room for a read and for what is fetched ahead of it.
+const CAPACITY_BYTES: (u64, u64) = (4 << 20, 128 << 20);
 
 pub struct Blocks {
     contents: File,
@@ -28,6 +29,7 @@ pub struct Blocks {
     /// The first block of the contents that no file has had.
     unused: u64,
     ages: VecDeque<(CacheLease, u64)>,
+    capacity_bytes: u64,
 }
 
 struct Stretch {
@@ -46,12 +48,28 @@ enum Block {
 impl Blocks {
     pub(super) fn new(published: Rc<SharedWords>) -> io::Result<Self> {
         let contents = memfd_create("roam-cache", MemfdFlags::CLOEXEC)?.into();
+        let (files, ages) = Default::default();
         // A tag of 0 stands for no block.
-        Ok(Self { contents, published, files: HashMap::new(), unused: 1, ages: VecDeque::new() })
+        Ok(Self { contents, published, files, unused: 1, ages, capacity_bytes: CAPACITY_BYTES.0 })
     }
 
     pub(super) fn contents(&self) -> &File {
         &self.contents
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    /// Drops the oldest blocks if it has more than it may.
+    pub(super) fn set_capacity(&mut self, bytes: u64) {
+        self.capacity_bytes = bytes.clamp(CAPACITY_BYTES.0, CAPACITY_BYTES.1);
+        self.make_room(0);
+    }
+
+    /// The memory that it takes.
+    pub fn used_bytes(&self) -> u64 {
+        self.contents.metadata().map_or(self.capacity_bytes, |status| status.blocks() * 512)
     }
 
     /// Where the file starts in the contents.
@@ -90,7 +108,7 @@ impl Blocks {
             if self.files.get(&file).is_none_or(|stretch| stretch.blocks.contains_key(&number)) {
                 continue;
             }
-            self.make_room();
+            self.make_room(1);
             self.ages.push_back((file, number));
             self.files.entry(file).and_modify(|stretch| _ = stretch.blocks.insert(number, Block::Coming));
             match fetches.last_mut() {
@@ -137,14 +155,16 @@ impl Blocks {
         }
     }
 
-    fn make_room(&mut self) {
-        if self.ages.len() as u64 >= CAPACITY_BYTES / BLOCK_BYTES
+    fn make_room(&mut self, count: u64) {
+        while self.ages.len() as u64 + count > self.capacity_bytes / BLOCK_BYTES
             && let Some((file, number)) = self.ages.pop_front()
-            && let Some(stretch) = self.files.get_mut(&file)
-            && stretch.blocks.remove(&number).is_some()
         {
-            let place = stretch.first + number;
-            self.evict(place);
+            if let Some(stretch) = self.files.get_mut(&file)
+                && stretch.blocks.remove(&number).is_some()
+            {
+                let place = stretch.first + number;
+                self.evict(place);
+            }
         }
     }
 
@@ -173,8 +193,9 @@ mod tests {
     fn the_oldest_blocks_make_room() {
         let (published, _) = SharedWords::published(roam_stub::answer::cache::LEN as usize).unwrap();
         let (mut blocks, file) = (Blocks::new(Rc::new(published)).unwrap(), CacheLease(1));
-        let most = CAPACITY_BYTES / BLOCK_BYTES;
-        blocks.open(file, 2 * CAPACITY_BYTES, &[7; 2 * BLOCK_BYTES as usize]);
+        blocks.set_capacity(u64::MAX);
+        let most = CAPACITY_BYTES.1 / BLOCK_BYTES;
+        blocks.open(file, 2 * CAPACITY_BYTES.1, &[7; 2 * BLOCK_BYTES as usize]);
         assert_eq!(blocks.read(file, BLOCK_BYTES - 1..BLOCK_BYTES + 1), Some(vec![7, 7]));
         assert_eq!(blocks.tag(1).load(SeqCst), 1);
         let fetches = blocks.expect(file, 0..most + 1);
@@ -182,5 +203,10 @@ mod tests {
         assert_eq!(blocks.files[&file].blocks.len() as u64, most);
         assert!(!blocks.has(file, &(0..1)) && blocks.is_any_coming(file, 1..3));
         assert_eq!((blocks.tag(1).load(SeqCst), blocks.read(file, 0..1)), (0, Some(vec![0])));
+
+        blocks.arrived(file, 2..3, &[7; BLOCK_BYTES as usize]);
+        assert!(blocks.used_bytes() >= BLOCK_BYTES);
+        blocks.set_capacity(0);
+        assert_eq!((blocks.files[&file].blocks.len() as u64, blocks.used_bytes()), (CAPACITY_BYTES.0 / BLOCK_BYTES, 0));
     }
 }

@@ -20,7 +20,7 @@ use rustix::fs::OFlags;
 
 use self::answers::Answers;
 pub use self::answers::{Answer, Question, Scope};
-pub use self::blocks::{Blocks, CAPACITY_BYTES};
+pub use self::blocks::Blocks;
 
 /// Home's answer to a request, once it has come.
 pub type Requested = Rc<OnceCell<Grant>>;
@@ -130,6 +130,19 @@ impl FileCache {
                 }
             }
         }
+        self.wake_waiters();
+    }
+
+    /// A call that waits for a block which this drops goes home instead.
+    pub fn set_capacity(&mut self, bytes: u64) {
+        let before = self.blocks.capacity_bytes();
+        self.blocks.set_capacity(bytes);
+        if self.blocks.capacity_bytes() < before {
+            self.wake_waiters();
+        }
+    }
+
+    fn wake_waiters(&mut self) {
         self.news += 1;
         self.waiters.drain(..).for_each(|wakeup| wakeup.notify_one());
     }

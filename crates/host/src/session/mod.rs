@@ -63,6 +63,8 @@ pub struct Session {
     pub guests_changed: Notify,
     /// The runner's CPU time as of its last reports.
     reported_times: Cell<CoreTimes>,
+    /// What the daemon has been told of the file cache's memory.
+    told_cached_bytes: Cell<u64>,
 }
 
 impl Session {
@@ -99,6 +101,7 @@ impl Session {
             replaced: Notify::new(),
             guests_changed: Notify::new(),
             reported_times: Cell::new(own_times()),
+            told_cached_bytes: Cell::new(0),
         }))
     }
 
@@ -122,6 +125,7 @@ impl Session {
     pub fn end(&self) {
         self.sandbox.destroy();
         self.fetcher.abandon();
+        self.runner.daemon.send(FromRunner::Cached { bytes: 0 });
     }
 
     /// Home has answered the request for a renewal that was made at `asked_ns`, or has only sent a new token.
@@ -169,7 +173,17 @@ impl Session {
         let guests = || slots.values().filter(|slot| slot.meter.borrow().is_some());
         let arriving = guests().filter_map(|slot| Some(slot.arrival.get()?.reservation)).collect();
         self.runner.daemon.send(FromRunner::Guests { count: guests().count() as u32, arriving });
+        self.runner.daemon.send(FromRunner::Cached { bytes: self.told_cached_bytes.get() });
         self.guests_changed.notify_one();
+    }
+
+    /// The file cache is in no guest's cgroup. So the runner holds it to what the daemon allows, and says what it takes.
+    pub fn limit_cache(&self, capacity_bytes: u64) {
+        self.cache.borrow_mut().set_capacity(capacity_bytes);
+        let bytes = self.cache.borrow().blocks.used_bytes();
+        if self.told_cached_bytes.replace(bytes) != bytes {
+            self.runner.daemon.send(FromRunner::Cached { bytes });
+        }
     }
 
     /// To be told of each call before it is queued.

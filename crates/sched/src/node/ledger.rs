@@ -19,6 +19,8 @@ const LEAST_GROWTH_BYTES: u64 = 4 << 20;
 /// Guests that are still here when a person has been for this long go to the disk, and so are out of the way within a minute.
 const TIME_TO_LEAVE: Duration = Duration::from_secs(40);
 const MOST_TENANTS: usize = 8192;
+/// File caches get this part of the memory that guests could have, and have not.
+const CACHE_DIVISOR: u64 = 4;
 
 /// What one job has of the node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +53,8 @@ struct Tenant {
     /// What it may use in all, and what it does use. For the node's own jobs only the difference is known.
     limit_bytes: u64,
     used_bytes: u64,
+    /// What its runner has of its files besides.
+    cached_bytes: u64,
     guests: u32,
     renewed: Option<Duration>,
     /// The cores and the pressure in the last answer that it got.
@@ -111,9 +115,20 @@ impl Ledger {
         }
     }
 
+    pub fn set_cached(&mut self, key: JobKey, bytes: u64) {
+        self.tenants.entry(key).and_modify(|tenant| tenant.cached_bytes = bytes);
+    }
+
+    /// What all the runners' file caches may take. It is a part of what no guest has been granted, so they shrink as guests grow.
+    pub fn cache_bytes(&self) -> u64 {
+        let cached = self.tenants.values().map(|tenant| tenant.cached_bytes);
+        cached.fold(self.free_memory_bytes(), u64::saturating_add) / CACHE_DIVISOR
+    }
+
     /// The node's free memory, measured together with that of each job's guests.
     pub fn set_available(&mut self, bytes: u64) {
-        self.capacity.set_memory(bytes, self.tenants.values().map(|tenant| tenant.used_bytes).sum());
+        let guest_bytes = self.tenants.values().map(|tenant| tenant.used_bytes + tenant.cached_bytes).sum();
+        self.capacity.set_memory(bytes, guest_bytes);
         self.settle();
     }
 
@@ -179,6 +194,7 @@ impl Ledger {
         Terms {
             limit_bytes: reserved.fold(granted, u64::saturating_add),
             harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
+            cache_bytes: 0,
             must_page_out: self.capacity.owner_is_nearly_out() || self.owner_present_for >= Some(TIME_TO_LEAVE),
             is_gentle: self.owner_needs_every_core(),
             runner_cores: None,
@@ -354,8 +370,8 @@ impl Ledger {
 
     fn tenant(&mut self, key: JobKey, home: &NodeId) -> &mut Tenant {
         self.tenants.entry(key).or_insert_with(|| {
-            let (claim, cores, limit_bytes, used_bytes, guests, renewed, told) = Default::default();
-            Tenant { home: home.clone(), claim, cores, limit_bytes, used_bytes, guests, renewed, told }
+            let (claim, cores, limit_bytes, used_bytes, cached_bytes, guests, renewed, told) = Default::default();
+            Tenant { home: home.clone(), claim, cores, limit_bytes, used_bytes, cached_bytes, guests, renewed, told }
         })
     }
 }

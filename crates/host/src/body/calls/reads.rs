@@ -14,9 +14,8 @@ use super::descriptors::{Cached, Opening, Position};
 use crate::body::Body;
 use crate::body::in_process::{Answer, Call};
 use crate::body::thread::State;
-use crate::fscache::{self, Blocks, CAPACITY_BYTES};
+use crate::fscache::{self, Blocks};
 
-const LONGEST_READ: u64 = CAPACITY_BYTES / 2;
 /// Every file system allows positions up to here.
 const ALWAYS_SEEKABLE: u64 = i32::MAX as u64;
 /// A miss in a file that is this small fetches the blocks around it too, as they are likely to be read some time.
@@ -147,7 +146,8 @@ impl Body {
             Asked::Read(ref buffers, offset) => {
                 let (buffers, start) = (buffers.list(&thread)?, offset.unwrap_or(from));
                 let len = buffers.iter().map(|(_, len)| len).sum::<u64>().min(file.len.saturating_sub(start));
-                (len <= LONGEST_READ && start <= file.len.max(ALWAYS_SEEKABLE)).then_some(())?;
+                let longest = self.session.cache.borrow().blocks.capacity_bytes() / 2;
+                (len <= longest && start <= file.len.max(ALWAYS_SEEKABLE)).then_some(())?;
                 if !self.session.cache.borrow().blocks.has(file.lease, &(start..start + len)) {
                     return self.fetch(file, read_ahead, start..start + len, has_fetched);
                 }
@@ -247,7 +247,7 @@ impl Body {
                     bytes.start / CLUSTER_BYTES * CLUSTER_BYTES..bytes.end.next_multiple_of(CLUSTER_BYTES)
                 }
                 // A whole block for a few bytes pays only if it is still here when it is next read.
-                len if len > CAPACITY_BYTES && bytes.end - bytes.start < BLOCK_BYTES => return None,
+                len if len > blocks.capacity_bytes() && bytes.end - bytes.start < BLOCK_BYTES => return None,
                 _ => bytes.clone(),
             };
             last.end = wanted.end.next_multiple_of(BLOCK_BYTES);
