@@ -151,6 +151,11 @@ impl Guests {
         self.cgroup(job).remove()
     }
 
+    /// For when a runner has ended, perhaps in the middle of a lift. One that still needs its lift sets it again.
+    pub fn restore_priority(&self) {
+        let _ = self.all.set_idle(true);
+    }
+
     /// Only when none of the user's jobs has a runner, since that may be about to make its cgroup.
     pub fn remove_user_of(&mut self, job: &JobCgroup) {
         let user = self.cgroup(users_cgroup(job));

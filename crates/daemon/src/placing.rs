@@ -108,7 +108,8 @@ impl Daemon {
             let room_bytes = guests.hard_limit_bytes(&runner.cgroup).saturating_sub(terms.limit_bytes);
             let harmless_bytes = terms.harmless_bytes.min(rounded_down(room_bytes));
             let cache_bytes = rounded_down(users_cache_bytes / jobs_of[&(&runner.home, runner.key.uid())]);
-            runner.set_terms(Terms { runner_cores, harmless_bytes, cache_bytes, ..terms });
+            let has_spent_lifts = runners.has_spent_lifts(runner, self.now());
+            runner.set_terms(Terms { runner_cores, harmless_bytes, cache_bytes, has_spent_lifts, ..terms });
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use roam_net::link::JobTag;
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
+use roam_protocol::lift::LiftBudget;
 use roam_protocol::listing::GuestRow;
 use roam_protocol::local::{FromRunner, JobLabel, RunnerSpec, Terms, ToRunner};
 use roam_protocol::{JobKey, NodeId};
@@ -33,6 +34,8 @@ pub struct Runners {
     starting: HashMap<JobTag, Start>,
     /// Of the jobs that have asked for room. A runner is given its job's, and brings that to the next daemon.
     labels: HashMap<JobKey, JobLabel>,
+    /// For each home and user, so that a new job does not bring a new budget.
+    lifts: HashMap<(NodeId, u32), LiftBudget>,
 }
 
 struct Start {
@@ -67,6 +70,10 @@ impl Runners {
 
     pub fn iter(&self) -> impl Iterator<Item = &Runner> {
         self.connected.values()
+    }
+
+    pub fn has_spent_lifts(&self, runner: &Runner, now: Duration) -> bool {
+        self.lifts.get(&(runner.home.clone(), runner.key.uid())).is_some_and(|budget| budget.is_spent(now))
     }
 
     /// Those of the jobs that this job's user has here.
@@ -211,6 +218,11 @@ impl Daemon {
                     FromRunner::Cached { bytes } => {
                         self.runners.borrow_mut().connected.entry(tag).and_modify(|runner| runner.cached_bytes = bytes);
                     }
+                    FromRunner::Lifted(length) => {
+                        let (now, lifts) = (self.now(), &mut self.runners.borrow_mut().lifts);
+                        lifts.retain(|_, budget| !budget.is_whole(now));
+                        lifts.entry((spec.home.clone(), key.uid())).or_default().spend(now, length);
+                    }
                     FromRunner::NeedsMemory { least_bytes } => {
                         self.measure_memory();
                         self.placing.tell(|placer| placer.ledger.grow(key, least_bytes));
@@ -229,6 +241,7 @@ impl Daemon {
                 placer.ledger.set_cached(key, 0);
             });
         }
+        self.placing.machine.borrow().guests.restore_priority();
         // The kernel is still ending the bodies of a runner that was killed.
         for _ in 0..CGROUP_REMOVALS {
             if self.placing.machine.borrow_mut().guests.remove(&spec.cgroup).is_ok() {

@@ -287,6 +287,8 @@ pub enum FromRunner {
     NeedsMemory { least_bytes: u64 },
     /// The memory that its file cache takes. Sent when that changes, and on reconnecting.
     Cached { bytes: u64 },
+    /// It has just lifted the guests' idle priority for this long.
+    Lifted(std::time::Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -309,6 +311,8 @@ pub struct Terms {
     pub must_page_out: bool,
     /// The node's owner is using every core, so that even sending guests away must take little.
     pub is_gentle: bool,
+    /// Its user's runners have together lifted the guests' idle priority for as long as they may.
+    pub has_spent_lifts: bool,
     /// The part of a core that the runner itself may use for calls, while other users' guests want to run. Never zero.
     pub runner_cores: Option<f32>,
 }

@@ -39,6 +39,7 @@ use self::moves::Departure;
 pub use self::moves::build;
 use self::paging::PageFile;
 use self::thread::Thread;
+use crate::runner::TakenOver;
 use crate::session::{BodyHandle, Meter, Session};
 use crate::transfer::Template;
 
@@ -118,7 +119,7 @@ impl Body {
 
     fn explain(&self, error: &anyhow::Error) -> News {
         let node = &self.session.runner.spec.node.node;
-        if self.threads.values().any(|thread| thread.tracee().is_dying()) {
+        if !error.is::<TakenOver>() && self.threads.values().any(|thread| thread.tracee().is_dying()) {
             return News::Died(format!("it was killed on {node}, perhaps for lack of memory"));
         } else if self.log.is_replayed() {
             return News::Diverged(format!("{error:#}"));

@@ -238,7 +238,7 @@ impl Body {
             script.call(libc::SYS_munmap, &[start, len]);
             script.call(libc::SYS_mremap, &[start - PAGE, PAGE, len + PAGE, 0]);
         }
-        session.runner.watchdog.hurry(script.run(&body)).await?;
+        session.runner.watchdog.hurry_script(script, &body).await?;
         page_file.load(&body, step.clone()).await.context("reading its memory from the disk")?;
         page_file.on_disk = step.start;
         let _ = session.files.count_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.start]));

@@ -16,6 +16,7 @@ use roam_protocol::local::{FromRunner, RunnerSpec, Terms};
 use tokio::sync::watch;
 
 use self::ports::Ports;
+pub use self::watchdog::TakenOver;
 use self::watchdog::Watchdog;
 
 pub struct Runner {
@@ -40,9 +41,10 @@ impl Runner {
         let own = Cgroup::own().context("finding the runner's cgroup")?;
         let users = spec.cgroup.parent().context("a cgroup without a parent")?;
         let guests = users.parent().context("a cgroup without a parent")?;
+        let terms = watch::Sender::default();
         Ok(Self {
-            watchdog: Watchdog::start(own.child(guests)),
-            terms: watch::Sender::default(),
+            watchdog: Watchdog::start(own.child(guests), daemon.clone(), terms.subscribe()),
+            terms,
             cgroup: own.child(&spec.cgroup),
             users_cgroup: own.child(users),
             transport: PageTransport::new(identity.clone(), spec.key),

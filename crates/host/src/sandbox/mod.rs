@@ -165,7 +165,7 @@ impl Sandbox {
             let args = script.data(&[args.as_slice(), &[0, 0, 0, wanted, 1]].concat());
             let asked = script.attempt(libc::SYS_clone3, &[args, 80]);
             let turn = if parent.tid() == self.zygote.tid() { Some(self.turn.lock().await) } else { None };
-            let results = self.runner.watchdog.hurry(script.run(parent)).await?;
+            let results = self.runner.watchdog.hurry_script(script, parent).await?;
             drop(turn);
             match results.born {
                 Some(born) => return Ok(self.admit(self.runner.tracer.claim(born, wakeup)).await?),

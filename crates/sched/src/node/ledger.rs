@@ -197,6 +197,7 @@ impl Ledger {
             cache_bytes: 0,
             must_page_out: self.capacity.owner_is_nearly_out() || self.owner_present_for >= Some(TIME_TO_LEAVE),
             is_gentle: self.owner_needs_every_core(),
+            has_spent_lifts: false,
             runner_cores: None,
         }
     }

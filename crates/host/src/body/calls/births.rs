@@ -13,6 +13,7 @@ use roam_stub::code;
 
 use super::Then;
 use crate::body::{Body, Phase, Thread};
+use crate::runner::TakenOver;
 use crate::session::BodyHandle;
 
 const VM: u64 = libc::CLONE_VM as u64;
@@ -112,7 +113,7 @@ impl Body {
         let wakeup = handle.as_ref().map_or(&self.handle.wakeup, |handle| &handle.wakeup);
         let caller = match session.sandbox.clone_task(&parent, args, born, wakeup).await {
             Ok(caller) => caller,
-            Err(error) if parent.is_dying() => return Err(error),
+            Err(error) if parent.is_dying() || error.is::<TakenOver>() => return Err(error),
             Err(error) => {
                 self.handle.tell(News::Forked { child: born, is_refused: true });
                 self.refuse(tid, parent.registers()?.rax, &format!("its host refused ({error:#})"))?;
