@@ -46,6 +46,16 @@ impl<T> Rule<T> {
             }
         }
     }
+
+    /// Whether any arguments lead to such an answer.
+    pub fn may_answer(&self, is_wanted: fn(&T) -> bool) -> bool {
+        match self {
+            Rule::Always(answer) => is_wanted(answer),
+            Rule::Cases(cases, otherwise) => {
+                cases.iter().any(|(_, rule)| rule.may_answer(is_wanted)) || otherwise.may_answer(is_wanted)
+            }
+        }
+    }
 }
 
 pub(crate) const fn null(arg: usize, label: &'static str) -> Test {

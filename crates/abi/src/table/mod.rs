@@ -27,6 +27,8 @@ mod tests;
 mod time;
 mod words;
 
+use std::sync::LazyLock;
+
 use crate::rule::Rule;
 pub use crate::shape::Arg;
 
@@ -130,6 +132,16 @@ pub fn name(nr: u64) -> &'static str {
 
 pub fn route(nr: u64, args: &[u64; 6]) -> Route {
     row(nr).rule.decide(args).route
+}
+
+/// Whether the call changes the deputy's mappings. Its arguments are not asked for, since the runner chooses other ones.
+pub fn changes_mappings(nr: u64) -> bool {
+    use Duty::{Attach, Detach, MapFile, Remap, Unmap};
+    static NUMBERS: LazyLock<Vec<u64>> = LazyLock::new(|| {
+        let maps = |entry: &Entry| matches!(entry.route, Route::Runner(MapFile | Unmap | Remap | Attach | Detach));
+        (0..LIMIT).filter(|nr| row(*nr).rule.may_answer(maps)).collect()
+    });
+    NUMBERS.contains(&row(nr).nr)
 }
 
 /// The shape of a call that goes to the deputy, or whose duty may end by going there.

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use roam_abi::table;
 use roam_faults::Bug;
 use roam_image::interrupted::EINTR;
 use roam_net::channel::Outbox;
@@ -330,7 +331,7 @@ impl Loan {
     fn affected_if_ordinary(&self, at: usize, packet: &Packet) -> Option<Affected> {
         let affected = Affected::by(packet);
         let is_special = match packet.nr() as i64 {
-            libc::SYS_mmap | libc::SYS_munmap | libc::SYS_shmat | libc::SYS_shmdt => true,
+            _ if table::changes_mappings(packet.nr()) => true,
             libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
             _ => affected == Affected::All || affected != Affected::None && self.is_writing(),
         };
@@ -343,7 +344,7 @@ impl Loan {
         let is_special = match nr as i64 {
             _ if result < 0 => result == EINTR,
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => true,
-            libc::SYS_mmap | libc::SYS_shmat | libc::SYS_shmdt => true,
+            _ if table::changes_mappings(nr) => true,
             _ if views::is_read(nr) && self.reads_views => true,
             _ if packet.as_write().is_some() && slot.written.wants_duplicate(args[0] as i32) => true,
             _ if is_threaded && result > 0 && transfer::may_be_short(nr, args, result as u64) => true,

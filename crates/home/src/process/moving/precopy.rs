@@ -6,6 +6,7 @@ use futures_util::FutureExt;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use roam_abi::table;
 use roam_faults::point;
 use roam_image::precopy::{self, Precopy};
 use roam_protocol::link::{Call, News, Order, Request};
@@ -134,7 +135,7 @@ impl Process {
     /// Whether the mail has to stay in the inbox for now.
     pub fn waits_for_move(&self, mail: &Mail) -> bool {
         let changes_mappings = |call: &Call| match &call.request {
-            Request::Packet(packet) => [libc::SYS_mmap, libc::SYS_munmap].contains(&(packet.nr() as i64)),
+            Request::Packet(packet) => table::changes_mappings(packet.nr()),
             Request::Clone { flags } => flags & libc::CLONE_VM as u64 == 0,
             _ => false,
         };
