@@ -161,6 +161,11 @@ pub fn span(range: &Range<u64>) -> [u64; 2] {
     [range.start, range.end - range.start]
 }
 
+/// The range that a call means by a start and a length.
+pub fn pages(address: u64, len: u64) -> Range<u64> {
+    address..address.saturating_add(len).checked_next_multiple_of(PAGE).unwrap_or(u64::MAX)
+}
+
 fn advise(script: &mut Script, mapping: &Mapping) {
     let [start, len] = span(&mapping.range);
     for (_, advice) in traits_of(mapping).filter(|(_, advice)| *advice != 0) {

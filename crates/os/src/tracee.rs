@@ -184,7 +184,9 @@ impl Tracee {
             stat.field(FLAGS) & EXITING_OR_KILLED != 0
                 || stat.field(PENDING) & roam_abi::cpu::signal_bit(libc::SIGKILL) != 0
         };
-        self.has_final_status() || crate::procfs::Stat::of_thread(self.tid()).map_or(true, is_doomed)
+        // Any other error, such as a lack of descriptors, says nothing of the thread.
+        let is_gone = |error: io::Error| matches!(error.raw_os_error(), Some(libc::ESRCH | libc::ENOENT));
+        self.has_final_status() || crate::procfs::Stat::of_thread(self.tid()).map_or_else(is_gone, is_doomed)
     }
 
     fn is_zombie(&self) -> bool {

@@ -4,6 +4,8 @@ use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
 
+use rustix::io::Errno;
+
 use crate::credentials::Privilege;
 
 const F_SETSIG: i32 = 10;
@@ -26,17 +28,34 @@ pub fn is_changed_only_here(file: impl AsFd) -> bool {
     rustix::fs::fstatfs(file).is_ok_and(|system| is_local(system.f_type))
 }
 
+/// Whether a write through a mapping may leave the file's times as they are, whatever was done before.
+pub fn hides_mapped_writes(file: impl AsFd) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC)
+}
+
+/// Whether the next write through a mapping will change the file's times, unless it `hides_mapped_writes`.
+///
+/// Only the first write to a clean page does. So the file must have no writer, or where that cannot be known, be written back.
+pub fn will_show_mapped_writes(file: &File) -> bool {
+    // A file system that is never written has nothing to write back, and says so.
+    let is_clean = || matches!(rustix::fs::fdatasync(file), Ok(()) | Err(Errno::INVAL | Errno::ROFS));
+    if are_writers_counted(file) { !may_have_writers(file) } else { is_clean() }
+}
+
+fn are_writers_counted(file: &File) -> bool {
+    // The maker of a file that has never had a name, such as a memfd, is not counted.
+    let has_name = file.metadata().is_ok_and(|status| status.nlink() > 0);
+    has_name && rustix::fs::fstatfs(file).is_ok_and(|system| COUNTING.contains(&system.f_type))
+}
+
 /// False only if it is certain that no process has the file open or mapped for writing.
 ///
 /// The kernel grants a read lease just then. It is given back at once, since it would hold up the next writer.
 pub fn may_have_writers(file: &File) -> bool {
     // SAFETY: these requests take a number, and the descriptor is open.
     let request = |request, number: i32| unsafe { libc::fcntl(file.as_raw_fd(), request, number) } == 0;
-    // The maker of a file that has never had a name, such as a memfd, is not counted.
-    let has_name = file.metadata().is_ok_and(|status| status.nlink() > 0);
-    let is_counted = has_name && rustix::fs::fstatfs(file).is_ok_and(|system| COUNTING.contains(&system.f_type));
     // A writer who meets the lease raises a signal here, which must be one that does no harm.
-    !(is_counted
+    !(are_writers_counted(file)
         && request(F_SETSIG, libc::SIGURG)
         && Privilege::Lease
             .exercise(|| request(libc::F_SETLEASE, libc::F_RDLCK) && request(libc::F_SETLEASE, libc::F_UNLCK)))

@@ -1,5 +1,6 @@
 //! The file behind one of a process's mappings, found without asking its server.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
@@ -7,9 +8,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use roam_os::maps::Region;
-use roam_os::task::{cached_status, path_of};
+use roam_os::task::{cached_status, path_of, reopen};
 use roam_os::tracee::Tracee;
-use rustix::fs::{AtFlags, FileType, Statx, StatxFlags, makedev, statx};
+use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statx};
 
 use super::server::{FileServer, FileServers};
 
@@ -43,6 +44,28 @@ impl Mapped {
 
     pub fn name(&self) -> PathBuf {
         std::fs::read_link(path_of(&self.place)).unwrap_or_default()
+    }
+
+    /// NFS gives a deleted file that is in use a hidden name.
+    pub fn is_deleted(&self) -> bool {
+        let name = self.name();
+        let name = name.file_name().unwrap_or_default().as_encoded_bytes();
+        name.ends_with(b" (deleted)") || name.starts_with(b".nfs")
+    }
+
+    /// Opens it on a thread of its server, for `work`.
+    pub async fn with_open<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let file = self.clone();
+        self.server.run(move || work(file.open()?)).await
+    }
+
+    /// For use on a thread of its server.
+    pub fn open(&self) -> io::Result<File> {
+        // Without `O_NONBLOCK`, a lease on the file would keep this waiting for its holder.
+        reopen(&self.place, OFlags::RDONLY | OFlags::NONBLOCK)
     }
 
     /// `None` if only the file's server can say.

@@ -1,14 +1,17 @@
 //! The files that the job has mapped, named by their contents and served to its hosts.
 
 mod audience;
+pub mod copies;
 pub mod inotify;
 pub mod mapped;
 mod server;
+pub mod sources;
 pub mod watches;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::File;
+use std::hash::Hash;
 use std::io::{self, Write};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -16,35 +19,37 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use roam_net::blob::{Blob, BlobRegistry, Place};
 use roam_os::maps::Region;
-use roam_os::task::reopen;
 use roam_os::tracee::Tracee;
+use roam_os::writers::will_show_mapped_writes;
 use roam_protocol::image::FileId;
-use rustix::fs::OFlags;
 use serde_bytes::ByteBuf;
 use tokio::sync::OnceCell;
 
 use self::audience::Audiences;
 use self::inotify::Inotify;
 use self::mapped::{Mapped, Version};
-use self::server::{FileServers, Remote};
-use self::watches::{Watch, Watches};
+use self::server::FileServers;
+use self::sources::{Source, Sources};
+use self::watches::{Held, Watch, Watches};
 
 /// A host gets the whole of a mapped file, however little of it is used.
 pub const LARGEST_BYTES: u64 = 2 << 30;
-const MOST_KEPT_OPEN: usize = 4096;
+/// Of hashes, and of invented files.
+const MOST_REMEMBERED: usize = 4096;
 
 pub struct Files {
     pub watches: Watches,
+    pub sources: Sources,
     servers: FileServers,
     known: RefCell<HashMap<Version, Rc<Known>>>,
-    open: RefCell<HashMap<FileId, Arc<Remote<Blob>>>>,
     invented: RefCell<HashMap<FileId, Arc<Blob>>>,
     /// What is in memory: the invented files, and the snapshots, which their families keep.
     registry: BlobRegistry,
     pub audiences: Audiences,
 }
 
-/// A file that has been watched since before it was read.
+/// The hash of a file that has been watched since before it was read. It holds no descriptor.
+#[derive(Default)]
 struct Known {
     /// `None` if its version alone would show a change.
     watch: Option<Rc<Watch>>,
@@ -53,8 +58,8 @@ struct Known {
 
 impl Files {
     pub fn new(inotify: Arc<Inotify>) -> Self {
-        let (servers, known, open, invented, registry, audiences) = Default::default();
-        Self { watches: Watches::new(inotify), servers, known, open, invented, registry, audiences }
+        let (servers, known, sources, invented, registry, audiences) = Default::default();
+        Self { watches: Watches::new(inotify), servers, known, sources, invented, registry, audiences }
     }
 
     pub fn behind(&self, thread: &Tracee, region: &Region) -> io::Result<Mapped> {
@@ -62,36 +67,54 @@ impl Files {
     }
 
     /// Names the file and watches it, or says why a copy of it would not do.
-    pub async fn identify(self: &Rc<Self>, file: &Mapped) -> anyhow::Result<(FileId, Rc<Watch>)> {
+    pub async fn identify(self: &Rc<Self>, file: &Mapped) -> anyhow::Result<Rc<Source>> {
         let doing = |what: &str| format!("{what} {}", file.name().display());
-        let mut version = file.version().await.with_context(|| doing("looking at"))?;
+        let version = file.version().await.with_context(|| doing("looking at"))?;
         ensure!(version.is_file(), "it maps {}, which is not a plain file", file.name().display());
-        self.watches.catch_up();
-        let (known, watch) =
-            match self.unchanged(&version).and_then(|known| Some((known.clone(), known.watch.clone()?))) {
-                Some(watched) => watched,
-                None => {
-                    let watch = self.watches.watch(file).await.with_context(|| doing("watching"))?;
-                    version = file.version().await.with_context(|| doing("looking at"))?;
-                    (self.unchanged(&version).unwrap_or_else(|| self.remember(version, &watch)), watch)
-                }
-            };
         ensure!(version.len <= LARGEST_BYTES, "it maps {}, which is too large to copy", file.name().display());
+        ensure!(!self.sources.are_full(), "its job maps more files than its keeper has descriptors for");
+        let (known, held, len) = self.watch(file, version).await.with_context(|| doing("watching"))?;
         if let Some(id) = known.id.get() {
-            return Ok((*id, watch));
+            return Ok(self.sources.add(*id, held));
         }
         // A task of its own goes on when this process gives up, so that a slow file is ready for the next try.
         let (files, mapped) = (self.clone(), file.clone());
-        let reading = tokio::task::spawn_local(async move {
-            known.id.get_or_try_init(|| files.read(&mapped, version.len)).await.copied()
-        });
-        let id = file.server.unless_stalled(version.len, async { reading.await? }).await;
-        Ok((id.with_context(|| doing("reading"))?, watch))
+        let reading =
+            tokio::task::spawn_local(
+                async move { known.id.get_or_try_init(|| files.read(&mapped, len)).await.copied() },
+            );
+        let id = file.server.unless_stalled(len, async { reading.await? }).await;
+        Ok(self.sources.add(id.with_context(|| doing("reading"))?, held))
     }
 
-    /// See `Watches::guard`. An earlier writer may have left the file's times as they were, so it is read anew.
-    pub async fn guard(&self, file: &Mapped) -> Option<Rc<Watch>> {
-        self.watches.guard(file, |version| drop(self.known.borrow_mut().remove(version))).await
+    /// Returns the place for its hash too, and its length. A hash is remembered only if every later write will be noticed,
+    /// and inotify misses those through a mapping.
+    async fn watch(&self, file: &Mapped, version: Version) -> anyhow::Result<(Rc<Known>, Rc<Held>, u64)> {
+        let is_constant = file.is_constant(&version);
+        let needs_guard = !is_constant && file.server.hides_mapped_writes();
+        let guard = if needs_guard && version.is_settled() { self.watches.guard(file).await } else { None };
+        let may_remember = !needs_guard || guard.is_some();
+        self.watches.catch_up();
+        if let Some(known) = self.unchanged(&version).filter(|_| may_remember)
+            && let Some(watch) = &known.watch
+        {
+            return Ok((known.clone(), watch.hold(file), version.len));
+        }
+        let held = match guard {
+            Some(guard) => guard,
+            None => self.watches.watch(file).await?,
+        };
+        let version = file.version().await?;
+        ensure!(version.len <= LARGEST_BYTES, "it has grown too large to copy");
+        let is_shown = async || {
+            let asking = file.with_open(|opened| Ok(will_show_mapped_writes(&opened)));
+            file.server.unless_stalled(version.len, asking).await
+        };
+        let is_lasting = may_remember
+            && version.is_settled()
+            && (is_constant || needs_guard || self.unchanged(&version).is_some() || is_shown().await?);
+        let known = is_lasting.then(|| self.unchanged(&version).unwrap_or_else(|| self.remember(version, &held.watch)));
+        Ok((known.unwrap_or_default(), held, version.len))
     }
 
     /// Serves bytes that are in no file.
@@ -101,18 +124,16 @@ impl Files {
             let mut file = File::from(rustix::fs::memfd_create("roam", rustix::fs::MemfdFlags::CLOEXEC)?);
             file.write_all(bytes)?;
             let blob = Arc::new(Blob::whole(id, Place::file(file, id.len)));
-            self.make_room();
             self.serve(&blob);
-            self.invented.borrow_mut().insert(id, blob);
+            insert_within_limit(&mut self.invented.borrow_mut(), id, blob);
         }
         Ok(id)
     }
 
     /// The host checks the hash, so a file that has changed since is found out there.
     pub async fn piece(&self, id: FileId, offset: u64) -> Result<ByteBuf, String> {
-        let file = self.open.borrow().get(&id).cloned();
-        let piece = match file {
-            Some(file) => file.with(move |blob| blob.piece(offset)).await,
+        let piece = match self.sources.best(id) {
+            Some(source) => source.piece(offset).await,
             None => self.registry.get(id).ok_or("home no longer has it")?.piece(offset),
         };
         piece.map(ByteBuf::from).map_err(|error| format!("reading it at home: {error}"))
@@ -132,34 +153,20 @@ impl Files {
 
     fn remember(&self, version: Version, watch: &Rc<Watch>) -> Rc<Known> {
         let known = Rc::new(Known { watch: (!watch.is_polled()).then(|| watch.clone()), id: OnceCell::new() });
-        self.make_room();
-        if version.is_settled() {
-            self.known.borrow_mut().insert(version, known.clone());
-        }
+        insert_within_limit(&mut self.known.borrow_mut(), version, known.clone());
         known
     }
 
     async fn read(&self, file: &Mapped, len: u64) -> io::Result<FileId> {
-        let (place, audience) = (file.place.clone(), self.audiences.of(file).await);
-        let open = move || {
-            // Without `O_NONBLOCK`, a lease on the file would keep this waiting for its holder.
-            let blob = Blob::of(Place::file(reopen(place, OFlags::RDONLY | OFlags::NONBLOCK)?, len), audience)?;
-            Ok((blob.id, blob))
-        };
-        let (id, blob) = file.server.open(open).await?;
-        // Of two files with the same bytes, serve the one that cannot hang.
-        let mut open = self.open.borrow_mut();
-        if blob.is_local() || !open.get(&id).is_some_and(|other| other.is_local()) {
-            open.insert(id, blob);
-        }
-        Ok(id)
+        let audience = self.audiences.of(file).await;
+        file.with_open(move |opened| Ok(Blob::of(Place::file(opened, len), audience)?.id)).await
     }
+}
 
-    /// Forgetting a file costs at worst a refused move, and a return home needs none.
-    fn make_room(&self) {
-        let counts = [self.open.borrow().len(), self.known.borrow().len(), self.invented.borrow().len()];
-        if counts.iter().any(|count| *count >= MOST_KEPT_OPEN) {
-            drop((self.open.take(), self.known.take(), self.invented.take()));
-        }
+/// Forgetting costs a second reading, or at worst a refused move.
+fn insert_within_limit<K: Eq + Hash, V>(map: &mut HashMap<K, V>, key: K, value: V) {
+    if map.len() >= MOST_REMEMBERED {
+        map.clear();
     }
+    map.insert(key, value);
 }

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use roam_os::writers;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
@@ -33,7 +34,12 @@ pub struct FileServer {
     threads: Semaphore,
     /// Somebody has given up waiting for it, and it has finished nothing since.
     is_stalled: AtomicBool,
-    is_local: OnceLock<bool>,
+    kind: OnceLock<Kind>,
+}
+
+struct Kind {
+    is_local: bool,
+    hides_mapped_writes: bool,
 }
 
 /// Holds an open file.
@@ -47,8 +53,8 @@ impl FileServers {
     pub fn of(&self, device: u64) -> Arc<FileServer> {
         let mut servers = self.0.borrow_mut();
         servers.get(&device).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (is_stalled, is_local) = Default::default();
-            let server = Arc::new(FileServer { threads: Semaphore::new(MOST_THREADS), is_stalled, is_local });
+            let (is_stalled, kind) = Default::default();
+            let server = Arc::new(FileServer { threads: Semaphore::new(MOST_THREADS), is_stalled, kind });
             servers.retain(|_, server| server.strong_count() > 0);
             servers.insert(device, Arc::downgrade(&server));
             server
@@ -73,13 +79,13 @@ impl FileServer {
         running.await?
     }
 
-    /// `open` returns what it has learnt, and what holds the file.
-    pub async fn open<R: Send + 'static, T: Send + Sync + 'static>(
+    /// `open` returns what holds the file.
+    pub async fn open<T: Send + Sync + 'static>(
         self: &Arc<Self>,
-        open: impl FnOnce() -> io::Result<(R, T)> + Send + 'static,
-    ) -> io::Result<(R, Arc<Remote<T>>)> {
+        open: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<Arc<Remote<T>>> {
         let server = self.clone();
-        self.run(move || open().map(|(learnt, value)| (learnt, Arc::new(Remote { value: Some(value), server })))).await
+        self.run(move || open().map(|value| Arc::new(Remote { value: Some(value), server }))).await
     }
 
     /// Waits for `work`, which reads so many bytes from this server, unless that takes too long.
@@ -98,13 +104,20 @@ impl FileServer {
 
     /// Whether it is known that only this kernel changes its files, so that a cached status is the true one.
     pub fn is_local(&self) -> bool {
-        self.is_local.get() == Some(&true)
+        self.kind.get().is_some_and(|kind| kind.is_local)
+    }
+
+    /// See `writers::hides_mapped_writes`.
+    pub fn hides_mapped_writes(&self) -> bool {
+        self.kind.get().is_some_and(|kind| kind.hides_mapped_writes)
     }
 
     /// Asks the file system what it is, the first time. For use inside `run`.
     pub fn learn_kind(&self, file: impl std::os::fd::AsFd) {
-        if self.is_local.get().is_none() {
-            let _ = self.is_local.set(roam_os::writers::is_changed_only_here(file));
+        if self.kind.get().is_none() {
+            let is_local = writers::is_changed_only_here(&file);
+            let _ =
+                self.kind.set(Kind { is_local, hides_mapped_writes: is_local && writers::hides_mapped_writes(&file) });
         }
     }
 }
@@ -117,10 +130,6 @@ impl<T: Send + Sync> Remote<T> {
     ) -> io::Result<R> {
         let server = self.server.clone();
         server.unless_stalled(0, server.run(move || work(self.value.as_ref().expect("there until the drop")))).await
-    }
-
-    pub fn is_local(&self) -> bool {
-        self.server.is_local()
     }
 }
 

@@ -14,9 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::sync::Notify;
 
-use roam_os::task::reopen;
 use roam_os::writers::may_have_writers;
-use rustix::fs::OFlags;
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
 
 /// How soon a process that makes no calls is told of a write to a file that has no watch.
@@ -45,20 +43,38 @@ impl Changes {
     }
 }
 
+/// Needs no descriptor, so it can outlast the file's mappings.
 pub struct Watch {
-    file: Mapped,
+    held: RefCell<Weak<Held>>,
     /// Set if its status would show a write.
     version: Option<Version>,
     is_polled: bool,
     changed: Cell<bool>,
-    /// Set if whoever opens the file for writing counts as having changed it. It is of a local file system.
+    /// Set if whoever opens the file for writing counts as having changed it.
+    is_guarded: Cell<bool>,
+}
+
+/// A watched file with its descriptors, which all of its users share. As a mapping does, they keep a deleted file on its disk.
+pub struct Held {
+    pub file: Mapped,
+    pub watch: Rc<Watch>,
+    /// To look for writers. It is of a local file system.
     guarded: OnceCell<File>,
 }
 
 impl Watch {
     fn new(file: &Mapped) -> Self {
-        let version = file.local_version().filter(Version::is_settled);
-        Self { file: file.clone(), version, is_polled: false, changed: Cell::new(false), guarded: OnceCell::new() }
+        let (version, (held, changed, is_guarded)) =
+            (file.local_version().filter(Version::is_settled), Default::default());
+        Self { held, version, is_polled: false, changed, is_guarded }
+    }
+
+    pub fn hold(self: &Rc<Self>, file: &Mapped) -> Rc<Held> {
+        self.held().unwrap_or_else(|| {
+            let held = Rc::new(Held { file: file.clone(), watch: self.clone(), guarded: OnceCell::new() });
+            self.held.replace(Rc::downgrade(&held));
+            held
+        })
     }
 
     pub fn has_changed(&self) -> bool {
@@ -70,12 +86,17 @@ impl Watch {
         self.is_polled
     }
 
-    pub fn is_local(&self) -> bool {
-        self.file.server.is_local()
+    fn held(&self) -> Option<Rc<Held>> {
+        self.held.borrow().upgrade()
     }
 
     fn is_shown_unchanged(&self) -> bool {
-        self.guarded.get().is_none() && self.version.is_some() && self.version == self.file.local_version()
+        let now = self.held().filter(|_| !self.is_guarded.get()).and_then(|held| held.file.local_version());
+        self.version.is_some() && self.version == now
+    }
+
+    fn has_writer(&self) -> bool {
+        self.held().is_some_and(|held| held.guarded.get().is_some_and(may_have_writers))
     }
 }
 
@@ -86,32 +107,32 @@ impl Watches {
     }
 
     /// Tells of every write from now on.
-    pub async fn watch(&self, file: &Mapped) -> io::Result<Rc<Watch>> {
-        match self.add(file, WatchFlags::MODIFY).await {
+    pub async fn watch(&self, file: &Mapped) -> io::Result<Rc<Held>> {
+        let watch = match self.add(file, WatchFlags::MODIFY).await {
             Err(_) if file.server.is_local() => self.poll(file).await,
             added => added,
-        }
+        };
+        Ok(watch?.hold(file))
     }
 
     /// Tells even of writes through a mapping, which inotify misses. That takes a watch, and a file that has no writer now.
-    /// `on_first` is given its version if it had no guard before.
-    pub async fn guard(&self, file: &Mapped, on_first: impl FnOnce(&Version)) -> Option<Rc<Watch>> {
-        let place = file.server.is_local().then(|| file.place.clone())?;
-        let opening = file.server.run(move || {
-            let opened = reopen(place, OFlags::RDONLY | OFlags::NONBLOCK)?;
-            Ok((!may_have_writers(&opened)).then_some(opened))
-        });
+    pub async fn guard(&self, file: &Mapped) -> Option<Rc<Held>> {
+        if !file.server.is_local() {
+            return None;
+        }
+        let opening = file.with_open(|opened| Ok((!may_have_writers(&opened)).then_some(opened)));
         let opened = file.server.unless_stalled(0, opening).await.ok()??;
         let watch = self.add(file, WatchFlags::MODIFY | WatchFlags::OPEN | WatchFlags::CLOSE_WRITE).await.ok()?;
-        if watch.guarded.get().is_none() {
-            // One may have come just before the watch, and an earlier one may have left the file's times as they were.
+        let held = watch.hold(file);
+        if held.guarded.get().is_none() {
+            // One may have come just before the watch, or while nobody held the file.
             if may_have_writers(&opened) {
                 return None;
             }
-            on_first(&file.local_version()?);
-            let _ = watch.guarded.set(opened);
+            watch.is_guarded.set(true);
+            let _ = held.guarded.set(opened);
         }
-        Some(watch)
+        Some(held)
     }
 
     async fn add(&self, file: &Mapped, events: WatchFlags) -> io::Result<Rc<Watch>> {
@@ -162,12 +183,13 @@ impl Watches {
         let event_count = events.len() as u64;
         for Event { watch: id, kind, .. } in events {
             let mut watched = self.watched.borrow_mut();
-            let has_writer = |watch: Rc<Watch>| watch.guarded.get().is_some_and(may_have_writers);
             let ended: Vec<_> = match watched.get(&id) {
                 _ if kind.contains(ReadFlags::QUEUE_OVERFLOW) => {
                     watched.extract_if(|_, watch| is_stale(watch)).collect()
                 }
-                Some(watch) if kind == ReadFlags::OPEN && !watch.upgrade().is_none_or(has_writer) => continue,
+                Some(watch) if kind == ReadFlags::OPEN && watch.upgrade().is_some_and(|it| !it.has_writer()) => {
+                    continue;
+                }
                 _ => watched.remove_entry(&id).into_iter().collect(),
             };
             for (id, watch) in ended {

@@ -58,6 +58,7 @@ impl Process {
     }
 
     pub async fn consider_image(&mut self) -> anyhow::Result<()> {
+        self.sweep_pinned_files();
         let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else { return Ok(()) };
         let (report, period, waited) = (body.report.get(), start.schedule.period, start.schedule.last_tried.elapsed());
         start.schedule.next_check = Instant::now() + period / CHECKS_PER_PERIOD;
@@ -82,6 +83,7 @@ impl Process {
         if !is_fit || !start.log.mark_cut() {
             return;
         }
+        self.deputy.iter().for_each(|deputy| start.files.mark_cut(&deputy.copies));
         let (job, record, key) = (self.job.clone(), self.record.clone(), ImageKey(random_bytes()));
         let original = ImageCopy::save(&body, epoch, key);
         start.schedule.pending = Some((epoch, Rc::new(image)));
@@ -96,6 +98,7 @@ impl Process {
         match stored {
             Ok(stored) if start.log.cut() => {
                 tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");
+                start.files.cut();
                 (start.image, start.snapshot, start.stored) = (image, None, Some(stored));
             }
             Ok(_) => {}

@@ -21,6 +21,8 @@ use tokio::task::spawn_blocking;
 use super::Process;
 use super::later_images::Schedule;
 use super::moving::{Recall, deputy};
+use crate::files::copies::PinnedFiles;
+use crate::files::sources::Source;
 use crate::hosts;
 use crate::link::{RemoteBody, ReservedHost, StoredPages};
 use crate::memory::Snapshot;
@@ -52,6 +54,7 @@ pub(super) struct Start {
     /// Where the pages of a later image are. Those of the first are with the log.
     pub stored: Option<StoredPages>,
     pub log: Arc<Log>,
+    pub files: PinnedFiles,
     pub schedule: Schedule,
 }
 
@@ -91,9 +94,29 @@ impl Process {
         let start = self.recovery.start.get_or_insert_with(|| {
             let image = Rc::new(Image { revision: None, ..image.clone() });
             let (log, schedule) = (Arc::new(Log::new(store.clone())), Schedule::new(spec.image_period));
-            Start { image, snapshot, stored: None, log, schedule }
+            let mut files = PinnedFiles::default();
+            self.deputy.iter().for_each(|deputy| files.mark_cut(&deputy.copies));
+            Start { image, snapshot, stored: None, log, files, schedule }
         });
         body.host.direct.set_log(body.epoch, start.log.clone());
+    }
+
+    /// The body is about to map a copy of this file, and so would a replay.
+    pub fn pin_for_replay(&mut self, source: &Rc<Source>) {
+        let Some(start) = &mut self.recovery.start else { return };
+        start.files.add(source);
+        if start.files.is_sweep_due() || self.job.files.sources.are_many() {
+            self.sweep_pinned_files();
+        }
+    }
+
+    /// A log must not fill home's disk or the keeper's descriptors. One that would is given up, which brings a new image soon.
+    pub fn sweep_pinned_files(&mut self) {
+        if let (Some(start), Some(deputy), None) = (&mut self.recovery.start, &self.deputy, &self.recovery.attempt)
+            && let Some(reason) = start.files.sweep(&deputy.copies, self.job.files.sources.are_many())
+        {
+            start.log.give_up(reason);
+        }
     }
 
     /// The process has just left home, where its memory is still as it was in the image.

@@ -20,6 +20,7 @@ use roam_protocol::image::{Audience, FileId};
 use roam_protocol::local::RunnerSpec;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 
 use super::fetcher::{Fetcher, is_relayed};
 use super::holdings::Holdings;
@@ -30,7 +31,7 @@ const RESERVE_DIVISOR: u64 = 10;
 const RESERVE_BYTES: u64 = 1 << 30;
 /// Smaller files are checked sooner than a thread is woken.
 const SMALL_BYTES: u64 = 256 << 10;
-const MOST_KEPT_OPEN: usize = 1024;
+const MOST_KEPT_OPEN: u64 = 1024;
 
 pub struct MappedFiles {
     folder: PathBuf,
@@ -66,7 +67,9 @@ impl MappedFiles {
             let mut kept = self.kept.borrow_mut();
             fetcher.offer(&blob);
             kept.push_front(blob);
-            (kept.len() > MOST_KEPT_OPEN).then(|| kept.pop_back().inspect(|oldest| fetcher.withdraw(oldest)));
+            // The rest of the runner's descriptors are for its bodies, which could otherwise not even leave.
+            let most = getrlimit(Resource::Nofile).current.map_or(MOST_KEPT_OPEN, |all| MOST_KEPT_OPEN.min(all / 4));
+            (kept.len() as u64 > most).then(|| kept.pop_back().inspect(|oldest| fetcher.withdraw(oldest)));
         }
         Ok(read_only)
     }

@@ -45,6 +45,8 @@ pub struct Memory {
     pub guards: Option<File>,
     /// For the receiver, which fills a huge page in a third of the time that small ones take.
     pub gatherer: Option<Gatherer>,
+    /// For a receiver, where pages are to be dropped, since they lie past the end of a file that has shrunk.
+    pub discarded: Ranges,
     /// For a receiver, where a write first reads the page from a file whose server may hang.
     pub served: Option<(Arc<Task>, Ranges)>,
 }
@@ -65,7 +67,15 @@ enum Piece {
 
 impl Memory {
     pub fn new(file: File, ranges: Ranges) -> Self {
-        Self { file, ranges, blank: Ranges::new(), guards: None, gatherer: None, served: None }
+        Self {
+            file,
+            ranges,
+            blank: Ranges::new(),
+            guards: None,
+            gatherer: None,
+            discarded: Ranges::new(),
+            served: None,
+        }
     }
 
     /// All that a connection would carry.
@@ -222,8 +232,11 @@ pub async fn receive(from: &mut (impl AsyncReadExt + Unpin), memory: &Memory) ->
             }
             bytes = &mut unpacked;
         }
-        in_time(memory.fault_in(address..address + len)).await?;
-        memory.file.write_all_at(bytes, address)?;
+        let piece = address..address + len;
+        for part in ranges::subtract(std::slice::from_ref(&piece), &memory.discarded) {
+            in_time(memory.fault_in(part.clone())).await?;
+            memory.file.write_all_at(&bytes[within(&piece, &part)], part.start)?;
+        }
         received += wire_len;
     }
 }

@@ -172,6 +172,8 @@ impl Process {
     /// Its program is over. Counts what its body has reported so far, and returns that body.
     fn drop_body(&mut self) -> Option<Rc<RemoteBody>> {
         self.recovery.forget();
+        // Before its parent can hear of the end, and remove those files.
+        self.deputy.iter_mut().for_each(|deputy| deputy.copies = Default::default());
         self.record.facts.borrow_mut().recovering = None;
         let body = self.record.copies.borrow_mut().end();
         body.inspect(|body| self.record.add_used_away(body.used(None)))

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
@@ -22,9 +21,10 @@ use roam_protocol::image::{Backing, Image, Limits, Mapping, ThreadImage, Trait, 
 use roam_stub::layout::{MAX_THREADS, SCRIPT, ZONE};
 use roam_stub::vdso;
 
+use super::retries::FailedReturns;
 use crate::calls::mailbox::Segment;
 use crate::calls::slot::Slot;
-use crate::files::watches::Watch;
+use crate::files::copies::MappedCopies;
 use crate::memory::sharing;
 use crate::process::Process;
 use crate::process::stops::accounting;
@@ -48,8 +48,8 @@ pub struct Deputy {
     vdso: Range<u64>,
     /// What `ps` shows, which stays at home.
     pub arguments: Range<u64>,
-    /// One for each file of which the body has a copy, with its inode.
-    pub watches: Vec<(u64, Rc<Watch>)>,
+    pub copies: MappedCopies,
+    pub failed_returns: FailedReturns,
 }
 
 impl Process {
@@ -74,7 +74,8 @@ impl Process {
             segment,
             vdso: vdso.range.clone(),
             arguments: 0..0,
-            watches: Vec::new(),
+            copies: MappedCopies::default(),
+            failed_returns: FailedReturns::default(),
         });
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
@@ -215,7 +216,11 @@ impl Process {
         image.revision.iter().for_each(|revision| precopy::drop_pages(&mut script, revision));
         script.run(&leader).await?;
         let mut room = memory::room_for_pages(&leader, image)?;
-        if deputy.watches.iter().any(|(_, watch)| !watch.is_local()) {
+        // No watch tells of what another client of a file server has done.
+        self.job.files.watches.catch_up();
+        let has_failed = deputy.failed_returns.are_any();
+        room.discarded = deputy.copies.truncated(image, |source| source.has_changed() || has_failed).await;
+        if deputy.copies.need_a_server() {
             let of_files = kept.iter().filter(|mapping| mapping.backing != Backing::Anonymous);
             room.served = Some((leader.task()?.into(), of_files.map(|mapping| mapping.range.clone()).collect()));
         }
@@ -303,7 +308,9 @@ impl Process {
         regions.iter().try_for_each(obstacles::mapping)?;
         // A System V segment's inode is its ID, which may be 0.
         let is_anonymous = regions[0].inode == 0 && !regions[0].shared;
-        let backing = if is_anonymous { Backing::Anonymous } else { self.backing_of(self.pid, &regions[0]).await? };
+        let parts = regions.iter().map(|region| region.range.clone()).collect();
+        let backing =
+            if is_anonymous { Backing::Anonymous } else { self.backing_of(self.pid, &regions[0], parts).await? };
         let describe = |region: &Region| match backing {
             Backing::File { file, shared, .. } => {
                 memory::describe(region, Backing::File { file, offset: region.offset, shared })

@@ -5,6 +5,7 @@
 
 pub mod deputy;
 mod precopy;
+mod retries;
 mod steps;
 mod transit;
 pub mod urgency;
@@ -20,6 +21,7 @@ use roam_protocol::migrate::{Action, Event};
 use roam_protocol::{Epoch, NodeId};
 use tokio::time::Instant;
 
+use self::retries::Delay;
 use self::transit::{Cause, Mode};
 pub use self::transit::{Recall, Transit};
 use crate::hosts;
@@ -91,7 +93,7 @@ impl Process {
             self.check_move(&node)?;
             point("reserved", self.pid).await;
             let frozen_since = Instant::now();
-            self.halt_for_move().await?;
+            self.halt_for_move().await.map_err(|error| anyhow!(Delay(format!("{error:#}"))))?;
             // It may have exec'd, or pinned itself, on the way to the halt.
             self.check_move(&node).map(|from| (from, frozen_since))
         };
@@ -151,6 +153,8 @@ impl Process {
 
     /// Tells everybody how a move has gone, and lets the process go on.
     async fn conclude(&mut self, cause: Cause, outcome: anyhow::Result<MoveRow>) -> anyhow::Result<()> {
+        let is_recall = matches!(cause, Cause::Recall(_));
+        let is_hopeless = is_recall && outcome.as_ref().is_err_and(|failure| self.is_return_hopeless(failure));
         let outcome = outcome.map_err(|refusal| format!("{refusal:#}"));
         if let Ok(row) = &outcome {
             self.note_moved(row, cause.reason());
@@ -177,11 +181,15 @@ impl Process {
                 (facts.recalls, facts.last_recall) = (facts.recalls + 1, Some(reason));
             }
             (Cause::Image, _) => {}
+            (Cause::Recall(Recall { reason, .. }), Err(refusal)) if is_hopeless => {
+                self.recall = None;
+                self.lose(format!("it had to come home, since {reason}, and could not: {refusal}"));
+            }
             (Cause::Recall(recall), Err(refusal)) => {
                 self.refuse(Some(self.job.home().clone()), refusal, false);
                 // The body must not get an answer that only home could have given rightly.
                 self.recall = Some(recall);
-                self.wait_for_wakeup(Some(Instant::now() + RECALL_RETRY)).await;
+                tokio::time::sleep(RECALL_RETRY).await;
                 self.handle_death();
             }
         }

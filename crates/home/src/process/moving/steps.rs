@@ -14,6 +14,7 @@ use roam_protocol::{Epoch, ranges};
 use tokio::time::Instant;
 
 use super::deputy;
+use super::retries::Delay;
 use crate::calls::slot::Progress;
 use crate::link::RemoteBody;
 use crate::process::Process;
@@ -153,6 +154,7 @@ impl Process {
         } else if let Some(recall) = self.recall.as_ref().filter(|_| self.record.next().is_some()) {
             bail!(recall.reason.clone());
         }
+        self.transit().copies = self.deputy.as_ref().context("no deputy")?.copies.clone();
         let (wants_round, resident_bytes) = (self.wants_round(bytes), self.record.resident_bytes());
         let (pid, transit) = (self.pid, self.transit());
         tracing::debug!(%pid, bytes, wants_round, frozen = ?transit.frozen_since().map(|at| at.elapsed()), "an image");
@@ -177,7 +179,10 @@ impl Process {
                 Plan { image, is_precopy: is_round, limits, reservation, resident_bytes, source, pages, replay: None };
             next.order(Order::Build(Box::new(plan)));
         } else {
-            ensure!(clock_lead(&image) < CLOCK_PATIENCE, "its clock is ahead of home's, which has to catch up first");
+            ensure!(
+                clock_lead(&image) < CLOCK_PATIENCE,
+                Delay("its clock is ahead of home's, which has to catch up first".into())
+            );
             self.transit().room = Some(image.clone());
             self.transit().pages = Some(self.make_room(&image).await?);
         }

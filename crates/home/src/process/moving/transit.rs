@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::files::copies::MappedCopies;
 use crate::memory::Snapshot;
 
 /// The process has to come home.
@@ -54,6 +55,8 @@ pub struct Transit {
     pub rounds: Rounds,
     /// The latest, until it has arrived as a round of pre-copy.
     pub image: Option<Rc<Image>>,
+    /// The files of the latest image, which its new host may fetch after the process has unmapped them.
+    pub copies: MappedCopies,
     /// The pages that home is to send, or the room for those that it is to fetch.
     pub pages: Option<Memory>,
     /// All of its own pages in the latest image, if it is leaving home and they are to be saved for a replay.
@@ -108,6 +111,7 @@ impl Transit {
             reservation,
             rounds: Rounds::default(),
             image: None,
+            copies: MappedCopies::default(),
             pages: None,
             pages_to_save: None,
             resident_bytes: 0,

@@ -1,26 +1,29 @@
 //! A body maps copies of home's files. When one of those files is written to, the process comes home to see it.
 
-use std::rc::Rc;
+use std::ops::Range;
 
 use anyhow::Context;
-use roam_os::maps::{self, Region};
 use roam_protocol::image::FileId;
 use roam_protocol::link::Order;
+use roam_protocol::ranges::Ranges;
 
 use crate::files::mapped::Mapped;
 use crate::process::Process;
 use crate::process::moving::Recall;
-use crate::process::moving::deputy::Deputy;
 
 impl Process {
-    /// Names the file behind a region, and watches it from before it is read.
-    pub async fn copy_of(&mut self, file: &Mapped, region: &Region) -> anyhow::Result<FileId> {
-        let (file, watch) = self.job.files.identify(file).await?;
-        let watches = &mut self.deputy.as_mut().context("no deputy")?.watches;
-        if !watches.iter().any(|(_, known)| Rc::ptr_eq(known, &watch)) {
-            watches.push((region.inode, watch));
-        }
-        Ok(file)
+    /// Names a file that the body is to map at `parts`, and watches it from before it is read.
+    pub async fn copy_of(&mut self, file: &Mapped, parts: Ranges) -> anyhow::Result<FileId> {
+        let source = self.job.files.identify(file).await?;
+        let copies = &mut self.deputy.as_mut().context("no deputy")?.copies;
+        parts.into_iter().for_each(|part| copies.add(part, source.clone()));
+        self.pin_for_replay(&source);
+        Ok(source.id)
+    }
+
+    /// The deputy has unmapped the range, or mapped something else there. A file is let go with its last mapping.
+    pub fn forget_copies(&mut self, range: &Range<u64>) {
+        self.deputy.iter_mut().for_each(|deputy| deputy.copies.remove(range));
     }
 
     /// To be called before the body is told anything, since that could be news of a write.
@@ -30,17 +33,8 @@ impl Process {
     }
 
     pub fn recall_if_copies_are_stale(&mut self) {
-        let Some(Deputy { watches, .. }) = self.deputy.as_mut().filter(|_| self.record.is_away()) else {
-            return;
-        };
-        if !watches.iter().any(|(_, watch)| watch.has_changed()) {
-            return;
-        }
-        // The deputy unmaps a file whenever the body does.
-        if let Ok(regions) = maps::list(self.pid.0) {
-            watches.retain(|(inode, _)| regions.iter().any(|region| region.inode == *inode));
-        }
-        if watches.iter().any(|(_, watch)| watch.has_changed()) {
+        let deputy = self.deputy.as_ref().filter(|_| self.record.is_away());
+        if deputy.is_some_and(|deputy| deputy.copies.sources().any(|source| source.has_changed())) {
             self.order(Order::Pause);
             self.recovery.rule_out("a file that it maps has changed");
             self.recall.get_or_insert_with(|| Recall {

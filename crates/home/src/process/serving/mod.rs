@@ -15,6 +15,7 @@ use anyhow::Context;
 use roam_abi::cpu::Registers;
 use roam_abi::table;
 use roam_faults::{Bug, point};
+use roam_image::memory::pages;
 use roam_image::script::is_error;
 use roam_os::maps::{self, Index};
 use roam_protocol::Pid;
@@ -169,13 +170,18 @@ impl Process {
         let mut outcome = Outcome::Done { result, outputs };
         match packet.nr() as i64 {
             _ if is_error(result) => {}
+            libc::SYS_munmap => self.forget_copies(&pages(args[0], args[1])),
             libc::SYS_shmdt => {
                 let shared = maps::list(tid.0)?.into_iter().filter(|region| region.shared);
                 outcome = Outcome::Detached(shared.map(|region| region.range).collect());
             }
             libc::SYS_mmap | libc::SYS_shmat => {
                 let region = Index::open(tid.0)?.at(result as u64).context("a mapping that is not there")?;
-                match self.outcome_of_map(tid, region).await {
+                // The kernel may have merged a file's mapping with its neighbours.
+                let is_segment = packet.nr() == libc::SYS_shmat as u64;
+                let range = if is_segment { region.range.clone() } else { pages(result as u64, args[1]) };
+                self.forget_copies(&range);
+                match self.outcome_of_map(tid, region, range).await {
                     Ok(mapped) => outcome = mapped,
                     // The deputy's mapping goes with the rest of what the body does not have.
                     Err(obstacle) => return self.redo_at_home(tid, &obstacle, signals),

@@ -1,11 +1,14 @@
 //! Which memory stays with the deputy because others can see or change it, and a body's use of that memory.
 
+use std::ops::Range;
+
 use anyhow::{Context, bail, ensure};
 use roam_os::maps::{self, Region};
 use roam_protocol::Pid;
 use roam_protocol::image::{Backing, Rights};
 use roam_protocol::link::{Call, Outcome, Request};
 use roam_protocol::marshal::Packet;
+use roam_protocol::ranges::Ranges;
 use tokio::time::Instant;
 
 use crate::files;
@@ -54,7 +57,8 @@ impl Process {
     }
 
     /// What a body gets for a region that has an inode or is shared. It must be one of `maps::detailed`.
-    pub async fn backing_of(&mut self, tid: Pid, region: &Region) -> anyhow::Result<Backing> {
+    /// `parts` is where the body is to map that.
+    pub async fn backing_of(&mut self, tid: Pid, region: &Region, parts: Ranges) -> anyhow::Result<Backing> {
         let (tracee, may_write) = (self.thread(tid)?.tracee.clone(), region.has_flag("mw"));
         let file = self.job.files.behind(&tracee, region).context("looking at a file that it maps")?;
         let mut guard = None;
@@ -65,26 +69,26 @@ impl Process {
             // A file that has just changed may well do so again, and then a copy would only bring the process home.
             let is_worth_copying = version.is_settled() || self.sharing.has_stayed();
             if !may_write && !is_constant && is_worth_copying && version.len <= files::LARGEST_BYTES {
-                guard = self.job.files.guard(&file).await;
+                guard = self.job.files.watches.guard(&file).await;
             }
             if !is_constant && guard.is_none() {
                 return Ok(Backing::Shared(Rights { protection: region.protection, may_write }));
             }
         }
-        let file = self.copy_of(&file, region).await?;
+        let file = self.copy_of(&file, parts).await?;
         // If a writer has come meanwhile, the copy has another watch, which is no guard.
-        ensure!(!guard.is_some_and(|guard| guard.has_changed()), "it maps a file that has changed");
+        ensure!(!guard.is_some_and(|guard| guard.watch.has_changed()), "it maps a file that has changed");
         Ok(Backing::File { file, offset: region.offset, shared: region.shared })
     }
 
-    /// What the body should put where the deputy thread has just mapped `region`.
-    pub async fn outcome_of_map(&mut self, tid: Pid, mut region: Region) -> anyhow::Result<Outcome> {
+    /// What the body should put where the deputy thread has just mapped `range`, which is part of `region`.
+    pub async fn outcome_of_map(&mut self, tid: Pid, mut region: Region, range: Range<u64>) -> anyhow::Result<Outcome> {
         if region.shared {
             let detailed = maps::detailed(tid.0)?.into_iter().find(|other| other.range == region.range);
             region = detailed.context("a mapping that is not there")?;
             obstacles::mapping(&region)?;
         }
-        match self.backing_of(tid, &region).await? {
+        match self.backing_of(tid, &region, vec![range]).await? {
             Backing::File { file, .. } => Ok(Outcome::Mapped(file)),
             Backing::Shared(rights) => Ok(Outcome::Shared(rights)),
             Backing::Anonymous => bail!("it maps private memory through its deputy"),

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use roam_abi::cpu::PAGE;
-use roam_image::memory::{overlaps, span};
+use roam_image::memory::{overlaps, pages, span};
 use roam_image::script::{Script, is_error};
 use roam_protocol::Pid;
 use roam_protocol::link::{Outcome, Request};
@@ -147,8 +146,4 @@ impl Body {
     fn is_roams(&self, address: u64, len: u64) -> bool {
         overlaps(&pages(address, len), &ZONE) || overlaps(&pages(address, len), &self.vdso.range)
     }
-}
-
-fn pages(address: u64, len: u64) -> Range<u64> {
-    address..address.saturating_add(len).checked_next_multiple_of(PAGE).unwrap_or(u64::MAX)
 }

@@ -1,0 +1,111 @@
+//! Which files a process needs: those of which its body maps copies, and those that a replay would map again.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use roam_abi::cpu::PAGE;
+use roam_image::memory::overlaps;
+use roam_protocol::image::{Backing, Image, Mapping};
+use roam_protocol::ranges::{self, Ranges};
+
+use super::sources::Source;
+
+/// Files that have been deleted take room on their disk only because they are pinned.
+const MOST_DELETED_BYTES: u64 = 64 << 20;
+/// Deleted files are looked for whenever files of this size have been pinned.
+const SWEEP_BYTES: u64 = MOST_DELETED_BYTES / 8;
+
+/// Where a body maps copies, and of what.
+#[derive(Clone, Default)]
+pub struct MappedCopies(Vec<(Range<u64>, Rc<Source>)>);
+
+impl MappedCopies {
+    pub fn add(&mut self, range: Range<u64>, source: Rc<Source>) {
+        self.0.push((range, source));
+    }
+
+    /// That range has been unmapped, or mapped anew.
+    pub fn remove(&mut self, gone: &Range<u64>) {
+        for (range, source) in self.0.extract_if(.., |(range, _)| overlaps(range, gone)).collect::<Vec<_>>() {
+            let left = ranges::subtract(&[range], std::slice::from_ref(gone));
+            self.0.extend(left.into_iter().map(|range| (range, source.clone())));
+        }
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = &Rc<Source>> {
+        self.0.iter().map(|(_, source)| source)
+    }
+
+    /// Whether a page of one may have to be read from a file server.
+    pub fn need_a_server(&self) -> bool {
+        self.sources().any(|source| !source.file().server.is_local())
+    }
+
+    /// The pages of the image that lie past the end of a file that has shrunk. Linux discards those, even if the process has
+    /// written to them. Only the files that `is_suspect` picks are looked at.
+    pub async fn truncated(&self, image: &Image, is_suspect: impl Fn(&Source) -> bool) -> Ranges {
+        let mut truncated = Ranges::new();
+        for (range, source) in self.0.iter().filter(|(_, source)| is_suspect(source)) {
+            // If a file has shrunk unseen, the return fails on its pages.
+            let Ok(version) = source.file().version().await else { continue };
+            for Mapping { range: part, backing, .. } in image.mappings.iter().filter(|it| overlaps(&it.range, range)) {
+                let Backing::File { offset, .. } = backing else { continue };
+                let end = part.start.saturating_add(version.len.next_multiple_of(PAGE).saturating_sub(*offset));
+                let past = end.max(range.start)..part.end.min(range.end);
+                if !past.is_empty() {
+                    truncated = ranges::union(&truncated, &[past]);
+                }
+            }
+        }
+        truncated
+    }
+}
+
+/// The files that a log's image or its calls have mapped.
+#[derive(Default)]
+pub struct PinnedFiles {
+    /// Each with the number of the latest image whose log needs it.
+    pinned: HashMap<*const Source, (Rc<Source>, u64)>,
+    image: u64,
+    unswept_bytes: u64,
+}
+
+impl PinnedFiles {
+    pub fn add(&mut self, source: &Rc<Source>) {
+        self.unswept_bytes += source.id.len;
+        self.pinned.insert(Rc::as_ptr(source), (source.clone(), self.image));
+    }
+
+    /// An image has just been taken.
+    pub fn mark_cut(&mut self, mapped: &MappedCopies) {
+        self.image += 1;
+        mapped.sources().for_each(|source| self.add(source));
+    }
+
+    /// Lets go of those that were needed only before that image.
+    pub fn cut(&mut self) {
+        self.pinned.retain(|_, (_, image)| *image == self.image);
+    }
+
+    pub fn is_sweep_due(&self) -> bool {
+        self.unswept_bytes >= SWEEP_BYTES
+    }
+
+    /// Lets go of them all if those that are no longer mapped cost too much, and then says why.
+    pub fn sweep(&mut self, mapped: &MappedCopies, lacks_descriptors: bool) -> Option<&'static str> {
+        self.unswept_bytes = 0;
+        let mut unmapped: HashMap<_, _> = self.pinned.iter().map(|(key, (source, _))| (*key, source)).collect();
+        mapped.sources().for_each(|source| _ = unmapped.remove(&Rc::as_ptr(source)));
+        let deleted = unmapped.values().filter(|source| source.file().is_deleted());
+        let reason = if lacks_descriptors && !unmapped.is_empty() {
+            "its job has mapped more files than home can keep"
+        } else if deleted.map(|source| source.id.len).sum::<u64>() > MOST_DELETED_BYTES {
+            "too many of the files that it had mapped have been deleted"
+        } else {
+            return None;
+        };
+        self.pinned.clear();
+        Some(reason)
+    }
+}

@@ -1,0 +1,91 @@
+//! The files from which hosts get their copies. Each is held only for as long as a mapping, a move or a log needs it.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::io;
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use roam_net::blob::{Blob, Place};
+use roam_protocol::image::FileId;
+use rustix::process::{Resource, getrlimit};
+
+use super::mapped::Mapped;
+use super::server::Remote;
+use super::watches::Held;
+
+#[derive(Default)]
+pub struct Sources {
+    /// Several files may have the same bytes.
+    by_id: RefCell<HashMap<FileId, Vec<Weak<Source>>>>,
+    /// Each source holds a reference.
+    counter: Rc<()>,
+}
+
+/// A file that had the bytes of `id`, and has been watched since before they were read.
+pub struct Source {
+    pub id: FileId,
+    held: Rc<Held>,
+    /// Only while a host fetches it, since FUSE hides a deleted file that is open.
+    open: RefCell<Option<Arc<Remote<Blob>>>>,
+    _counted: Rc<()>,
+}
+
+impl Sources {
+    pub fn add(&self, id: FileId, held: Rc<Held>) -> Rc<Source> {
+        let mut by_id = self.by_id.borrow_mut();
+        if by_id.len() == by_id.capacity() {
+            by_id.retain(|_, twins| twins.iter().any(|source| source.strong_count() > 0));
+        }
+        let twins = by_id.entry(id).or_default();
+        twins.retain(|source| source.strong_count() > 0);
+        let same = twins.iter().filter_map(Weak::upgrade).find(|source| Rc::ptr_eq(&source.held, &held));
+        same.unwrap_or_else(|| {
+            let source = Rc::new(Source { id, held, open: RefCell::default(), _counted: self.counter.clone() });
+            twins.push(Rc::downgrade(&source));
+            source
+        })
+    }
+
+    /// Of files with the same bytes, one that still has them, and then one that cannot hang.
+    pub fn best(&self, id: FileId) -> Option<Rc<Source>> {
+        let rank = |source: &Rc<Source>| (source.has_changed(), !source.file().server.is_local());
+        self.by_id.borrow().get(&id)?.iter().filter_map(Weak::upgrade).min_by_key(rank)
+    }
+
+    /// Whether they take half of the keeper's descriptors. It needs the rest to serve calls.
+    pub fn are_full(&self) -> bool {
+        self.take_one_in(2)
+    }
+
+    /// Whether logs should let go of theirs, to leave room for the files that are still mapped.
+    pub fn are_many(&self) -> bool {
+        self.take_one_in(4)
+    }
+
+    fn take_one_in(&self, parts: u64) -> bool {
+        getrlimit(Resource::Nofile).current.is_some_and(|most| Rc::strong_count(&self.counter) as u64 > most / parts)
+    }
+}
+
+impl Source {
+    pub fn file(&self) -> &Mapped {
+        &self.held.file
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.held.watch.has_changed()
+    }
+
+    pub async fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let (id, file, server) = (self.id, self.file().clone(), &self.file().server);
+        let open = move || Ok(Blob::whole(id, Place::file(file.open()?, id.len)));
+        let blob = match self.open.take() {
+            Some(blob) => blob,
+            None => server.unless_stalled(0, server.open(open)).await?,
+        };
+        let piece = blob.clone().with(move |blob| blob.piece(offset)).await?;
+        self.open.replace((offset + (piece.len() as u64) < id.len).then_some(blob));
+        Ok(piece)
+    }
+}

@@ -1,0 +1,21 @@
+# A process could not come home to a file that had shrunk
+
+## How it showed
+A process changed a private mapping, and then truncated that file, as `np.load(mmap_mode="c")` and `np.save` do. It hung for ever, and left the file empty.
+
+## Cause
+A change to a mapped file brings the process home. Its changed pages could not be written past the end of the file, and a failed return was tried again without end.
+
+## Fix
+Linux discards such pages, so the return now drops exactly those that lie past the end (`MappedCopies::truncated`). Any other failed write still fails the return.
+
+A return that has failed five times in a row and for 20 s ends the process by SIGPWR, with both reasons on record (`moving/retries.rs`). A wait is no failure: for a thread
+in a call that cannot be interrupted, for home's clock, or for the server of a mapped file.
+
+If another process truncates the file and makes it long again before the return, the changed pages are kept, where Linux would show the new contents. That is still open.
+
+## Test
+`tests/cases/truncated-map`, `rewritten-input` and `impossible-return`.
+
+## Cost
+A process whose return would have worked after more than 20 s of errors is lost.
