@@ -31,6 +31,7 @@ use crate::link::{self, Host, Links, Stamper};
 use crate::record::{Broadcast, Processes, Record};
 use crate::recovery::Store;
 use crate::report::{Reports, unix_seconds};
+use crate::turns::Turns;
 
 /// The daemon gives up on a silent node well before this; it only matters if the daemon itself is gone.
 const DAEMON_PATIENCE: Duration = Duration::from_secs(15);
@@ -60,6 +61,7 @@ pub struct Job {
     pub balancer: Balancer,
     pub reports: Reports,
     pub broadcast: Broadcast,
+    pub turns: Rc<Turns>,
     reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, String>>>>,
     last_number: Cell<u64>,
     emptied: Notify,
@@ -100,6 +102,7 @@ impl Job {
             balancer: Balancer::new(&spec),
             reports: Reports::new(&spec).context("taking the job's file")?,
             broadcast: Broadcast::default(),
+            turns: Turns::new(spec.slots),
             reservations: RefCell::default(),
             last_number: Cell::new(0),
             emptied: Notify::new(),

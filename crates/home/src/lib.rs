@@ -25,6 +25,7 @@ mod link;
 mod record;
 
 mod report;
+mod turns;
 
 // All of these together.
 mod job;

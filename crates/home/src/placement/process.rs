@@ -112,6 +112,11 @@ impl Placing {
         }
     }
 
+    /// Whether it is held at home where natively it would not linger: at its start, or as it wakes.
+    pub fn is_held_as_newborn(&self) -> bool {
+        self.record.is_held_here() && self.job.balancer.consult(|policy, _| policy.is_held_as_newborn(self.record.pid))
+    }
+
     /// It has a signal to handle, which should not have to wait for a core.
     pub fn wake(&self) {
         self.record.hold.set(None);

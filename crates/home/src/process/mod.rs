@@ -42,6 +42,7 @@ use self::moving::urgency::Urgency;
 use self::moving::{Recall, Transit};
 use self::recovering::Recovery;
 use self::stops::baseline::Faulting;
+use self::stops::catching_up::CatchUp;
 use self::stops::views::TraceBudget;
 use self::thread::{State, Thread, Threads};
 use crate::fscache::SharedFiles;
@@ -80,6 +81,7 @@ struct Process {
     shows_own_usage: bool,
     cpu_watch: CpuWatch,
     ignored: IgnoredSignals,
+    catch_up: CatchUp,
 }
 
 impl Process {
@@ -109,6 +111,7 @@ impl Process {
             shows_own_usage: false,
             cpu_watch: CpuWatch::default(),
             ignored: IgnoredSignals::default(),
+            catch_up: CatchUp::default(),
         }
     }
 
@@ -133,6 +136,7 @@ impl Process {
         }
         self.recall_if_copies_are_stale();
         self.handle_lost_child();
+        self.go_on_catching_up()?;
         if let Some((tid, status)) = self.threads.next_status() {
             self.on_status(tid, status).await
         } else if let Some(signal) = self.fatal_signal.take() {
@@ -206,6 +210,7 @@ impl Process {
             self.next_in_round(),
             self.next_signal_poll(),
             self.next_image_check(),
+            self.catch_up.next_look(),
         ]
         .into_iter()
         .flatten()

@@ -282,6 +282,14 @@ impl Scheduler {
         self.table.get(pid).is_some_and(is_held)
     }
 
+    /// Whether it has been held since its birth, its exec or its waking.
+    pub fn is_held_as_newborn(&self, pid: Pid) -> bool {
+        matches!(
+            self.table.get(pid).map(|process| &process.state),
+            Some(State::Held { reason: Reason::Newborn, .. } | State::Moving { held_for: Some(Reason::Newborn), .. })
+        )
+    }
+
     pub fn has_outgrown_host(&self, pid: Pid) -> bool {
         self.table.get(pid).is_some_and(|process| process.has_outgrown_host)
     }

@@ -57,8 +57,9 @@ impl Process {
         let lends = self.threads.has_vfork_child(self.pid).then(|| "it is in the middle of a vfork".to_owned());
         let is_ending = self.deputy.is_some() && !self.record.is_away();
         let is_lost = (is_ending || any(|thread| thread.tracee.is_dumping_core())).then(|| "it is ending".to_owned());
+        let is_behind = self.catch_up.is_under_way().then(|| urgency::REASON.to_owned());
         let pinned = self.record.facts.borrow().pin().cloned();
-        pinned.or(self.sharing.reason_to_stay(Instant::now())).or(has_native_call).or(lends).or(is_lost)
+        pinned.or(self.sharing.reason_to_stay(Instant::now())).or(has_native_call).or(lends).or(is_lost).or(is_behind)
     }
 
     pub async fn obey(&mut self, order: MoveOrder) -> anyhow::Result<()> {

@@ -222,6 +222,9 @@ impl Process {
             tokio::time::sleep(lead).await;
         }
         point("ready", self.pid).await;
+        // Only at home can it catch up before it takes a signal.
+        let is_signalled = || self.threads.values().any(|thread| thread.is_due_a_signal());
+        anyhow::ensure!(!self.placing.is_held_as_newborn() || !is_signalled(), super::urgency::REASON);
         // A host that was lost just after it said so would take a healthy process with it.
         next.map_or(Ok(()), |next| self.check_for_failure(next.epoch, &[next.epoch]))?;
         Ok(Some(Event::Verified))

@@ -24,7 +24,7 @@ use crate::trace::disposition::Action;
 const SHORT_FREEZE: Duration = Duration::from_secs(1);
 /// Nothing tells the tracer of a signal for a stopped thread, so it looks this often.
 const SIGNAL_POLL: Duration = Duration::from_millis(250);
-const REASON: &str = "it has to attend to a signal or a lost child first";
+pub const REASON: &str = "it has to attend to a signal or a lost child first";
 
 #[derive(Default)]
 pub struct Urgency {

@@ -41,7 +41,10 @@ impl Process {
         }
         let disposition = Disposition::of(&tracee, signal)?;
         if self.record.is_away() && disposition.action == Action::DumpCore && may_dump_core(tid)? {
-            return self.take_signal_home(tid, signal).await;
+            return self.take_signal_home(tid, signal, CORE).await;
+        }
+        if self.must_catch_up_at_home(tid, disposition.action)? {
+            return self.take_signal_home(tid, signal, "it got a signal before it had started").await;
         }
         self.note_signal(tid, signal, disposition);
         let (registers, slot) = (tracee.registers()?, self.threads.slot(tid)?);
@@ -86,8 +89,8 @@ impl Process {
         self.release(tid).await
     }
 
-    /// A deputy's core would be of no use. The signal goes back into its queue, and is taken once the process is home.
-    async fn take_signal_home(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+    /// The signal goes back into its queue, and is taken once the process is home. A deputy's core would be of no use.
+    async fn take_signal_home(&mut self, tid: Pid, signal: i32, reason: &str) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
         let mask = tracee.mask()?;
         tracee.set_mask(u64::MAX)?;
@@ -95,7 +98,7 @@ impl Process {
         tracee.stop().await?;
         tracee.set_mask(mask)?;
         self.order(Order::Pause);
-        (self.halting, self.recall) = (true, Some(Recall { reason: CORE.to_owned(), native_call: None }));
+        (self.halting, self.recall) = (true, Some(Recall { reason: reason.to_owned(), native_call: None }));
         Ok(self.thread(tid)?.park()?)
     }
 

@@ -2,6 +2,7 @@
 
 pub mod accounting;
 pub mod baseline;
+pub mod catching_up;
 mod cpus;
 mod parking;
 pub mod views;
@@ -40,6 +41,7 @@ impl Process {
         if let State::Held(held) = &before
             && !status.is_final()
             && thread.restore(held, status)?
+            && !self.begin_catching_up(tid)
         {
             self.end_hold();
         }
@@ -55,6 +57,7 @@ impl Process {
                 self.resume(tid, 0)
             }
             Status::Trap | Status::GroupStop => {
+                self.note_last_call(tid)?;
                 self.thread(tid)?.park()?;
                 self.release(tid).await
             }
@@ -67,6 +70,7 @@ impl Process {
                 self.trace_budget.spent_calls += u64::from(self.is_followed());
                 self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
                 self.thread(tid)?.note_entry();
+                self.catch_up_with_call(tid)?;
                 self.proceed(tid, 0)
             }
             Status::Syscall => self.on_call_exit(tid).await,
@@ -95,14 +99,18 @@ impl Process {
     fn on_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
         let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
         let tracee = thread.tracee.clone();
+        let is_asleep = Interrupted::of(&tracee, &tracee.registers()?, Entry::default()).is_some();
         disguise_cpu_timer(&tracee, signal)?;
         let disposition = Disposition::of(&tracee, signal)?;
+        if self.put_aside(tid, disposition.action, is_asleep)? {
+            return self.proceed(tid, 0);
+        }
         if disposition.action == Action::DumpCore {
             return Ok(tracee.resume_to_dump_core(signal)?);
         }
         self.note_signal(tid, signal, disposition);
         // If no handler runs, the call has to go on as if it had never been woken. The trap will tell.
-        if Interrupted::of(&tracee, &tracee.registers()?, Entry::default()).is_some() {
+        if is_asleep {
             tracee.interrupt()?;
         }
         if is_held && disposition.action == Action::Handle {
@@ -173,6 +181,7 @@ impl Process {
     }
 
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.catch_up.finish_skipped(&self.threads.at(tid)?.tracee)?;
         self.finish_foreign_return(tid)?;
         self.fill_cpu_list(tid).await?;
         self.ignored.note_exit(&mut self.threads, tid)?;
@@ -233,7 +242,8 @@ impl Process {
 
     /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
     pub fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
-        let (flood, is_followed, thread) = (self.ignored.flood(), self.is_followed(), self.thread(tid)?);
+        let is_followed = self.is_followed() || self.catch_up.follows(tid) && !self.thread(tid)?.is_held();
+        let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
         let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;
         let needs_finishing = thread.asks_usage || thread.needs_exit_stop || thread.foreign_frame.is_some();
         let is_traced = thread.tracing.traces_calls() && !thread.is_held();

@@ -1,0 +1,376 @@
+//! Letting a held process catch up before it takes a signal.
+//!
+//! A process is held at its birth, at its exec, or as it wakes with a lock. Natively it is past such a point within
+//! microseconds, so programs need not be ready for a signal there: they have yet to set their handler, or would die with the
+//! lock. So the signal is put aside, and the process runs until it computes or waits for something. Then it gets the signal.
+//!
+//! It must not hear of anything that was done after the signal was sent, so its calls are traced meanwhile
+//! (journal/bug-signal-kills-held.md).
+
+use std::io;
+use std::time::Duration;
+
+use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
+use roam_abi::errno::{ERESTARTNOINTR, ERESTARTSYS};
+use roam_os::procfs::{CoreTimes, Fields};
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use tokio::time::Instant;
+
+use crate::process::Process;
+use crate::record::Mail;
+use crate::trace::disposition::Action;
+use crate::turns::Ticket;
+
+/// A thread that has computed for this long without loading anything has started. Python's imports pause for 1 to 5 ms.
+const STARTED_NS: u64 = 10_000_000;
+/// The same for a body, whose CPU time home hears of too late. It cannot grow much in this time, so its return is short.
+const STARTED_AWAY: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(5);
+/// The most that a process catches up, which is enough for Python to import numpy while it shares a core.
+const LONGEST_TURN: Duration = Duration::from_millis(900);
+/// A signal that is fatal as things stand waits this long for a turn, and then only if a turn has saved some process from it.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A person is waiting for these, so they never wait for longer.
+const KEYS: [i32; 2] = [libc::SIGINT, libc::SIGQUIT];
+/// Real-time signals are not put aside, since they have to stay in order with those behind them.
+const FIRST_REAL_TIME: i32 = 32;
+/// Of `/dev/null`, `/dev/urandom` and the like.
+const MEMORY_DEVICES: u32 = 1;
+
+#[derive(Default)]
+pub struct CatchUp {
+    debt: Debt,
+    under_way: Option<Box<UnderWay>>,
+    /// What the signals that the keeper has sent again looked like at first.
+    resent: Vec<SignalInfo>,
+    /// A call that is being skipped, and the registers with which its thread is to leave it.
+    skipped: Option<Box<(Pid, Registers)>>,
+}
+
+/// How far a hold has put the process behind a native one.
+#[derive(Clone, Copy, Default)]
+enum Debt {
+    #[default]
+    None,
+    HeldSince(Instant),
+    /// It has been let go, but may not have had the CPU yet.
+    Released {
+        until: Instant,
+        cpu_ns: u64,
+    },
+    /// It has only just left home.
+    Away {
+        until: Instant,
+        owed: Duration,
+    },
+    /// It has had a signal since, and comes back to catch up.
+    Recalled(Duration),
+    /// It may have heard of something that came after the signal that waits for it.
+    Forfeited,
+}
+
+struct UnderWay {
+    /// The thread that took the first signal.
+    tid: Pid,
+    signals: Vec<SignalInfo>,
+    ticket: Ticket,
+    /// How long its turn may last. That is never longer than it was kept waiting.
+    owed: Duration,
+    stage: Stage,
+}
+
+enum Stage {
+    Waiting { impatient_at: Option<Instant> },
+    Running { until: Instant, next_look: Instant, loaded_at_ns: u64 },
+}
+
+/// What a call means for a thread that is catching up.
+enum Step {
+    Loads,
+    GoesOn,
+    /// It waits for something. The signals come while it does.
+    Waits,
+    /// The signals have to come first. The call is not made, and has this result.
+    Skip(i64),
+}
+
+impl CatchUp {
+    pub fn is_under_way(&self) -> bool {
+        self.under_way.is_some()
+    }
+
+    pub fn follows(&self, tid: Pid) -> bool {
+        self.under_way.as_ref().is_some_and(|it| it.tid == tid)
+            || self.skipped.as_ref().is_some_and(|call| call.0 == tid)
+    }
+
+    pub fn next_look(&self) -> Option<Instant> {
+        match self.under_way.as_ref()?.stage {
+            Stage::Waiting { impatient_at } => impatient_at,
+            Stage::Running { next_look, .. } => Some(next_look),
+        }
+    }
+
+    /// For a thread that is leaving a call.
+    pub fn finish_skipped(&mut self, thread: &Tracee) -> io::Result<()> {
+        self.skipped.take_if(|call| call.0.0 == thread.tid()).map_or(Ok(()), |call| thread.set_registers(call.1))
+    }
+
+    /// Makes a signal that was sent again look as it did at first, and says whether this is one.
+    fn restore(&mut self, thread: &Tracee, info: SignalInfo) -> io::Result<bool> {
+        let is_keepers = info.sender() == std::process::id() as i32;
+        let at = self.resent.iter().position(|first| is_keepers && first.signal() == info.signal());
+        at.map_or(Ok(false), |at| thread.set_signal_info(self.resent.swap_remove(at)).map(|()| true))
+    }
+}
+
+impl Process {
+    /// A thread at home has stopped for a signal. Returns true if that has been put aside.
+    pub fn put_aside(&mut self, tid: Pid, action: Action, is_asleep: bool) -> io::Result<bool> {
+        let is_behind = self.catch_up.is_under_way() || self.time_owed().is_some();
+        if !is_behind && self.catch_up.resent.is_empty() {
+            self.catch_up.debt = Debt::None;
+            return Ok(false);
+        }
+        let thread = self.thread(tid)?;
+        let (tracee, group) = (thread.tracee.clone(), thread.group);
+        let info = tracee.signal_info()?;
+        if self.catch_up.restore(&tracee, info)? || action == Action::Ignore {
+            return Ok(false);
+        }
+        let is_due = is_asleep || has_listened(&tracee)? || !can_wait(info, action, group);
+        if is_due || group != self.pid || !self.begin_catching_up(tid) {
+            self.catch_up.debt = Debt::None;
+            return self.end_catching_up().map(|()| false);
+        }
+        for it in self.catch_up.under_way.iter_mut() {
+            it.signals.extend(Some(info).filter(|_| it.signals.iter().all(|other| other.signal() != info.signal())));
+        }
+        Ok(true)
+    }
+
+    /// For a thread that is about to be parked, after which nothing shows what its last call was.
+    pub fn note_last_call(&mut self, tid: Pid) -> io::Result<()> {
+        let is_behind = self.record.is_held_here() || !matches!(self.catch_up.debt, Debt::None);
+        let thread = self.threads.at(tid)?;
+        if is_behind && thread.slot.is_none() && has_listened(&thread.tracee)? && thread.is_due_a_signal() {
+            self.catch_up.debt = Debt::Forfeited;
+        }
+        Ok(())
+    }
+
+    /// A deputy thread has stopped for a signal. Returns true if the process has to come home and catch up first.
+    pub fn must_catch_up_at_home(&mut self, tid: Pid, action: Action) -> io::Result<bool> {
+        let owed = match self.catch_up.debt {
+            Debt::Away { until, owed } if Instant::now() < until => owed,
+            // The halt for its return lets it stop for the signal once more.
+            Debt::Recalled(owed) if self.halting => owed,
+            _ => return Ok(false),
+        };
+        let thread = self.threads.at(tid)?;
+        let call = thread.slot.as_ref().and_then(|slot| slot.posted.as_ref());
+        let has_listened = call.is_some_and(|call| listening(&thread.tracee, call.packet.nr(), call.args).is_some());
+        let must = self.record.is_away() && !has_listened && can_wait(thread.tracee.signal_info()?, action, self.pid);
+        self.catch_up.debt = if must { Debt::Recalled(owed) } else { Debt::None };
+        Ok(must)
+    }
+
+    /// Returns false if it is not behind.
+    pub fn begin_catching_up(&mut self, tid: Pid) -> bool {
+        if let (None, Some(owed)) = (&self.catch_up.under_way, self.time_owed()) {
+            let ticket = self.job.turns.join(&self.record);
+            let stage = Stage::Waiting { impatient_at: Some(Instant::now() + PATIENCE) };
+            self.catch_up.under_way = Some(Box::new(UnderWay { tid, signals: Vec::new(), ticket, owed, stage }));
+        }
+        self.catch_up.is_under_way()
+    }
+
+    fn time_owed(&self) -> Option<Duration> {
+        match self.catch_up.debt {
+            Debt::None | Debt::Away { .. } | Debt::Forfeited => None,
+            Debt::Recalled(owed) => Some(owed),
+            Debt::HeldSince(since) => Some(since.elapsed().min(LONGEST_TURN)),
+            Debt::Released { until, cpu_ns: before } => {
+                until.checked_duration_since(Instant::now()).filter(|_| cpu_ns(self.pid) < before + STARTED_NS)
+            }
+        }
+    }
+
+    fn note_debt(&mut self) {
+        self.catch_up.debt = match self.catch_up.debt {
+            Debt::HeldSince(_) | Debt::Forfeited if self.record.is_held_here() => return,
+            _ if self.placing.is_held_as_newborn() => Debt::HeldSince(Instant::now()),
+            Debt::HeldSince(_) if !self.record.is_away() => {
+                let until = Instant::now() + self.time_owed().unwrap_or_default();
+                Debt::Released { until, cpu_ns: cpu_ns(self.pid) }
+            }
+            Debt::HeldSince(_) => {
+                let owed = self.time_owed().unwrap_or_default();
+                Debt::Away { until: Instant::now() + owed.min(STARTED_AWAY), owed }
+            }
+            _ => return,
+        };
+    }
+
+    /// Begins the process's turn when that has come, and ends it when it is over.
+    pub fn go_on_catching_up(&mut self) -> io::Result<()> {
+        self.note_debt();
+        let (Some(it), now) = (&mut self.catch_up.under_way, Instant::now()) else { return Ok(()) };
+        let tid = it.tid;
+        let is_over = match &mut it.stage {
+            // One that placement has let go has a core of its own.
+            Stage::Waiting { .. } if it.ticket.is_called() || !self.record.is_held_here() => {
+                it.stage = Stage::Running { until: now + it.owed, next_look: now + POLL, loaded_at_ns: cpu_ns(tid) };
+                false
+            }
+            Stage::Waiting { impatient_at } => {
+                let worth_waiting = self.job.turns.survived.get() & !KEYS.into_iter().map(signal_bit).sum::<u64>();
+                impatient_at.take_if(|at| *at <= now).is_some()
+                    && (it.signals.is_empty() || it.signals_that_are_fatal(self.pid) & !worth_waiting != 0)
+            }
+            Stage::Running { next_look, .. } if now < *next_look => false,
+            Stage::Running { until, next_look, loaded_at_ns } => {
+                *next_look = now + POLL;
+                now >= *until || cpu_ns(tid) >= *loaded_at_ns + STARTED_NS
+            }
+        };
+        let has_turn = matches!(it.stage, Stage::Running { .. });
+        if is_over {
+            return self.end_catching_up();
+        }
+        // An exec, or the end of a heavy start, has it held anew.
+        if has_turn && self.placing.is_held_as_newborn() {
+            self.placing.wake();
+            if !self.record.is_held_here() {
+                self.record.post(Mail::Holding);
+            }
+        }
+        Ok(())
+    }
+
+    /// For a thread that is entering a call.
+    pub fn catch_up_with_call(&mut self, tid: Pid) -> io::Result<()> {
+        let Some(it) = self.catch_up.under_way.as_mut().filter(|it| it.tid == tid) else { return Ok(()) };
+        let tracee = &self.threads.at(tid)?.tracee;
+        let registers = tracee.registers()?;
+        match (it.step(tracee, &registers)?, &mut it.stage) {
+            (Step::Loads, Stage::Running { loaded_at_ns, .. }) => *loaded_at_ns = cpu_ns(tid),
+            (Step::Loads | Step::GoesOn, _) => {}
+            (Step::Skip(result), _) if !it.signals.is_empty() => {
+                tracee.set_registers(registers.outside_call())?;
+                self.catch_up.skipped = Some(Box::new((tid, Registers { rax: result as u64, ..registers })));
+                self.end_catching_up()?;
+            }
+            (Step::Waits | Step::Skip(_), _) => self.end_catching_up()?,
+        }
+        Ok(())
+    }
+
+    /// Sends the signals that were put aside.
+    fn end_catching_up(&mut self) -> io::Result<()> {
+        let Some(it) = self.catch_up.under_way.take() else { return Ok(()) };
+        let survived = it.all_signals() & !it.signals_that_are_fatal(self.pid);
+        self.job.turns.survived.update(|before| before | survived);
+        let blocked = Fields::of(it.tid.0, "status").map_or(u64::MAX, |status| status.number("SigBlk", 16));
+        for info in it.signals {
+            match self.threads.get(&it.tid).filter(|_| blocked & signal_bit(info.signal()) == 0) {
+                Some(thread) => thread.tracee.signal(info.signal())?,
+                None => self.any_thread()?.signal_process(info.signal())?,
+            }
+            self.catch_up.resent.retain(|other| other.signal() != info.signal());
+            self.catch_up.resent.push(info);
+        }
+        self.catch_up.debt = Debt::None;
+        self.end_hold();
+        Ok(())
+    }
+}
+
+impl UnderWay {
+    fn all_signals(&self) -> u64 {
+        self.signals.iter().map(|info| signal_bit(info.signal())).sum()
+    }
+
+    fn signals_that_are_fatal(&self, process: Pid) -> u64 {
+        let Ok(status) = Fields::of(process.0, "status") else { return self.all_signals() };
+        let is_fatal = |signal: &i32| matches!(Action::of(&status, *signal), Action::Terminate | Action::DumpCore);
+        self.signals.iter().map(SignalInfo::signal).filter(is_fatal).map(signal_bit).sum()
+    }
+
+    #[expect(non_upper_case_globals, reason = "the calls' names are libc's")]
+    fn step(&self, thread: &Tracee, registers: &Registers) -> io::Result<Step> {
+        use libc::*;
+        let args = registers.args();
+        Ok(match registers.orig_rax as i64 {
+            _ if !thread.is_in_native_call()? => Step::Waits,
+            SYS_open | SYS_openat | SYS_stat | SYS_newfstatat | SYS_statx | SYS_access => Step::Loads,
+            SYS_execve | SYS_rt_sigaction => Step::Loads,
+            SYS_mmap if args[3] & MAP_ANONYMOUS as u64 == 0 => Step::Loads,
+            // A signal for a process group would miss a child that is born now, and shells block signals to fork.
+            SYS_rt_sigprocmask if args[0] as i32 != SIG_UNBLOCK && args[1] != 0 => {
+                let [blocked] = thread.read_words(args[1]).unwrap_or_default();
+                let survivable = blocked & self.all_signals() & !self.signals_that_are_fatal(self.tid);
+                if survivable == 0 { Step::GoesOn } else { Step::Skip(-ERESTARTNOINTR) }
+            }
+            SYS_clone if args[0] & CLONE_THREAD as u64 != 0 => Step::GoesOn,
+            SYS_clone3 if thread.read_words(args[0]).is_ok_and(|[flags]| flags & CLONE_THREAD as u64 != 0) => {
+                Step::GoesOn
+            }
+            SYS_fork | SYS_vfork | SYS_clone | SYS_clone3 => {
+                thread.set_mask(thread.mask()? & !self.signals_that_are_fatal(self.tid))?;
+                Step::Skip(-ERESTARTNOINTR)
+            }
+            nr => listening(thread, nr as u64, args).unwrap_or(Step::GoesOn),
+        })
+    }
+}
+
+/// Whether the signal has an effect, and has come from outside the process.
+fn can_wait(info: SignalInfo, action: Action, process: Pid) -> bool {
+    let is_from_outside = match info.code() {
+        libc::SI_USER | libc::SI_QUEUE => info.sender() != process.0,
+        code => code == libc::SI_KERNEL && !info.is_fault(),
+    };
+    is_from_outside && info.signal() < FIRST_REAL_TIME && !matches!(action, Action::Ignore | Action::Stop)
+}
+
+fn has_listened(thread: &Tracee) -> io::Result<bool> {
+    let registers = thread.registers()?;
+    Ok(registers.call().is_some_and(|nr| listening(thread, nr, registers.args()).is_some()))
+}
+
+/// `None` unless the call can tell the thread what other processes have just done.
+#[expect(non_upper_case_globals, reason = "the calls' names are libc's")]
+fn listening(thread: &Tracee, nr: u64, args: [u64; 6]) -> Option<Step> {
+    use libc::*;
+    Some(match nr as i64 {
+        // Were these made, they would take a message or a lock that the thread might then die with.
+        SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg => step_of_read(thread, args[0] as i32)?,
+        SYS_futex if matches!(args[1] as i32 & FUTEX_CMD_MASK, FUTEX_WAIT | FUTEX_WAIT_BITSET) => {
+            Step::Skip(-ERESTARTSYS)
+        }
+        SYS_pause | SYS_rt_sigsuspend | SYS_rt_sigtimedwait | SYS_nanosleep | SYS_clock_nanosleep => Step::Waits,
+        SYS_poll | SYS_ppoll | SYS_select | SYS_pselect6 | SYS_wait4 | SYS_waitid => Step::Waits,
+        SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2 | SYS_accept | SYS_accept4 => Step::Waits,
+        SYS_recvmmsg | SYS_msgrcv | SYS_mq_timedreceive | SYS_semop | SYS_semtimedop | SYS_flock => Step::Waits,
+        SYS_splice | SYS_rt_sigpending | SYS_sched_yield => Step::Waits,
+        _ => return None,
+    })
+}
+
+fn step_of_read(thread: &Tracee, descriptor: i32) -> Option<Step> {
+    let status = thread.task().and_then(|task| task.descriptor_status(descriptor)).ok()?;
+    let flags = || Fields::of(thread.tid(), &format!("fdinfo/{descriptor}")).map_or(0, |info| info.number("flags", 8));
+    match u32::from(status.stx_mode) & libc::S_IFMT {
+        libc::S_IFREG | libc::S_IFDIR => None,
+        libc::S_IFCHR if status.stx_rdev_major == MEMORY_DEVICES => None,
+        _ if flags() & libc::O_NONBLOCK as u64 != 0 => Some(Step::Skip(-ERESTARTNOINTR)),
+        _ => Some(Step::Skip(-ERESTARTSYS)),
+    }
+}
+
+/// A thread that is gone has had all the time that it needs.
+fn cpu_ns(tid: Pid) -> u64 {
+    CoreTimes::of(tid.0).map_or(u64::MAX - STARTED_NS, |times| times.running_ns)
+}
