@@ -174,6 +174,8 @@ for _ in range(10):
         os.write(1, b'ready 0\\n')
         work()
         thread.join()
+        while not os.path.exists('sent'):
+            time.sleep(0.01)
         os._exit(0)
 for _ in range(10):
     os.wait()
@@ -185,7 +187,7 @@ for _ in range(10):
     (0..10).for_each(|_| _ = job.ready());
     home.write("go", "");
     let held = roam_tests::wait_for("a hold", PATIENCE, || home.ps().into_iter().find(|row| row["state"] == "held"));
-    home.shell(&format!("touch stop; kill -USR1 {}", held["pid"])).ok();
+    home.shell(&format!("touch stop; kill -USR1 {} && touch sent", held["pid"])).ok();
     job.wait().ok();
 }
 
