@@ -7,10 +7,12 @@ import ctypes
 import fcntl
 import os
 import resource
+import signal
 import socket
 import sys
 import termios
 
+UNTRACED = 0x800000
 SECRET, outsider, libc = "/home/ada/.ssh/key", int(sys.argv[1]), ctypes.CDLL(None, use_errno=True)
 
 
@@ -22,6 +24,15 @@ def call(*args):
 def through_new_namespaces():
     if os.fork() == 0:
         os._exit(libc.unshare(0x10020000) != 0 or libc.umount2(b"/", 2) != 0 or not os.path.exists(SECRET))
+    if os.wait()[1] != 0:
+        raise OSError
+
+
+def untraced_child(*args):
+    if os.fork() == 0:
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        child = libc.syscall(*args)
+        os._exit(child and (child == -1 or os.waitpid(child, 0)[1]))
     if os.wait()[1] != 0:
         raise OSError
 
@@ -52,6 +63,8 @@ ways = {
     "input-mode": lambda: os.fchmod(3, 0o600),
     "node-key": lambda: open("/etc/roam/node.key").read()[0],
     "typing": lambda: fcntl.ioctl(0, termios.TIOCSTI, b"x"),
+    "untraced": lambda: untraced_child(56, UNTRACED | signal.SIGCHLD, 0, 0, 0, 0),
+    "untraced3": lambda: untraced_child(435, (ctypes.c_uint64 * 8)(UNTRACED, 0, 0, 0, signal.SIGCHLD), 64),
     "namespaces": through_new_namespaces,
 }
 for name, way in ways.items():

@@ -91,3 +91,61 @@ fn ctrl_c_ctrl_z_fg_and_reading_work_for_a_job_that_is_away() {
 fn ctrl_c_ctrl_z_fg_and_reading_work_when_the_shell_itself_is_away() {
     job_control_works("roam run --on n1", "");
 }
+
+#[test]
+fn ctrl_c_ctrl_z_fg_and_reading_work_for_a_confined_job() {
+    job_control_works("", "roam run --confine . --on n1");
+}
+
+#[test]
+fn a_confined_job_has_a_terminal_of_its_own_that_follows_the_users() {
+    let lab = Lab::with_nodes(2);
+    lab.node(0).install(&program("use_terminal.py"));
+    let mut terminal = Terminal::open(&lab, "");
+    let job = |part: &str| format!("roam run --confine . --on n1 ./use_terminal.py {part}");
+
+    terminal.press("roam run --confine . seq 20000\n", "\n1\r\n2\r\n");
+    terminal.expect(&format!("\r\n20000\r\n{PROMPT}"));
+
+    terminal.press(&format!("{}\n", job("asks")), "password: ");
+    terminal.job.send("secret\n");
+    assert_eq!(terminal.expect("got 6"), "\r\n");
+    terminal.press("typo\x15one\ntwo\n", "[b'one\\n', b'two\\n']");
+    terminal.expect("key: ");
+    terminal.press("k", &format!("b'k'\r\n{PROMPT}"));
+    terminal.press("stty -a\n", " icanon iexten echo ");
+
+    let resize = "{ read; stty -F /dev/tty cols 132; cat; }";
+    terminal.press(&format!("{} | {resize}\n", job("resized")), "columns 132");
+    terminal.expect(PROMPT);
+
+    // The job is in the foreground too, and does not read.
+    terminal.press("roam run --confine . yes | { read; read -p \"$((6*7))?\" a </dev/tty; echo got $a; }\n", "42?");
+    terminal.press("mine\n", "got mine");
+    terminal.expect(PROMPT);
+
+    // From a script, whose process group stays in the foreground.
+    terminal.press(&format!("sh -c '{}; read a; echo got $a'\n", job("stays")), "left behind read b''");
+    terminal.press("mine\n", "got mine");
+    terminal.expect(PROMPT);
+
+    terminal.press("setsid -w roam run --confine . cat\n", "Bad file descriptor");
+    terminal.job.send("exit 0\n");
+    terminal.job.wait().ok();
+    let has_relay = || lab.node(0).shell("pgrep -x roam-relay").code == 0;
+    wait_until("the relays to end", PATIENCE, || !has_relay());
+}
+
+#[test]
+fn a_confined_job_that_leads_its_session_has_a_terminal_and_hears_of_a_loss() {
+    let lab = Lab::with_nodes(2);
+    lab.node(0).install(&program("hold_memory"));
+    let mut terminal = Terminal::open(&lab, "env -u ROAM_QUIET roam run --confine .");
+    let pid = terminal.start("./hold_memory 1");
+    terminal.press("a line\n", "intact");
+    lab.node(0).mover(pid, "n1").finish().ok();
+    lab.node(1).shell("kill -KILL $(pgrep -x roam-runner)").ok();
+    terminal.expect(&format!("lost process {pid}"));
+    terminal.job.send("exit 7\n");
+    assert_eq!(terminal.job.wait().code, 7);
+}

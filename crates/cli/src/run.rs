@@ -2,7 +2,8 @@
 
 use std::env;
 use std::ffi::OsString;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 
@@ -88,7 +89,10 @@ impl Run {
         cpus.into_iter().for_each(|count| cpus::prepare(program, count));
         let command = self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
         let recover = (self.recover || self.no_recover).then_some(self.recover);
+        // Only the reply tells whether the site confines the job.
+        let (relays_pipe, ties) = io::pipe()?;
         let options = RunOptions {
+            relays_pipe: Some(relays_pipe.as_raw_fd()),
             recover,
             confine: self.confinement()?,
             hosts: self.hosts()?,
@@ -110,7 +114,7 @@ impl Run {
                     program.envs(env::var_os(name).map(|value| (at_start, value)));
                 }
                 let what = if confine.is_empty() { "entering the job" } else { "confining the job" };
-                roam_home::enter_job(shows_baseline, cpus.is_some(), &resolve(&confine)?).context(what)
+                roam_home::enter_job(shows_baseline, cpus.is_some(), &resolve(&confine)?, ties).context(what)
             }
             // Under `hidepid` only the daemon can tell.
             Reply::InJob => self.stay_in_job(),

@@ -10,6 +10,7 @@ use anyhow::{Context, anyhow};
 use roam_net::identity::Identity;
 use roam_net::local::LineSender;
 use roam_net::pages::PageTransport;
+use roam_os::confine::Relays;
 use roam_os::procfs;
 use roam_os::task::Task;
 use roam_os::tracer::Tracer;
@@ -58,6 +59,8 @@ pub struct Job {
     pub transport: PageTransport,
     /// Set if its processes are to be recovered, once it has been seized.
     pub store: OnceCell<Arc<Store>>,
+    /// Set if it is confined, once it has been seized.
+    pub descriptor_relays: OnceCell<Relays>,
     pub balancer: Balancer,
     pub reports: Reports,
     pub broadcast: Broadcast,
@@ -99,6 +102,7 @@ impl Job {
             relays: RefCell::default(),
             transport: PageTransport::new(identity, spec.key),
             store: OnceCell::new(),
+            descriptor_relays: OnceCell::new(),
             balancer: Balancer::new(&spec),
             reports: Reports::new(&spec).context("taking the job's file")?,
             broadcast: Broadcast::default(),
@@ -138,8 +142,12 @@ impl Job {
         }
     }
 
-    /// If the job ends with its first process, the summary can come before the shell's next prompt.
+    /// A confined job's last output must come before the shell's next prompt. So can the summary, if the job ends with its
+    /// first process.
     pub fn before_root_is_reaped(&self) {
+        if let Some(Err(error)) = self.descriptor_relays.get().map(Relays::wait) {
+            tracing::warn!(%error, "the command's end is made known before its relays have caught up");
+        }
         let is_over = |record: &Rc<Record>| record.pid == self.spec.root || self.tracer.has_died(record.pid.0);
         if self.reports.is_long() && self.processes.all().iter().all(is_over) {
             self.reports.sum_up(&self.row());

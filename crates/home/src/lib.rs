@@ -126,12 +126,17 @@ async fn tell_of_changed_files(job: Rc<Job>) {
 }
 
 /// To be called by `roam run` once it is seized: shows the keeper the few calls that it has to know of.
-pub fn enter_job(shows_baseline: bool, shows_cpus: bool, confined_to: &[PathBuf]) -> io::Result<()> {
+pub fn enter_job(
+    shows_baseline: bool,
+    shows_cpus: bool,
+    confined_to: &[PathBuf],
+    ties: io::PipeWriter,
+) -> io::Result<()> {
     if shows_cpus {
         roam_os::seccomp::wear(&roam_abi::filter::cpu_count())?;
     }
     if !confined_to.is_empty() {
-        roam_os::confine::confine(confined_to)?;
+        roam_os::confine::confine(confined_to, ties)?;
         roam_os::seccomp::wear(&roam_abi::filter::confined())?;
     }
     if shows_baseline {

@@ -147,6 +147,17 @@ impl HeldSignals {
     }
 }
 
+/// Readable while one of these signals, which the caller has blocked, is pending.
+pub(crate) fn signal_descriptor(signals: &[i32]) -> io::Result<OwnedFd> {
+    let mut set = signal_set(libc::sigemptyset);
+    // SAFETY: `set` is initialised, and the new descriptor has no other owner.
+    unsafe {
+        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut set, *signal));
+        let descriptor = crate::check(libc::signalfd(-1, &set, libc::SFD_CLOEXEC | libc::SFD_NONBLOCK).into())?;
+        Ok(OwnedFd::from_raw_fd(descriptor as i32))
+    }
+}
+
 /// `kill(2)`, for any signal, real-time ones included. That the target is gone is no error.
 pub fn send_signal(target: i32, signal: i32) {
     // SAFETY: the call takes no pointers.

@@ -34,6 +34,14 @@ pub struct RunOptions {
     pub confine: Option<Vec<PathBuf>>,
     /// Names of nodes and groups, or `all`. With none, it is left to the site.
     pub hosts: Vec<String>,
+    /// The caller's descriptor for a pipe that the relays of a confined job hold open until they have caught up with its end.
+    pub relays_pipe: Option<i32>,
+}
+
+impl RunOptions {
+    pub fn is_confined(&self) -> bool {
+        self.confine.as_ref().is_some_and(|folders| !folders.is_empty())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -109,6 +109,44 @@ fn confinement_has_defaults_and_refuses_what_it_cannot_hold() {
 }
 
 #[test]
+fn a_confined_job_takes_from_a_pipe_only_what_it_reads() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    for job in ["roam run --confine .", "roam run --confine . --on n1"] {
+        let lines = format!("seq 5 | {{ {job} true; {job} sh -c 'read a; read b; echo $b'; cat; }}");
+        assert_eq!(as_ada(home, &lines).ok(), "2\n3\n4\n5");
+        as_ada(home, &format!("seq 300000 | {job} cmp /dev/stdin <(seq 300000)")).ok();
+        assert_eq!(as_ada(home, &format!("yes | {job} head -n 1; echo ${{PIPESTATUS[0]}}")).ok(), "y\n141");
+        let named = format!(
+            "rm -f ../f; mkfifo ../f; echo a >../f & {{ {job} dd if=/etc/passwd of=/dev/fd/3 oflag=nonblock 3<&0; cat; }} <../f"
+        );
+        assert_eq!(as_ada(home, &named).ok(), "a");
+        let deleted = format!("echo abc >../d; {{ rm ../d; read -n 1; {job} cat; }} <../d");
+        assert_eq!(as_ada(home, &deleted).ok(), "bc");
+    }
+}
+
+#[test]
+fn a_link_that_a_job_has_left_gives_the_next_job_no_file() {
+    let lab = Lab::with_nodes(1);
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    let links = "ln -s ../.profile log && ln -s /dev/stdout own && mkdir in && ln -s ../../.ssh/key in/put";
+    as_ada(home, &format!("roam run --confine . sh -c '{links}'")).ok();
+    for (command, complaint) in [
+        ("roam run --confine . echo evil >log", "work/log"),
+        ("roam run --confine . cat <in/put", "work/in/put"),
+        ("chmod 300 in; roam run --confine . cat <in/put", "looking for links in /home/ada/work/in"),
+    ] {
+        let outcome = as_ada(home, command);
+        assert!(outcome.code == 125 && outcome.stderr.contains(complaint), "{outcome:?}");
+    }
+    let outside = "chmod 700 in; roam run --confine . echo fine >../log; cat ../log ../.profile";
+    assert_eq!(as_ada(home, outside).ok(), "fine");
+}
+
+#[test]
 fn a_write_above_a_folder_in_tmp_fails_and_is_not_lost() {
     let lab = Lab::with_nodes(1);
     let job = "roam run --confine . sh -c 'echo >kept && echo >/tmp/own && echo >../result'";

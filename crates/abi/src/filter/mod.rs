@@ -157,13 +157,18 @@ fn asks_own_usage(nr: u32, yes: Decision, no: Decision) -> Decision {
 
 /// Worn as well by a confined job. It refuses the ways out that no namespace closes: typing into the terminal, which the
 /// user's shell would then read; the keys of the user's session; and other processes' limits, by which they can be made to dump core.
+/// It ends a process that asks for a child of which the keeper would not hear, and which would outlive the job and `roam kill`.
 pub fn confined() -> Vec<Instruction> {
     let refuse = Decision::Verdict(libc::SECCOMP_RET_ERRNO | libc::EPERM as u32);
+    let kill = Decision::Verdict(libc::SECCOMP_RET_KILL_PROCESS);
     compile(refuse.clone(), |nr| match nr {
         _ if nr == __NR_ioctl => Decision::when(is!(1: libc::TIOCSTI, libc::TIOCLINUX), refuse.clone(), ALLOW),
         _ if nr == __NR_prlimit64 => {
             Decision::when(is!(0: 0), ALLOW, Decision::when(null(2, "no new limit"), ALLOW, refuse.clone()))
         }
+        _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), kill.clone(), ALLOW),
+        // A filter cannot read its flags. Libraries fall back to `clone`.
+        _ if nr == __NR_clone3 => Decision::Verdict(libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32),
         _ if [__NR_add_key, __NR_keyctl, __NR_request_key].contains(&nr) => refuse.clone(),
         _ => ALLOW,
     })

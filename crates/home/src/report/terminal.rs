@@ -7,6 +7,7 @@ use roam_protocol::local::KeeperSpec;
 use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use roam_os::procfs::Stat;
@@ -36,19 +37,36 @@ pub struct Terminal {
     device: Option<u64>,
     /// It has to be open before the last process has gone. This also keeps its number from going to another login.
     open: RefCell<Option<File>>,
+    /// A path to it, for a confined job, which has none.
+    remembered: RefCell<Option<OwnedFd>>,
 }
 
 impl Terminal {
     pub fn new(spec: &KeeperSpec) -> Self {
-        let (told, open) = Default::default();
-        Self { job: spec.job, is_quiet: spec.options.quiet, told, device: device_of(spec.root), open }
+        let (told, open, remembered) = Default::default();
+        Self { job: spec.job, is_quiet: spec.options.quiet, told, device: device_of(spec.root), open, remembered }
+    }
+
+    /// To be called before the first process confines itself.
+    pub fn remember(&self, first: Pid) {
+        self.remembered.replace(find(first).ok());
+    }
+
+    fn open_for(&self, pid: Pid) -> io::Result<File> {
+        // A terminal that is stopped or full must not hold up the loss.
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK;
+        match &*self.remembered.borrow() {
+            Some(path) if device_of(pid) == self.device => reopen(path, flags),
+            _ => reopen(find(pid)?, flags),
+        }
     }
 
     /// Has the job's terminal open for as long as it controls one of the job's processes.
     pub fn keep_open(&self, processes: &Processes) {
         if self.device.is_some() && !self.is_quiet {
             let pids = processes.all().into_iter().map(|record| record.pid).take(MOST_LOOKS);
-            self.open.replace(pids.filter(|pid| device_of(*pid) == self.device).find_map(|pid| terminal(pid).ok()));
+            self.open
+                .replace(pids.filter(|pid| device_of(*pid) == self.device).find_map(|pid| self.open_for(pid).ok()));
         }
     }
 
@@ -81,7 +99,7 @@ impl Terminal {
             timeline.command()
         );
         let line = format!("\r{}\r\n", printable(&line));
-        if let Err(error) = terminal(record.pid).and_then(|mut it| it.write(line.as_bytes())) {
+        if let Err(error) = self.open_for(record.pid).and_then(|mut it| it.write(line.as_bytes())) {
             tracing::debug!(%error, "no terminal was told of a loss");
         }
     }
@@ -93,7 +111,7 @@ impl Terminal {
             self.job
         );
         let first = processes.all().first().map(|record| record.pid).filter(|_| !self.is_quiet);
-        if let Some(Err(error)) = first.map(|pid| terminal(pid)?.write(line.as_bytes())) {
+        if let Some(Err(error)) = first.map(|pid| self.open_for(pid)?.write(line.as_bytes())) {
             tracing::debug!(%error, "no terminal was told of a lack of memory");
         }
     }
@@ -104,24 +122,18 @@ fn device_of(pid: Pid) -> Option<u64> {
 }
 
 /// The process's root may have another terminal of that name, so this opens nothing until it has seen the very device.
-fn terminal(pid: Pid) -> io::Result<File> {
+fn find(pid: Pid) -> io::Result<OwnedFd> {
     let (task, device) = (Task::of(pid.0)?, device_of(pid).ok_or(io::ErrorKind::NotFound)?);
     let path = match major(device) {
         PSEUDO_TERMINALS => format!("/dev/pts/{}", minor(device)),
         CONSOLES => format!("/dev/tty{}", minor(device)),
         _ => return Err(io::ErrorKind::NotFound.into()),
     };
-    // A confined job has it under the second name.
-    let open = |path: &str| {
-        rustix::fs::openat(task.follow("root")?, &path[1..], OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
-            .map_err(io::Error::from)
-    };
-    let found = open(&path).or_else(|_| open("/dev/console"))?;
+    let found = rustix::fs::openat(task.follow("root")?, &path[1..], OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let status = cached_status(&found, "")?;
     let is_device = FileType::from_raw_mode(status.stx_mode.into()) == FileType::CharacterDevice;
     if !is_device || makedev(status.stx_rdev_major, status.stx_rdev_minor) != device {
         return Err(io::ErrorKind::NotFound.into());
     }
-    // A terminal that is stopped or full must not hold up the loss.
-    reopen(found, OFlags::WRONLY | OFlags::NONBLOCK)
+    Ok(found)
 }

@@ -33,7 +33,7 @@ pub fn at_a_glance(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<()> {
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
     // A confined job has the last two from its start.
     let kinds = ["pid", "pid_for_children", "time", "ipc", "user"];
-    for kind in &kinds[..if job.options.confine.as_ref().is_some_and(|folders| !folders.is_empty()) { 3 } else { 5 }] {
+    for kind in &kinds[..if job.options.is_confined() { 3 } else { 5 }] {
         let (its, own) = (task.read_link(&format!("ns/{kind}")), fs::read_link(format!("/proc/self/ns/{kind}")));
         ensure!(its.ok() == own.ok(), "it is in a namespace of its own");
     }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use anyhow::Context;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
+use roam_os::confine::Relays;
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs;
 use roam_os::tracee::Tracee;
@@ -49,6 +50,10 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     // Its thread has to have the user's credentials too.
     if let Some(recovery) = &job.spec.recovery {
         let _ = job.store.set(Store::open(&recovery.folder).context("making a file for the logs of --recover")?);
+    }
+    if let Some(number) = job.spec.options.relays_pipe.filter(|_| job.spec.options.is_confined()) {
+        let _ = job.descriptor_relays.set(Relays::of(pid.0, number).context("taking the pipe of its relays")?);
+        job.reports.terminal.remember(pid);
     }
     let weak = Rc::downgrade(job);
     tracee.before_reaping(move || _ = weak.upgrade().inspect(|job| job.before_root_is_reaped()));

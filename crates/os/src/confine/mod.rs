@@ -4,15 +4,21 @@
 //! files would let `chmod` and named sockets through. So the process gets a root of its own, in which nothing else exists.
 //! Landlock closes what has no path: abstract sockets, and signalling or tracing other processes.
 
+mod descriptors;
+mod pipe;
+mod relay;
+mod terminal;
+mod tty;
+
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::fs::{self, File};
-use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::io::{self, PipeWriter};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{CWD, OFlags, SeekFrom, fcntl_getfl, seek, tell};
+use rustix::fs::{CWD, OFlags};
 use rustix::mount::{
     self, FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags,
     UnmountFlags,
@@ -20,10 +26,12 @@ use rustix::mount::{
 use rustix::process::{getegid, geteuid, pivot_root};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, UnshareFlags};
 
+pub use self::relay::Relays;
+
 /// Readable, where they exist. None of them should hold a socket, or anything of a user's.
 const SYSTEM: [&str; 11] =
     ["/bin", "/etc", "/lib", "/lib32", "/lib64", "/libx32", "/opt", "/sbin", "/sys", "/usr", "/var/cache/fontconfig"];
-const DEVICES: [&str; 6] = ["/dev/full", "/dev/null", "/dev/random", "/dev/tty", "/dev/urandom", "/dev/zero"];
+const DEVICES: [&str; 5] = ["/dev/full", "/dev/null", "/dev/random", "/dev/urandom", "/dev/zero"];
 /// What root could write to even without capabilities.
 const KERNEL_SETTINGS: [&str; 6] =
     ["/proc/acpi", "/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"];
@@ -46,16 +54,21 @@ struct Part {
     is_folder: bool,
 }
 
-/// For a process with one thread. `folders` are canonical paths, to which it may go on writing.
-pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
+/// For a process with one thread. `folders` are canonical paths, to which it may go on writing. The keeper has the other
+/// end of `ties`, as [`Relays`].
+pub fn confine(folders: &[PathBuf], ties: PipeWriter) -> io::Result<()> {
     let scopes = landlock_scopes().map_err(step("it needs Landlock's scopes, which came with Linux 6.12"))?;
     let (working_folder, resolver) = (std::env::current_dir()?, fs::canonicalize("/etc/resolv.conf").ok());
     if is_in_own_folder(&working_folder, folders) {
         return Err(io::Error::other(NO_WORKING_FOLDER));
     }
     let secrets = if geteuid().is_root() { closed_to_others(Path::new("/etc"))? } else { Vec::new() };
+    let inherited = descriptors::list()?;
+    descriptors::refuse_links(&inherited, folders)?;
+    descriptors::relay_pipes(&inherited, &ties).map_err(step("making pipes of its own"))?;
+    let terminals = descriptors::relay_terminals(&inherited, &ties).map_err(step("making a terminal of its own"))?;
     enter_namespaces().map_err(step("making a user namespace"))?;
-    limit_descriptors()?;
+    descriptors::protect_inputs(&inherited, |path| crate::task::reopen(Part::copy(path, false)?.tree, OFlags::RDONLY))?;
 
     let (mut links, mut parts) = (Vec::from(LINKS.map(|(path, to)| (path, PathBuf::from(to)))), Vec::new());
     for path in SYSTEM.into_iter().chain(DEVICES).filter(|path| Path::new(path).exists()) {
@@ -72,10 +85,12 @@ pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
         parts.push(Part { path, ..cover? });
     }
     parts.extend(folders.iter().map(|folder| Part::copy(folder, true)).collect::<io::Result<Vec<_>>>()?);
-    // So that `ttyname` finds it.
-    if let Ok(terminal) = rustix::termios::ttyname(io::stdin(), Vec::new()) {
-        let copy = Part::copy(terminal.to_string_lossy().as_ref(), false);
-        parts.extend(copy.map(|part| Part { path: "/dev/console".into(), ..part }));
+    // The real `/dev/tty` would open the user's terminal. Under the second name, `ttyname` finds the job's own.
+    let controlling = terminals.controlling.unwrap_or("/dev/tty".into());
+    for (path, terminal) in [("/dev/tty", Some(controlling)), ("/dev/console", terminals.input)] {
+        parts.extend(
+            terminal.map(|it| Part::copy(it, false)).transpose()?.map(|part| Part { path: path.into(), ..part }),
+        );
     }
     build_root(&parts, &links, folders).map_err(step("making a root of its own"))?;
     std::env::set_current_dir(&working_folder).map_err(step(NO_WORKING_FOLDER))?;
@@ -92,34 +107,6 @@ pub fn confine(folders: &[PathBuf]) -> io::Result<()> {
 /// Whether what the job wrote at this path would go with it.
 fn is_in_own_folder(path: &Path, folders: &[PathBuf]) -> bool {
     OWN_FOLDERS.iter().any(|own| path.starts_with(own)) && !folders.iter().any(|folder| path.starts_with(folder))
-}
-
-/// An inherited descriptor leads into the old tree. From a folder any path could be reached, and a file that is open for
-/// reading could be opened again for writing. So that is opened anew, on a read-only mount.
-fn limit_descriptors() -> io::Result<()> {
-    let names: Vec<_> = fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name()).collect();
-    for number in names.iter().filter_map(|name| name.to_str()?.parse::<i32>().ok()) {
-        let link = format!("/proc/self/fd/{number}");
-        let (Ok(status), Ok(path)) = (fs::metadata(&link), fs::read_link(&link)) else { continue };
-        let refusal = |what| io::Error::other(format!("it would inherit the open {what} {}", path.display()));
-        // SAFETY: it has just been seen to be open, and there is no other thread to close it.
-        let inherited = unsafe { BorrowedFd::borrow_raw(number) };
-        if status.is_dir() {
-            return Err(refusal("folder"));
-        } else if !status.is_file() || status.nlink() == 0 || fcntl_getfl(inherited)? & OFlags::RWMODE != OFlags::RDONLY
-        {
-            continue;
-        }
-        let again = Part::copy(&path, false).and_then(|part| crate::task::reopen(&part.tree, OFlags::RDONLY));
-        let again = again.map_err(step(&format!("opening its input {} anew", path.display())))?;
-        if again.metadata().map(|it| (it.dev(), it.ino()))? != (status.dev(), status.ino()) {
-            return Err(refusal("file"));
-        }
-        seek(&again, SeekFrom::Start(tell(inherited)?))?;
-        // SAFETY: nothing in this process owns the inherited descriptor, which stays open.
-        crate::check(unsafe { libc::dup2(again.as_raw_fd(), number) }.into())?;
-    }
-    Ok(())
 }
 
 /// What root may read there only as its owner: this node's keys, for one.
@@ -176,8 +163,11 @@ impl Part {
         let (path, flags) = (path.as_ref(), OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC);
         let tree = mount::open_tree(CWD, path, flags | OpenTreeFlags::AT_RECURSIVE);
         let tree = tree.map_err(|error| step(&path.to_string_lossy())(error.into()))?;
-        set_attributes(&tree, if is_writable { 0 } else { libc::MOUNT_ATTR_RDONLY }, libc::AT_RECURSIVE)?;
-        Ok(Self { path: path.into(), tree, is_folder: path.is_dir() })
+        // A folder may hold the tree of another system, with a `/dev/tty` in it.
+        let (is_folder, writing) = (path.is_dir(), if is_writable { 0 } else { libc::MOUNT_ATTR_RDONLY });
+        let devices = if is_folder && !path.starts_with("/dev") { libc::MOUNT_ATTR_NODEV } else { 0 };
+        set_attributes(&tree, writing | devices, libc::AT_RECURSIVE)?;
+        Ok(Self { path: path.into(), tree, is_folder })
     }
 
     fn empty_folder() -> io::Result<Self> {
@@ -203,7 +193,7 @@ fn staged(path: impl AsRef<Path>) -> PathBuf {
 
 /// A tree that is read-only also becomes private, or what the machine mounted below it later would be writable.
 fn set_attributes(tree: &OwnedFd, set: u64, flags: i32) -> io::Result<()> {
-    let propagation = if set == 0 { 0 } else { libc::MS_PRIVATE };
+    let propagation = if set & libc::MOUNT_ATTR_RDONLY == 0 { 0 } else { libc::MS_PRIVATE };
     let attributes = libc::mount_attr { attr_set: set, attr_clr: 0, propagation, userns_fd: 0 };
     let (nr, flags, size) = (libc::SYS_mount_setattr, flags | libc::AT_EMPTY_PATH, size_of_val(&attributes));
     // SAFETY: the path is terminated, and the attributes are a live value of that size.

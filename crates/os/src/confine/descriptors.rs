@@ -1,0 +1,182 @@
+//! An inherited descriptor leads into the old tree, and what is open for reading can be opened again for writing through
+//! `/proc`. So each that would give the job more than it was meant to have is replaced, or refused.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Metadata};
+use std::io::{self, PipeWriter};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Access, Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, seek, tell};
+use rustix::io::{Errno, FdFlags, fcntl_getfd};
+
+use super::terminal::{self, Seat};
+use super::{pipe, relay, tty};
+use crate::task::{path_of, reopen};
+
+/// The master of a pseudo-terminal is given on purpose, and is no user's keyboard.
+const MASTER: u64 = libc::makedev(5, 2);
+
+pub struct Inherited {
+    descriptor: BorrowedFd<'static>,
+    flags: OFlags,
+    status: Metadata,
+    path: PathBuf,
+}
+
+/// The paths of the job's own terminals that stand for these.
+#[derive(Default)]
+pub struct Terminals {
+    pub controlling: Option<PathBuf>,
+    pub input: Option<PathBuf>,
+}
+
+/// Those that the command will have.
+pub fn list() -> io::Result<Vec<Inherited>> {
+    let mut all = Vec::new();
+    for number in relay::open_descriptors()? {
+        // SAFETY: there is no other thread to close it. The list's own descriptor fails the first call, and goes no further.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
+        if fcntl_getfd(descriptor).is_ok_and(|flags| !flags.contains(FdFlags::CLOEXEC)) {
+            let (flags, link) = (fcntl_getfl(descriptor)?, path_of(&descriptor));
+            let inherited = Inherited { descriptor, flags, status: fs::metadata(&link)?, path: fs::read_link(&link)? };
+            // Any path could be reached from there.
+            if inherited.status.is_dir() {
+                return Err(inherited.refusal("folder"));
+            }
+            all.push(inherited);
+        }
+    }
+    Ok(all)
+}
+
+/// The caller opened the job's files by name, perhaps through a link that an earlier job left in its folders. Then `>log` would
+/// have this job write what it likes into any file of its user's, and `<input` read one.
+pub fn refuse_links(all: &[Inherited], folders: &[PathBuf]) -> io::Result<()> {
+    let is_outside = |it: &&Inherited| it.is_named_file() && !folders.iter().any(|folder| it.path.starts_with(folder));
+    let outside: Vec<_> = all.iter().filter(is_outside).collect();
+    let mut unseen = if outside.is_empty() { Vec::new() } else { folders.to_vec() };
+    while let Some(folder) = unseen.pop() {
+        let entries = match fs::read_dir(&folder) {
+            Ok(entries) => entries,
+            // A job could hide a link in a folder that can be passed through but not listed.
+            Err(error) if is_own(&folder) && rustix::fs::access(&folder, Access::EXEC_OK).is_ok() => {
+                return Err(super::step(&format!("looking for links in {}", folder.display()))(error));
+            }
+            Err(_) => continue,
+        };
+        for entry in entries.flatten() {
+            let Ok(kind) = entry.file_type() else { continue };
+            if kind.is_dir() {
+                unseen.push(entry.path());
+            } else if kind.is_symlink()
+                && let Some(file) = target_among(&entry.path(), &outside)
+            {
+                let (link, file) = (entry.path(), &file.path);
+                return Err(io::Error::other(format!(
+                    "it would inherit {file:?}, to which the link {link:?} leads. A job may have made that link. \
+                     Remove it, or if it is yours, pass the file through a pipe"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn is_own(path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|status| status.uid() == rustix::process::geteuid().as_raw())
+}
+
+fn target_among<'a>(link: &Path, files: &[&'a Inherited]) -> Option<&'a Inherited> {
+    let is_standard = |target: PathBuf| ["/dev/stdin", "/dev/stdout", "/dev/stderr"].map(Path::new).contains(&&*target);
+    let status = fs::metadata(link).ok().filter(|_| !fs::read_link(link).is_ok_and(is_standard))?;
+    files.iter().find(|file| file.is_same(&status)).copied()
+}
+
+pub fn relay_pipes(all: &[Inherited], ties: &PipeWriter) -> io::Result<()> {
+    let mut pipes = BTreeMap::<_, Vec<_>>::new();
+    for pipe in all.iter().filter(|it| it.status.file_type().is_fifo()) {
+        pipes.entry((pipe.status.dev(), pipe.status.ino())).or_default().push(pipe);
+    }
+    // One that it is given to write as well, like make's pipe of tokens, stays as it is.
+    for ends in pipes.values().filter(|ends| ends.iter().all(|end| end.is_input())) {
+        let copy = pipe::relay(ends[0].descriptor, ties)?;
+        fcntl_setfl(&copy, ends[0].flags & OFlags::NONBLOCK)?;
+        ends.iter().try_for_each(|end| end.replace(&copy))?;
+    }
+    Ok(())
+}
+
+pub fn relay_terminals(all: &[Inherited], ties: &PipeWriter) -> io::Result<Terminals> {
+    let controlling = rustix::fs::open("/dev/tty", OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+    // The job is given the real `/dev/tty` only if that leads nowhere.
+    let controlling = match controlling {
+        Err(Errno::NXIO) => None,
+        opened => Some(opened?),
+    };
+    let name = |terminal: BorrowedFd| Some((tty::device(terminal).ok()?, tty::is_in_front(terminal).is_ok()));
+    let mut found = BTreeMap::new();
+    found.extend(controlling.iter().filter_map(|it| Some((name(it.as_fd())?, (it.as_fd(), Vec::new())))));
+    for it in all.iter().filter(|it| rustix::termios::isatty(it.descriptor) && it.status.rdev() != MASTER) {
+        let name = name(it.descriptor).ok_or_else(|| it.refusal("terminal"))?;
+        found.entry(name).or_insert((it.descriptor, Vec::new())).1.push(it);
+    }
+    let mut terminals = Terminals::default();
+    for (outer, users) in found.into_values() {
+        let numbers: Vec<_> = users.iter().map(|it| it.descriptor.as_raw_fd()).collect();
+        let own = terminal::relay(outer, &numbers, ties)?;
+        for it in users {
+            // A read that could never be answered fails instead, as under `nohup`.
+            let access = if own.seat == Seat::Foreign { OFlags::WRONLY } else { it.flags & OFlags::RWMODE };
+            it.replace(tty::open_slave(&own.master, access | it.flags & OFlags::NONBLOCK)?)?;
+        }
+        terminals.input = terminals.input.or(numbers.contains(&0).then(|| own.path.clone()));
+        terminals.controlling = terminals.controlling.or((own.seat == Seat::Controlled).then_some(own.path));
+    }
+    Ok(terminals)
+}
+
+/// `open_read_only` opens a path on a read-only mount. A file that has no path is copied.
+pub fn protect_inputs(all: &[Inherited], open_read_only: impl Fn(&Path) -> io::Result<File>) -> io::Result<()> {
+    for input in all.iter().filter(|it| it.status.is_file() && it.is_input()) {
+        let again = if input.is_named_file() { open_read_only(&input.path) } else { input.copy() };
+        let again = again.map_err(super::step(&format!("opening its input {} anew", input.path.display())))?;
+        if input.is_named_file() && !input.is_same(&again.metadata()?) {
+            return Err(input.refusal("file"));
+        }
+        seek(&again, SeekFrom::Start(tell(input.descriptor)?))?;
+        input.replace(again)?;
+    }
+    Ok(())
+}
+
+impl Inherited {
+    fn is_input(&self) -> bool {
+        self.flags & OFlags::RWMODE == OFlags::RDONLY
+    }
+
+    fn is_named_file(&self) -> bool {
+        self.status.is_file() && self.status.nlink() > 0
+    }
+
+    fn is_same(&self, other: &Metadata) -> bool {
+        (self.status.dev(), self.status.ino()) == (other.dev(), other.ino())
+    }
+
+    fn refusal(&self, what: &str) -> io::Error {
+        io::Error::other(format!("it would inherit the open {what} {}", self.path.display()))
+    }
+
+    fn copy(&self) -> io::Result<File> {
+        let nameless = libc::O_TMPFILE | libc::O_EXCL;
+        let mut copy = File::options().write(true).mode(0o600).custom_flags(nameless).open(std::env::temp_dir())?;
+        io::copy(&mut reopen(self.descriptor, OFlags::RDONLY)?, &mut copy)?;
+        reopen(copy, OFlags::RDONLY)
+    }
+
+    fn replace(&self, by: impl AsFd) -> io::Result<()> {
+        // SAFETY: nothing in this process owns the inherited descriptor, which stays open.
+        crate::check(unsafe { libc::dup2(by.as_fd().as_raw_fd(), self.descriptor.as_raw_fd()) }.into()).map(drop)
+    }
+}

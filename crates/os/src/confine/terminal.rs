@@ -1,0 +1,275 @@
+//! Gives the job a pseudo-terminal of its own in the place of the user's, which it could go on reading after the prompt.
+//!
+//! The user's terminal still controls the job's processes, so Ctrl-C, Ctrl-Z and a hang-up reach them from the kernel, but
+//! they have no way to open it. It also does the editing and the echo, in the modes that the job sets on its own. The relay
+//! passes input on only while the job is in the foreground and its first process lives.
+
+use std::io::{self, PipeWriter};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use rustix::event::PollFlags;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::{Errno, ioctl_fionread, read, write};
+use rustix::termios::{QueueSelector, Winsize, tcflush, tcgetwinsize, tcsetwinsize};
+
+use super::relay::{self, Tie, wait};
+use super::tty::{self, Modes};
+use crate::inherit::{send_signal, signal_descriptor};
+use crate::procfs::Stat;
+use crate::task::reopen;
+
+/// Nothing tells the relay that the job has begun to read, or has come to the foreground. So it looks.
+const LOOK_PERIOD: Duration = Duration::from_millis(200);
+const BUSY_LOOK_PERIOD: Duration = Duration::from_millis(1);
+/// Input is first left to other readers for this long, such as a pager after the job, or a prompt for a password.
+const OTHERS_TURN: Duration = Duration::from_millis(10);
+/// A terminal holds this much input, and its longest line.
+const INPUT_BYTES: usize = 4096;
+/// More reads than it takes to empty a full pseudo-terminal.
+const MOST_READS: usize = 64;
+const FLUSHED_INPUT: u8 = 1;
+const SET_MODES: u8 = 64;
+
+/// How the job relates to the user's terminal.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Seat {
+    Controlled,
+    /// It controls no session, so there is no foreground.
+    Free,
+    /// It controls another session, as after `setsid`. What is typed there is not for the job.
+    Foreign,
+}
+
+pub struct Terminal {
+    pub seat: Seat,
+    pub path: PathBuf,
+    pub master: OwnedFd,
+}
+
+struct Relay<'a> {
+    outer: OwnedFd,
+    master: BorrowedFd<'a>,
+    inner: OwnedFd,
+    seat: Seat,
+    is_stdin: bool,
+    is_stdout: bool,
+    /// The inner terminal's, when last seen.
+    modes: Modes,
+    /// The job has set them, and the outer terminal does not have them yet.
+    has_new_modes: bool,
+    /// Those that the job gave the outer terminal last.
+    jobs_modes: Option<Modes>,
+    size: Winsize,
+    input_since: Option<Instant>,
+    last_passed: Instant,
+}
+
+/// `numbers` are the job's descriptors for it.
+pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &PipeWriter) -> io::Result<Terminal> {
+    let flags = OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let (seat, outer) = match tty::is_in_front(terminal) {
+        Ok(_) => (Seat::Controlled, rustix::fs::open("/dev/tty", flags, Mode::empty())?),
+        Err(_) => match reopen(terminal, flags) {
+            Ok(outer) if !controls_a_session(tty::device(terminal)?)? => (Seat::Free, outer.into()),
+            Ok(outer) => (Seat::Foreign, outer.into()),
+            Err(_) => (Seat::Foreign, terminal.try_clone_to_owned()?),
+        },
+    };
+    let (master, number) = tty::open_master()?;
+    let (inner, modes, size) = (tty::open_slave(&master, flags)?, Modes::of(&outer)?, tcgetwinsize(&outer)?);
+    tcsetwinsize(&inner, size)?;
+    let needed = [outer.as_raw_fd(), master.as_raw_fd(), inner.as_raw_fd()];
+    let mut relay = Relay {
+        outer,
+        master: master.as_fd(),
+        inner,
+        seat,
+        is_stdin: numbers.contains(&0),
+        is_stdout: numbers.contains(&1),
+        modes,
+        has_new_modes: false,
+        jobs_modes: None,
+        size,
+        input_since: None,
+        last_passed: Instant::now(),
+    };
+    relay.set_inner_modes(modes)?;
+    relay::start(ties, &needed, |tie| relay.run(tie))?;
+    Ok(Terminal { seat, path: format!("/dev/pts/{number}").into(), master })
+}
+
+fn controls_a_session(device: u32) -> io::Result<bool> {
+    let pids = std::fs::read_dir("/proc")?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    Ok(pids.filter_map(|pid| Stat::of_thread(pid).ok()).any(|stat| stat.field(7) == u64::from(device)))
+}
+
+impl Relay<'_> {
+    /// When it ends, as it does with the outer terminal, the inner one hangs up.
+    fn run(mut self, tie: Tie) -> io::Result<()> {
+        let signals = signal_descriptor(&[libc::SIGWINCH, libc::SIGCONT])?;
+        loop {
+            let is_awaited = self.is_in_front() && self.input_since.is_none();
+            let outer = (self.outer.as_fd(), if is_awaited { PollFlags::IN } else { PollFlags::HUP });
+            let [master, signalled, first] =
+                [self.master, signals.as_fd(), tie.first.as_fd()].map(|it| (it, PollFlags::IN));
+            let period = match self.input_since {
+                Some(_) => self.last_passed.elapsed().clamp(BUSY_LOOK_PERIOD, OTHERS_TURN),
+                None => LOOK_PERIOD,
+            };
+            let events = wait([outer, master, signalled, first], Some(period))?;
+            if events[0].contains(PollFlags::HUP) {
+                return Ok(());
+            }
+            let _ = read(&signals, &mut [0; 256]);
+            let has_ended = !events[3].is_empty();
+            self.pass_size()?;
+            for _ in 0..if has_ended { MOST_READS } else { 1 } {
+                self.pass_output()?;
+            }
+            self.pass_modes()?;
+            if has_ended {
+                return self.finish(tie);
+            } else if events.iter().all(PollFlags::is_empty) {
+                self.restore_extproc()?;
+            }
+            self.pass_input()?;
+        }
+    }
+
+    /// Processes that outlive the first can still write, and read an end of file.
+    fn finish(self, tie: Tie) -> io::Result<()> {
+        // The shell must not run the rest of what was typed ahead without its first line.
+        if self.is_in_front() && ioctl_fionread(&self.inner)? > 0 && self.modes.has_lines() {
+            tcflush(&self.outer, QueueSelector::IFlush)?;
+        }
+        let Self { outer, master, inner, .. } = self;
+        drop((tie, inner));
+        while wait([(master, PollFlags::IN), (outer.as_fd(), PollFlags::HUP)], Some(LOOK_PERIOD))?[1].is_empty() {
+            // This fails once nobody has the inner terminal open.
+            copy_output(master, &outer)?;
+            if tty::has_reader(tty::open_slave(master, OFlags::RDONLY | OFlags::NONBLOCK)?) {
+                write(master, &[Modes::of(master)?.end_of_file()])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_in_front(&self) -> bool {
+        self.seat == Seat::Free || self.seat == Seat::Controlled && tty::is_in_front(&self.outer).unwrap_or(false)
+    }
+
+    /// As the kernel does to a job that uses its terminal from the background.
+    fn stop_job(&self, signal: i32) {
+        if tty::is_in_front(&self.outer).is_ok_and(|is_in_front| !is_in_front) {
+            send_signal(0, signal);
+        }
+    }
+
+    fn pass_size(&mut self) -> io::Result<()> {
+        let size = tcgetwinsize(&self.outer)?;
+        if std::mem::replace(&mut self.size, size) != size {
+            tcsetwinsize(self.master, size)?;
+            // The kernel's own signal may have come before the size did.
+            if self.seat == Seat::Controlled && self.is_in_front() {
+                send_signal(0, libc::SIGWINCH);
+            }
+        }
+        Ok(())
+    }
+
+    fn pass_output(&mut self) -> io::Result<()> {
+        let flags = copy_output(self.master, &self.outer)?;
+        if flags & FLUSHED_INPUT != 0 && self.is_in_front() {
+            tcflush(&self.outer, QueueSelector::IFlush)?;
+        }
+        self.has_new_modes |= flags & SET_MODES != 0;
+        // Before a prompt that follows them can be answered.
+        if self.has_new_modes { self.pass_modes() } else { Ok(()) }
+    }
+
+    /// What the job sets goes out, and what others set comes in.
+    fn pass_modes(&mut self) -> io::Result<()> {
+        let (outer, inner) = (Modes::of(&self.outer)?, Modes::of(&self.inner)?);
+        self.has_new_modes |= std::mem::replace(&mut self.modes, inner) != inner;
+        if inner == outer {
+            self.has_new_modes = false;
+        } else if !self.is_in_front() {
+            self.has_new_modes.then(|| self.stop_job(libc::SIGTTOU));
+        } else if std::mem::take(&mut self.has_new_modes) {
+            inner.set(&self.outer, false)?;
+            self.jobs_modes = Some(inner);
+        } else {
+            self.set_inner_modes(outer)?;
+        }
+        Ok(())
+    }
+
+    fn set_inner_modes(&mut self, modes: Modes) -> io::Result<()> {
+        modes.set(&self.inner, true)?;
+        self.modes = modes;
+        // The word that they were set comes before any output, and is not the job's.
+        copy_output(self.master, &self.outer).map(drop)
+    }
+
+    /// `stty sane` clears it. That is not undone at once, since `stty` checks its work.
+    fn restore_extproc(&mut self) -> io::Result<()> {
+        if tty::has_extproc(&self.inner)? { Ok(()) } else { self.set_inner_modes(self.modes) }
+    }
+
+    fn pass_input(&mut self) -> io::Result<()> {
+        let is_reading = tty::has_reader(&self.inner);
+        if !self.is_in_front() {
+            self.input_since = None;
+            is_reading.then(|| self.stop_job(libc::SIGTTIN));
+            return Ok(());
+        }
+        let [outer, inner] = [&self.outer, &self.inner].map(|it| (it.as_fd(), PollFlags::IN));
+        let [typed, unread] = wait([outer, inner], Some(Duration::ZERO))?.map(|events| !events.is_empty());
+        self.input_since = typed.then(|| self.input_since.unwrap_or_else(Instant::now));
+        // A job that waits in `poll` cannot be seen to. Modes that others have set for single keys are a pager's.
+        let may_poll =
+            self.jobs_modes == Some(self.modes) || self.is_stdin && (self.modes.has_lines() || self.is_stdout);
+        let is_turn =
+            self.input_since.is_some_and(|since| since.elapsed() >= OTHERS_TURN) && !tty::has_reader(&self.outer);
+        // One line at a time, since the inner terminal does not keep them apart.
+        if !is_turn || unread || !(is_reading || may_poll) {
+            return Ok(());
+        }
+        self.restore_extproc()?;
+        self.last_passed = Instant::now();
+        let mut input = [0; INPUT_BYTES];
+        match read(&self.outer, &mut input) {
+            Ok(0) if self.modes.has_lines() => _ = write(self.master, &[self.modes.end_of_file()])?,
+            Ok(count) => _ = write(self.master, &input[..count])?,
+            // Another reader was quicker, or the shell has just taken the terminal back.
+            Err(Errno::AGAIN | Errno::IO) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+}
+
+/// Reads the master once, and returns the flags that came with that.
+fn copy_output(master: BorrowedFd, outer: &OwnedFd) -> io::Result<u8> {
+    let mut packet = [0; 1 + INPUT_BYTES];
+    let count = match read(master, &mut packet) {
+        Ok(0) | Err(Errno::AGAIN) => return Ok(0),
+        count => count?,
+    };
+    let mut text = packet[1..count].to_vec();
+    // Both terminals would add a return to each newline.
+    if Modes::of(outer)?.adds_returns() {
+        let mut next = packet[1..count].iter().skip(1);
+        text.retain(|byte| (*byte, next.next()) != (b'\r', Some(&b'\n')));
+    }
+    let mut rest = &text[..];
+    while !rest.is_empty() {
+        match write(outer, rest) {
+            Err(Errno::AGAIN) => _ = wait([(outer.as_fd(), PollFlags::OUT)], None)?,
+            count => rest = &rest[count?..],
+        }
+    }
+    Ok(packet[0])
+}

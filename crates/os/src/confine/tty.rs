@@ -1,0 +1,101 @@
+//! The requests that a relay makes of a terminal.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+
+/// The kernel's `termios`.
+#[repr(C)]
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Modes {
+    input: u32,
+    output: u32,
+    control: u32,
+    local: u32,
+    discipline: u8,
+    keys: [u8; 19],
+}
+
+impl Modes {
+    /// Only those that two terminals can have in common: not the line's own, nor EXTPROC.
+    pub fn of(terminal: impl AsFd) -> io::Result<Self> {
+        Self::all_of(terminal).map(|all| Self { control: 0, discipline: 0, local: all.local & !libc::EXTPROC, ..all })
+    }
+
+    fn all_of(terminal: impl AsFd) -> io::Result<Self> {
+        // SAFETY: this is the structure that the request fills.
+        unsafe { ioctl(terminal, libc::TCGETS, Self::default()) }
+    }
+
+    /// With EXTPROC, a pseudo-terminal passes its input on as it comes, and tells its master whenever its modes are set.
+    pub fn set(self, terminal: impl AsFd, with_extproc: bool) -> io::Result<()> {
+        let Self { control, discipline, local, .. } = Self::all_of(&terminal)?;
+        let local = self.local | if with_extproc { libc::EXTPROC } else { local & libc::EXTPROC };
+        // SAFETY: this is the structure that the request reads.
+        unsafe { ioctl(terminal, libc::TCSETS, Self { control, discipline, local, ..self }) }.map(drop)
+    }
+
+    pub fn has_lines(self) -> bool {
+        self.local & libc::ICANON != 0
+    }
+
+    pub fn adds_returns(self) -> bool {
+        self.output & (libc::OPOST | libc::ONLCR) == libc::OPOST | libc::ONLCR
+    }
+
+    pub fn end_of_file(self) -> u8 {
+        self.keys[libc::VEOF]
+    }
+}
+
+pub fn has_extproc(terminal: impl AsFd) -> io::Result<bool> {
+    Modes::all_of(terminal).map(|all| all.local & libc::EXTPROC != 0)
+}
+
+/// Its device's number, even if it was opened as `/dev/tty`.
+pub fn device(terminal: impl AsFd) -> io::Result<u32> {
+    // SAFETY: the request writes one such number.
+    unsafe { ioctl(terminal, libc::TIOCGDEV, 0u32) }
+}
+
+/// Whether this process is in the foreground. It fails unless that is its controlling terminal.
+pub fn is_in_front(terminal: impl AsFd) -> io::Result<bool> {
+    // SAFETY: the request writes one PID, which is 0 for a group of another PID namespace. `getpgrp` takes nothing.
+    unsafe { ioctl(terminal, libc::TIOCGPGRP, 0).map(|group: i32| group == libc::getpgrp()) }
+}
+
+/// Whether some process waits in a `read`. It holds a lock meanwhile, which a read of nothing tries for if it must not block.
+pub fn has_reader(terminal: impl AsFd) -> bool {
+    rustix::io::read(terminal, &mut [0u8; 0]) == Err(Errno::AGAIN)
+}
+
+/// The master of a new pseudo-terminal, and its slave's number. Each read of it begins with a byte of `TIOCPKT` flags.
+pub fn open_master() -> io::Result<(OwnedFd, u32)> {
+    let flags = OFlags::RDWR | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let master = rustix::fs::open("/dev/ptmx", flags, rustix::fs::Mode::empty())?;
+    // SAFETY: each request reads or writes one such number.
+    let number = unsafe {
+        ioctl(&master, libc::TIOCSPTLCK, 0i32)?;
+        ioctl(&master, libc::TIOCPKT, 1i32)?;
+        ioctl(&master, libc::TIOCGPTN, 0u32)?
+    };
+    Ok((master, number))
+}
+
+pub fn open_slave(master: impl AsFd, flags: OFlags) -> io::Result<OwnedFd> {
+    let flags = (flags | OFlags::NOCTTY | OFlags::CLOEXEC).bits();
+    // SAFETY: the request takes no pointer, and its result is a new descriptor.
+    unsafe {
+        let slave = crate::check(libc::ioctl(master.as_fd().as_raw_fd(), libc::TIOCGPTPEER, flags).into())?;
+        Ok(OwnedFd::from_raw_fd(slave as i32))
+    }
+}
+
+/// # Safety
+/// The request must read or write one `T` at most.
+unsafe fn ioctl<T>(terminal: impl AsFd, request: libc::Ioctl, mut value: T) -> io::Result<T> {
+    // SAFETY: the caller has seen to it that `value` is large enough.
+    crate::check(unsafe { libc::ioctl(terminal.as_fd().as_raw_fd(), request, &raw mut value) }.into()).map(|_| value)
+}

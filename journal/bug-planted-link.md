@@ -1,0 +1,26 @@
+# A link that a confined job has left leads its user's shell outside
+
+## How it showed
+A job made `log` a link to `../.profile`. The next `roam run --confine . ./job >log`, as the documents advised, wrote the job's output there. `<input` gave it a key in the same way.
+
+## Cause
+The shell opens those files with all of its user's rights, before `roam run` starts.
+
+## Fix
+In part. A job does not start with a file from outside its folders if a link inside them leads to that file. So it can neither write nor read the file. The documents now keep the log outside.
+
+**Still open:** by then the shell has emptied the file. Only keeping the link from existing would prevent that, and these ways were rejected:
+
+| way | why not |
+|---|---|
+| refuse all links | `tar`, `npm` and every build of a shared library make them |
+| refuse those that lead outside | a relative link that stays inside leads outside once it, or a folder above it, is renamed. And a virtual environment's links do lead outside |
+| remove them when the job ends | that deletes results, and a process that stays can make the link again |
+
+A job that is still running can also remove its link between the shell's open and the check.
+
+## Test
+`security::confinement::a_link_that_a_job_has_left...`. `tests/cases/planted-link` shows what is open.
+
+## Cost
+A job that inherits a file from outside its folders has all of them listed before it starts. A link of the user's own to such a file is refused too.
