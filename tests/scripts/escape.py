@@ -28,6 +28,13 @@ def through_new_namespaces():
         raise OSError
 
 
+def into_cgroup_namespace():
+    if os.fork() == 0:
+        os._exit(libc.unshare(0x12000000) != 0)
+    if os.wait()[1] != 0:
+        raise OSError
+
+
 def untraced_child(*args):
     if os.fork() == 0:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -65,6 +72,7 @@ ways = {
     "typing": lambda: fcntl.ioctl(0, termios.TIOCSTI, b"x"),
     "untraced": lambda: untraced_child(56, UNTRACED | signal.SIGCHLD, 0, 0, 0, 0),
     "untraced3": lambda: untraced_child(435, (ctypes.c_uint64 * 8)(UNTRACED, 0, 0, 0, signal.SIGCHLD), 64),
+    "cgroups": into_cgroup_namespace,
     "namespaces": through_new_namespaces,
 }
 for name, way in ways.items():

@@ -161,12 +161,15 @@ fn asks_own_usage(nr: u32, yes: Decision, no: Decision) -> Decision {
 pub fn confined() -> Vec<Instruction> {
     let refuse = Decision::Verdict(libc::SECCOMP_RET_ERRNO | libc::EPERM as u32);
     let kill = Decision::Verdict(libc::SECCOMP_RET_KILL_PROCESS);
+    // In a namespace of its own it could mount its cgroup, and freeze or kill what else of its user's is there.
+    let unless_cgroups = Decision::when(has!(0: CLONE_NEWCGROUP), refuse.clone(), ALLOW);
     compile(refuse.clone(), |nr| match nr {
         _ if nr == __NR_ioctl => Decision::when(is!(1: libc::TIOCSTI, libc::TIOCLINUX), refuse.clone(), ALLOW),
         _ if nr == __NR_prlimit64 => {
             Decision::when(is!(0: 0), ALLOW, Decision::when(null(2, "no new limit"), ALLOW, refuse.clone()))
         }
-        _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), kill.clone(), ALLOW),
+        _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), kill.clone(), unless_cgroups.clone()),
+        _ if nr == __NR_unshare => unless_cgroups.clone(),
         // A filter cannot read its flags. Libraries fall back to `clone`.
         _ if nr == __NR_clone3 => Decision::Verdict(libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32),
         _ if [__NR_add_key, __NR_keyctl, __NR_request_key].contains(&nr) => refuse.clone(),

@@ -32,9 +32,6 @@ pub use self::relay::Relays;
 const SYSTEM: [&str; 11] =
     ["/bin", "/etc", "/lib", "/lib32", "/lib64", "/libx32", "/opt", "/sbin", "/sys", "/usr", "/var/cache/fontconfig"];
 const DEVICES: [&str; 5] = ["/dev/full", "/dev/null", "/dev/random", "/dev/urandom", "/dev/zero"];
-/// What root could write to even without capabilities.
-const KERNEL_SETTINGS: [&str; 6] =
-    ["/proc/acpi", "/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"];
 const OWN_FOLDERS: [&str; 3] = ["/dev/shm", "/tmp", "/var/tmp"];
 const LINKS: [(&str, &str); 5] = [
     ("/dev/fd", "/proc/self/fd"),
@@ -77,9 +74,9 @@ pub fn confine(folders: &[PathBuf], ties: PipeWriter) -> io::Result<()> {
             Err(_) => parts.push(Part::copy(path, false)?),
         }
     }
-    parts.push(Part::copy("/proc", true)?);
-    let present = KERNEL_SETTINGS.map(PathBuf::from).into_iter().chain(resolver).filter(|path| path.exists());
-    parts.extend(present.map(|path| Part::copy(path, false)).collect::<io::Result<Vec<_>>>()?);
+    // Writing there asks only for the same user, also in the folders of processes outside the job.
+    parts.push(Part::copy("/proc", false)?);
+    parts.extend(resolver.map(|path| Part::copy(path, false)).transpose()?);
     for path in secrets {
         let cover = if path.is_dir() { Part::empty_folder() } else { Part::copy("/dev/null", false) };
         parts.push(Part { path, ..cover? });
