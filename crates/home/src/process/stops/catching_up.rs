@@ -136,7 +136,9 @@ impl Process {
         let thread = self.thread(tid)?;
         let (tracee, group) = (thread.tracee.clone(), thread.group);
         let info = tracee.signal_info()?;
-        if self.catch_up.restore(&tracee, info)? || action == Action::Ignore {
+        // One that only the hold has unblocked goes back into its queue.
+        let is_blocked = !is_asleep && tracee.mask()? & signal_bit(info.signal()) != 0;
+        if self.catch_up.restore(&tracee, info)? || action == Action::Ignore || is_blocked {
             return Ok(false);
         }
         let is_due = is_asleep || has_listened(&tracee)? || !can_wait(info, action, group);
