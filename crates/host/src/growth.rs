@@ -16,10 +16,13 @@ use crate::session::{LONG_PAUSE, Session, Slot};
 
 /// One core that fills huge pages, and many.
 const FASTEST_BYTES_PER_SECOND: (f64, f64) = (8e9, 20e9);
+/// The runner looks this many times while the room that is left could be filled. So a machine that is several times faster than
+/// the above is still seen in time, and the looks crowd together as the room shrinks.
+const LOOKS_PER_FILL: u32 = 4;
 /// In the shortest of these a core fills 32 MB, and the node keeps a tenth of the guests' memory ungranted.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(250));
-/// Bodies that share a core begin to grow one after another, and each is seen only once it has.
-const WHILE_OVERRUNNING: Duration = Duration::from_millis(1);
+/// The shortest pause while bodies grow. Those that share a core begin one after another, and each is seen only once it has.
+const WHILE_GROWING: Duration = Duration::from_millis(1);
 /// By then its home has begun to move a paused body, if it has a place for it.
 const DISK_AFTER: Duration = Duration::from_secs(1);
 /// Less than this is not worth the disk, is not taken for growth, and is no room in which to go on.
@@ -68,7 +71,8 @@ impl Guard<'_> {
         let limit_bytes = slots.iter().map(|slot| slot.bytes_to_come()).fold(terms.limit_bytes, u64::saturating_sub);
         let exact_from = if paused > 0 { 0 } else { limit_bytes };
         let used_bytes = self.session.runner.cgroup.memory_used_if_above(exact_from).unwrap_or(0);
-        let is_overrunning = used_bytes > limit_bytes.max(std::mem::replace(&mut self.used_bytes, used_bytes));
+        tracing::trace!(used_bytes, limit_bytes, terms.harmless_bytes, paused);
+        let is_growing = used_bytes > std::mem::replace(&mut self.used_bytes, used_bytes);
         self.steady = match self.steady {
             (since, bytes) if used_bytes <= bytes + TRIFLE_BYTES => (since, bytes.min(used_bytes)),
             _ => (Instant::now(), used_bytes),
@@ -88,12 +92,11 @@ impl Guard<'_> {
         }
 
         let room_bytes = limit_bytes.saturating_add(terms.harmless_bytes).saturating_sub(used_bytes);
-        let time_to_fill = Duration::from_secs_f64(room_bytes as f64 / self.fastest_bytes_per_second);
         match () {
             () if slots.is_empty() => PAUSES.1,
-            () if is_overrunning => WHILE_OVERRUNNING,
+            () if is_growing && used_bytes > limit_bytes => WHILE_GROWING,
             () if slots.iter().all(|slot| slot.pause_length().is_some()) => LONG_PAUSE,
-            () => time_to_fill.clamp(PAUSES.0, PAUSES.1),
+            () => pause_for(room_bytes, self.fastest_bytes_per_second, is_growing),
         }
     }
 
@@ -142,6 +145,31 @@ impl Guard<'_> {
         if self.asked.is_none_or(|at| at.elapsed() >= PAUSES.1) {
             self.session.runner.daemon.send(FromRunner::NeedsMemory { least_bytes });
             self.asked = Some(Instant::now());
+        }
+    }
+}
+
+fn pause_for(room_bytes: u64, bytes_per_second: f64, is_growing: bool) -> Duration {
+    let time_to_fill = Duration::from_secs_f64(room_bytes as f64 / bytes_per_second);
+    (time_to_fill / LOOKS_PER_FILL).clamp(if is_growing { WHILE_GROWING } else { PAUSES.0 }, PAUSES.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guest_on_a_faster_machine_is_seen_before_it_is_a_tenth_over_its_grant() {
+        const GRANT_BYTES: u64 = 800 << 20;
+        for bytes_per_second in [10e9, 20e9, 30e9] {
+            let mut used_bytes = 0;
+            while let Some(room_bytes) = GRANT_BYTES.checked_sub(used_bytes) {
+                // Timers are up to a millisecond late.
+                let pause =
+                    pause_for(room_bytes, FASTEST_BYTES_PER_SECOND.0, used_bytes > 0) + Duration::from_millis(1);
+                used_bytes += (pause.as_secs_f64() * bytes_per_second) as u64;
+            }
+            assert!(used_bytes < GRANT_BYTES / 10 * 11, "{used_bytes} bytes at {bytes_per_second} a second");
         }
     }
 }
