@@ -44,7 +44,9 @@ Each 16 MB is synced before its memory is given up. That reports a full or broke
 Growers used to be held when the daemon said that home was short, up to 100 ms after a sample and a claim. A core fills huge pages at several gigabytes a second. The job now subtracts
 its own growth, and what is on its way home, from the last grant, and samples as often as that rest could be filled.
 
-That was not enough when twenty-four sleepers woke at one instant: one run in fifteen still lost a process. Nine shared home's core, so each began to grow at another time, and had
+Large allocations have since come to be [granted before they are used](bug-home-filled-at-once.md), which does not depend on a sample being in time.
+
+Sampling alone was not enough when twenty-four sleepers woke at one instant: one run in fifteen still lost a process. Nine shared home's core, so each began to grow at another time, and had
 the 12 ms until its first sample to do it in. Nine times that was more than home's margin. So a home that is short now also holds those that siblings show to be about to grow,
 and is sampled every 3 ms when it is nearly full.
 

@@ -212,7 +212,11 @@ pub fn meminfo(name: &str) -> u64 {
     value.and_then(|value| value.split_whitespace().next()?.parse().ok()).unwrap_or(0u64) << 10
 }
 
-/// The resident part of the files and the shared memory that a process maps.
-pub fn resident_file_bytes(tid: i32) -> Option<u64> {
-    Some(read(tid, "statm").ok()?.split(' ').nth(2)?.parse::<u64>().ok()? * roam_abi::cpu::PAGE)
+/// The resident part of the files and the shared memory that a process maps, and the private memory that it may write
+/// and has not touched.
+pub fn file_and_untouched_bytes(tid: i32) -> Option<(u64, u64)> {
+    let statm = read(tid, "statm").ok()?;
+    let field = |index| Some(statm.split(' ').nth(index)?.parse::<u64>().ok()? * roam_abi::cpu::PAGE);
+    let (resident, files, writable) = (field(1)?, field(2)?, field(5)?);
+    Some((files, (writable + files).saturating_sub(resident)))
 }

@@ -123,17 +123,17 @@ print(*(os.wait()[1] for _ in range(4)))
     assert_no_kills(&lab);
 }
 
-/// Home has no room for any of them to finish in until a host has taken the others.
-#[test]
-fn processes_that_fill_their_home_half_grown_wait_for_a_host() {
+/// Three processes take `first_mb` each, and then at one instant the rest of 700 MB in huge pages. Their home has 1 GB, and its
+/// one host is drained until all are held, or have ended.
+fn fill_home_in_step(first_mb: u32) -> usize {
     const IN_STEP: &str = "
-import mmap, os
+import mmap, os, sys
 for _ in range(3):
     if os.fork() == 0:
-        first = b'x' * (200 << 20)
+        first = b'x' * (int(sys.argv[1]) << 20)
         os.write(1, b'ready 0\\n')
         os.read(0, 1)
-        memory = mmap.mmap(-1, 500 << 20, mmap.MAP_PRIVATE)
+        memory = mmap.mmap(-1, (700 << 20) - len(first), mmap.MAP_PRIVATE)
         memory.madvise(mmap.MADV_HUGEPAGE)
         for at in range(0, len(memory), 4096):
             memory[at] = 1
@@ -144,17 +144,59 @@ print(*(os.wait()[1] for _ in range(3)))
     let (home, host) = (lab.node(0), lab.node(1));
     host.exec(&["roam", "drain"]).ok();
     home.write("in_step.py", IN_STEP);
-    let job = home.run("", "/usr/bin/python3 in_step.py");
+    let job = home.run("", &format!("/usr/bin/python3 in_step.py {first_mb}"));
     (0..3).for_each(|_| _ = job.ready());
     job.close_input();
     let has_waited = |row: &roam_tests::Value| {
         let why = home.exec(&["roam", "why", &row["pid"].to_string()]).stdout;
         why.contains("lacks memory") && !why.contains("waited 0 s")
     };
-    wait_until("all to be held", PATIENCE, || home.ps().into_iter().filter(has_waited).count() == 3);
+    let mut held = 0;
+    wait_until("all to be held, or to end", PATIENCE, || {
+        let rows = home.ps();
+        held = rows.iter().filter(|row| has_waited(row)).count();
+        held == 3 || rows.is_empty()
+    });
     host.exec(&["roam", "undrain"]).ok();
     assert_eq!(job.next_line(), "0 0 0");
     assert_no_kills(&lab);
+    held
+}
+
+/// Home has no room for any of them to finish in until a host has taken the others.
+#[test]
+fn processes_that_fill_their_home_half_grown_wait_for_a_host() {
+    assert_eq!(fill_home_in_step(200), 3);
+}
+
+/// Home has room for one, so none may begin before the one before it has ended.
+#[test]
+fn processes_that_would_fill_their_home_at_once_take_turns() {
+    assert_eq!(fill_home_in_step(0), 0);
+}
+
+/// As a JVM or a BLAS library does. Each waits for all the others, so none may be held for good.
+#[test]
+fn processes_that_allocate_far_more_than_they_touch_all_run_and_spread() {
+    const SPARSE: &str = "
+import mmap, os
+for _ in range(4):
+    if os.fork() == 0:
+        os.read(0, 1)
+        memory = mmap.mmap(-1, 3 << 30, mmap.MAP_PRIVATE)
+        memory.write(b'x' * (10 << 20))
+        os.write(1, b'ready 0\\n')
+        while True:
+            pass
+os.wait()
+";
+    let lab = Lab::builder(3).memory("1G").automatic().up();
+    let home = lab.node(0);
+    home.write("sparse.py", SPARSE);
+    let job = home.run("", "/usr/bin/python3 sparse.py");
+    job.close_input();
+    (0..4).for_each(|_| _ = job.ready());
+    wait_until("both hosts to be used", PROMISED, || count_on(home, "n1") > 0 && count_on(home, "n2") > 0);
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub struct Sites {
 /// What the kernel reports with a stop that one of these programs has asked for, unlike one of a process's own.
 pub const OWN_STOP: u16 = 0x726d;
 
-/// The keeper sees allocations of this size at home. Filling one takes a hundred times as long as the stop.
+/// The keeper grants allocations of this size at home. Filling one takes a hundred times as long as the stop.
 pub const LARGE_ALLOCATION_BYTES: u64 = 16 << 20;
 
 const ALLOW: Decision = Decision::Verdict(SECCOMP_RET_ALLOW);

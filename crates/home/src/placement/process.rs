@@ -101,13 +101,15 @@ impl Placing {
         self.job.balancer.tell(|policy, now| policy.needs_home(now, self.record.pid))
     }
 
-    /// It is about to take much memory at home. If its start is over, it should leave before it has filled that.
-    pub fn allocates(&self) {
-        let (balancer, pid) = (&self.job.balancer, self.record.pid);
-        if balancer.consult(|policy, _| policy.has_heavy_start(pid)) {
-            self.job.sample(&self.record);
-            balancer.tell(|policy, now| policy.allocates(now, pid));
-            self.follow_policy();
+    /// It is about to allocate much memory at home. It may have to wait, or to leave, before it fills that.
+    pub fn allocates(&self, bytes: u64) {
+        if self.job.balancer.is_directed || self.record.is_away() {
+            return;
+        }
+        self.job.sample(&self.record);
+        self.job.balancer.tell(|policy, now| policy.allocates(now, self.record.pid, bytes));
+        self.follow_policy();
+        if self.record.is_held_here() {
             self.record.post(Mail::Holding);
         }
     }

@@ -50,13 +50,15 @@ impl Record {
         let (stat, (io_calls, io_bytes, reads)) = (Stat::of_process(self.pid.0).ok(), self.io());
         // As in the load average. Forks that queue for the locks of their family's memory do not want company.
         let runnable = stat.as_ref().map_or(0, |stat| procfs::threads_in(&['R', 't', 'D'], self.pid.0, stat));
+        let (file_bytes, untouched_bytes) = procfs::file_and_untouched_bytes(self.pid.0).unzip();
         let library_bytes = match self.sampler.last_at_home.get() {
             Some(last) if last.reads == reads => last.library_bytes,
-            _ => procfs::resident_file_bytes(self.pid.0).unwrap_or(0),
+            _ => file_bytes.unwrap_or(0),
         };
         let sample = Sample {
             reads,
             library_bytes,
+            untouched_bytes,
             at,
             cpu,
             system: time(stat.as_ref().map_or(0, Stat::system_ns).saturating_add(away.system_ns)),

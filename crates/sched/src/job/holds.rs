@@ -1,23 +1,66 @@
 //! Stops processes that have begun their work, to keep a node from running out of memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use roam_protocol::Pid;
 use roam_protocol::local::Destination;
 
 use super::claims::Sites;
-use super::process::{Process, Role};
+use super::process::{Process, State};
+use super::site::Site;
 use super::stall::Urgency;
-use super::table::Table;
+use super::table::{Birth, Table};
 use super::{Order, Reason};
+
+/// An allocation that has not been granted for this long may be one that is hardly used, by a process that others wait for.
+const OVERDUE: Duration = Duration::from_secs(10);
+
+/// Holds a process that is stopped at an allocation, unless home has room for it.
+pub(super) fn grant_allocation(now: Duration, table: &mut Table, home: &Site, pid: Pid) {
+    if ungranted(now, table, home).iter().any(|birth| table.processes[birth].pid == pid) {
+        table.get_mut(pid).into_iter().for_each(|(process, _)| process.hold(now, Reason::Memory));
+    }
+}
+
+/// The processes that run at home, and have allocated what those before them leave no room for.
+fn ungranted(now: Duration, table: &Table, home: &Site) -> Vec<Birth> {
+    let Some(mut room_bytes) = home.known_room_bytes() else { return Vec::new() };
+    let mut pledged: Vec<_> =
+        table.processes.iter().filter(|(_, process)| process.is_home() && process.pledged_bytes() > 0).collect();
+    pledged.sort_by_key(|(_, process)| process.meter.pledge.since);
+    pledged.retain(|(_, process)| {
+        let has_room = match process.state {
+            State::Running => process.meter.pledge.may_run_in(room_bytes),
+            // It is not sampled while it moves, so all must fit.
+            State::Moving { .. } => process.pledged_bytes() <= room_bytes,
+            State::Held { .. } => true,
+        };
+        let goes_on =
+            has_room || now < process.awake_until || (process.urgency == Some(Urgency::LastResort) && is_alone(table));
+        room_bytes = room_bytes.saturating_sub(if goes_on { process.pledged_bytes() } else { 0 });
+        !goes_on
+    });
+    pledged.into_iter().map(|(birth, _)| *birth).collect()
+}
+
+/// Whether at most one of the job's processes is at work.
+fn is_alone(table: &Table) -> bool {
+    let is_awake = |process: &Process| process.is_busy() || process.meter.is_runnable() || process.is_moving();
+    let is_working = |process: &&Process| process.has_begun() && !process.lacks_room() && is_awake(process);
+    table.processes.values().filter(is_working).nth(1).is_none()
+}
 
 /// Stops processes that would fill their home, and those that are known not to fit where they are. They go on, there or
 /// elsewhere, when there is room. A host pauses by itself the guests that would fill it.
 /// Returns whether one has to go on although home is full, since it is all that the job has.
 pub(super) fn save_memory(now: Duration, table: &mut Table, sites: &Sites, orders: &mut Vec<Order>) -> bool {
-    let is_working = |process: &&Process| process.role == Role::Worker && !process.lacks_room();
-    let is_alone = table.processes.values().filter(is_working).nth(1).is_none();
-    let (mut cannot_fit, mut chosen) = (false, Vec::new());
+    for process in table.processes.values_mut() {
+        process.meter.pledge.is_overdue |=
+            matches!(process.state, State::Held { since, reason: Reason::Memory, .. } if now >= since + OVERDUE);
+    }
+    let (is_alone, mut cannot_fit) = (is_alone(table), false);
+    let mut chosen = BTreeSet::from_iter(ungranted(now, table, &sites[&Destination::Home]));
     let mut immature: BTreeMap<&Destination, Vec<(u64, u64, u64)>> = BTreeMap::new();
     for (&birth, process) in
         table.processes.iter().filter(|(_, process)| process.is_running() && now >= process.awake_until)
@@ -34,7 +77,7 @@ pub(super) fn save_memory(now: Duration, table: &mut Table, sites: &Sites, order
             // To hold it would only have it released again.
         } else if process.is_home() && site.pressure().is_some() && (swells || process.is_immature(&table.kinds)) {
             // Those that have yet to begin count too, or each would have until its first sample to grow in.
-            chosen.push(birth);
+            chosen.insert(birth);
         } else if site.missing_bytes() > 0 && process.is_busy() {
             immature.entry(&process.place).or_default().push((
                 process.meter.own_bytes(),

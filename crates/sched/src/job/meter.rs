@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::pledge::Pledge;
+use super::sample::Sample;
 use crate::{LINK_BYTES_PER_SECOND, smooth};
 
 /// Rates are averaged over this long, which is a couple of a host's reports.
@@ -22,37 +24,6 @@ const POLLING: f32 = 0.25;
 const FULL_GROWN: Duration = Duration::from_secs(10);
 const PAGE_BYTES: u64 = 4096;
 
-/// A process's counters since its birth, wherever it ran.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Sample {
-    /// When it was taken, on the clock of the node that the process is on.
-    pub at: Duration,
-    pub cpu: Duration,
-    /// The part of `cpu` that it spent in the kernel.
-    pub system: Duration,
-    pub faults: u64,
-    pub resident_bytes: u64,
-    /// Its threads that are running, or waiting for a core.
-    pub runnable: u32,
-    /// The reads and writes that home has made, or would have to make, and their bytes.
-    pub io_calls: u64,
-    pub io_bytes: u64,
-    /// At home: its reads, and the resident part of the files that it maps.
-    pub reads: u64,
-    pub library_bytes: u64,
-    /// Since it came to its host: the runner's CPU time for it, and the time that it has spent in short calls home.
-    pub served: Duration,
-    pub waited: Duration,
-    /// Its wait for a core there. `runnable` misses that of a caller, which is asleep whenever the runner looks.
-    pub queued: Duration,
-    /// Its host is fetching a file for the job, so that it may only seem to be asleep.
-    pub is_loading: bool,
-    /// Its host has paused it for lack of memory.
-    pub is_paused: bool,
-    /// The part of `resident_bytes` that its host has put on the disk.
-    pub disk_bytes: u64,
-}
-
 pub(super) struct Meter {
     last: Sample,
     /// Whether `last` was taken where and as the process is now running, so that the next sample gives rates.
@@ -66,6 +37,7 @@ pub(super) struct Meter {
     /// What it used between the last two samples.
     pub latest_rate: f32,
     pub is_growing: bool,
+    pub pledge: Pledge,
     /// For how long it has been busy without growing much beyond this size.
     steady_for: Duration,
     steady_bytes: u64,
@@ -97,6 +69,7 @@ impl Meter {
             recent_demand: 1.0,
             latest_rate: 1.0,
             is_growing: false,
+            pledge: Pledge::default(),
             steady_for: Duration::ZERO,
             steady_bytes: 0,
             is_polling: false,
@@ -114,6 +87,10 @@ impl Meter {
         (self.has_baseline, self.is_growing, self.last.is_paused, self.last.disk_bytes) = (false, false, false, 0);
     }
 
+    pub fn allocates(&mut self, now: Duration, bytes: u64) {
+        self.pledge.add(now, &self.last, bytes);
+    }
+
     pub fn forked(&mut self) {
         self.forks_in_window = self.forks_in_window.saturating_add(1);
     }
@@ -123,6 +100,7 @@ impl Meter {
         let faulted_bytes = sample.faults.saturating_mul(PAGE_BYTES);
         self.inherited_bytes.get_or_insert(sample.resident_bytes.saturating_sub(faulted_bytes));
         self.observe_calls(sample);
+        self.pledge.observe(&self.last, &sample);
         let (own_before, last) = (self.own_bytes(), std::mem::replace(&mut self.last, sample));
         self.is_growing = self.own_bytes() > own_before;
         let interval = sample.at.saturating_sub(last.at);

@@ -9,9 +9,11 @@ mod holds;
 mod kinds;
 mod meter;
 mod move_speed;
+mod pledge;
 mod process;
 mod queue;
 mod refill;
+mod sample;
 mod site;
 mod stall;
 mod start;
@@ -23,13 +25,13 @@ use std::time::Duration;
 
 use claims::{Claims, Lack, Sites};
 use core_limit::CoreLimit;
-pub use meter::Sample;
 use process::{Process, Role, State};
 use queue::Waiting;
 use refill::Refill;
 use roam_protocol::Pid;
 use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Need, Outlook};
+pub use sample::Sample;
 use site::{Site, Usage, bytes_needed};
 use stall::Stall;
 use start::Start;
@@ -175,17 +177,17 @@ impl Scheduler {
         }
     }
 
-    /// Whether the process is making a start that is best made at home.
-    pub fn has_heavy_start(&self, pid: Pid) -> bool {
-        self.mode.spreads() && self.table.get(pid).is_some_and(|process| process.has_heavy_start(&self.table.kinds))
-    }
-
-    /// Such a process, which has just been sampled, is about to take much memory. It may be held at once, without an order.
-    pub fn allocates(&mut self, now: Duration, pid: Pid) {
-        if let Some((process, kinds)) = self.table.get_mut(pid) {
+    /// A process at home, which has just been sampled, is about to allocate `bytes`. It is held at once, without an order,
+    /// if that ends a heavy start or home has no room.
+    pub fn allocates(&mut self, now: Duration, pid: Pid, bytes: u64) {
+        let Some((process, kinds)) = self.table.get_mut(pid).filter(|_| self.mode.spreads()) else { return };
+        process.meter.allocates(now, bytes);
+        if process.has_heavy_start(kinds) {
             process.start.allocates(kinds[process.kind].start);
             process.hold_if_started(now);
         }
+        self.count_usage(now);
+        holds::grant_allocation(now, &mut self.table, &self.sites[&Destination::Home], pid);
     }
 
     /// A process is running in a new place.
@@ -401,11 +403,12 @@ impl Scheduler {
         orders
     }
 
-    /// How soon the processes at home could have taken all that the job may have there. One of them may be about to wake.
+    /// How soon the processes at home could have taken half of what the job may yet have there. The other half is for a
+    /// machine that is faster, or a keeper that is late. One of them may be about to wake.
     fn time_to_fill_home(&self) -> Duration {
         let home = &self.sites[&Destination::Home];
         let cores = home.usage.load.clamp(1.0, self.home_slots.max(1) as f32);
-        let seconds = home.room_bytes() as f32 / (cores * FILL_BYTES_PER_CORE_SECOND);
+        let seconds = home.room_bytes() as f32 / 2.0 / (cores * FILL_BYTES_PER_CORE_SECOND);
         Duration::from_secs_f32(seconds).max(if home.usage.load >= 0.5 { FASTEST_TICK } else { FAST_TICK })
     }
 

@@ -211,6 +211,22 @@ impl Process {
         if self.meter.is_full_grown() { 0 } else { self.growth_bytes(kinds) }
     }
 
+    /// What it has allocated and is about to touch, unless it is held.
+    pub fn pledged_bytes(&self) -> u64 {
+        let is_held = matches!(self.state, State::Moving { held_for: Some(_), .. })
+            || self.held_for().is_some_and(|reason| reason != Reason::TimeSlice);
+        if is_held || self.is_stopped { 0 } else { self.meter.pledge.bytes() }
+    }
+
+    /// Whether it has begun its work, be that only since the last sample, and is not just waiting for its children.
+    pub fn has_begun(&self) -> bool {
+        match self.role {
+            Role::Worker => self.children == 0 || !self.is_running() || self.lacks_room() || self.meter.is_runnable(),
+            Role::Sleeper | Role::OnProbation => self.meter.is_runnable() || self.held_for() == Some(Reason::Memory),
+            Role::Newborn | Role::Parent => false,
+        }
+    }
+
     /// Whether it has yet to take most of its memory, if it is like its siblings.
     pub fn is_immature(&self, kinds: &Kinds) -> bool {
         let may_work = matches!(self.role, Role::Worker | Role::Sleeper);
@@ -228,8 +244,12 @@ impl Process {
         self.image_bytes() <= SMALL_IMAGE_BYTES
     }
 
+    /// One that has been ordered to move is held until it has.
     pub fn hold(&mut self, now: Duration, reason: Reason) {
-        self.state = State::Held { since: now, reason, is_announced: false };
+        match &mut self.state {
+            State::Moving { held_for, .. } => *held_for = Some(reason),
+            state => *state = State::Held { since: now, reason, is_announced: false },
+        }
     }
 
     /// One that has just got through a heavy start waits for a core like a newborn. Says whether this one does.

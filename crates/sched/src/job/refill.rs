@@ -379,7 +379,9 @@ impl Refill<'_> {
             Some(Urgency::Desperate) => fits_as_it_is(),
             Some(Urgency::LastResort) => (is_home && is_here) || fits_as_it_is(),
         };
-        can_get_there && has_link && has_cores && has_memory
+        // A host grants memory as it is touched.
+        let is_granted = !is_home || urgency == Some(Urgency::LastResort) || site.has_room_for_pledge(place, process);
+        can_get_there && has_link && has_cores && has_memory && is_granted
     }
 
     /// Whether it may go to a host.

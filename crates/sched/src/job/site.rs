@@ -82,6 +82,8 @@ pub(super) struct Usage {
     /// What the busy ones are expected to add to that, and the sleeping ones.
     growth_bytes: u64,
     sleepers_growth_bytes: u64,
+    /// What those that run have allocated, and are about to touch.
+    pledged_bytes: u64,
     /// What they have on the disk. That is not claimed, or two jobs could each hold half of what either needs.
     disk_bytes: u64,
     /// The cores that held processes could use there without a move.
@@ -115,6 +117,7 @@ impl Usage {
         self.processes += 1;
         let disk_bytes = process.meter.disk_bytes();
         self.bytes = self.bytes.saturating_add(process.bytes_at(&process.place).saturating_sub(disk_bytes));
+        self.pledged_bytes = self.pledged_bytes.saturating_add(process.pledged_bytes());
         if process.uses_core() {
             let meter = &process.meter;
             self.rate += meter.rate;
@@ -149,6 +152,7 @@ impl Usage {
     /// The same, without a core for it.
     pub fn expect_memory(&mut self, place: &Destination, process: &Process, kinds: &Kinds) {
         self.growth_bytes = self.growth_bytes.saturating_add(bytes_needed(process, place, kinds));
+        self.pledged_bytes = self.pledged_bytes.saturating_add(process.meter.pledge.bytes());
         if process.place != *place {
             self.processes += 1;
             self.arriving_bytes = self.arriving_bytes.saturating_add(process.bytes_at(place));
@@ -301,6 +305,18 @@ impl Site {
         limit.saturating_sub(self.usage.bytes.saturating_add(self.usage.arriving_bytes))
     }
 
+    /// The same, unless the node has refused a claim, which says nothing of its memory.
+    pub fn known_room_bytes(&self) -> Option<u64> {
+        (self.grant.most_bytes > 0 || self.grant.pressure.is_some()).then(|| self.room_bytes())
+    }
+
+    /// Whether a process that is not running there yet could use what it has allocated.
+    pub fn has_room_for_pledge(&self, place: &Destination, process: &Process) -> bool {
+        let brought_bytes = if process.place == *place { 0 } else { process.bytes_at(place) };
+        let taken_bytes = self.usage.pledged_bytes.saturating_add(brought_bytes);
+        self.known_room_bytes().is_none_or(|bytes| process.meter.pledge.may_run_in(bytes.saturating_sub(taken_bytes)))
+    }
+
     /// Whether these bytes do not fit, but would without the job's processes that are there or on their way.
     pub fn is_job_in_the_way_of(&self, bytes: u64) -> bool {
         let own_bytes = self.usage.bytes.saturating_add(self.usage.arriving_bytes);
@@ -312,9 +328,8 @@ impl Site {
         now < self.answered + 2 * TICK
     }
 
-    /// A claim that was refused says nothing of that.
     pub fn is_out_of_memory(&self) -> bool {
-        self.room_bytes() == 0 && (self.grant.most_bytes > 0 || self.grant.pressure.is_some())
+        self.known_room_bytes() == Some(0)
     }
 
     /// The cores that it has, with those that it has asked for and may get in a moment.

@@ -64,13 +64,13 @@ impl Stall {
     pub fn check(&mut self, now: Duration, table: &Table, cores: u32) {
         let is_active = |process: &&Process| match process.state {
             State::Running if process.is_stopped => false,
-            State::Running => matches!(process.role, Role::Worker | Role::OnProbation),
+            State::Running => process.role == Role::OnProbation || process.has_begun(),
             State::Moving { .. } => true,
             State::Held { .. } => process.uses_core(),
         };
         let active = || table.processes.values().filter(is_active);
         let is_busy = |process: &&Process| {
-            !process.is_running() || (!process.lacks_room() && (process.is_busy() || process.role != Role::Worker))
+            !process.is_running() || (!process.lacks_room() && (process.is_busy() || process.role == Role::OnProbation))
         };
         let busy = || active().filter(is_busy);
         let (busy, polling) = (busy().count(), busy().filter(|process| process.meter.is_polling).count());
@@ -89,7 +89,7 @@ impl Stall {
         let is_alone = active().next().is_none();
         // While several have begun, a host may yet take some of them. Those that are away would have filled home long ago.
         let is_hopeless = || {
-            let workers = || table.processes.values().filter(|process| process.role == Role::Worker);
+            let workers = || table.processes.values().filter(|process| process.has_begun());
             workers().nth(1).is_none() || (self.is_stuck() && workers().all(Process::is_home))
         };
         self.urgency = match () {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::meter::Sample;
+use super::sample::Sample;
 use crate::LINK_BYTES_PER_SECOND;
 
 /// The CPU time that home spends for each read of a start that is made away, with the opens and mappings that go with it.

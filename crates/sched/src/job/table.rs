@@ -10,9 +10,10 @@ use roam_protocol::Pid;
 use roam_protocol::local::Destination;
 
 use super::kinds::{KindId, Kinds};
-use super::meter::{Meter, Sample};
+use super::meter::Meter;
 use super::move_speed::MoveSpeed;
 use super::process::{Process, Role, Work};
+use super::sample::Sample;
 use super::start::{Profile, Start};
 use super::{Order, Reason};
 

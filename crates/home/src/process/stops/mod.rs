@@ -146,7 +146,7 @@ impl Process {
             // It may want a userfaultfd of its own on the same pages.
             self.stop_precopy();
         } else if nr == libc::SYS_mmap as u64 {
-            self.placing.allocates();
+            self.placing.allocates(args[1]);
         } else if nr == libc::SYS_prctl as u64 {
             self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {

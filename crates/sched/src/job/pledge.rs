@@ -1,0 +1,111 @@
+//! Memory that a process has allocated at home and not yet touched.
+//!
+//! A core fills home's last memory faster than a keeper can be sure to look. So the kernel stops a process at each large
+//! allocation, and that is granted before it is used. Many programs never touch most of what they allocate. So it counts
+//! in full only until the process has run for a moment, and then as far as its pace would take it.
+
+use std::time::Duration;
+
+use super::sample::Sample;
+
+/// A pace is measured over this much CPU time, or until the process sleeps.
+const WINDOW: Duration = Duration::from_millis(20);
+/// Samples are in good time for what would be touched later than this.
+const HORIZON: Duration = Duration::from_secs(1);
+/// An allocation that does not fit may be used while this much is left. A core fills it in eight of the fastest ticks.
+const BRAKING_BYTES: u64 = 192 << 20;
+
+#[derive(Default)]
+pub(super) struct Pledge {
+    /// When the process began to allocate. Home's memory is granted in that order.
+    pub since: Duration,
+    /// It has waited long for room, so it may come as near to home's last memory as samples allow.
+    pub is_overdue: bool,
+    untouched_bytes: u64,
+    /// What the process had left untouched before that.
+    older_bytes: u64,
+    /// What it would touch within [`HORIZON`].
+    reach_bytes: u64,
+    /// Its CPU time and size when the present window began.
+    window: (Duration, u64),
+}
+
+impl Pledge {
+    /// The process, as `sample` shows it, is about to allocate `bytes`.
+    pub fn add(&mut self, now: Duration, sample: &Sample, bytes: u64) {
+        self.forget_freed(sample);
+        if self.bytes() == 0 {
+            self.since = now;
+        }
+        if self.untouched_bytes == 0 {
+            self.older_bytes = sample.untouched_bytes.unwrap_or(0);
+        }
+        self.untouched_bytes = self.untouched_bytes.saturating_add(bytes);
+        (self.reach_bytes, self.window) = (self.bytes().max(bytes), (sample.cpu, sample.resident_bytes));
+    }
+
+    pub fn observe(&mut self, last: &Sample, sample: &Sample) {
+        let touched_bytes = sample.resident_bytes.saturating_sub(last.resident_bytes);
+        self.untouched_bytes = self.untouched_bytes.saturating_sub(touched_bytes);
+        let (cpu, grown_bytes) =
+            (sample.cpu.saturating_sub(self.window.0), sample.resident_bytes.saturating_sub(self.window.1));
+        let reach_bytes = (grown_bytes as f32 * HORIZON.div_duration_f32(cpu.max(WINDOW))) as u64;
+        // One that has just been released may have yet to wake.
+        if cpu >= WINDOW || (sample.runnable, last.runnable) == (0, 0) {
+            (self.reach_bytes, self.window) = (reach_bytes, (sample.cpu, sample.resident_bytes));
+            self.forget_freed(sample);
+        } else {
+            self.reach_bytes = self.reach_bytes.max(reach_bytes);
+        }
+    }
+
+    /// The keeper does not see `munmap`.
+    fn forget_freed(&mut self, sample: &Sample) {
+        let left_bytes = sample.untouched_bytes.map_or(u64::MAX, |bytes| bytes.saturating_sub(self.older_bytes));
+        self.untouched_bytes = self.untouched_bytes.min(left_bytes);
+    }
+
+    /// What the process is taken to be about to touch.
+    pub fn bytes(&self) -> u64 {
+        self.untouched_bytes.min(self.reach_bytes)
+    }
+
+    /// Whether the process may run in the room that the pledges before it have left. One that does not fit leaves no
+    /// room for the next, so only one process at a time depends on samples.
+    pub fn may_run_in(&self, room_bytes: u64) -> bool {
+        self.bytes() <= room_bytes || room_bytes > if self.is_overdue { 0 } else { BRAKING_BYTES }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1 << 20;
+
+    fn sample(cpu_ms: u64, resident: u64, untouched: u64) -> Sample {
+        let (cpu, untouched_bytes) = (Duration::from_millis(cpu_ms), Some(untouched * MB));
+        Sample { cpu, resident_bytes: resident * MB, untouched_bytes, runnable: 1, ..Sample::default() }
+    }
+
+    fn after(samples: &[Sample]) -> Pledge {
+        let mut pledge = Pledge::default();
+        pledge.add(Duration::ZERO, &samples[0], 500 * MB);
+        samples.windows(2).for_each(|pair| pledge.observe(&pair[0], &pair[1]));
+        pledge
+    }
+
+    #[test]
+    fn an_allocation_counts_until_it_is_touched_freed_or_left_alone() {
+        let start = sample(0, 10, 70);
+        assert_eq!(after(&[start, start]).bytes(), 500 * MB);
+        assert_eq!(after(&[start, sample(30, 110, 470)]).bytes(), 400 * MB);
+        assert_eq!(after(&[start, sample(30, 110, 70)]).bytes(), 0);
+        assert_eq!(after(&[start, sample(30, 10, 570)]).bytes(), 0);
+    }
+
+    #[test]
+    fn it_counts_again_when_the_process_begins_to_touch_it() {
+        assert_eq!(after(&[sample(0, 10, 70), sample(30, 10, 570), sample(35, 30, 550)]).bytes(), 480 * MB);
+    }
+}
