@@ -190,7 +190,13 @@ impl Process {
 
     fn next_mail(&self) -> Option<Mail> {
         let mut inbox = self.record.inbox.borrow_mut();
-        let at = inbox.iter().position(|mail| !self.waits_for_move(mail))?;
+        let mut is_behind_fork = false;
+        let at = inbox.iter().position(|mail| {
+            let Mail::News(_, News::Call(call)) = mail else { return !self.waits_for_move(mail) };
+            let waits = self.waits_for_move(mail) || self.waits_for_other_thread(call, is_behind_fork);
+            is_behind_fork |= serving::forks::is_fork(call);
+            !waits
+        })?;
         inbox.remove(at)
     }
 

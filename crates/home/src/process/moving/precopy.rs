@@ -6,16 +6,16 @@ use futures_util::FutureExt;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use roam_abi::table;
 use roam_faults::point;
 use roam_image::precopy::{self, Precopy};
-use roam_protocol::link::{Call, News, Order, Request};
+use roam_protocol::link::{News, Order};
 use roam_protocol::migrate::Event;
 use tokio::time::Instant;
 
 use super::steps::NextEvent;
 use super::transit::Mode;
 use crate::process::Process;
+use crate::process::serving::forks::{changes_mappings, is_fork};
 use crate::record::{Mail, MoveOrder};
 
 /// How long the end of a round waits for that of a vfork, during which no move can be made.
@@ -134,11 +134,6 @@ impl Process {
 
     /// Whether the mail has to stay in the inbox for now.
     pub fn waits_for_move(&self, mail: &Mail) -> bool {
-        let changes_mappings = |call: &Call| match &call.request {
-            Request::Packet(packet) => table::changes_mappings(packet.nr()),
-            Request::Clone { flags } => flags & libc::CLONE_VM as u64 == 0,
-            _ => false,
-        };
         // Whoever needs it at home has to wait for the end of its replay.
         let is_needed = matches!(mail, Mail::Move(MoveOrder { to: Ok(None), asker: Some(_), .. }));
         is_needed && self.record.is_recovering()
@@ -146,7 +141,9 @@ impl Process {
                 && match mail {
                     Mail::Move(_) => true,
                     // A pre-copy on its way home lands in the deputy.
-                    Mail::News(_, News::Call(call)) => self.record.next().is_none() && changes_mappings(call),
+                    Mail::News(_, News::Call(call)) => {
+                        self.record.next().is_none() && (changes_mappings(call) || is_fork(call))
+                    }
                     _ => false,
                 }
     }

@@ -1,0 +1,16 @@
+# A child had a mapping that its deputy lacked
+
+## How it showed
+A process forked while another of its threads unmapped a file. The child could never come home.
+
+## Cause
+The deputy had made the `munmap` before the fork, but the body got its answer after it.
+
+## Fix
+A fork stays in the inbox while another thread has a call that changes mappings, and later such calls stay behind the fork (`serving/forks.rs`).
+
+## Test
+`tests/cases/unmap-and-fork`.
+
+## Cost
+Such calls wait for each other, as they do natively for the lock on the mappings.
