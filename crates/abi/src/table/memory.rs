@@ -12,7 +12,10 @@ const NEW_FUTEX: Rule<Entry> = home("belongs to the newer futex interface");
 const MMAP: Rule<Entry> = cases! {
     has!(3: MAP_LOCKED) => LOCKS,
     has!(3: MAP_HUGETLB) => home("takes huge pages from the machine's pool"),
-    is!(3 & (MAP_TYPE | MAP_ANONYMOUS) => MAP_PRIVATE | MAP_ANONYMOUS) => BODY,
+    is!(3 & (MAP_TYPE | MAP_ANONYMOUS) => MAP_PRIVATE | MAP_ANONYMOUS) => cases! {
+        has!(3: MAP_FIXED) => runner(Duty::MapOver),
+        else BODY,
+    },
     is!(3 & MAP_TYPE => MAP_PRIVATE, MAP_SHARED, MAP_SHARED_VALIDATE) => runner(Duty::MapFile),
     else UNKNOWN_REQUEST,
 };

@@ -59,6 +59,8 @@ pub enum Duty {
     Times,
     /// `mmap` of a file, or of shared memory.
     MapFile,
+    /// `mmap` of private memory over whatever is there, which may be a file or roam's own pages.
+    MapOver,
     Unmap,
     Remap,
     Sync,
@@ -136,9 +138,10 @@ pub fn route(nr: u64, args: &[u64; 6]) -> Route {
 
 /// Whether the call changes the deputy's mappings. Its arguments are not asked for, since the runner chooses other ones.
 pub fn changes_mappings(nr: u64) -> bool {
-    use Duty::{Attach, Detach, MapFile, Remap, Unmap};
+    use Duty::{Attach, Detach, MapFile, MapOver, Remap, Unmap};
     static NUMBERS: LazyLock<Vec<u64>> = LazyLock::new(|| {
-        let maps = |entry: &Entry| matches!(entry.route, Route::Runner(MapFile | Unmap | Remap | Attach | Detach));
+        let maps =
+            |entry: &Entry| matches!(entry.route, Route::Runner(MapFile | MapOver | Unmap | Remap | Attach | Detach));
         (0..LIMIT).filter(|nr| row(*nr).rule.may_answer(maps)).collect()
     });
     NUMBERS.contains(&row(nr).nr)

@@ -88,6 +88,7 @@ fn only_private_anonymous_memory_is_mapped_by_the_body() {
     let mmap = |flags: i32| route_of(Sysno::mmap, [0, 4096, 3, flags as u64, 0, 0]);
     assert_eq!(mmap(libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_STACK), Route::Body);
     assert_eq!(mmap(libc::MAP_SHARED | libc::MAP_ANONYMOUS), Route::Runner(Duty::MapFile));
+    assert_eq!(mmap(libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED), Route::Runner(Duty::MapOver));
     assert_eq!(mmap(libc::MAP_PRIVATE), Route::Runner(Duty::MapFile));
     assert!(matches!(mmap(libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_HUGETLB), Route::Home(_)));
 }

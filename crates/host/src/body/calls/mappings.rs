@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use roam_abi::cpu::PAGE;
 use roam_image::memory::{overlaps, pages, span};
 use roam_image::script::{Script, is_error};
 use roam_protocol::Pid;
@@ -105,6 +106,37 @@ impl Body {
         Ok(())
     }
 
+    pub async fn on_map_over(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        let [address, len, _, flags, _, offset] = args;
+        let replaces = flags & libc::MAP_FIXED_NOREPLACE as u64 == 0 && (address | offset).is_multiple_of(PAGE);
+        if self.is_roams(address, len) {
+            self.refuse(tid, MMAP, "reaches into roam's own pages")
+        } else if replaces && self.maps_files(pages(address, len)) {
+            self.remove_patches_in(tid, pages(address, len)).await?;
+            let unmap = Packet::plain(libc::SYS_munmap as u64, [address, len, 0, 0, 0, 0]);
+            self.ask(tid, Request::Packet(unmap), Then::MapOver(args))
+        } else if self.allocations.is_doubtful(len) {
+            self.allocate(tid).await
+        } else {
+            self.allow(tid)
+        }
+    }
+
+    /// The deputy has unmapped the range. Returns `None` if the call is to be made again, which it can be at home if `may_ask`.
+    pub async fn finish_map_over(&mut self, tid: Pid, args: [u64; 6], may_ask: bool) -> anyhow::Result<Option<i64>> {
+        self.park(tid).await?;
+        let result = Script::one(&self.tracee(tid)?, libc::SYS_mmap, &args).await?;
+        if !is_error(result) {
+            return Ok(Some(result));
+        }
+        // A body must not keep a file that its deputy lacks. Natively too, a failure may leave the range unmapped.
+        self.finish_unmap(tid, pages(args[0], args[1])).await?;
+        if may_ask {
+            self.refuse(tid, MMAP, "its host refused")?;
+        }
+        Ok(None)
+    }
+
     pub async fn on_unmap(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
         let (nr, range) = (libc::SYS_munmap as u64, pages(args[0], args[1]));
         if self.is_roams(args[0], args[1]) {
@@ -128,7 +160,7 @@ impl Body {
         let is_placed = flags & libc::MREMAP_FIXED as u64 != 0;
         if self.maps_files(pages(old, old_len.max(1)))
             || self.is_roams(old, old_len)
-            || is_placed && self.is_roams(new, new_len)
+            || is_placed && (self.is_roams(new, new_len) || self.maps_files(pages(new, new_len)))
         {
             return self.refuse(tid, libc::SYS_mremap as u64, "moves a mapped file");
         }

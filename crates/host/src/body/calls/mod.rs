@@ -53,9 +53,13 @@ impl Outstanding {
     /// Whether its answer may change the body's mappings, or copy them for a child.
     pub fn changes_mappings(&self) -> bool {
         match self.then {
-            Then::Map(_) | Then::Unmap(_) | Then::Attach(_) | Then::Detach(_) | Then::Access(_) | Then::Clone(_) => {
-                true
-            }
+            Then::Map(_)
+            | Then::MapOver(_)
+            | Then::Unmap(_)
+            | Then::Attach(_)
+            | Then::Detach(_)
+            | Then::Access(_)
+            | Then::Clone(_) => true,
             Then::Nothing | Then::Result | Then::Unpack(_) | Then::Learn(..) | Then::Times(..) => false,
             Then::Exit | Then::ReturnFromSignal | Then::AnsweredEarly => false,
         }
@@ -75,6 +79,8 @@ pub(super) enum Then {
     Times(Receipt, u64, Box<Usage>),
     Map(FileMapping),
     Unmap(Range<u64>),
+    /// The deputy unmaps what an `mmap` with these arguments is to replace.
+    MapOver([u64; 6]),
     /// The call asks for the size of the segment that the thread wants to attach.
     Attach(Receipt),
     Detach(u64),
@@ -121,6 +127,7 @@ impl Body {
                 self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0], Box::new(usage)))
             }
             Duty::MapFile => self.on_map(tid, args).await,
+            Duty::MapOver => self.on_map_over(tid, args).await,
             Duty::Unmap => self.on_unmap(tid, args).await,
             Duty::Remap => self.on_remap(tid, args).await,
             Duty::Attach => self.on_attach(tid, args).await,
@@ -285,6 +292,9 @@ impl Body {
             }
             (Then::Map(mapping), outcome) => self.finish_map(tid, mapping, outcome, signals.is_empty()).await?,
             (Then::Unmap(range), Outcome::Done { result: 0, .. }) => Some(self.finish_unmap(tid, range).await?),
+            (Then::MapOver(args), Outcome::Done { result: 0, .. }) => {
+                self.finish_map_over(tid, args, signals.is_empty()).await?
+            }
             (Then::Attach(receipt), Outcome::Done { result, outputs }) if signals.is_empty() => {
                 return self.attach(tid, &receipt, result, &outputs).await;
             }
