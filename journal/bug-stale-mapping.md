@@ -15,7 +15,7 @@ A hash is remembered only if the next write will be noticed (`Files::watch`):
 Root's files under `/usr` are taken to be replaced and never rewritten, as before.
 
 ## Test
-`tests/cases/stale-mapping`.
+`tests/cases/stale-mapping` and `later-writer`.
 
 ## Cost
 A file that has a writer is hashed again for each mapping and each move. Any other is opened once more in each job, and on tmpfs for each mapping. A process with a private mapping on tmpfs comes home when somebody opens that file for writing.

@@ -52,4 +52,11 @@ pub const SCRIPT_CALLS: usize = 1024;
 /// Each thread of a deputy has its own scratch memory, for the buffers of its calls.
 pub const SCRATCH: u64 = CODE + SCRATCH_STRIDE;
 pub const SCRATCH_STRIDE: u64 = 256 << 20;
+/// How much of it is always mapped.
+pub const USUAL_SCRATCH_BYTES: u64 = (1 << 20) + (96 << 10);
 pub const MAX_THREADS: u64 = 4096;
+
+/// What the zone of a deputy with so many threads takes of its address space.
+pub const fn deputy_bytes(threads: u64) -> u64 {
+    segment::LEN + (SCRIPT.end - SCRIPT.start) + threads * USUAL_SCRATCH_BYTES
+}

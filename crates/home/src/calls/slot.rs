@@ -14,7 +14,7 @@ use roam_protocol::marshal::{Outputs, Packet};
 use roam_protocol::sequence::SequenceCheck;
 use roam_protocol::usage::Usage;
 use roam_stub::code;
-use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE};
+use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE, USUAL_SCRATCH_BYTES};
 
 use super::duplicate::WrittenDescriptors;
 use super::mailbox::Mailbox;
@@ -23,7 +23,7 @@ use crate::trace::interrupted::SavedCall;
 /// Scratch memory starts with two stacks, each with room for one signal frame: see `process::serving::signals`.
 const STACK_BYTES: u64 = 16 << 10;
 /// Buffers up to this size need no mapping of their own. It is touched only as far as it is used.
-const USUAL_BUFFER_BYTES: u64 = (1 << 20) + (64 << 10);
+const USUAL_BUFFER_BYTES: u64 = USUAL_SCRATCH_BYTES - 2 * STACK_BYTES;
 
 /// The zero flag, after a `cmpxchg`.
 const EXCHANGED: u64 = 1 << 6;
@@ -137,7 +137,12 @@ impl Slot {
     }
 
     pub fn map_scratch(&self, script: &mut Script) {
-        map(script, self.start(), 2 * STACK_BYTES + USUAL_BUFFER_BYTES);
+        map(script, self.start(), USUAL_SCRATCH_BYTES);
+    }
+
+    /// All the addresses that its scratch memory may take.
+    pub fn scratch(&self) -> Range<u64> {
+        self.start()..self.start() + SCRATCH_STRIDE
     }
 
     pub fn use_signal_stack(&self, script: &mut Script) {

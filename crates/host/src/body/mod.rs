@@ -231,7 +231,7 @@ impl Body {
             Order::Save { image, key } => self.save(image, key).await,
             Order::Replay(_) => anyhow::bail!("home sent a log for a body that is not being replayed"),
             Order::Offer(tid, grant) => self.take_offer(tid, *grant),
-            Order::Limits(limits) => Ok(moves::set_limits(&self.tracee(self.pid)?, limits)?),
+            Order::Limits(limits) => self.on_limits(limits).await,
         }
     }
 

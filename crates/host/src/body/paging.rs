@@ -204,7 +204,7 @@ impl Body {
 
     /// Saves the next chunks, if any are left, and opens the file in the sandbox.
     async fn prepare_page_out(&mut self, body: &Tracee) -> anyhow::Result<Option<(Range<usize>, i32)>> {
-        ensure!(!self.allocations.is_doubtful(0), "its host might refuse to map its memory again");
+        ensure!(!self.allocations.is_host_tight, "its host might refuse to map its memory again");
         let (session, name) = (&self.session, format!("pages-{}-{}", std::process::id(), self.handle.epoch.0));
         let page_file = match &mut self.page_file {
             Some(page_file) => page_file,

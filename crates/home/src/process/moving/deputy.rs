@@ -16,9 +16,9 @@ use roam_os::overcommit::Policy;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_os::tracer;
-use roam_protocol::Pid;
 use roam_protocol::image::{Backing, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
-use roam_stub::layout::{MAX_THREADS, SCRIPT, ZONE};
+use roam_protocol::{Pid, ranges};
+use roam_stub::layout::{MAX_THREADS, SCRATCH, SCRIPT, ZONE};
 use roam_stub::vdso;
 
 use super::retries::FailedReturns;
@@ -207,6 +207,13 @@ impl Process {
         let precopied = image.revision.as_ref().map(|revision| revision.kept.clone()).unwrap_or_default();
         let in_place = kept.iter().map(|mapping| mapping.range.clone()).chain([deputy.vdso.clone()]);
         memory::unmap_all_but(&mut script, in_place.chain(precopied.iter().cloned()));
+        // The scratch memory of threads that have ended would count against the process's limits.
+        let mut in_use: Vec<_> =
+            self.threads.values().filter_map(|thread| Some(thread.slot.as_ref()?.scratch())).collect();
+        in_use.sort_by_key(|scratch| scratch.start);
+        for unused in ranges::subtract(std::slice::from_ref(&(SCRATCH..ZONE.end)), &in_use) {
+            script.call(libc::SYS_munmap, &span(&unused));
+        }
         for mapping in kept.iter().filter(|mapping| !overlaps(&mapping.range, &deputy.vdso)) {
             memory::refresh(&mut script, mapping);
         }

@@ -16,6 +16,7 @@ use roam_protocol::image::{Limits, ProcessState};
 use roam_stub::layout::CODE;
 use rustix::process::{Resource, getrlimit};
 
+use super::limits::is_limited;
 use crate::body::Body;
 
 pub const TOO_LARGE: &str = "asks for more memory than its home allows at once";
@@ -31,6 +32,10 @@ pub struct Allocations {
     doubtful_from: Option<u64>,
     largest_at_home: u64,
     is_stack_doubtful: bool,
+    /// The host may refuse any allocation.
+    pub is_host_tight: bool,
+    /// The deputy's.
+    pub limits: Option<Limits>,
 }
 
 impl Allocations {
@@ -40,7 +45,7 @@ impl Allocations {
         let is_tight =
             host.is_strict || host.map_count < home.map_count || is_capped(Resource::As) || is_capped(Resource::Data);
         let doubtful_from = match () {
-            () if is_tight => Some(0),
+            () if is_tight || is_limited(home) => Some(0),
             () if host.largest_bytes == home.largest_bytes => None,
             () => Some(host.largest_bytes.min(home.largest_bytes)),
         };
@@ -51,7 +56,24 @@ impl Allocations {
             doubtful_from,
             largest_at_home: home.largest_bytes,
             is_stack_doubtful: is_tight || is_capped(Resource::Stack),
+            is_host_tight: is_tight,
+            limits: Some(*home),
         }
+    }
+
+    /// Takes note of new limits. Returns whether they need a further filter, which has then been added to the script.
+    pub fn follow(&mut self, script: &mut Script, limits: Limits) -> bool {
+        self.limits = Some(limits);
+        let needs_filter = self.is_limited() && !self.is_doubtful(0);
+        if needs_filter {
+            self.doubtful_from = Some(0);
+            script.wear(&filter::allocations(0, 0, CODE..CODE + PAGE));
+        }
+        needs_filter
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.limits.as_ref().is_some_and(is_limited)
     }
 
     pub fn is_doubtful(&self, bytes: u64) -> bool {
@@ -61,7 +83,9 @@ impl Allocations {
     /// Whether the fault may be the host's refusal to grow the stack.
     pub fn may_explain(&self, fault: &SignalInfo, registers: &Registers) -> bool {
         let is_unmapped = fault.signal() == libc::SIGSEGV && fault.code() == SEGV_MAPERR;
-        self.is_stack_doubtful && is_unmapped && fault.address().abs_diff(registers.rsp) < FRAME_BYTES
+        (self.is_stack_doubtful || self.is_limited())
+            && is_unmapped
+            && fault.address().abs_diff(registers.rsp) < FRAME_BYTES
     }
 }
 
@@ -91,7 +115,10 @@ impl Body {
             return self.refuse(tid, nr as u64, TOO_LARGE);
         }
         let result = Script::one(&tracee, nr, &args).await?;
-        if result == -i64::from(libc::ENOMEM) || nr == SYS_brk && (result as u64) < address {
+        // Home would refuse so much too, whatever else is mapped.
+        let is_beyond_limit =
+            nr != SYS_mprotect && self.allocations.limits.is_some_and(|it| charged_bytes > it.address_space);
+        if !is_beyond_limit && (result == -i64::from(libc::ENOMEM) || nr == SYS_brk && (result as u64) < address) {
             return self.refuse(tid, nr as u64, "its host refused for lack of memory");
         }
         tracee.set_registers(registers.after_call(result))?;

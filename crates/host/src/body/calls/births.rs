@@ -86,6 +86,9 @@ impl Body {
             Some(birth) if birth.flags & VM == 0 && self.is_too_large_to_fork_at_home(tid) => {
                 self.refuse(tid, nr, super::allocations::TOO_LARGE)
             }
+            Some(birth) if birth.flags & VM != 0 && !self.has_room_for_thread()? => {
+                self.refuse(tid, nr, super::limits::TOO_TIGHT)
+            }
             // The child keeps all of memory, of which a replay of its parent could not show that it is the same.
             Some(birth) if birth.flags & VM == 0 && self.log.is_on() => {
                 self.refuse(tid, nr, "is made at home under --recover")
@@ -140,6 +143,9 @@ impl Body {
         } else {
             self.thread(tid)?.vfork_child = (birth.flags & VFORK != 0).then_some(born);
             self.threads.insert(born, child);
+            if self.allocations.is_limited() {
+                self.apply_limits()?;
+            }
             self.release(born).await?;
         }
         Ok(Some(born.0.into()))

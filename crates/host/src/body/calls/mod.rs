@@ -4,6 +4,7 @@ pub(super) mod allocations;
 mod births;
 pub(super) mod descriptors;
 pub(super) mod futex;
+mod limits;
 mod mappings;
 pub(super) mod reads;
 pub(super) mod repeats;
@@ -143,7 +144,7 @@ impl Body {
                 point("exec-called", self.pid).await;
                 self.forward(tid, nr, args, Then::Unpack)
             }
-            Duty::SetLimit => self.forward(tid, nr, args, Then::Unpack),
+            Duty::SetLimit => self.on_set_limit(tid, nr, args),
             Duty::Exit => self.on_exit(tid, args),
             Duty::ExitGroup => {
                 // Its parent must not be told of less user or system time than the stub has told the process.

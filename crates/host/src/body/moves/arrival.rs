@@ -1,7 +1,6 @@
 //! Making a body from an image.
 
 use std::collections::{HashMap, HashSet};
-use std::io;
 use std::rc::{Rc, Weak};
 
 use anyhow::{Context, ensure};
@@ -9,12 +8,9 @@ use roam_faults::point;
 use roam_image::script::Script;
 use roam_image::{family, memory, precopy, process, thread};
 use roam_net::pages;
-use roam_os::sandbox::set_soft_limit;
-use roam_os::tracee::Tracee;
 use roam_protocol::Epoch;
 use roam_protocol::image::{Backing, FileId, Image, Limits};
 use roam_protocol::link::{News, Plan, Step};
-use rustix::process::Resource;
 use tokio::task::JoinSet;
 
 use crate::body::calls::allocations::Allocations;
@@ -72,12 +68,6 @@ fn make_way(session: &Session, image: &Image) -> anyhow::Result<()> {
 
 fn failure(session: &Session, epoch: Epoch, error: &anyhow::Error) -> Option<News> {
     Some(News::Step(epoch, Step::Failed(format!("on {}: {error:#}", session.runner.spec.node.node))))
-}
-
-pub fn set_limits(body: &Tracee, limits: Limits) -> io::Result<()> {
-    set_soft_limit(body, Resource::Stack, limits.stack)?;
-    set_soft_limit(body, Resource::Data, limits.data)?;
-    set_soft_limit(body, Resource::As, limits.address_space)
 }
 
 type Fetches = JoinSet<anyhow::Result<(FileId, OpenFile)>>;
@@ -193,7 +183,7 @@ impl Body {
             (new.unfinished, new.rseq) = (captured.wait.map(Unfinished::Wait), captured.rseq);
             runner.watchdog.hurry(thread::restore(new.tracee(), captured, std::mem::take(&mut script))).await?;
         }
-        set_limits(&leader, limits)?;
+        self.apply_limits()?;
         self.session.clock.not_before(&image.last_readings);
         Ok(())
     }

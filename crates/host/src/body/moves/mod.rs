@@ -4,5 +4,4 @@ mod arrival;
 mod departure;
 
 pub use self::arrival::build;
-pub(super) use self::arrival::set_limits;
 pub(super) use self::departure::Departure;
