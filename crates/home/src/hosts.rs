@@ -137,7 +137,9 @@ impl Listener {
             ToHome::Holding(file, holding) => self.on_holding(file, holding),
             ToHome::Seen { id, sample } => self.host.seen(id, sample),
             ToHome::ImageKept(image, answer) => self.host.on_image_kept(image, answer),
-            ToHome::Renew { .. } | ToHome::Log { .. } => unreachable!("the link's own thread takes these"),
+            ToHome::Renew { .. } | ToHome::Log { .. } | ToHome::WantsRoom(_) => {
+                unreachable!("the link's own thread takes these")
+            }
         }
     }
 

@@ -113,6 +113,7 @@ impl Recipient for LinkReader {
                     session.tell_image_kept(image, session.images.copy(image, file, from).await);
                 });
             }
+            ToHost::Room => session.outbox.open_gate(),
             ToHost::ForgetImage(image) => session.images.forget(image),
             ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
                 let handle = BodyHandle::open(session, epoch);

@@ -41,11 +41,25 @@ struct Lanes<T> {
     written: u64,
     /// How many are about to be queued.
     promised: usize,
+    /// For each closed gate, how many ordinary messages come before it.
+    gates: VecDeque<u64>,
 }
 
 impl<T> Lanes<T> {
-    fn is_empty(&self) -> bool {
-        self.ordinary.is_empty() && self.urgent.is_none()
+    fn taken(&self) -> u64 {
+        self.queued - self.ordinary.len() as u64
+    }
+
+    fn is_at_gate(&self) -> bool {
+        self.gates.front() == Some(&self.taken())
+    }
+
+    fn has_nothing_to_send(&self) -> bool {
+        (self.ordinary.is_empty() || self.is_at_gate()) && self.urgent.is_none()
+    }
+
+    fn take(&mut self) -> Option<T> {
+        if self.is_at_gate() { None } else { self.ordinary.pop_front() }
     }
 
     fn should_linger(&self) -> bool {
@@ -55,7 +69,8 @@ impl<T> Lanes<T> {
 
 impl<T> Default for Outbox<T> {
     fn default() -> Self {
-        let lanes = Mutex::new(Lanes { ordinary: VecDeque::new(), urgent: None, queued: 0, written: 0, promised: 0 });
+        let (ordinary, gates) = Default::default();
+        let lanes = Mutex::new(Lanes { ordinary, urgent: None, queued: 0, written: 0, promised: 0, gates });
         Self(Arc::new(Shared { lanes, filled: Notify::new(), progressed: Notify::new() }))
     }
 }
@@ -78,6 +93,18 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
             drop(lanes);
             self.0.filled.notify_one();
         }
+    }
+
+    /// Ordinary messages that are queued from now on stay here until this gate is opened.
+    pub fn close_gate(&self) {
+        let lanes = &mut *self.0.lanes.lock();
+        lanes.gates.push_back(lanes.queued);
+    }
+
+    /// Opens the first of them.
+    pub fn open_gate(&self) {
+        self.0.lanes.lock().gates.pop_front();
+        self.0.filled.notify_one();
     }
 
     /// So many messages will be sent in a moment, just after `redeem`. Waiting for them costs less than a batch for each would.
@@ -135,10 +162,10 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
             }
             {
                 let mut lanes = self.0.lanes.lock();
-                lanes.written = lanes.queued - lanes.ordinary.len() as u64;
+                lanes.written = lanes.taken();
             }
             self.0.progressed.notify_waiters();
-            while self.0.lanes.lock().is_empty() {
+            while self.0.lanes.lock().has_nothing_to_send() {
                 self.0.filled.notified().await;
             }
             if self.0.lanes.lock().should_linger() {
@@ -154,7 +181,7 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
     ) -> io::Result<()> {
         let mut batch = Vec::with_capacity(FRAGMENT_BYTES.min(64 * self.len()));
         while batch.len() < FRAGMENT_BYTES {
-            let Some(message) = self.0.lanes.lock().ordinary.pop_front() else { break };
+            let Some(message) = self.0.lanes.lock().take() else { break };
             batch = append(batch, &message)?;
         }
         if !batch.is_empty() {
@@ -268,6 +295,28 @@ mod tests {
             if message.len() == 2 {
                 self.all.notify_one();
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_gate_keeps_back_what_follows_it_but_not_the_urgent_lane() {
+        let (near, far) = tokio::io::duplex(1024);
+        let lengths = Lengths { outbox: Outbox::default(), seen: RefCell::default(), all: Notify::new() };
+        lengths.outbox.send("xxx".to_owned());
+        lengths.outbox.close_gate();
+        lengths.outbox.send("xx".to_owned());
+        let open = async {
+            while !lengths.seen.borrow().contains(&1) {
+                tokio::task::yield_now().await;
+            }
+            assert_eq!(*lengths.seen.borrow(), [3, 1]);
+            lengths.outbox.open_gate();
+            lengths.all.notified().await
+        };
+        tokio::select! {
+            error = lengths.outbox.write(near, || 0u8) => panic!("{error}"),
+            error = read(far, &lengths) => panic!("{error}"),
+            () = open => {}
         }
     }
 

@@ -16,6 +16,8 @@ use crate::views::{ProcSample, View};
 use crate::{Epoch, NodeId, Peer, Pid};
 
 pub const FILE_PIECE_BYTES: u64 = 256 << 10;
+/// A call that carries more than this, either way, waits for room in its job's budget at home.
+pub const LARGE_CALL_BYTES: u64 = 2 << 20;
 
 /// The first message on a connection to a runner.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +61,8 @@ pub enum ToHost {
         from: Peer,
     },
     ForgetImage(Epoch),
+    /// Answers `WantsRoom`.
+    Room,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -86,6 +90,8 @@ pub enum ToHome {
         positions: Vec<(i32, u64)>,
     },
     ImageKept(Epoch, Result<FileId, String>),
+    /// The next message is a call that carries this many bytes. It and all that follows are sent after `Room` has come.
+    WantsRoom(u64),
 }
 
 /// Where a host stands with a file or a template.
@@ -239,6 +245,15 @@ pub struct Call {
     /// See `SequenceCheck`.
     pub withdrawals: u64,
     pub request: Request,
+    /// The part of home's budget that it takes, and gives back when this is dropped.
+    #[serde(skip)]
+    pub room: Option<Box<dyn std::fmt::Debug + Send + Sync>>,
+}
+
+impl Call {
+    pub fn new(tid: Pid, (sequence, withdrawals): (u64, u64), request: Request) -> Self {
+        Self { tid, sequence, withdrawals, request, room: None }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use roam_protocol::usage::Usage;
 use roam_stub::code;
 use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE, USUAL_SCRATCH_BYTES};
 
+use super::budget::Room;
 use super::duplicate::WrittenDescriptors;
 use super::mailbox::Mailbox;
 use crate::trace::interrupted::SavedCall;
@@ -35,6 +36,8 @@ pub struct Slot {
     pub posted: Option<PostedCall>,
     /// A call that waits for the thread to be parked.
     pub waiting: Option<Call>,
+    /// For the reply to its call, if that may be large.
+    pub room: Option<Room>,
     /// What is left of a call that a move interrupted. The body will make it again, and until then the thread stays
     /// parked, so that a signal finds it still inside the call.
     pub saved_call: Option<SavedCall>,
@@ -80,6 +83,7 @@ impl Slot {
             sequence_check: SequenceCheck::default(),
             posted: None,
             waiting: None,
+            room: None,
             saved_call: None,
             written: WrittenDescriptors::default(),
             told_stopped: false,
@@ -93,6 +97,15 @@ impl Slot {
         self.posted.is_none() && self.waiting.is_none() && self.saved_call.is_none()
     }
 
+    /// Its call will not be made, or not be answered.
+    pub fn drop_call(&mut self) {
+        (self.posted, self.waiting, self.room) = (None, None, None);
+    }
+
+    pub fn waits_for_budget(&self) -> bool {
+        self.room.as_ref().is_some_and(|room| !room.is_granted())
+    }
+
     pub fn has_room_for(&self, packet: &Packet) -> bool {
         packet.size() <= self.buffer_bytes
     }
@@ -103,11 +116,15 @@ impl Slot {
     }
 
     /// Gives the thread a call. Returns its arguments, or `None` if it is malformed or the memory is not there.
-    pub fn post(&mut self, sequence: u64, packet: Packet, thread: Option<&Tracee>) -> Option<[u64; 6]> {
+    pub fn post(&mut self, sequence: u64, mut packet: Packet, thread: Option<&Tracee>) -> Option<[u64; 6]> {
         let args = match self.mailbox.buffer_for(packet.size()) {
             Some(buffer) => packet.lay_out(buffer, &self.mailbox),
             None => packet.lay_out(self.buffers(), &Window { thread: thread?, regions: None }),
         }?;
+        // The call may block for good, as on a pipe, and one copy is all that it would have natively.
+        if packet.input_bytes() > USUAL_BUFFER_BYTES {
+            packet.drop_inputs();
+        }
         let began_ns = monotonic_ns();
         self.mailbox.post(packet.nr(), args);
         self.posted = Some(PostedCall { sequence, packet, args, review: Review::Open, began_ns });
@@ -180,7 +197,8 @@ impl Slot {
 
     /// Whether something waits for the thread to be parked.
     pub fn needs_trap(&self) -> bool {
-        self.waiting.is_some() || self.posted.as_ref().is_some_and(|call| call.review == Review::Doubted)
+        self.waiting.is_some() && !self.waits_for_budget()
+            || self.posted.as_ref().is_some_and(|call| call.review == Review::Doubted)
     }
 
     pub fn is_open_to_review(&self) -> bool {

@@ -18,10 +18,11 @@ use roam_protocol::cpu::{Class, Cpu};
 use roam_protocol::fscache::FromCache;
 use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, RoundTripTimer, SilenceTimer};
 use roam_protocol::link::{News, Preface, Purpose, ToHome, ToHost};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::host::Host;
 use super::stamp::Stamper;
+use crate::calls::budget::{Budget, Room};
 use crate::calls::direct::Batch;
 use crate::files::watches::Changes;
 use crate::fscache::CacheServer;
@@ -31,6 +32,8 @@ pub const BACKLOG_LIMIT: usize = 1 << 16;
 const WELCOME_LIMIT_BYTES: usize = 4096;
 /// Longer than a lease: no body is at stake yet, and a busy kernel can take many seconds to make namespaces.
 const WELCOME_PATIENCE: Duration = Duration::from_secs(20);
+/// A large call that is not in its deputy's memory by then belongs to a process that is stopped or busy.
+const ROOM_PATIENCE: Duration = Duration::from_secs(1);
 
 /// All that link threads have of the job.
 pub struct Shared {
@@ -59,12 +62,21 @@ struct Connection {
     silence: Mutex<SilenceTimer>,
     round_trips: Mutex<RoundTripTimer>,
     batch: Mutex<Batch>,
+    budget: Arc<Budget>,
+    /// For the large call that comes next. The sender is dropped when that has come.
+    room: Mutex<Option<(Room, oneshot::Sender<()>)>>,
     /// A message has been dropped for lack of room, so no later one may be acted on.
     is_flooded: AtomicBool,
 }
 
 /// Returns why the link has ended.
-pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mpsc::Sender<Incoming>) -> anyhow::Error {
+pub async fn run(
+    shared: Arc<Shared>,
+    budget: Arc<Budget>,
+    host: Arc<Host>,
+    number: u64,
+    incoming: mpsc::Sender<Incoming>,
+) -> anyhow::Error {
     let node = host.peer.node.clone();
     let (reader, writer) = match tokio::time::timeout(WELCOME_PATIENCE, dial(&shared, &host, number)).await {
         Ok(Ok(stream)) => tokio::io::split(stream),
@@ -72,8 +84,8 @@ pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mp
         Err(_) => return anyhow!("{node} did not get ready for guests within {WELCOME_PATIENCE:?}"),
     };
     let (silence, round_trips) = (SilenceTimer::new(monotonic_ns()).into(), RoundTripTimer::new(monotonic_ns()).into());
-    let (batch, is_flooded) = Default::default();
-    let connection = Connection { shared, host, incoming, silence, round_trips, batch, is_flooded };
+    let (batch, room, is_flooded) = Default::default();
+    let connection = Connection { shared, host, incoming, silence, round_trips, batch, budget, room, is_flooded };
     let error = tokio::select! {
         biased;
         error = connection.keep_lease() => return error,
@@ -123,6 +135,17 @@ impl Connection {
         }
     }
 
+    /// Returns false if the host has asked already.
+    fn ask_for_room(&self, bytes: u64) -> bool {
+        let (outbox, (coming, come)) = (self.host.outbox.clone(), oneshot::channel());
+        let tenure = async move {
+            outbox.send(ToHost::Room);
+            let _ = come.await;
+            tokio::time::sleep(ROOM_PATIENCE).await
+        };
+        self.room.lock().replace((self.budget.ask(bytes, tenure, async {}), coming)).is_none()
+    }
+
     fn pass_on(&self, incoming: Incoming) {
         if let Incoming::Message(ToHome::News(epoch, _) | ToHome::FromCache(epoch, _)) = &incoming {
             self.host.direct.note_queued(*epoch);
@@ -149,7 +172,9 @@ impl Recipient for Connection {
                 let asked_ns = round_trips.hear(token).then_some(asked_ns);
                 self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
             }
-            ToHome::News(epoch, News::Call(call)) => {
+            ToHome::WantsRoom(bytes) => self.is_flooded.store(!self.ask_for_room(bytes), Relaxed),
+            ToHome::News(epoch, News::Call(mut call)) => {
+                call.room = self.room.lock().take().map(|(room, _)| Box::new(room) as _);
                 if let Some(call) = self.host.direct.offer(epoch, call, &mut self.batch.lock()) {
                     self.pass_on(Incoming::Message(ToHome::News(epoch, News::Call(call))));
                 }

@@ -102,6 +102,14 @@ impl Host {
         self.why_lost().unwrap_or_default()
     }
 
+    /// Waits until all that is queued for it has left, or never will.
+    pub async fn flushed(&self) {
+        tokio::select! {
+            () = self.outbox.passed() => {}
+            _ = self.lost() => {}
+        }
+    }
+
     /// Whether its CPU lacks features that home has, and that the job has not been shown.
     pub fn is_weaker(&self) -> bool {
         self.is_weaker.load(Relaxed)

@@ -22,11 +22,15 @@ pub use self::connection::{BACKLOG_LIMIT, Incoming, Shared};
 pub use self::host::{Host, RemoteBody, ReservedHost};
 pub use self::images::{ImageCopy, StoredPages};
 pub use self::stamp::Stamper;
+use crate::calls::budget::Budget;
 
 const MOST_THREADS: usize = 4;
 
 pub struct Links {
     shared: Arc<Shared>,
+    /// For large calls on their way home, and for large replies.
+    calls: Arc<Budget>,
+    pub replies: Budget,
     /// Each link holds a reference to its thread's handle.
     threads: RefCell<Vec<Arc<Handle>>>,
 }
@@ -40,7 +44,8 @@ pub struct Link {
 
 impl Links {
     pub fn new(shared: Shared) -> Self {
-        Self { shared: Arc::new(shared), threads: RefCell::default() }
+        let (calls, replies, threads) = Default::default();
+        Self { shared: Arc::new(shared), calls, replies, threads }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -51,7 +56,8 @@ impl Links {
     pub fn open(&self, peer: Peer, number: u64) -> io::Result<(Arc<Host>, Link)> {
         let (host, thread) = (Arc::new(Host::new(peer, self.shared.changes.clone())), self.least_used_thread()?);
         let ((sender, incoming), mut connection) = (mpsc::channel(BACKLOG_LIMIT), JoinSet::new());
-        connection.spawn_on(connection::run(self.shared.clone(), host.clone(), number, sender), &thread);
+        connection
+            .spawn_on(connection::run(self.shared.clone(), self.calls.clone(), host.clone(), number, sender), &thread);
         Ok((host, Link { incoming, connection, _thread: thread }))
     }
 

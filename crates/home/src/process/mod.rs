@@ -157,6 +157,7 @@ impl Process {
                     Ok(())
                 }
                 Mail::Limited => self.handle_limits(),
+                Mail::Room(tid) => self.on_room(tid).await,
                 Mail::Holding => self.hold_or_release().await,
             }
         } else if self.next_move().is_some_and(|due| due <= Instant::now()) {

@@ -67,6 +67,8 @@ pub enum Mail {
     Limited,
     /// The job's policy has changed its mind on whether the process is held.
     Holding,
+    /// This thread's call has been granted room in the job's budget.
+    Room(Pid),
     /// Nobody has reported the birth of this child of its own.
     Stray(Pid),
     /// The search for a host on which to replay it has ended.

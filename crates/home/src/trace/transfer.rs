@@ -115,6 +115,20 @@ impl<'a> Transfer<'a> {
         self
     }
 
+    /// The most that the call can read without waiting for a writer. A pipe or a socket holds little, and counts as empty.
+    pub fn bytes_at_hand(self) -> u64 {
+        match self.nr {
+            SYS_getrandom => u64::MAX,
+            SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => match self.file() {
+                Ok(file) if kind_of(file).is_file() => file.stx_size,
+                Ok(file) if kind_of(file).is_block_device() => u64::MAX,
+                Ok(file) if kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES => u64::MAX,
+                _ => 0,
+            },
+            _ => 0,
+        }
+    }
+
     /// The most that `received` can be.
     pub fn received_bytes(self, done: u64) -> u64 {
         self.outputs(done).iter().map(|output| output.filled).sum()

@@ -21,7 +21,7 @@ use roam_protocol::cpu::Cpu;
 use roam_protocol::fscache::{CacheLease, FromCache};
 use roam_protocol::image::FileId;
 use roam_protocol::lease::{Lease, OVERDUE_NS, RENEWAL_NS};
-use roam_protocol::link::{News, Report, ToHome};
+use roam_protocol::link::{Call, LARGE_CALL_BYTES, News, Report, Request, ToHome};
 use roam_protocol::local::FromRunner;
 use tokio::sync::Notify;
 
@@ -192,6 +192,16 @@ impl Session {
             self.backlog.clear();
         }
         self.backlog.add(bytes);
+    }
+
+    pub fn send_call(&self, epoch: Epoch, call: Call) {
+        let bytes = if let Request::Packet(packet) = &call.request { packet.input_bytes() } else { 0 };
+        self.count_call(bytes);
+        if bytes > LARGE_CALL_BYTES {
+            self.outbox.send(ToHome::WantsRoom(bytes));
+            self.outbox.close_gate();
+        }
+        self.tell(epoch, News::Call(call));
     }
 
     /// Lets the bodies make calls again once a backlog has left.

@@ -119,6 +119,13 @@ impl Packet {
         written.then(|| std::array::from_fn(relocate))
     }
 
+    /// Frees the inputs of a call that has been laid out, unless [`Packet::gather`] needs them.
+    pub fn drop_inputs(&mut self) {
+        if !self.watches.iter().any(|watch| matches!(watch, Watch::Changed(..))) {
+            self.inputs = Pieces::default();
+        }
+    }
+
     /// Collects what the kernel wrote in a call that was laid out at `base` and returned `result`.
     pub fn gather(&self, base: u64, result: i64, scratch: &impl Memory) -> Outputs {
         let mut reader = Reader { base, scratch, pieces: Pieces::default() };

@@ -125,7 +125,7 @@ impl Process {
             slot.waiting = None;
             match progress {
                 Progress::Done(result) if slot.posted.is_some() => self.finish(tid, result, Vec::new()).await?,
-                _ => slot.posted = None,
+                _ => slot.drop_call(),
             }
         }
         Ok(())

@@ -5,6 +5,7 @@
 mod direct;
 pub mod forks;
 mod fscache;
+mod large_reads;
 mod mapped_files;
 mod shared_memory;
 pub mod signals;
@@ -53,6 +54,9 @@ impl Process {
             self.recall = Some(Recall { reason: obstacle.to_string(), native_call: Some(tid) });
             return Ok(());
         }
+        self.ask_for_room(tid, &call.request)?;
+        let slot = self.threads.slot(tid)?;
+        let is_free = !is_held && !is_parked && slot.saved_call.is_none() && !slot.waits_for_budget();
         match call.request {
             // The thread stays in its call, which a signal or a move withdraws as any other.
             Request::GoHome { is_call: true, .. } if !self.placing.may_come_home() => {}
@@ -60,17 +64,15 @@ impl Process {
                 self.recall = Some(Recall { reason, native_call: is_call.then_some(tid) })
             }
             Request::CannotShare(reason) => self.stop_sharing(reason),
-            Request::Packet(packet)
-                if !is_held && !is_parked && slot.saved_call.is_none() && slot.has_room_for(&packet) =>
-            {
+            Request::Packet(packet) if is_free && slot.has_room_for(&packet) => {
                 self.post(tid, call.sequence, packet)?
             }
             _ => {
                 slot.waiting = Some(call);
                 if is_parked {
                     return self.release(tid).await;
-                } else if !is_held {
-                    thread.tracee.interrupt()?;
+                } else if !is_held && slot.needs_trap() {
+                    self.thread(tid)?.tracee.interrupt()?;
                 }
             }
         }
@@ -81,7 +83,8 @@ impl Process {
     pub async fn serve_parked(&mut self, tid: Pid) -> anyhow::Result<()> {
         let (is_held, tracee) = (self.record.is_held_here(), self.thread(tid)?.tracee.clone());
         let slot = self.threads.slot(tid)?;
-        let Some(Call { sequence, request, .. }) = slot.waiting.take_if(|_| !is_held) else {
+        let may_begin = !is_held && !slot.waits_for_budget();
+        let Some(Call { sequence, request, room: _room, .. }) = slot.waiting.take_if(|_| may_begin) else {
             if slot.posted.is_none() && slot.is_oversized() {
                 slot.resize(&tracee, 0).await?;
             }
@@ -158,6 +161,7 @@ impl Process {
     pub async fn finish(&mut self, tid: Pid, result: i64, signals: Vec<Signal>) -> anyhow::Result<()> {
         let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
         let PostedCall { sequence, packet, args, .. } = slot.posted.take().context("no call in hand")?;
+        let _room = slot.room.take();
         tracing::trace!(%tid, call = table::name(packet.nr()), result);
         let result = match self.amend_call(tid, packet.nr(), args, result).await {
             Ok(result) => result,

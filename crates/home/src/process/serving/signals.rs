@@ -131,7 +131,7 @@ impl Process {
     /// Any call of the thread's that has not been answered is withdrawn by this, on both sides.
     pub fn send_signals(&mut self, tid: Pid, signals: Vec<Signal>) -> io::Result<()> {
         let slot = self.threads.slot(tid)?;
-        (slot.posted, slot.waiting) = (None, None);
+        slot.drop_call();
         slot.sequence_check.withdraw();
         self.check_copies();
         self.order(Order::Signals { tid, signals });

@@ -23,7 +23,7 @@ use roam_image::window::Window;
 use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
-use roam_protocol::link::{Call, News, Outcome, Request, Signal};
+use roam_protocol::link::{Call, Outcome, Request, Signal};
 use roam_protocol::marshal::{Packet, Receipt};
 use roam_protocol::usage::Usage;
 
@@ -229,10 +229,7 @@ impl Body {
         self.log.strike_at_random(sequence)?;
         // Before the call, through which another process may learn that it should look.
         self.handle.tell_title(&self.session);
-        if let Request::Packet(packet) = &request {
-            self.session.count_call(packet.input_bytes());
-        }
-        self.handle.tell(News::Call(Call { tid, sequence, withdrawals, request }));
+        self.session.send_call(self.handle.epoch, Call::new(tid, (sequence, withdrawals), request));
         self.log.strike_at_random(sequence)
     }
 

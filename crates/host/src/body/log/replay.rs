@@ -398,9 +398,7 @@ impl Body {
             match numbers {
                 _ if self.threads.get(&tid).is_none_or(|thread| thread.call().is_none()) => {}
                 // Home lets it in only if it had not had it.
-                Some((sequence, withdrawals)) => {
-                    self.handle.tell(News::Call(Call { tid, sequence, withdrawals, request }))
-                }
+                Some(numbers) => self.session.send_call(self.handle.epoch, Call::new(tid, numbers, request)),
                 None => self.send_call(tid, request)?,
             }
         }

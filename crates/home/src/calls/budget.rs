@@ -1,0 +1,87 @@
+//! Keeps the large calls of a job from filling home's memory.
+//!
+//! The keeper has two or three copies of a call's data while that crosses the link, and any number of processes may call at once.
+//! So large calls take turns. One that is larger than the whole budget goes alone, and none is split.
+//!
+//! Nothing can deadlock here, since a call has its room for only so long, whatever it is waiting for at home.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use tokio::sync::{Semaphore, oneshot};
+
+/// Half a second of a gigabit link, which is enough to keep that busy.
+const BUDGET_BYTES: u64 = 64 << 20;
+
+/// For one direction. Room is granted in the order in which it was asked for.
+pub struct Budget(Arc<Semaphore>);
+
+/// A call's part of the budget, or its place in the queue. Dropping it gives that up.
+#[derive(Debug)]
+pub struct Room {
+    is_granted: Arc<AtomicBool>,
+    _wanted: oneshot::Sender<()>,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(BUDGET_BYTES as usize)))
+    }
+}
+
+impl Budget {
+    /// `tenure` begins when the room is granted. Once that ends or the room is dropped, and then `leaving` has ended, the bytes are free.
+    pub fn ask(
+        &self,
+        bytes: u64,
+        tenure: impl Future<Output = ()> + Send + 'static,
+        leaving: impl Future<Output = ()> + Send + 'static,
+    ) -> Room {
+        let (free, (_wanted, mut dropped)) = (self.0.clone(), oneshot::channel());
+        let room = Room { is_granted: Arc::default(), _wanted };
+        let is_granted = room.is_granted.clone();
+        tokio::spawn(async move {
+            let _taken = tokio::select! {
+                taken = free.acquire_many(bytes.min(BUDGET_BYTES) as u32) => taken,
+                _ = &mut dropped => return,
+            };
+            is_granted.store(true, SeqCst);
+            tokio::select! {
+                () = tenure => {}
+                _ = dropped => {}
+            }
+            leaving.await;
+        });
+        room
+    }
+}
+
+impl Room {
+    pub fn is_granted(&self) -> bool {
+        self.is_granted.load(SeqCst)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn room_passes_on_when_it_is_dropped_or_its_tenure_ends() {
+        let (budget, (end, ended)) = (Budget::default(), oneshot::channel());
+        let first = budget.ask(4 * BUDGET_BYTES, pending(), ready(()));
+        let blocked = budget.ask(BUDGET_BYTES, async { ended.await.unwrap() }, ready(()));
+        let last = budget.ask(1, pending(), ready(()));
+        let settle = || tokio::time::sleep(std::time::Duration::from_millis(10));
+        settle().await;
+        assert!(first.is_granted() && !blocked.is_granted());
+        drop(first);
+        settle().await;
+        assert!(blocked.is_granted() && !last.is_granted());
+        end.send(()).unwrap();
+        settle().await;
+        assert!(last.is_granted());
+    }
+}

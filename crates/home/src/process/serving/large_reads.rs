@@ -1,0 +1,50 @@
+//! A large read is begun only when its job's budget has room for the reply, and keeps that until the reply has left.
+
+use std::time::Duration;
+
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use roam_protocol::link::{LARGE_CALL_BYTES, Request};
+use tokio::sync::oneshot;
+
+use crate::process::Process;
+use crate::record::Mail;
+use crate::trace::transfer::Transfer;
+
+/// A read that takes longer than this has a server that hangs, and must not hold up the others.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+impl Process {
+    /// Asks for the room that the thread's new call needs, if any.
+    pub fn ask_for_room(&mut self, tid: Pid, request: &Request) -> anyhow::Result<()> {
+        let (bytes, body) = (reply_bytes(&self.thread(tid)?.tracee, request), self.record.live());
+        let room = body.filter(|_| bytes > LARGE_CALL_BYTES).map(|body| {
+            let (record, host, (grant, granted)) = (self.record.clone(), body.host.clone(), oneshot::channel());
+            tokio::task::spawn_local(async move { granted.await.map(|()| record.post(Mail::Room(tid))) });
+            let tenure = async {
+                let _ = grant.send(());
+                tokio::time::sleep(PATIENCE).await
+            };
+            self.job.links.replies.ask(bytes, tenure, async move { host.flushed().await })
+        });
+        self.threads.slot(tid)?.room = room;
+        Ok(())
+    }
+
+    pub async fn on_room(&mut self, tid: Pid) -> anyhow::Result<()> {
+        match self.threads.get(&tid).filter(|thread| thread.slot.as_ref().is_some_and(|slot| slot.waiting.is_some())) {
+            Some(thread) if thread.is_parked() => self.release(tid).await,
+            Some(thread) => Ok(thread.tracee.interrupt()?),
+            None => Ok(()),
+        }
+    }
+}
+
+fn reply_bytes(thread: &Tracee, request: &Request) -> u64 {
+    match request {
+        Request::Packet(packet) if packet.size() > LARGE_CALL_BYTES => {
+            packet.size().min(Transfer::new(thread, packet.nr(), *packet.args()).bytes_at_hand())
+        }
+        _ => 0,
+    }
+}
