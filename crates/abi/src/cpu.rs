@@ -163,6 +163,8 @@ pub mod frame {
     pub const RESTORER: u64 = 0;
     pub const CONTEXT: u64 = 8;
     pub const RAX: u64 = CONTEXT + 40 + 13 * 8;
+    /// `rip` follows it.
+    pub const RSP: u64 = CONTEXT + 40 + 15 * 8;
     pub const OLD_MASK: u64 = CONTEXT + 40 + 21 * 8;
     pub const VECTOR_STATE: u64 = CONTEXT + 40 + 23 * 8;
     pub const MASK: u64 = CONTEXT + 296;

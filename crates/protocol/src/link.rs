@@ -245,6 +245,8 @@ pub struct Call {
     /// See `SequenceCheck`.
     pub withdrawals: u64,
     pub request: Request,
+    /// It is the return from a handler, and the thread will at once repeat the call that the handler's signal withdrew.
+    pub precedes_repeat: bool,
     /// The part of home's budget that it takes, and gives back when this is dropped.
     #[serde(skip)]
     pub room: Option<Box<dyn std::fmt::Debug + Send + Sync>>,
@@ -252,7 +254,7 @@ pub struct Call {
 
 impl Call {
     pub fn new(tid: Pid, (sequence, withdrawals): (u64, u64), request: Request) -> Self {
-        Self { tid, sequence, withdrawals, request, room: None }
+        Self { tid, sequence, withdrawals, request, precedes_repeat: false, room: None }
     }
 }
 

@@ -324,7 +324,8 @@ impl Loan {
         let at = self.threads.binary_search_by_key(&call.tid, |thread| thread.tid).ok()?;
         let LentThread { slot, write, .. } = &self.threads[at];
         let is_next = slot.sequence_check.clone().admit(call.sequence, call.withdrawals);
-        (self.change_count.is_some() && write.is_none() && slot.is_idle() && is_next).then_some(at)
+        let is_free = slot.is_idle() && !slot.leads_to_repeat(call);
+        (self.change_count.is_some() && write.is_none() && is_free && is_next).then_some(at)
     }
 
     /// `None` if the task has something to do before the call is made.

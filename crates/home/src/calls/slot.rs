@@ -15,6 +15,7 @@ use roam_protocol::sequence::SequenceCheck;
 use roam_protocol::usage::Usage;
 use roam_stub::code;
 use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE, USUAL_SCRATCH_BYTES};
+use tokio::time::Instant;
 
 use super::budget::Room;
 use super::duplicate::WrittenDescriptors;
@@ -41,6 +42,7 @@ pub struct Slot {
     /// What is left of a call that a move interrupted. The body will make it again, and until then the thread stays
     /// parked, so that a signal finds it still inside the call.
     pub saved_call: Option<SavedCall>,
+    pub repeat: Repeat,
     pub written: WrittenDescriptors,
     pub told_stopped: bool,
     /// Signal deliveries in a row that left the program no further on.
@@ -55,6 +57,20 @@ pub struct PostedCall {
     pub args: [u64; 6],
     pub review: Review,
     pub began_ns: u64,
+}
+
+/// Whether the thread is to repeat a call that a signal kept from beginning: see `process::serving::repeats`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Repeat {
+    None,
+    Owed,
+    /// One more signal has gone before it.
+    Overtaken,
+    /// The thread stays parked until the call comes. `since_ns` is on the clock of the body's reports.
+    Awaited {
+        since_ns: u64,
+        next_look: Instant,
+    },
 }
 
 /// Whether a result that looks cut short may still be taken back: see `process::ignored_signals`.
@@ -85,6 +101,7 @@ impl Slot {
             waiting: None,
             room: None,
             saved_call: None,
+            repeat: Repeat::None,
             written: WrittenDescriptors::default(),
             told_stopped: false,
             stuck: 0,
@@ -100,6 +117,32 @@ impl Slot {
     /// Its call will not be made, or not be answered.
     pub fn drop_call(&mut self) {
         (self.posted, self.waiting, self.room) = (None, None, None);
+        self.stop_awaiting_repeat();
+    }
+
+    /// A call has been withdrawn before it could begin.
+    pub fn owe_repeat(&mut self) {
+        if self.repeat == Repeat::None {
+            self.repeat = Repeat::Owed;
+        }
+    }
+
+    pub fn awaits_repeat(&self) -> bool {
+        matches!(self.repeat, Repeat::Awaited { .. })
+    }
+
+    /// Returns true if it was awaiting one.
+    pub fn stop_awaiting_repeat(&mut self) -> bool {
+        let was_awaiting = self.awaits_repeat();
+        if was_awaiting {
+            self.repeat = Repeat::None;
+        }
+        was_awaiting
+    }
+
+    /// Whether this is the return from a handler to a call that the thread is owed.
+    pub fn leads_to_repeat(&self, call: &Call) -> bool {
+        call.precedes_repeat && self.repeat != Repeat::None
     }
 
     pub fn waits_for_budget(&self) -> bool {

@@ -160,6 +160,8 @@ impl Process {
                 Mail::Room(tid) => self.on_room(tid).await,
                 Mail::Holding => self.hold_or_release().await,
             }
+        } else if let Some((_, tid)) = self.next_repeat_look().filter(|(due, _)| *due <= Instant::now()) {
+            self.look_at_repeat(tid).await
         } else if self.next_move().is_some_and(|due| due <= Instant::now()) {
             self.consider_moving().await
         } else if self.next_image_check().is_some_and(|due| due <= Instant::now()) {
@@ -216,6 +218,7 @@ impl Process {
             self.next_move(),
             self.next_in_round(),
             self.next_signal_poll(),
+            self.next_repeat_look().map(|(due, _)| due),
             self.next_image_check(),
             self.catch_up.next_look(),
         ]

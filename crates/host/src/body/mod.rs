@@ -210,7 +210,7 @@ impl Body {
                 self.on_reply(tid, sequence, outcome, signals, child).await
             }
             Order::Signals { tid, signals } => {
-                self.withdraw(tid).await?;
+                self.withdraw_for_signal(tid).await?;
                 self.deliver(tid, signals).await?;
                 self.release(tid).await
             }

@@ -22,6 +22,7 @@ impl Body {
     pub(super) async fn deliver(&mut self, tid: Pid, signals: Vec<Signal>) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
         for signal in signals {
+            self.thread(tid)?.is_repeating = false;
             self.cut_sleep(tid)?;
             self.leave_stub(tid)?;
             let registers = tracee.registers()?;
@@ -62,6 +63,9 @@ impl Body {
         if ForeignFrame::of(&tracee).is_some_and(|frame| !vectors::fit(&frame.area)) {
             return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "restores registers that its host lacks");
         }
+        let resumes_at = tracee.read_words(tracee.registers()?.rsp.wrapping_add(frame::RSP - frame::CONTEXT)).ok();
+        let thread = self.thread(tid)?;
+        thread.is_repeating = resumes_at.is_some() && resumes_at == thread.withdrawn_at;
         let args = [libc::SIG_SETMASK as u64, 0, 0, 8, 0, 0];
         let packet = Packet::with_input(libc::SYS_rt_sigprocmask as u64, args, 1, &bytes_of(&mask));
         self.ask(tid, Request::Packet(packet), Then::ReturnFromSignal)

@@ -28,6 +28,10 @@ pub(super) struct Thread {
     pub state: State,
     pub unfinished: Option<Unfinished>,
     pub sequence_counter: SequenceCounter,
+    /// The stack pointer and the address of the latest call that a signal withdrew.
+    pub withdrawn_at: Option<[u64; 2]>,
+    /// It is returning to that call. Home may keep signals back for it, so it goes there even if it could be answered here.
+    pub is_repeating: bool,
     /// Its sleeps since a move, a signal or the setting of a timer.
     pub calm_sleeps: u32,
     pub scopes: Scopes,
@@ -69,6 +73,8 @@ impl Thread {
             state: State::Parked,
             unfinished: None,
             sequence_counter: SequenceCounter::default(),
+            withdrawn_at: None,
+            is_repeating: false,
             calm_sleeps: 0,
             scopes: Scopes::default(),
             job_stopped: false,

@@ -7,6 +7,7 @@ pub mod forks;
 mod fscache;
 mod large_reads;
 mod mapped_files;
+mod repeats;
 mod shared_memory;
 pub mod signals;
 
@@ -47,6 +48,7 @@ impl Process {
         let is_parked = thread.is_parked();
         let slot = thread.slot.as_mut().context("a call for a thread that is not away")?;
         if !slot.sequence_check.admit(call.sequence, call.withdrawals) {
+            slot.owe_repeat();
             return Ok(());
         }
         anyhow::ensure!(slot.posted.is_none() && slot.waiting.is_none(), "a thread made two calls at once");
@@ -56,7 +58,8 @@ impl Process {
         }
         self.ask_for_room(tid, &call.request)?;
         let slot = self.threads.slot(tid)?;
-        let is_free = !is_held && !is_parked && slot.saved_call.is_none() && !slot.waits_for_budget();
+        let needs_parking = slot.saved_call.is_some() || slot.leads_to_repeat(&call);
+        let is_free = !is_held && !is_parked && !needs_parking && !slot.waits_for_budget();
         match call.request {
             // The thread stays in its call, which a signal or a move withdraws as any other.
             Request::GoHome { is_call: true, .. } if !self.placing.may_come_home() => {}
@@ -84,7 +87,8 @@ impl Process {
         let (is_held, tracee) = (self.record.is_held_here(), self.thread(tid)?.tracee.clone());
         let slot = self.threads.slot(tid)?;
         let may_begin = !is_held && !slot.waits_for_budget();
-        let Some(Call { sequence, request, room: _room, .. }) = slot.waiting.take_if(|_| may_begin) else {
+        let Some(Call { sequence, request, precedes_repeat, room: _room, .. }) = slot.waiting.take_if(|_| may_begin)
+        else {
             if slot.posted.is_none() && slot.is_oversized() {
                 slot.resize(&tracee, 0).await?;
             }
@@ -92,6 +96,7 @@ impl Process {
         };
         let Request::Packet(packet) = request else {
             slot.saved_call = None;
+            slot.stop_awaiting_repeat();
             return match request {
                 Request::Fault(info) => self.on_fault(tid, info).await,
                 Request::Clone { flags } => {
@@ -106,6 +111,9 @@ impl Process {
             self.recall = Some(Recall { reason, native_call: Some(tid) });
             return Ok(());
         }
+        if precedes_repeat && self.await_repeat(tid, sequence, &packet)? {
+            return Ok(());
+        }
         self.post(tid, sequence, packet)
     }
 
@@ -117,13 +125,16 @@ impl Process {
         let began_ns = roam_os::clock::monotonic_ns();
         let args = slot.post(sequence, packet, Some(&thread.tracee)).context("a malformed call")?;
         tracing::trace!(%tid, call = table::name(nr), ?args);
-        let is_resumed = slot.saved_call.is_some();
-        if is_resumed {
+        let (is_resumed, is_repeated) = (slot.saved_call.is_some(), slot.stop_awaiting_repeat());
+        // The thread is put inside the call before it can take a signal.
+        if is_resumed || is_repeated {
             let mut registers = Registers { rax: nr, rip: code::serving(), ..slot.idle(thread.tracee.registers()?) };
             registers.set_args(args);
             thread.tracee.set_registers(registers)?;
-            thread.interrupted = slot.saved_call.take().map(|rest| rest.give(&thread.tracee)).transpose()?;
-        } else {
+            let rest = slot.saved_call.take().map(|rest| rest.give(&thread.tracee)).transpose()?;
+            thread.interrupted = Some(rest.unwrap_or_default());
+        }
+        if !is_resumed {
             thread.entry.began_ns = Some(began_ns);
             self.count(|tally| tally.add(nr));
         }

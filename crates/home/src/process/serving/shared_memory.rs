@@ -27,6 +27,7 @@ impl Process {
         if let Ok(slot) = self.threads.slot(call.tid) {
             // The thread has gone on to other things.
             slot.saved_call = None;
+            slot.stop_awaiting_repeat();
         }
         self.placing.accesses_shared_memory();
         let request = match self.sharing.affords(access, self.computed_away_ns()) {

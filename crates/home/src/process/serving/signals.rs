@@ -69,6 +69,9 @@ impl Process {
                 .posted
                 .as_ref()
                 .is_some_and(|call| result.is_none() || call.packet.nr() == libc::SYS_rt_sigprocmask as u64);
+        if slot.waiting.is_some() || slot.posted.is_some() && matches!(progress, Progress::NotBegun) {
+            slot.owe_repeat();
+        }
         slot.stuck = if is_stuck { slot.stuck + 1 } else { 0 };
         if slot.stuck == STORM {
             self.recall = Some(Recall {

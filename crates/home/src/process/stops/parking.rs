@@ -95,7 +95,8 @@ impl Process {
             // Only a trap can be listened at. From any other stop, get to one first.
             return Ok(thread.tracee.listen().or_else(|_| thread.tracee.resume_to_trap(0))?);
         }
-        if thread.lent_to.is_some() || thread.slot.as_ref().is_some_and(|slot| slot.saved_call.is_some()) {
+        let awaits_call = thread.slot.as_ref().is_some_and(|slot| slot.saved_call.is_some() || slot.awaits_repeat());
+        if thread.lent_to.is_some() || awaits_call {
             return Ok(());
         }
         thread.state = State::Running;

@@ -104,6 +104,7 @@ impl Body {
         if !native {
             return self.go_home(tid, "it makes 32-bit system calls".to_owned(), true);
         }
+        let is_repeat = std::mem::take(&mut self.thread(tid)?.is_repeating) && !self.log.is_replayed();
         let duty = match table::route(nr, &args) {
             Route::Deputy(_) if Bug::EarlyWrite.is_planted() && nr == libc::SYS_write as u64 => {
                 self.forward(tid, nr, args, |_| Then::AnsweredEarly)?;
@@ -111,6 +112,7 @@ impl Body {
             }
             Route::Body if nr == libc::SYS_getrandom as u64 => return self.on_random(tid, notice).await,
             Route::Body => return self.allow(tid),
+            Route::Deputy(_) if is_repeat => return self.forward(tid, nr, args, Then::Unpack),
             Route::Deputy(_) => return self.answer_or_forward(tid, notice).await,
             Route::Home(reason) | Route::Pin(reason) => return self.refuse(tid, nr, reason),
             Route::Runner(duty) => duty,
@@ -229,7 +231,9 @@ impl Body {
         self.log.strike_at_random(sequence)?;
         // Before the call, through which another process may learn that it should look.
         self.handle.tell_title(&self.session);
-        self.session.send_call(self.handle.epoch, Call::new(tid, (sequence, withdrawals), request));
+        let call = Call::new(tid, (sequence, withdrawals), request);
+        let precedes_repeat = self.thread(tid)?.is_repeating;
+        self.session.send_call(self.handle.epoch, Call { precedes_repeat, ..call });
         self.log.strike_at_random(sequence)
     }
 
@@ -329,6 +333,19 @@ impl Body {
         }
         self.deliver(tid, signals).await?;
         self.release(tid).await
+    }
+
+    /// Notes where the call was made, to know the return to it from the handler.
+    pub(super) async fn withdraw_for_signal(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let then = self.thread(tid)?.call().map(|call| &call.then);
+        let is_in_call = !matches!(then, None | Some(Then::ReturnFromSignal | Then::Access(_) | Then::Nothing));
+        self.withdraw(tid).await?;
+        if is_in_call {
+            self.leave_stub(tid)?;
+            let registers = self.tracee(tid)?.registers()?;
+            self.thread(tid)?.withdrawn_at = Some([registers.rsp, registers.rip]);
+        }
+        Ok(())
     }
 
     /// Parks the thread as if it had not yet made its unanswered call. Home will not carry that call out.

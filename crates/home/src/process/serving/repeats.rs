@@ -1,0 +1,78 @@
+//! Letting a call that a signal has withdrawn go before further signals.
+//!
+//! A call that takes longer to reach home than the period of a timer would be withdrawn for ever. So when a handler returns to
+//! such a call, the deputy thread stays parked until the call has come and has begun. To the program, the signals of that time came a
+//! moment into the call. One that ends or stops the process does not wait.
+
+use std::time::Duration;
+
+use roam_abi::cpu::{signal_bit, words_of};
+use roam_os::procfs::Fields;
+use roam_protocol::Pid;
+use roam_protocol::link::Outcome;
+use roam_protocol::marshal::Packet;
+use tokio::time::Instant;
+
+use crate::calls::slot::Repeat;
+use crate::process::Process;
+use crate::trace::disposition::Action;
+
+/// Nothing tells the tracer of a signal for a parked thread, so it looks this often.
+const SIGNAL_POLL: Duration = Duration::from_millis(20);
+/// Reports and calls come in order. So a body that has reported for this long without the call has had it answered by its stub.
+const PATIENCE_NS: u64 = 5_000_000_000;
+
+impl Process {
+    /// The parked thread has asked for its old mask back. Returns true if that is answered, and it now awaits its call.
+    pub fn await_repeat(&mut self, tid: Pid, sequence: u64, packet: &Packet) -> anyhow::Result<bool> {
+        let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
+        let (Some(mask), Some(body)) = (words_of(packet.inputs()).next(), self.record.live()) else { return Ok(false) };
+        match slot.repeat {
+            Repeat::None | Repeat::Awaited { .. } => return Ok(false),
+            // The handler may have raised it, and natively it would come first.
+            Repeat::Owed if pending(&Fields::of(tid.0, "status")?) & !mask != 0 => {
+                slot.repeat = Repeat::Overtaken;
+                return Ok(false);
+            }
+            Repeat::Owed | Repeat::Overtaken => {}
+        }
+        tracee.set_mask(mask)?;
+        slot.repeat = Repeat::Awaited { since_ns: body.report.get().at_ns, next_look: Instant::now() + SIGNAL_POLL };
+        self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
+        Ok(true)
+    }
+
+    pub fn next_repeat_look(&self) -> Option<(Instant, Pid)> {
+        let looks = self.threads.iter().filter_map(|(tid, thread)| match thread.slot.as_ref()?.repeat {
+            Repeat::Awaited { next_look, .. } => Some((next_look, *tid)),
+            _ => None,
+        });
+        looks.min()
+    }
+
+    /// Lets the thread take its signals if one cannot wait, or if the call is not coming.
+    pub async fn look_at_repeat(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let slot = self.threads.slot(tid)?;
+        let Repeat::Awaited { since_ns, next_look } = &mut slot.repeat else { return Ok(()) };
+        *next_look = Instant::now() + SIGNAL_POLL;
+        let body = self.record.live().filter(|_| !self.record.is_recovering());
+        let is_coming = body.is_some_and(|body| {
+            slot.waiting.is_some() || body.report.get().at_ns.saturating_sub(*since_ns) < PATIENCE_NS
+        });
+        if is_coming && Fields::of(tid.0, "status").is_ok_and(|status| !has_urgent_signal(&status)) {
+            return Ok(());
+        }
+        slot.stop_awaiting_repeat();
+        if self.thread(tid)?.is_parked() { self.release(tid).await } else { Ok(()) }
+    }
+}
+
+fn pending(status: &Fields) -> u64 {
+    status.number("SigPnd", 16) | status.number("ShdPnd", 16)
+}
+
+fn has_urgent_signal(status: &Fields) -> bool {
+    let due = pending(status) & !status.number("SigBlk", 16);
+    let mut signals = (1..=64).filter(|signal| due & signal_bit(*signal) != 0);
+    signals.any(|signal| !matches!(Action::of(status, signal), Action::Handle | Action::Ignore))
+}
