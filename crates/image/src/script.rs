@@ -3,6 +3,7 @@
 use std::io;
 
 use roam_abi::cpu::{Registers, bytes_of};
+use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::filter::Instruction;
 use roam_abi::table;
 use roam_os::tracee::{Status, Tracee};
@@ -14,6 +15,7 @@ pub struct Script {
     calls: Vec<[u64; 8]>,
     may_fail: Vec<bool>,
     data: Vec<u64>,
+    first_mask: Option<u64>,
 }
 
 /// Stands for the result of one call.
@@ -43,6 +45,12 @@ impl Script {
         Asked(self.calls.len() - 1)
     }
 
+    /// Has the first call made under this mask, and not with all signals blocked. If a signal or a job-control stop keeps
+    /// it from beginning, its result is `-ERESTARTNOINTR`, and the signal is still pending.
+    pub fn expose_first_call(&mut self, mask: u64) {
+        self.first_mask = Some(mask);
+    }
+
     /// Returns the address at which the thread will find these words.
     pub fn data(&mut self, words: &[u64]) -> u64 {
         let address = SCRIPT_DATA + 8 * self.data.len() as u64;
@@ -68,7 +76,7 @@ impl Script {
     }
 
     /// Leaves the thread parked, with the registers and mask that it had.
-    pub async fn run(self, thread: &Tracee) -> io::Result<Results> {
+    pub async fn run(mut self, thread: &Tracee) -> io::Result<Results> {
         let mut done = Results { results: Vec::new(), data: Vec::new(), born: None };
         if !self.data.is_empty() {
             thread.write_words(SCRIPT_DATA, &self.data)?;
@@ -80,6 +88,9 @@ impl Script {
                 // A child inherits r13, which is for `maker_of`.
                 let (rbx, r12, r13, rsp) = (SCRIPT.start, calls.len() as u64, thread.tid() as u64, SCRIPT.end);
                 thread.set_registers(Registers { rbx, r12, r13, rsp, ..own.at(code::script()) })?;
+                if let Some(mask) = self.first_mask.take() {
+                    run_call_under(thread, mask, &mut done.born).await?;
+                }
                 run_to_halt(thread, &mut done.born).await
             })
             .await?;
@@ -157,6 +168,31 @@ pub async fn borrow<T>(thread: &Tracee, work: impl AsyncFnOnce(Registers) -> io:
         thread.set_mask(mask)?;
     }
     outcome
+}
+
+/// A thread takes no signal between the entry to a call and its exit, so the mask holds only there.
+async fn run_call_under(thread: &Tracee, mask: u64, born: &mut Option<i32>) -> io::Result<()> {
+    let (mut entered, mut signal) = (false, 0);
+    loop {
+        thread.resume_to_call(std::mem::take(&mut signal))?;
+        match thread.stop().await? {
+            Status::Syscall if entered => break,
+            Status::Syscall if thread.registers()?.call().is_some() => {
+                entered = true;
+                thread.set_mask(mask)?;
+                if thread.is_job_stopped() {
+                    let rax = -ERESTARTNOINTR as u64;
+                    thread.set_registers(Registers { rax, ..thread.registers()?.outside_call() })?;
+                }
+            }
+            Status::Birth => *born = Some(thread.event_tid()?),
+            Status::Signal(arrived) => signal = unblockable(arrived)?,
+            _ => {}
+        }
+    }
+    thread.set_mask(u64::MAX)?;
+    // Otherwise the kernel would make the call again.
+    thread.set_registers(thread.registers()?.outside_call())
 }
 
 async fn run_to_halt(thread: &Tracee, born: &mut Option<i32>) -> io::Result<()> {

@@ -4,6 +4,7 @@ use crate::hosts;
 use std::rc::Rc;
 
 use anyhow::Context;
+use roam_abi::errno::ERESTARTNOINTR;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
 use roam_os::confine::Relays;
@@ -12,7 +13,7 @@ use roam_os::procfs;
 use roam_os::tracee::Tracee;
 use roam_os::tracer;
 use roam_protocol::Pid;
-use roam_protocol::link::{Order, Outcome};
+use roam_protocol::link::{Call, Order, Outcome, Request};
 use roam_protocol::listing::EventKind;
 use roam_protocol::migrate::{Copies, Place};
 use roam_protocol::usage::Usage;
@@ -129,8 +130,20 @@ impl Process {
             let args = script.data(&[flags & DEPUTY_FLAGS & !EXIT_SIGNAL, 0, 0, 0, flags & EXIT_SIGNAL, 0, 0, 0]);
             script.attempt(libc::SYS_clone3, &[args, 64])
         };
-        let (mask, result) = (tracee.mask()?, script.run(&tracee).await?.result(asked));
-        if is_error(result) {
+        // A signal to the group must end the parent before the fork, or reach the child too. The kernel sees to that, unless it is blocked.
+        let mask = tracee.mask()?;
+        if flags & THREAD == 0 {
+            script.expose_first_call(mask | self.ignored.flood());
+        }
+        let result = script.run(&tracee).await?.result(asked);
+        if result == -ERESTARTNOINTR {
+            // From a trap, it runs until it takes the signal, or enters its wait because another thread has.
+            tracee.resume_to_trap(0)?;
+            tracee.stop().await?;
+            self.threads.slot(tid)?.waiting = Some(Call::new(tid, (sequence, 0), Request::Clone { flags }));
+            self.thread(tid)?.needs_exit_stop = true;
+            return Ok(());
+        } else if is_error(result) {
             self.reply(tid, sequence, Outcome::Done { result, outputs: Default::default() }, Vec::new());
             return Ok(());
         }
