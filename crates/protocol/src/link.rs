@@ -247,10 +247,13 @@ pub struct Call {
     pub request: Request,
     /// It is the return from a handler, and the thread will at once repeat the call that the handler's signal withdrew.
     pub precedes_repeat: bool,
-    /// The part of home's budget that it takes, and gives back when this is dropped.
     #[serde(skip)]
-    pub room: Option<Box<dyn std::fmt::Debug + Send + Sync>>,
+    pub room: Option<Box<Occupancy>>,
 }
+
+/// The part of home's budget that a large call takes, and gives back when this is dropped.
+#[derive(Debug)]
+pub struct Occupancy(pub Box<dyn std::fmt::Debug + Send + Sync>);
 
 impl Call {
     pub fn new(tid: Pid, (sequence, withdrawals): (u64, u64), request: Request) -> Self {

@@ -17,7 +17,7 @@ use roam_protocol::JobKey;
 use roam_protocol::cpu::{Class, Cpu};
 use roam_protocol::fscache::FromCache;
 use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, RoundTripTimer, SilenceTimer};
-use roam_protocol::link::{News, Preface, Purpose, ToHome, ToHost};
+use roam_protocol::link::{News, Occupancy, Preface, Purpose, ToHome, ToHost};
 use tokio::sync::{mpsc, oneshot};
 
 use super::host::Host;
@@ -174,7 +174,7 @@ impl Recipient for Connection {
             }
             ToHome::WantsRoom(bytes) => self.is_flooded.store(!self.ask_for_room(bytes), Relaxed),
             ToHome::News(epoch, News::Call(mut call)) => {
-                call.room = self.room.lock().take().map(|(room, _)| Box::new(room) as _);
+                call.room = self.room.lock().take().map(|(room, _)| Occupancy(Box::new(room)).into());
                 if let Some(call) = self.host.direct.offer(epoch, call, &mut self.batch.lock()) {
                     self.pass_on(Incoming::Message(ToHome::News(epoch, News::Call(call))));
                 }
