@@ -19,7 +19,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::credentials::{Privilege, is_acting_for_user};
 use crate::maps::{self, Index, Region};
-use crate::tracee::Tracee;
+use crate::tracee::{Tracee, gone};
 
 /// Beyond this many, a tracee's memory is opened for each use.
 static MOST_KEPT_OPEN: LazyLock<u64> = LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8);
@@ -76,14 +76,14 @@ impl Tracee {
 
     /// Writes whatever the protection is: for instructions.
     pub fn poke(&self, address: u64, bytes: &[u8]) -> io::Result<()> {
-        self.whole(self.through_file(|memory| memory.write_at(bytes, address)), bytes.len())
+        self.whole(self.write_to_file(address, bytes), bytes.len())
     }
 
     /// Returns how many bytes were written before the first fault.
     pub fn write_some(&self, address: u64, bytes: &[u8]) -> usize {
         if is_acting_for_user() {
             let writable = &bytes[..self.accessible_len(address, bytes.len(), libc::PROT_WRITE)];
-            return self.through_file(|memory| memory.write_at(writable, address));
+            return self.write_to_file(address, writable);
         }
         // SAFETY: the kernel only reads `bytes`.
         unsafe { self.transfer(libc::process_vm_writev, address, bytes.as_ptr().cast_mut(), bytes.len()) }
@@ -169,6 +169,16 @@ impl Tracee {
 
     fn memory(&self) -> io::Result<File> {
         self.task().and_then(|task| task.even_if_undumpable(|| task.open("mem", OFlags::RDWR)))
+    }
+
+    /// The file may have been opened in the middle of an exec that is yet to be reported. It is then of the new program, which
+    /// must get nothing that was meant for the old one. A thread that runs while it is written to has the stub, unlike that.
+    fn write_to_file(&self, address: u64, bytes: &[u8]) -> usize {
+        self.through_file(|memory| {
+            let has_stub = || memory.read_exact_at(&mut [0], ZONE.start).is_ok();
+            let is_same_program = ZONE.contains(&address) || self.is_still_stopped().unwrap_or_else(has_stub);
+            if is_same_program { memory.write_at(bytes, address) } else { Err(gone()) }
+        })
     }
 
     fn through_file(&self, transfer: impl FnOnce(&File) -> io::Result<usize>) -> usize {

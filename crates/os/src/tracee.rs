@@ -63,11 +63,14 @@ impl Status {
 #[derive(Clone)]
 pub struct Tracee(Rc<Shared>);
 
+#[derive(Default)]
 struct Shared {
     tid: i32,
     statuses: RefCell<VecDeque<Status>>,
     wakeup: RefCell<Option<Wakeup>>,
     reaped: Cell<bool>,
+    /// It has reported a stop, and has not been resumed since.
+    stopped: Cell<bool>,
     job_stopped: Cell<bool>,
     dumping_core: Cell<bool>,
     memory: OpenMemory,
@@ -89,12 +92,12 @@ pub fn gone() -> io::Error {
 
 impl Tracee {
     pub(crate) fn new(tid: i32) -> Self {
-        let (statuses, wakeup, reaped, job_stopped, dumping_core, memory, before_reaping) = Default::default();
-        Self(Rc::new(Shared { tid, statuses, wakeup, reaped, job_stopped, dumping_core, memory, before_reaping }))
+        Self(Rc::new(Shared { tid, ..Shared::default() }))
     }
 
     pub(crate) fn push(&self, status: Status) {
         self.0.dumping_core.set(false);
+        self.0.stopped.set(true);
         match status {
             Status::Trap => self.0.job_stopped.set(false),
             Status::GroupStop => self.0.job_stopped.set(true),
@@ -155,6 +158,17 @@ impl Tracee {
     /// Enough for ptrace, which refuses a thread that is not this tracer's.
     fn unreaped_tid(&self) -> io::Result<i32> {
         if self.0.reaped.get() { Err(gone()) } else { Ok(self.0.tid) }
+    }
+
+    /// An exec gives the leader's ID to a new program, which may be set-uid. Until that status has been taken, whoever asks
+    /// means the old one. Before it has even been collected, the kernel refuses requests by itself.
+    fn check_no_exec(&self) -> io::Result<()> {
+        if self.0.statuses.borrow().contains(&Status::Exec) { Err(gone()) } else { Ok(()) }
+    }
+
+    /// Whether it has stayed in its latest stop, and so cannot have been replaced by an exec. `None` if it has been resumed.
+    pub(crate) fn is_still_stopped(&self) -> Option<bool> {
+        self.0.stopped.get().then(|| self.event_tid().is_ok())
     }
 
     /// Whether job control had its process stopped, as of its last trap.
@@ -381,7 +395,11 @@ impl Tracee {
 
     fn plain(&self, request: u32, number: i32) -> io::Result<()> {
         // SAFETY: every caller in this file names a request whose data is a number.
-        unsafe { self.request(request, 0, number as usize) }
+        unsafe { self.request(request, 0, number as usize) }?;
+        if matches!(request, libc::PTRACE_CONT | libc::PTRACE_SYSCALL | libc::PTRACE_SINGLESTEP | libc::PTRACE_LISTEN) {
+            self.0.stopped.set(false);
+        }
+        Ok(())
     }
 
     /// # Safety
@@ -396,6 +414,7 @@ impl Tracee {
     /// # Safety
     /// Where the request takes `data` as a pointer, it must be valid for that request.
     unsafe fn request(&self, request: u32, address: usize, data: usize) -> io::Result<()> {
+        self.check_no_exec()?;
         // SAFETY: the caller vouches for `data`.
         crate::check(unsafe { libc::ptrace(request, self.unreaped_tid()?, address, data) }).map(drop)
     }

@@ -263,6 +263,44 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_program_gets_nothing_that_was_meant_for_the_leader_that_it_replaced() {
+        let mut python = Command::new("python3");
+        python.args(["-c", PROGRAM]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut python = python.spawn().unwrap();
+        BufReader::new(python.stdout.as_mut().unwrap()).lines().next();
+        let (tracer, pid) = (Tracer::new().unwrap(), python.id() as i32);
+        let tids = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+        let tids = tids.map(|entry| entry.unwrap().file_name().to_str().unwrap().parse().unwrap());
+        let [leader, _] = &tids.map(|tid| tracer.seize(tid, &Wakeup::default()).unwrap()).collect::<Vec<_>>()[..]
+        else {
+            panic!("it has two threads")
+        };
+        let await_report = || {
+            while peek(Some(pid)).is_none() {
+                std::thread::yield_now();
+            }
+        };
+        leader.interrupt().unwrap();
+        await_report();
+        tracer.collect(pid);
+        assert_eq!(leader.take_status(), Some(Status::Trap));
+        let registers = leader.registers().unwrap();
+
+        python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        await_report();
+        let stack = crate::maps::list(pid).unwrap().into_iter().find(|region| region.name == "[stack]").unwrap();
+        let is_out_of_reach =
+            || leader.set_registers(registers).is_err() && leader.poke(stack.range.start, &[1]).is_err();
+        assert!(is_out_of_reach());
+        tracer.collect(pid);
+        assert!(is_out_of_reach() && leader.resume(0).is_err());
+        assert_eq!(leader.take_status(), Some(Status::Exec));
+        leader.poke(stack.range.start, &[1]).unwrap();
+        python.kill().unwrap();
+        python.wait().unwrap();
+    }
+
+    #[tokio::test]
     async fn nobody_waits_for_the_stop_of_a_leader_that_has_died_before_its_threads() {
         let program = "import ctypes, threading; threading.Thread(target=threading.Event().wait).start(); \
             print(flush=True); input(); ctypes.CDLL(None).syscall(60, 0)";
