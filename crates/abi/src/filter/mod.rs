@@ -5,6 +5,7 @@ mod compile;
 mod exposure;
 #[cfg(test)]
 mod tests;
+mod transfers;
 mod watch;
 
 use std::ops::Range;
@@ -18,6 +19,7 @@ use linux_raw_sys::prctl::{
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
 pub use self::exposure::{Exposure, exposure};
+pub use self::transfers::{Transfers, ends_threads, is_transfer, threaded, transfers_after};
 pub use self::watch::{watch, watched_arguments};
 use crate::rule::null;
 use crate::table::{self, Duty, Route};

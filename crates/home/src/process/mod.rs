@@ -43,6 +43,7 @@ use self::moving::{Recall, Transit};
 use self::recovering::Recovery;
 use self::stops::baseline::Faulting;
 use self::stops::catching_up::CatchUp;
+use self::stops::transfers::TransferFilter;
 use self::stops::views::TraceBudget;
 use self::thread::{State, Thread, Threads};
 use crate::fscache::SharedFiles;
@@ -82,6 +83,7 @@ struct Process {
     cpu_watch: CpuWatch,
     ignored: IgnoredSignals,
     catch_up: CatchUp,
+    transfer_filter: TransferFilter,
 }
 
 impl Process {
@@ -112,6 +114,7 @@ impl Process {
             cpu_watch: CpuWatch::default(),
             ignored: IgnoredSignals::default(),
             catch_up: CatchUp::default(),
+            transfer_filter: TransferFilter::default(),
         }
     }
 

@@ -13,13 +13,14 @@ use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
 use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
 use roam_abi::cpu::{PAGE, words_of};
+use roam_abi::filter::Transfers;
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
 use roam_protocol::marshal::MAX_SIZE;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, Statx};
-use rustix::net::SocketType;
 use rustix::net::sockopt::{self, Timeout};
+use rustix::net::{AddressFamily, SocketType};
 
 /// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals between pages.
 const MEMORY_DEVICES: u32 = 1;
@@ -27,6 +28,8 @@ const MEMORY_DEVICES: u32 = 1;
 const MOST_BYTES: u64 = (1 << 31) - PAGE;
 const MOST_VECTORS: u64 = libc::UIO_MAXIOV as u64;
 const MESSAGE_LEN: u64 = size_of::<mmsghdr>() as u64;
+/// A Unix socket splits a write at a little under half its buffer.
+const ROOMY_BUFFER_BYTES: usize = 4 * libc::PIPE_BUF;
 
 /// An address and a length.
 type Buffer = (u64, u64);
@@ -53,6 +56,28 @@ pub fn may_be_short(nr: u64, args: &[u64; 6], done: u64) -> bool {
         SYS_getrandom | SYS_sendfile | SYS_copy_file_range | SYS_splice | SYS_sendmmsg | SYS_recvmmsg => true,
         _ => false,
     }
+}
+
+/// Which of a threaded process's transfers a wake-up could cut short, going by the descriptors that it has now.
+pub fn at_risk(thread: &Tracee) -> io::Result<Transfers> {
+    let of_descriptor = |number: i32| {
+        let write = Transfer::new(thread, SYS_write as u64, [number as u64, 0, 0, 0, 0, 0]);
+        let file = write.file().ok()?;
+        if !kind_of(file).is_socket() {
+            return (kind_of(file).is_char_device() && file.stx_rdev_major != MEMORY_DEVICES)
+                .then_some(Transfers::Writes);
+        }
+        let socket = write.socket()?;
+        let has_timeout = |direction| sockopt::socket_timeout(&socket, direction).is_ok_and(|it| it.is_some());
+        let is_roomy = sockopt::socket_send_buffer_size(&socket).is_ok_and(|bytes| bytes >= ROOMY_BUFFER_BYTES);
+        let takes_whole = is_roomy && sockopt::socket_domain(&socket) == Ok(AddressFamily::UNIX)
+            || sockopt::socket_type(&socket) != Ok(SocketType::STREAM);
+        match has_timeout(Timeout::Recv) || has_timeout(Timeout::Send) {
+            true => Some(Transfers::All),
+            false => (!takes_whole).then_some(Transfers::Writes),
+        }
+    };
+    Ok(thread.task()?.descriptors()?.filter_map(of_descriptor).fold(Transfers::Large, Transfers::max))
 }
 
 impl<'a> Transfer<'a> {

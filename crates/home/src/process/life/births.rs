@@ -114,6 +114,7 @@ impl Process {
         self.ignored.expect_death_of(&process.thread(child)?.tracee);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
+        process.transfer_filter = self.transfer_filter.inherited();
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
         process.family = self.family.fork();
@@ -209,6 +210,7 @@ impl Process {
         }
         let mut process = Process::new(&self.job, tid, Some(self.pid));
         process.shows_own_usage = self.shows_own_usage;
+        process.transfer_filter = self.transfer_filter;
         if let Err(error) = process.begin_program(tracee, used_away).await {
             process.fail(&error);
         }
@@ -226,6 +228,7 @@ impl Process {
         self.stop_precopy();
         self.sharing = Default::default();
         self.ignored.forget_program();
+        self.transfer_filter = self.transfer_filter.inherited();
         self.family = Default::default();
         self.record.facts.borrow_mut().forget_program();
         self.record.timeline.borrow_mut().begin_program(&command);

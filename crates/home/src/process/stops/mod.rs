@@ -5,6 +5,7 @@ pub mod baseline;
 pub mod catching_up;
 mod cpus;
 mod parking;
+pub mod transfers;
 pub mod views;
 
 use crate::calls::duplicate::Affected;
@@ -53,7 +54,7 @@ impl Process {
         match status {
             // Natively no instruction comes before the signal, but a body's would. The signal's own stop will do.
             Status::Trap if is_leaving && self.has_signal_to_take(tid) => self.resume(tid, 0),
-            Status::Trap if matches!(before, State::Newborn) && !self.halting && !self.record.is_held_here() => {
+            Status::Trap if matches!(before, State::Newborn) && !self.must_trap(tid) && !self.record.is_held_here() => {
                 self.resume(tid, 0)
             }
             Status::Trap | Status::GroupStop => {
@@ -165,6 +166,7 @@ impl Process {
             self.collect_child(tid, args[1] as i32);
         }
         if is_native {
+            self.note_for_transfers(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
         }
         self.note_for_baseline(tid, nr, &args);
@@ -212,7 +214,7 @@ impl Process {
             thread.kill = Some(kill);
             return Ok(thread.park()?);
         }
-        let must_park = self.halting || was_native && self.record.is_held_here();
+        let must_park = self.must_trap(tid) || was_native && self.record.is_held_here();
         let (thread, registers) = (self.thread(tid)?, tracee.registers()?);
         thread.entry.began_ns.get_or_insert_with(monotonic_ns);
         match Interrupted::of(&tracee, &registers, thread.entry).filter(|_| !thread.is_idling(&registers)) {
@@ -229,12 +231,17 @@ impl Process {
         self.proceed(tid, 0)
     }
 
+    /// Whether something waits for this thread to be parked.
+    fn must_trap(&self, tid: Pid) -> bool {
+        self.halting || self.lacks_filter(tid)
+    }
+
     /// Lets a thread go on from a stop at which it cannot be parked.
     pub fn proceed(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
-        let (halting, is_held, thread) = (self.halting, self.record.is_held_here(), self.thread(tid)?);
+        let (must_trap, is_held, thread) = (self.must_trap(tid), self.record.is_held_here(), self.thread(tid)?);
         let has_business = thread.slot.as_ref().map_or(is_held && thread.resumed.is_none(), |slot| slot.needs_trap());
         // Any stop uses up an earlier interrupt.
-        if halting || has_business {
+        if must_trap || has_business {
             thread.tracee.interrupt()?;
         }
         self.resume(tid, signal)

@@ -89,6 +89,9 @@ impl Process {
         if !self.thread(tid)?.tracee.is_job_stopped() && self.thread(tid)?.slot.is_some() {
             self.serve_parked(tid).await?;
         }
+        if !self.thread(tid)?.tracee.is_job_stopped() && self.lacks_filter(tid) {
+            Box::pin(self.widen_filter(tid)).await?;
+        }
         let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
         if thread.tracee.is_job_stopped() {
             thread.state = State::Running;

@@ -1,0 +1,95 @@
+//! The calls that a threaded process at home stops at, besides those of the job's filter.
+//!
+//! Which small transfers a wake-up can cut short depends on their descriptors, and a filter cannot see those. So there are
+//! three filters, and a process wears the next as soon as it may have a descriptor that needs it.
+
+use std::ops::Range;
+
+use libc::{AF_INET, AF_INET6, MSG_DONTWAIT, MSG_WAITALL, PIPE_BUF, SOCK_STREAM, SOL_SOCKET};
+use linux_raw_sys::general::*;
+use linux_raw_sys::net::{SO_RCVTIMEO_NEW, SO_RCVTIMEO_OLD, SO_SNDBUF, SO_SNDTIMEO_NEW, SO_SNDTIMEO_OLD};
+
+use super::compile::{Decision, Instruction, compile};
+use super::{ALLOW, TRACE};
+use crate::rule::Rule::{self, Always};
+
+/// Each takes in those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Transfers {
+    #[default]
+    None,
+    /// Those that go in several parts even through a pipe or a Unix socket.
+    Large,
+    /// A terminal or a TCP socket may take a part of any write.
+    Writes,
+    /// On a socket with a timeout, a call that is woken fails with EINTR.
+    All,
+}
+
+const SOCKET_TYPE: u32 = 0xf;
+/// `getrandom` looks out for signals only in longer requests.
+const WHOLE_RANDOM_BYTES: u64 = 256;
+
+/// Calls from the `stub` pass, since the keeper sees a deputy's results anyway.
+pub fn threaded(watched: Transfers, stub: Range<u64>) -> Vec<Instruction> {
+    compile(ALLOW, |nr| {
+        let widening = Decision::of(widening_rule(nr), &|needed| if *needed > watched { TRACE } else { ALLOW });
+        let decision = if ends_threads(nr.into()) { TRACE } else { transfer(nr, watched).unwrap_or(widening) };
+        Decision::called_from(stub.clone(), ALLOW, decision)
+    })
+}
+
+/// Whether the call ends the process's other threads, and so would do away with a fatal signal that one of them has taken.
+pub fn ends_threads(nr: u64) -> bool {
+    [__NR_exit_group, __NR_execve, __NR_execveat].contains(&(nr as u32))
+}
+
+pub fn is_transfer(nr: u64) -> bool {
+    transfer(nr as u32, Transfers::All).is_some()
+}
+
+/// What has to be watched once this call has been made.
+pub fn transfers_after(nr: u64, args: &[u64; 6]) -> Transfers {
+    *widening_rule(nr as u32).decide(args)
+}
+
+fn transfer(nr: u32, watched: Transfers) -> Option<Decision> {
+    let from = |least| if watched >= least { TRACE } else { ALLOW };
+    let write = Decision::at_least(2, PIPE_BUF as u64 + 1, TRACE, from(Transfers::Writes));
+    Some(match nr {
+        _ if nr == __NR_write => write,
+        _ if nr == __NR_sendto => Decision::when(has!(3: MSG_DONTWAIT), ALLOW, write),
+        _ if nr == __NR_sendmsg => Decision::when(has!(2: MSG_DONTWAIT), ALLOW, TRACE),
+        _ if nr == __NR_sendmmsg || nr == __NR_recvmmsg => Decision::when(has!(3: MSG_DONTWAIT), ALLOW, TRACE),
+        _ if nr == __NR_recvfrom => Decision::when(has!(3: MSG_WAITALL), TRACE, from(Transfers::All)),
+        _ if nr == __NR_recvmsg => Decision::when(has!(2: MSG_WAITALL), TRACE, from(Transfers::All)),
+        _ if nr == __NR_getrandom => Decision::at_least(1, WHOLE_RANDOM_BYTES + 1, TRACE, ALLOW),
+        _ if [__NR_writev, __NR_pwritev2, __NR_sendfile, __NR_splice, __NR_copy_file_range].contains(&nr) => TRACE,
+        _ if [__NR_read, __NR_readv, __NR_preadv2, __NR_accept, __NR_accept4, __NR_connect].contains(&nr) => {
+            from(Transfers::All)
+        }
+        _ => return None,
+    })
+}
+
+fn widening_rule(nr: u32) -> &'static Rule<Transfers> {
+    const NONE: Rule<Transfers> = Always(Transfers::None);
+    const WRITES: Rule<Transfers> = Always(Transfers::Writes);
+    const STREAM: Rule<Transfers> = cases! { is!(1 & SOCKET_TYPE => SOCK_STREAM) => WRITES, else NONE };
+    const SOCKET: Rule<Transfers> = cases! { is!(0: AF_INET, AF_INET6) => STREAM, else NONE };
+    const OPTION: Rule<Transfers> = cases! {
+        is!(2: SO_RCVTIMEO_OLD, SO_SNDTIMEO_OLD, SO_RCVTIMEO_NEW, SO_SNDTIMEO_NEW) => Always(Transfers::All),
+        is!(2: SO_SNDBUF) => WRITES,
+        else NONE,
+    };
+    const SETSOCKOPT: Rule<Transfers> = cases! { is!(1: SOL_SOCKET) => OPTION, else NONE };
+    // Whoever opens a terminal sets it up, or unlocks it.
+    const IOCTL: Rule<Transfers> =
+        cases! { is!(1: libc::TCSETS, libc::TCSETSW, libc::TCSETSF, libc::TIOCSPTLCK) => WRITES, else NONE };
+    match nr {
+        _ if nr == __NR_socket => &SOCKET,
+        _ if nr == __NR_setsockopt => &SETSOCKOPT,
+        _ if nr == __NR_ioctl => &IOCTL,
+        _ => &NONE,
+    }
+}
