@@ -181,6 +181,11 @@ impl Tracee {
         !self.0.statuses.borrow().is_empty()
     }
 
+    /// The signal that it has stopped for, if that is yet to be dealt with.
+    pub fn signal_in_hand(&self) -> Option<i32> {
+        if let Some(&Status::Signal(signal)) = self.0.statuses.borrow().back() { Some(signal) } else { None }
+    }
+
     pub(crate) fn is_at_birth(&self) -> bool {
         self.0.statuses.borrow().back() == Some(&Status::Birth)
     }

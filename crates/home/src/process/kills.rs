@@ -1,4 +1,4 @@
-//! Keeps `kill` from returning while a threaded process that it has killed still runs.
+//! Keeps `kill` from returning while a threaded process that it has killed still runs, and that process from outrunning the signal.
 //!
 //! Natively, a fatal signal ends every thread before `kill` returns. A traced process dies only once one thread has stopped
 //! for the signal and been resumed. Until then its other threads run on, and could answer the killer or exit by themselves.
@@ -10,6 +10,7 @@ use roam_os::procfs::{Fields, Stat};
 use roam_protocol::Pid;
 use tokio::time::Instant;
 
+use super::thread::Threads;
 use crate::job::Job;
 use crate::trace::disposition::Action;
 
@@ -71,4 +72,25 @@ fn dies_with_threads(job: &Job, pid: Pid, signal: i32) -> Option<bool> {
     let mut statuses =
         tids.filter_map(|entry| Fields::of(entry.ok()?.file_name().to_str()?.parse().ok()?, "status").ok());
     Some(statuses.any(|status| status.number("SigBlk", 16) & signal_bit(signal) == 0))
+}
+
+/// For a thread that is about to end the others, by an exit or an exec: a signal that natively would have ended them all by now.
+pub fn overdue_signal(job: &Job, threads: &Threads, tid: Pid, awaited_signals: u64) -> Option<i32> {
+    let group = threads.get(&tid).filter(|thread| threads.has_rivals(thread))?.group;
+    // In this order, since a signal that leaves a queue meanwhile has stopped its thread by the time that it is seen gone.
+    let members = threads.values().filter(|thread| thread.group == group);
+    let statuses: Vec<_> =
+        members.filter_map(|thread| Some((thread, Fields::of(thread.tracee.tid(), "status").ok()?))).collect();
+    statuses.into_iter().find_map(|(thread, status)| {
+        job.tracer.collect(thread.tracee.tid());
+        let taken = thread.tracee.signal_in_hand().or(thread.fatal_signal).map_or(0, signal_bit);
+        let pending = (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !awaited_signals;
+        let is_fatal = |signal: &i32| {
+            (taken | pending) & !status.number("SigBlk", 16) & signal_bit(*signal) != 0
+                && Action::of(&status, *signal) == Action::Terminate
+        };
+        // The first process of a PID namespace survives what it has no handler for.
+        let is_mortal = status.words("NStgid").last() != Some("1");
+        (1..=64).find(is_fatal).filter(|signal| is_mortal && *signal != libc::SIGKILL)
+    })
 }

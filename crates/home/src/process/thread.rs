@@ -66,6 +66,8 @@ pub struct Thread {
     pub opens_cpu_list: Option<Box<(Registers, String)>>,
     pub tracing: CallTracing,
     pub kill: Option<Kill>,
+    /// It has been resumed with this signal, which ends its process.
+    pub fatal_signal: Option<i32>,
     /// It is returning from a handler that began on another kind of CPU.
     pub foreign_frame: Option<ForeignFrame>,
     /// It came home to make its next call.
@@ -155,6 +157,7 @@ impl Thread {
             opens_cpu_list: None,
             tracing: CallTracing::default(),
             kill: None,
+            fatal_signal: None,
             foreign_frame: None,
             has_native_call: false,
             lent_to: None,

@@ -118,6 +118,9 @@ impl Process {
     }
 
     fn post(&mut self, tid: Pid, sequence: u64, packet: Packet) -> anyhow::Result<()> {
+        if self.dies_instead(tid, packet.nr()) {
+            return Ok(());
+        }
         // So that a close is the last one if it would be natively.
         self.close_duplicates(Affected::by(&packet));
         let (thread, nr) = (self.threads.at(tid)?, packet.nr());

@@ -19,7 +19,8 @@ use roam_stub::code;
 
 use crate::calls::slot::Review;
 use crate::process::Process;
-use crate::process::kills::Kill;
+use crate::process::kills::{Kill, overdue_signal};
+use crate::process::life::deaths::FatalSignal;
 use crate::process::thread::State;
 use crate::trace::disposition::{Action, Disposition};
 use crate::trace::interrupted::{Entry, Interrupted};
@@ -33,6 +34,7 @@ impl Process {
         let (flood, has_rivals, thread) = (self.ignored.flood(), self.threads.len() > 1, self.threads.at(tid)?);
         let before = std::mem::replace(&mut thread.state, State::Running);
         if !status.is_final() {
+            thread.fatal_signal = None;
             thread.tracing.unblock(&thread.tracee)?;
             if let Some(interrupted) = thread.tracing.take_rewound(&thread.tracee, status)? {
                 thread.resume_call(interrupted, flood)?;
@@ -106,6 +108,7 @@ impl Process {
         if self.put_aside(tid, disposition.action, is_asleep)? {
             return self.proceed(tid, 0);
         }
+        self.thread(tid)?.fatal_signal = (disposition.action == Action::Terminate).then_some(signal);
         if disposition.action == Action::DumpCore {
             return Ok(tracee.resume_to_dump_core(signal)?);
         }
@@ -135,6 +138,12 @@ impl Process {
         let registers = thread.tracee.registers()?;
         let (nr, args) = (registers.call().unwrap_or(registers.orig_rax), registers.args());
         let is_native = thread.tracee.is_in_native_call()?;
+        if is_native && self.dies_instead(tid, nr) {
+            let thread = self.thread(tid)?;
+            thread.state = State::Parked;
+            return Ok(thread.tracee.set_registers(registers.before_call(nr))?);
+        }
+        let thread = self.thread(tid)?;
         if is_native && waits::is_watched(nr, &args) && thread.resumed.is_none() {
             Entry::fault_in(&thread.tracee, nr, &registers).await;
             thread.entry.note(&thread.tracee, nr, &args);
@@ -173,6 +182,15 @@ impl Process {
         self.handle_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
         self.proceed(tid, 0)
+    }
+
+    /// Whether the thread must not make this call, because it would overtake a fatal signal. The process is then dealt that.
+    pub fn dies_instead(&mut self, tid: Pid, nr: u64) -> bool {
+        let awaited_signals = self.record.facts.borrow().awaited_signals;
+        let overdue = filter::ends_threads(nr).then(|| overdue_signal(&self.job, &self.threads, tid, awaited_signals));
+        let Some(signal) = overdue.flatten() else { return false };
+        self.fatal_signal.get_or_insert(FatalSignal(self.threads[&tid].group, signal));
+        true
     }
 
     /// A pidfd is readable as soon as its process has died, but the parent can reap that only after the tracer has.
