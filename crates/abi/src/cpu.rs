@@ -115,6 +115,15 @@ impl SignalInfo {
         self.0[1] as i32
     }
 
+    pub fn errno(&self) -> u32 {
+        (self.0[0] >> 32) as u32
+    }
+
+    pub fn with(mut self, code: i32, errno: u32) -> Self {
+        (self.0[0], self.0[1]) = (u64::from(errno) << 32 | self.signal() as u64, u64::from(code as u32));
+        self
+    }
+
     pub fn sender(&self) -> i32 {
         self.0[2] as i32
     }

@@ -300,6 +300,20 @@ impl Tracee {
         self.send(signal, libc::PIDFD_SIGNAL_THREAD_GROUP, libc::SYS_kill)
     }
 
+    /// Queues a signal with these details, for this thread of process `group` or for all of that. The kernel takes only
+    /// negative codes from another process.
+    pub fn queue_signal(&self, group: i32, info: &SignalInfo, is_for_thread: bool) -> io::Result<()> {
+        let (tid, signal, info) = (self.live_tid()?, info.signal(), &raw const *info);
+        // SAFETY: the kernel reads the 128 bytes of a `siginfo_t`, which `SignalInfo` has.
+        let queue = || unsafe {
+            match is_for_thread {
+                true => libc::syscall(libc::SYS_rt_tgsigqueueinfo, group, tid, signal, info),
+                false => libc::syscall(libc::SYS_rt_sigqueueinfo, tid, signal, info),
+            }
+        };
+        Privilege::Signal.exercise(|| crate::check(queue()).map(drop))
+    }
+
     /// `older_call` does the same by number. Before Linux 6.9 a pidfd can name only a whole process.
     fn send(&self, signal: i32, scope: u32, older_call: i64) -> io::Result<()> {
         let by_pidfd = |pidfd: OwnedFd| {

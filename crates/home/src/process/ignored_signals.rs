@@ -5,7 +5,7 @@
 //! the keeper has to see calls end: by an exit stop, or in the deputy's mailbox (journal/ignored-signals.md).
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -20,6 +20,8 @@ use crate::trace::disposition::{Action, Disposition};
 /// A few copies of a signal queue up while it is blocked. So many repeats, with no such gap between them, are a flood.
 const FLOOD_REPEATS: u32 = 16;
 const FLOOD_GAP: Duration = Duration::from_secs(1);
+/// A SIGCHLD names the first child that has ended since the last was taken. This many may end meanwhile.
+const REMEMBERED_CHILDREN: usize = 1024;
 
 /// What is known of the ignored signals that a process gets.
 #[derive(Default)]
@@ -39,6 +41,8 @@ pub struct IgnoredSignals {
 struct Untraced {
     threads: RefCell<BTreeMap<Pid, Tracee>>,
     has_lost_child: Cell<bool>,
+    /// The children that have ended last, each with the thread that forked it.
+    ended: RefCell<VecDeque<(Pid, Pid)>>,
 }
 
 impl IgnoredSignals {
@@ -51,15 +55,23 @@ impl IgnoredSignals {
         self.repeats.insert((earlier.saturating_add(1), Instant::now())).0
     }
 
-    pub fn expect_death_of(&self, child: &Tracee) {
-        let untraced = self.untraced.clone();
+    pub fn expect_death_of(&self, child: &Tracee, forker: Pid) {
+        let (untraced, pid) = (self.untraced.clone(), Pid(child.tid()));
         child.before_reaping(move || {
+            let mut ended = untraced.ended.borrow_mut();
+            ended.truncate(REMEMBERED_CHILDREN - 1);
+            ended.push_front((pid, forker));
             untraced.has_lost_child.set(true);
             for thread in untraced.threads.take().into_values() {
                 // One that has just died has a status to say so.
                 let _ = thread.interrupt();
             }
         });
+    }
+
+    /// The thread that made this child, which has just ended.
+    pub fn forker_of(&self, child: Pid) -> Option<Pid> {
+        self.untraced.ended.borrow().iter().find(|(pid, _)| *pid == child).map(|(_, forker)| *forker)
     }
 
     /// Its children are still there after an exec.

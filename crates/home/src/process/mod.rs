@@ -43,6 +43,7 @@ use self::moving::{Recall, Transit};
 use self::recovering::Recovery;
 use self::stops::baseline::Faulting;
 use self::stops::catching_up::CatchUp;
+use self::stops::recipients::Passing;
 use self::stops::transfers::TransferFilter;
 use self::stops::views::TraceBudget;
 use self::thread::{State, Thread, Threads};
@@ -83,6 +84,7 @@ struct Process {
     cpu_watch: CpuWatch,
     ignored: IgnoredSignals,
     catch_up: CatchUp,
+    passing: Vec<Passing>,
     transfer_filter: TransferFilter,
 }
 
@@ -114,6 +116,7 @@ impl Process {
             cpu_watch: CpuWatch::default(),
             ignored: IgnoredSignals::default(),
             catch_up: CatchUp::default(),
+            passing: Vec::new(),
             transfer_filter: TransferFilter::default(),
         }
     }
@@ -217,6 +220,7 @@ impl Process {
         let kills = self.threads.values().filter_map(|thread| thread.kill.as_ref()?.next_look());
         [
             expiry,
+            self.passing.first().map(|passing| passing.deadline),
             self.cpu_watch.due(),
             self.next_move(),
             self.next_in_round(),
@@ -234,6 +238,7 @@ impl Process {
     /// Keeps the deadlines that the home kernel cannot keep by itself.
     fn on_alarm(&mut self) -> io::Result<()> {
         self.cpu_watch.check_if_due(&self.record, &self.any_thread()?)?;
+        self.finish_passing(|passing| passing.deadline <= Instant::now())?;
         if self.next_signal_poll().is_some() {
             let _ = self.check_for_fatal_signal();
         }

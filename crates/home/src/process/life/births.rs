@@ -102,7 +102,7 @@ impl Process {
         if flags & VM != 0 {
             let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
             if flags & THREAD == 0 {
-                self.ignored.expect_death_of(&tracee);
+                self.ignored.expect_death_of(&tracee, parent);
             }
             self.threads.insert(child, Thread::new(tracee, if flags & THREAD != 0 { group } else { child }));
             return Ok(None);
@@ -111,7 +111,7 @@ impl Process {
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
-        self.ignored.expect_death_of(&process.thread(child)?.tracee);
+        self.ignored.expect_death_of(&process.thread(child)?.tracee, parent);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
         process.transfer_filter = self.transfer_filter.inherited();
@@ -228,6 +228,7 @@ impl Process {
         self.stop_precopy();
         self.sharing = Default::default();
         self.ignored.forget_program();
+        self.passing.clear();
         self.transfer_filter = self.transfer_filter.inherited();
         self.family = Default::default();
         self.record.facts.borrow_mut().forget_program();

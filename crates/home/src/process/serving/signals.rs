@@ -47,6 +47,7 @@ impl Process {
             return self.take_signal_home(tid, signal, "it got a signal before it had started").await;
         }
         self.note_signal(tid, signal, disposition);
+        let signal = self.pass_to_recipient(tid, signal, disposition)?;
         let (registers, slot) = (tracee.registers()?, self.threads.slot(tid)?);
         let progress = slot.progress(&registers);
         if (code::access()..code::access_end()).contains(&registers.rip) && tracee.signal_info()?.is_fault() {
@@ -149,6 +150,7 @@ pub fn may_dump_core(tid: Pid) -> io::Result<bool> {
 /// Takes a thread from a signal's stop to a trap. Returns the signal if a handler is to run.
 async fn deliver(thread: &Tracee, slot: &Slot, signal: i32) -> io::Result<Option<Signal>> {
     stops::disguise_cpu_timer(thread, signal)?;
+    stops::recipients::restore_details(thread)?;
     let info = thread.signal_info()?;
     // The thread poses as being in a restartable call, so that the frame shows whether the handler has SA_RESTART.
     let idle = slot.idle(thread.registers()?);

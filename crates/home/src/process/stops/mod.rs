@@ -5,6 +5,7 @@ pub mod baseline;
 pub mod catching_up;
 mod cpus;
 mod parking;
+pub mod recipients;
 pub mod transfers;
 pub mod views;
 
@@ -120,6 +121,8 @@ impl Process {
         if is_held && disposition.action == Action::Handle {
             self.end_hold();
         }
+        let signal = self.pass_to_recipient(tid, signal, disposition)?;
+        recipients::restore_details(&tracee)?;
         self.proceed(tid, signal)
     }
 
@@ -251,7 +254,7 @@ impl Process {
 
     /// Whether something waits for this thread to be parked.
     fn must_trap(&self, tid: Pid) -> bool {
-        self.halting || self.lacks_filter(tid)
+        self.halting || self.lacks_filter(tid) || self.passing.iter().any(|passing| passing.to == tid)
     }
 
     /// Lets a thread go on from a stop at which it cannot be parked.

@@ -83,6 +83,7 @@ impl Process {
     pub async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.tell_job_control(tid)?;
         self.thread(tid)?.kill = None;
+        self.finish_passing(|passing| passing.to == tid)?;
         if self.halting || self.thread(tid)?.lent_to.is_some() {
             return Ok(());
         }

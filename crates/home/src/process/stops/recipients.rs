@@ -1,0 +1,119 @@
+//! Gives a process's signal to the thread that Linux would have chosen, had nobody been tracing it.
+//!
+//! That is the first thread, or for SIGCHLD the one that forked, unless it blocks the signal. Programs rely on it to end that
+//! thread's sleep. But the kernel passes over a thread that is in a ptrace stop, and one that leaves such a stop takes whatever
+//! is pending. So a signal that the wrong thread has stopped for is cancelled there, and queued again for the right one.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use libc::{SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTSTP, SIGTTIN, SIGTTOU, SIGWINCH};
+use roam_abi::cpu::{CpuClock, SignalInfo, signal_bit};
+use roam_os::procfs::Fields;
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use tokio::time::Instant;
+
+use crate::process::Process;
+use crate::trace::disposition::{Action, Disposition};
+
+/// With so many on their way, other threads take the rest, as they natively do while one is busy with signals.
+const MOST_PASSING: usize = 64;
+/// A thread that has not stopped by then has ended, or waits for a disk.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// The kernel lets the keeper send only some codes. So the true one travels in the low byte of `si_errno`, under this mark,
+/// which is secret so that nobody else can forge a code.
+static MARK: LazyLock<u32> = LazyLock::new(|| (RandomState::new().hash_one(0) as u32 | 1 << 31) & !0xff);
+
+/// A signal that waits for its recipient to be parked, so that this cannot block it at the last moment.
+pub struct Passing {
+    pub to: Pid,
+    info: SignalInfo,
+    pub deadline: Instant,
+}
+
+impl Process {
+    /// For a thread that has stopped for a signal. Returns the one to resume it with: 0 if that has gone to another thread.
+    pub fn pass_to_recipient(&mut self, tid: Pid, signal: i32, disposition: Disposition) -> io::Result<i32> {
+        if disposition.action != Action::Handle || self.threads.len() == 1 || self.passing.len() >= MOST_PASSING {
+            return Ok(signal);
+        }
+        let (group, info) = (self.thread(tid)?.group, self.thread(tid)?.tracee.signal_info()?);
+        let is_rival = |to: &Pid| *to != tid && self.threads.get(to).is_some_and(|thread| thread.group == group);
+        let Some(to) = self.recipient(group, &info).filter(|to| is_rival(to) && can_take(*to, signal)) else {
+            return Ok(signal);
+        };
+        let code = if info.code() < 0 { info.code() } else { libc::SI_QUEUE };
+        let info = info.with(code, *MARK | u32::from(info.code() as u8));
+        let recipient = &self.threads[&to];
+        if recipient.is_parked() {
+            return Ok(if recipient.tracee.queue_signal(group.0, &info, true).is_ok() { 0 } else { signal });
+        }
+        // One that has just died misses the deadline.
+        let _ = recipient.tracee.interrupt();
+        self.passing.push(Passing { to, info, deadline: Instant::now() + PATIENCE });
+        Ok(0)
+    }
+
+    /// Queues the signals that are due: for their recipients, or else for whichever thread can take them.
+    pub fn finish_passing(&mut self, is_due: impl Fn(&Passing) -> bool) -> io::Result<()> {
+        for Passing { to, info, .. } in self.passing.extract_if(.., |passing| is_due(passing)).collect::<Vec<_>>() {
+            let recipient = self.threads.get(&to).filter(|_| can_take(to, info.signal()));
+            if recipient.is_none_or(|thread| thread.tracee.queue_signal(self.pid.0, &info, true).is_err()) {
+                self.any_thread()?.queue_signal(self.pid.0, &info, false)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the signal may have been sent to one thread, or is for whichever was running, or has been passed once already.
+    fn recipient(&self, group: Pid, info: &SignalInfo) -> Option<Pid> {
+        let (signal, is_own) = (info.signal(), info.sender() == group.0);
+        let is_for_process = match info.code() {
+            _ if info.errno() != 0 || matches!(signal, libc::SIGPROF | libc::SIGVTALRM | libc::SIGXCPU) => false,
+            libc::CLD_EXITED..=libc::CLD_DUMPED if signal == libc::SIGCHLD => {
+                return self.ignored.forker_of(Pid(info.sender()));
+            }
+            // A write raises these two as if its own process had sent them. Details that found no room name no sender.
+            libc::SI_USER => info.sender() != 0 && !(is_own && matches!(signal, libc::SIGPIPE | libc::SIGXFSZ)),
+            libc::SI_QUEUE => !is_own,
+            libc::SI_MESGQ => true,
+            libc::SI_TIMER => is_wall_timer_of_process(group, info.sender()),
+            libc::SI_KERNEL => {
+                matches!(signal, SIGALRM | SIGHUP | SIGINT | SIGQUIT | SIGWINCH | SIGTSTP | SIGCONT | SIGTTIN | SIGTTOU)
+            }
+            _ => false,
+        };
+        is_for_process.then_some(group)
+    }
+}
+
+/// Gives a signal that has been passed on its true details back. The thread has stopped for it.
+pub fn restore_details(thread: &Tracee) -> io::Result<()> {
+    let info = thread.signal_info()?;
+    if info.errno() & !0xff != *MARK {
+        return Ok(());
+    }
+    let is_replaced = info.errno() as u8 != info.code() as u8;
+    let code = if is_replaced { (info.errno() as u8).into() } else { info.code() };
+    thread.set_signal_info(info.with(code, 0))
+}
+
+/// One that waits for a disk would keep the handler waiting too.
+fn can_take(tid: Pid, signal: i32) -> bool {
+    Fields::of(tid.0, "status").is_ok_and(|status| {
+        status.number("SigBlk", 16) & signal_bit(signal) == 0
+            && !matches!(status.all("State").next(), Some("D" | "Z" | "X"))
+    })
+}
+
+fn is_wall_timer_of_process(pid: Pid, timer: i32) -> bool {
+    Fields::of(pid.0, "timers").is_ok_and(|timers| {
+        let is_wall = |clock: &str| clock.parse().is_ok_and(|clock| CpuClock::from_id(clock).is_none());
+        let mut all = timers.all("ID").zip(timers.all("notify")).zip(timers.all("ClockID"));
+        all.any(|((id, notify), clock)| id.parse() == Ok(timer) && notify.contains("/pid.") && is_wall(clock))
+    })
+}
