@@ -35,8 +35,8 @@ kernel to restart. The kernel looks at that code only if the thread still has it
 2. **A deputy's results** all pass through the keeper. A handler would have had the call answered at the signal's stop, so an EINTR or a short count in
    the mailbox has no handler behind it. The keeper stops the thread and puts it back at the call's exit. This costs nothing until it happens.
 3. **Transfers and sockets at home** cannot be told by their arguments. Each thread's next 256 calls are traced after a fork, a child's death or an ignored
-   signal. The keeper itself causes SIGCHLD, by reaping, so it interrupts the parent's threads just before. What is left is the first signal from elsewhere after a
-   quiet spell, which is in [the known issues](../docs/known-issues.md).
+   signal. The keeper itself causes SIGCHLD, by reaping, so it interrupts the parent's threads just before. That left the first signal from elsewhere after a
+   quiet spell, so a threaded process now has [a further filter](bug-resized-window.md) after all.
 
 **At the exit stop** the keeper cannot know whether a signal will be there to take: looking in `/proc` is the same race again. Resuming the call at once starves the
 signal, and an interrupt traps before the signal is taken. So the thread is wound back to the call and resumed. If its next stop is the call's entry, there

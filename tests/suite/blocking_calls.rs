@@ -91,6 +91,15 @@ fn a_blocked_pipe_write_stays_whole_through_moves_and_ignored_signals() {
 }
 
 #[test]
+fn the_threads_of_a_traced_process_get_their_signals_as_natively() {
+    let lab = Lab::builder(1).cpus(2).up();
+    for name in ["first_ignored_signal", "overdue_signals", "signal_recipients"] {
+        lab.node(0).install(&program(name));
+        assert_eq!(lab.node(0).run("", name).wait().ok(), "passed");
+    }
+}
+
+#[test]
 fn tracing_alone_does_not_show_when_signals_arrive() {
     // Threads race for a signal only on several cores.
     let lab = Lab::builder(1).cpus(2).up();

@@ -1,0 +1,20 @@
+# A process's signal went to another thread than Linux would have chosen
+
+## How it showed
+With moves, a SIGALRM ran its handler on a computing thread, and the main thread slept on. With no move at all, a SIGCHLD did the same (`child-signal-thread`). Python runs its handlers only when its
+main thread wakes, so it hung.
+
+## Cause
+The kernel offers the signal to the first thread, or SIGCHLD to the one that forked, but passes over a thread that is in a ptrace stop. All are during a move, and the keeper interrupts a parent just before it
+reaps a child. Besides, any thread that leaves a stop takes what is pending.
+
+## Fix
+A handled signal that another thread has stopped for is cancelled there, and queued for the right thread once that is parked, unless it then blocks the signal (`home/src/process/stops/recipients.rs`).
+Its details are kept. The kernel does not say which queue a signal came from, so that is told from the details, and whatever may be a thread's own stays where it is: `tgkill`, faults, SIGPIPE, CPU timers,
+and a `sigqueue` from the process itself.
+
+## Test
+`tests/cases/main-thread-signal` and `child-signal-thread`, and `tests/programs/threads/signal_recipients.c` for details, a forker that is not the first thread, and threads' own signals.
+
+## Cost
+Two more stops for a signal that is passed on.

@@ -1,0 +1,21 @@
+# The first ignored signal cut a threaded process's call short
+
+## How it showed
+One SIGWINCH made a blocking write come up short, or a read from a socket with a timeout fail with EINTR, in a process with two threads that had never moved.
+
+## Cause
+The woken thread leaves its call without a stop if another takes the signal ([the story](ignored-signals.md)). Transfers were watched only for 256 calls after a sign of ignored signals.
+
+## Fix
+A process gets a further filter as its second thread is born, or as it comes home with several, and its transfers then stop at their entry and exit. A filter sees no descriptors, and watching
+every read and write would slow too many programs, so there are three (`abi/src/filter/transfers.rs`): large and vectored transfers; all writes, once the process has a terminal or a TCP socket;
+and reads too, once it has a socket with a timeout. The keeper looks at the descriptors once, and after that the filter shows the calls that make such ones.
+
+The 256 calls stay for what is left: a process with a seccomp filter of its own, which might kill it for installing ours, and the calls in [the known issues](../docs/known-issues.md).
+
+## Test
+`tests/cases/resized-window`, and `tests/programs/driven/first_ignored_signal.c` for pipes, small writes to TCP, an inherited timeout, and a thread that takes the signal without any stop.
+
+## Cost
+Speed at home. A watched call takes two stops in a threaded process, as a timed `epoll_wait` does (some 130 µs on a busy machine). Filters are inherited, so it takes one stop (some 60 µs) in that process's
+children and their programs, threaded or not. Calls made away cost nothing more.
