@@ -139,6 +139,9 @@ pub fn enter_job(
         roam_os::confine::confine(confined_to, ties)?;
         roam_os::seccomp::wear(&roam_abi::filter::confined())?;
     }
+    if trace::fuse::is_mounted_writable() {
+        roam_os::seccomp::wear(&roam_abi::filter::closes())?;
+    }
     if shows_baseline {
         roam_os::seccomp::wear(&roam_abi::filter::baseline())?;
     }

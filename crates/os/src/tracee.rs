@@ -73,6 +73,9 @@ struct Shared {
     stopped: Cell<bool>,
     job_stopped: Cell<bool>,
     dumping_core: Cell<bool>,
+    /// It has been interrupted since it was last resumed.
+    interrupted: Cell<bool>,
+    shielded: Cell<bool>,
     memory: OpenMemory,
     before_reaping: Cell<Option<Box<dyn FnOnce()>>>,
 }
@@ -97,6 +100,7 @@ impl Tracee {
 
     pub(crate) fn push(&self, status: Status) {
         self.0.dumping_core.set(false);
+        self.0.shielded.set(false);
         self.0.stopped.set(true);
         match status {
             Status::Trap => self.0.job_stopped.set(false),
@@ -256,7 +260,21 @@ impl Tracee {
 
     /// Asks for a `Trap`. A stopped thread gives it on resuming, before it runs an instruction or takes another signal.
     pub fn interrupt(&self) -> io::Result<()> {
-        if self.is_dumping_core() { Ok(()) } else { self.plain(libc::PTRACE_INTERRUPT, 0) }
+        if self.is_dumping_core() || self.0.shielded.get() {
+            return Ok(());
+        }
+        self.0.interrupted.set(true);
+        self.plain(libc::PTRACE_INTERRUPT, 0)
+    }
+
+    /// Whether a stopped thread may have an interrupt waiting, which would wake the call that it is entering.
+    pub fn may_be_interrupted(&self) -> bool {
+        self.0.interrupted.get()
+    }
+
+    /// A thread that is shielded gets no interrupts until its next stop.
+    pub fn set_shielded(&self, is_shielded: bool) {
+        self.0.shielded.set(is_shielded);
     }
 
     /// Passes on a signal that dumps core. An interrupt would cut the dump short, so the thread gets none from now on.
@@ -417,6 +435,7 @@ impl Tracee {
         unsafe { self.request(request, 0, number as usize) }?;
         if matches!(request, libc::PTRACE_CONT | libc::PTRACE_SYSCALL | libc::PTRACE_SINGLESTEP | libc::PTRACE_LISTEN) {
             self.0.stopped.set(false);
+            self.0.interrupted.set(false);
         }
         Ok(())
     }

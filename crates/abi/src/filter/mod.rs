@@ -188,6 +188,19 @@ pub fn baseline() -> Vec<Instruction> {
     })
 }
 
+/// Worn as well by a job that can write to a FUSE file system, where a close that is woken cannot be made again.
+pub fn closes() -> Vec<Instruction> {
+    compile(ALLOW, |nr| if closed_argument(nr.into()).is_some() { TRACE } else { ALLOW })
+}
+
+/// The argument that names the descriptor which this call closes.
+pub fn closed_argument(nr: u64) -> Option<usize> {
+    [(__NR_close, 0), (__NR_dup2, 1), (__NR_dup3, 1)]
+        .iter()
+        .find(|(call, _)| u64::from(*call) == nr)
+        .map(|(_, arg)| *arg)
+}
+
 /// Worn as well by a job that is shown more CPUs than its home has: the calls by which a program may count them.
 pub fn cpu_count() -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {

@@ -63,9 +63,14 @@ impl CallTracing {
         if is_unfinished && registers.call().is_some_and(|nr| waits::uses_mask(nr, &registers.args())) {
             return Ok(0);
         }
+        self.block(tracee, flood).map(|()| 0)
+    }
+
+    /// Blocks these signals until the thread's next stop.
+    pub fn block(&mut self, tracee: &Tracee, signals: u64) -> io::Result<()> {
         let mask = tracee.mask()?;
-        self.blocked = flood & !mask;
-        tracee.set_mask(mask | flood).map(|()| 0)
+        self.blocked |= signals & !mask;
+        tracee.set_mask(mask | signals)
     }
 
     pub fn traces_calls(&self) -> bool {

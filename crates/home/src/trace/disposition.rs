@@ -34,6 +34,11 @@ impl Action {
     }
 }
 
+/// The signals that the kernel would drop, were the thread not traced. `status` is its file of that name.
+pub fn ignored_signals(status: &Fields) -> u64 {
+    (1..=64).filter(|signal| Action::of(status, *signal) == Action::Ignore).map(signal_bit).sum()
+}
+
 #[derive(Clone, Copy)]
 pub struct Disposition {
     pub action: Action,

@@ -2,6 +2,7 @@
 
 pub mod call_tracing;
 pub mod disposition;
+pub mod fuse;
 pub mod interrupted;
 pub mod obstacles;
 pub mod privileges;

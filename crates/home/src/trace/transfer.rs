@@ -11,16 +11,19 @@ use std::os::fd::OwnedFd;
 
 use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS_splice};
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
+use libc::{SYS_pwrite64, SYS_pwritev};
 use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
 use roam_abi::cpu::{PAGE, words_of};
 use roam_abi::filter::Transfers;
-use roam_os::procfs::Fields;
+use roam_os::procfs::{self, Fields};
 use roam_os::tracee::Tracee;
 use roam_protocol::marshal::MAX_SIZE;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, Statx};
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, SocketType};
+
+use super::fuse;
 
 /// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals between pages.
 const MEMORY_DEVICES: u32 = 1;
@@ -51,8 +54,12 @@ struct Output {
 /// Whether a call that has returned `done` may have stopped short, as far as its arguments alone can tell.
 pub fn may_be_short(nr: u64, args: &[u64; 6], done: u64) -> bool {
     match nr as i64 {
-        SYS_read | SYS_pread64 | SYS_write | SYS_sendto | SYS_recvfrom | SYS_getdents64 => done < args[2],
-        SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev2 | SYS_sendmsg | SYS_recvmsg => true,
+        SYS_read | SYS_pread64 | SYS_write | SYS_pwrite64 | SYS_sendto | SYS_recvfrom | SYS_getdents64 => {
+            done < args[2]
+        }
+        SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_sendmsg | SYS_recvmsg => {
+            true
+        }
         SYS_getrandom | SYS_sendfile | SYS_copy_file_range | SYS_splice | SYS_sendmmsg | SYS_recvmmsg => true,
         _ => false,
     }
@@ -113,13 +120,17 @@ impl<'a> Transfer<'a> {
                     skipped = skipped.saturating_add(len);
                     (into < len).then(|| (start.wrapping_add(into), len - into))
                 })?;
-                return Some(self.of_one_buffer(start, len.min(left(u64::MAX, MOST_BYTES)?)));
+                return Some(self.of_one_buffer(start, len.min(left(u64::MAX, MOST_BYTES)?), done));
             }
         }
         Some(Self { args, ..self })
     }
 
-    fn of_one_buffer(self, start: u64, len: u64) -> Self {
+    fn of_one_buffer(self, start: u64, len: u64, done: u64) -> Self {
+        if let Some(offset) = self.offset() {
+            let nr = if matches!(self.nr, SYS_pread64 | SYS_preadv | SYS_preadv2) { SYS_pread64 } else { SYS_pwrite64 };
+            return Self { nr, args: [self.args[0], start, len, offset.wrapping_add(done), 0, 0], ..self };
+        }
         let nr = match self.nr {
             SYS_getrandom => return Self { args: [start, len, self.args[2], 0, 0, 0], ..self },
             SYS_getdents64 => SYS_getdents64,
@@ -129,6 +140,13 @@ impl<'a> Transfer<'a> {
             _ => SYS_read,
         };
         Self { nr, args: [self.args[0], start, len, self.flags() as u64, 0, 0], ..self }
+    }
+
+    /// Where in its file the call begins, if it does not use the descriptor's position.
+    fn offset(self) -> Option<u64> {
+        let has_one =
+            matches!(self.nr, SYS_pread64 | SYS_preadv | SYS_preadv2 | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2);
+        Some(self.args[3]).filter(|offset| has_one && *offset != u64::MAX)
     }
 
     /// For the rest of a transfer. A socket raises SIGPIPE, or connects, only in a call that has sent nothing yet.
@@ -199,12 +217,14 @@ impl<'a> Transfer<'a> {
     }
 
     fn buffers(self) -> Option<Vec<Buffer>> {
-        let [first, start, len, offset, _, flags] = self.args;
+        let [first, start, len, _, _, flags] = self.args;
         match self.nr {
             SYS_getrandom => Some(vec![(first, start)]),
-            SYS_read | SYS_pread64 | SYS_write | SYS_sendto | SYS_recvfrom | SYS_getdents64 => Some(vec![(start, len)]),
-            SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev => self.vectors(start, len),
-            SYS_pwritev2 if offset == u64::MAX && flags as i32 == 0 => self.vectors(start, len),
+            SYS_read | SYS_pread64 | SYS_write | SYS_pwrite64 | SYS_sendto | SYS_recvfrom | SYS_getdents64 => {
+                Some(vec![(start, len)])
+            }
+            SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev => self.vectors(start, len),
+            SYS_pwritev2 if flags as i32 == 0 => self.vectors(start, len),
             SYS_sendmsg | SYS_recvmsg => {
                 let [_, _, vectors, count, control] = self.thread.read_words(start).ok()?;
                 // Descriptors that came with the rest would be lost.
@@ -224,7 +244,7 @@ impl<'a> Transfer<'a> {
         let offset = |arg: usize| Output::whole(self.args[arg], size_of::<libc::off_t>() as u64);
         match self.nr {
             _ if done == 0 => Vec::new(),
-            SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg => Vec::new(),
+            SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg => Vec::new(),
             SYS_sendfile => vec![offset(2)],
             SYS_copy_file_range | SYS_splice => vec![offset(1), offset(3)],
             SYS_sendmmsg | SYS_recvmmsg => {
@@ -283,7 +303,11 @@ impl<'a> Transfer<'a> {
             SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => {
                 let is_memory = |file: Statx| kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES;
                 let is_one_buffer = matches!(self.nr, SYS_read | SYS_pread64);
-                (!is_one_buffer || done.is_multiple_of(PAGE)) && self.file().is_ok_and(is_memory)
+                let is_served =
+                    |file: Statx| kind_of(file).is_file() && fuse::info_of(tid, descriptor, false).is_some();
+                let is_whole_pages = done.is_multiple_of(PAGE);
+                (!is_one_buffer || is_whole_pages)
+                    && self.file().is_ok_and(|file| is_memory(file) || is_whole_pages && is_served(file))
             }
             SYS_recvfrom | SYS_recvmsg => {
                 flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL
@@ -296,10 +320,20 @@ impl<'a> Transfer<'a> {
             _ => match self.file().map(kind_of) {
                 Ok(kind) if kind.is_socket() => sound_socket().is_some(),
                 Ok(kind) if self.nr == SYS_sendfile => kind.is_file(),
+                Ok(kind) if kind.is_file() => self.may_go_on_in_served_file(done),
                 Ok(kind) => (kind.is_fifo() || kind.is_char_device()) && blocks(),
                 Err(_) => false,
             },
         }
+    }
+
+    /// A write that has reached the limit on a file's size would raise SIGXFSZ if it went on.
+    fn may_go_on_in_served_file(self, done: u64) -> bool {
+        let tid = self.thread.tid();
+        fuse::info_of(tid, self.args[0] as i32, true).is_some_and(|info| {
+            let end = self.offset().map_or(info.number("pos", 10), |offset| offset.saturating_add(done));
+            procfs::limits(tid, [libc::RLIMIT_FSIZE]).is_ok_and(|[limit]| end < limit.soft)
+        })
     }
 
     fn is_same_file(self, other: u64) -> bool {

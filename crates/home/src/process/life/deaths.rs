@@ -64,6 +64,7 @@ impl Process {
     /// Returns when the victim has ended. A thread that waits for a disk cannot be stopped, so that may take any time.
     pub async fn end_by_signal(&mut self, FatalSignal(victim, signal): FatalSignal) -> anyhow::Result<()> {
         point("killing", self.pid).await;
+        self.threads.values().for_each(|thread| thread.tracee.set_shielded(false));
         // An exec may kill the thread that is dealt the signal. The new program is then dealt it in the next round.
         loop {
             let _ = self.halt().await;

@@ -10,8 +10,9 @@ pub mod transfers;
 pub mod views;
 
 use crate::calls::duplicate::Affected;
+use roam_abi::cpu::{Registers, SignalInfo};
 use roam_abi::table::{self, Route};
-use roam_abi::{cpu::SignalInfo, filter, waits};
+use roam_abi::{filter, waits};
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::Status;
@@ -23,7 +24,8 @@ use crate::process::Process;
 use crate::process::kills::{Kill, overdue_signal};
 use crate::process::life::deaths::FatalSignal;
 use crate::process::thread::State;
-use crate::trace::disposition::{Action, Disposition};
+use crate::trace::disposition::{Action, Disposition, ignored_signals};
+use crate::trace::fuse;
 use crate::trace::interrupted::{Entry, Interrupted};
 
 impl Process {
@@ -184,7 +186,26 @@ impl Process {
         self.note_for_baseline(tid, nr, &args);
         self.handle_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
+        if is_native
+            && filter::closed_argument(nr).is_some_and(|arg| fuse::info_of(tid.0, args[arg] as i32, true).is_some())
+        {
+            return self.shield_call(tid, registers);
+        }
         self.proceed(tid, 0)
+    }
+
+    /// Lets a thread make the call that it is entering with nothing to wake it but what natively would. Whatever wants the
+    /// thread stopped either comes first, or waits for the call's exit.
+    fn shield_call(&mut self, tid: Pid, registers: Registers) -> anyhow::Result<()> {
+        let (must_trap, thread) = (self.must_trap(tid), self.thread(tid)?);
+        if thread.resumed.is_none() && (must_trap || thread.tracee.may_be_interrupted()) {
+            thread.tracee.set_registers(registers.before_call(registers.orig_rax))?;
+            return self.proceed(tid, 0);
+        }
+        thread.tracing.block(&thread.tracee, ignored_signals(&Fields::of(tid.0, "status")?))?;
+        thread.tracee.set_shielded(true);
+        thread.needs_exit_stop = true;
+        self.resume(tid, 0)
     }
 
     /// Whether the thread must not make this call, because it would overtake a fatal signal. The process is then dealt that.

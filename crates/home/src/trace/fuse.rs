@@ -1,0 +1,27 @@
+//! Files whose server is told of every wake-up of its caller, and may then give the request up.
+//!
+//! Natively only a handled or fatal signal does that. A traced process is also woken by ignored signals and by the keeper.
+
+use roam_os::procfs::{self, Fields, Mount};
+
+/// Every desktop has these mounted, and none of them looks out for interruptions.
+const DEAF_KINDS: [&str; 3] = ["fuse.gvfsd-fuse", "fuse.portal", "fuse.lxcfs"];
+
+fn is_interruptible(mount: &Mount) -> bool {
+    matches!(mount.kind.split('.').next(), Some("fuse" | "fuseblk")) && !DEAF_KINDS.contains(&mount.kind.as_str())
+}
+
+/// Whether this process could open such a file for writing.
+pub fn is_mounted_writable() -> bool {
+    let is_writable = |mount: Mount| is_interruptible(&mount) && mount.options.split(',').any(|option| option == "rw");
+    procfs::mounts(std::process::id() as i32).is_ok_and(|mut mounts| mounts.any(is_writable))
+}
+
+/// The descriptor's `fdinfo`, if it is of such a file. No server is asked.
+pub fn info_of(tid: i32, descriptor: i32, must_be_written: bool) -> Option<Fields> {
+    let info = Fields::of(tid, &format!("fdinfo/{descriptor}")).ok()?;
+    let is_written = info.number("flags", 8) as i32 & libc::O_ACCMODE != libc::O_RDONLY;
+    (is_written || !must_be_written).then_some(())?;
+    let id = info.number("mnt_id", 10);
+    procfs::mounts(tid).ok()?.any(|mount| mount.id == id && is_interruptible(&mount)).then_some(info)
+}
