@@ -72,7 +72,7 @@ be exact and spare programs with one thread, though not Node, Go and Java. It ha
   that had written a byte. We found this by reading, and have not seen it happen.
 - **A pidfd is readable before the child can be reaped**, since a traced zombie goes to its tracer first. A `waitid` on a pidfd now stops, and the keeper collects
   that child before it goes on. Stopping `waitpid` with `WNOHANG` too would cure the rest, but costs some 60 µs a call. Python's `multiprocessing` polls every
-  child at each start, which for 1,000 workers would come to half a minute.
+  child at each start, which for 1,000 workers would come to half a minute. So [only a process that has had a pidfd](bug-pidfd-waitpid.md) stops there.
 - **A birth that is never reported.** The log's "a thread ran into the stub's end" was a child that roam had made, for a deputy or a snapshot, just as the program killed
   the parent. A second later it was adopted as the program's, and ran on in the stub. No answer was wrong, but it held the dead process's pipes and locks until then.
   Such a child now finds its maker's ID in a register, and is killed as soon as that thread has died. The program written to show this, `kill_forkers`, found a worse

@@ -112,6 +112,11 @@ impl Tracer {
         self.collect_one(Some(tid));
     }
 
+    /// The same for every tracee.
+    pub fn collect_all(&self) {
+        while self.collect_one(None) {}
+    }
+
     /// Does nothing if the process has ended.
     pub fn signal_process(&self, pid: i32, signal: i32) {
         self.tracees.borrow().get(&pid).inspect(|tracee| _ = tracee.signal_process(signal));

@@ -102,7 +102,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time, allocate much, reach into or kill another process, reap by a pidfd or bear on the lending of files, and the
+/// that pin, report others' CPU time, allocate much, reach into or kill another process, get or reap by a pidfd or bear on the lending of files, and the
 /// waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
@@ -120,6 +120,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 asks_own_usage(nr, ALLOW, if nr == __NR_getrusage { TRACE } else { by_row })
             }
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
+            _ if nr == __NR_pidfd_open => TRACE,
             _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prlimit64 => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prctl => Decision::when(is!(0: PR_SET_CHILD_SUBREAPER), TRACE, by_row),
@@ -184,6 +185,15 @@ pub fn baseline() -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {
         _ if nr == __NR_rt_sigreturn => TRACE,
         _ if nr == __NR_rt_sigaction => Decision::when(is!(0: SIGSEGV), TRACE, ALLOW),
+        _ => ALLOW,
+    })
+}
+
+/// Worn as well by a process that has had a pidfd, and so may know that a child has ended before the keeper does.
+pub fn polled_children() -> Vec<Instruction> {
+    compile(ALLOW, |nr| match nr {
+        _ if nr == __NR_wait4 => Decision::when(has!(2: WNOHANG), TRACE, ALLOW),
+        _ if nr == __NR_waitid => Decision::when(has!(3: WNOHANG), TRACE, ALLOW),
         _ => ALLOW,
     })
 }

@@ -43,8 +43,8 @@ use self::moving::{Recall, Transit};
 use self::recovering::Recovery;
 use self::stops::baseline::Faulting;
 use self::stops::catching_up::CatchUp;
+use self::stops::filters::AddedFilters;
 use self::stops::recipients::Passing;
-use self::stops::transfers::TransferFilter;
 use self::stops::views::TraceBudget;
 use self::thread::{State, Thread, Threads};
 use crate::fscache::SharedFiles;
@@ -85,7 +85,7 @@ struct Process {
     ignored: IgnoredSignals,
     catch_up: CatchUp,
     passing: Vec<Passing>,
-    transfer_filter: TransferFilter,
+    filters: AddedFilters,
 }
 
 impl Process {
@@ -117,7 +117,7 @@ impl Process {
             ignored: IgnoredSignals::default(),
             catch_up: CatchUp::default(),
             passing: Vec::new(),
-            transfer_filter: TransferFilter::default(),
+            filters: AddedFilters::default(),
         }
     }
 

@@ -79,6 +79,7 @@ impl Process {
         let mut process = self.adopt(tid, child, flags)?;
         let newborn = process.as_mut().unwrap_or(self).thread(child)?;
         (newborn.state, newborn.tracing) = (State::Newborn, tracing);
+        self.filters.has_pidfd |= flags & libc::CLONE_PIDFD as u64 != 0;
         self.ignored.note_birth(&mut self.threads, tid, flags & THREAD != 0);
         if let Some(mut process) = process {
             process.placing.born();
@@ -114,7 +115,7 @@ impl Process {
         self.ignored.expect_death_of(&process.thread(child)?.tracee, parent);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
-        process.transfer_filter = self.transfer_filter.inherited();
+        process.filters = self.filters.inherited();
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
         process.family = self.family.fork();
@@ -210,7 +211,7 @@ impl Process {
         }
         let mut process = Process::new(&self.job, tid, Some(self.pid));
         process.shows_own_usage = self.shows_own_usage;
-        process.transfer_filter = self.transfer_filter;
+        process.filters = self.filters;
         if let Err(error) = process.begin_program(tracee, used_away).await {
             process.fail(&error);
         }
@@ -229,7 +230,7 @@ impl Process {
         self.sharing = Default::default();
         self.ignored.forget_program();
         self.passing.clear();
-        self.transfer_filter = self.transfer_filter.inherited();
+        self.filters = self.filters.inherited();
         self.family = Default::default();
         self.record.facts.borrow_mut().forget_program();
         self.record.timeline.borrow_mut().begin_program(&command);

@@ -252,7 +252,7 @@ impl Process {
             thread.entry.began_ns = thread.entry.began_ns.filter(|_| thread.interrupted.is_some());
         }
         self.detach().await?;
-        self.transfer_filter = self.transfer_filter.inherited();
+        self.filters = self.filters.inherited();
         self.ignored.note_move(&mut self.threads, self.pid);
         Ok(())
     }

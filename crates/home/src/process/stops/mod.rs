@@ -4,9 +4,9 @@ pub mod accounting;
 pub mod baseline;
 pub mod catching_up;
 mod cpus;
+pub mod filters;
 mod parking;
 pub mod recipients;
-pub mod transfers;
 pub mod views;
 
 use crate::calls::duplicate::Affected;
@@ -176,11 +176,9 @@ impl Process {
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         }
-        if is_native && nr == libc::SYS_waitid as u64 && args[0] as u32 == libc::P_PIDFD {
-            self.collect_child(tid, args[1] as i32);
-        }
         if is_native {
-            self.note_for_transfers(tid, nr, &args)?;
+            self.collect_children(tid, nr, &args);
+            self.note_for_filters(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
         }
         self.note_for_baseline(tid, nr, &args);
@@ -215,13 +213,6 @@ impl Process {
         let Some(signal) = overdue.flatten() else { return false };
         self.fatal_signal.get_or_insert(FatalSignal(self.threads[&tid].group, signal));
         true
-    }
-
-    /// A pidfd is readable as soon as its process has died, but the parent can reap that only after the tracer has.
-    fn collect_child(&self, tid: Pid, pidfd: i32) {
-        if let Ok(child @ 1..) = Fields::of(tid.0, &format!("fdinfo/{pidfd}")).map(|info| info.number("Pid", 10)) {
-            self.job.tracer.collect(child as i32);
-        }
     }
 
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {

@@ -91,7 +91,7 @@ impl Process {
             self.serve_parked(tid).await?;
         }
         if !self.thread(tid)?.tracee.is_job_stopped() && self.lacks_filter(tid) {
-            Box::pin(self.widen_filter(tid)).await?;
+            Box::pin(self.add_filters(tid)).await?;
         }
         let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
         if thread.tracee.is_job_stopped() {

@@ -1,0 +1,139 @@
+//! Gives a process the filters that only some need, since each costs stops for good, in its children too.
+//!
+//! One with threads has to show its transfers: any can be woken by an ignored signal that another thread then takes (see
+//! `process::ignored_signals`). One with a pidfd has to show the waits that do not block.
+
+use std::io;
+
+use roam_abi::cpu::PAGE;
+use roam_abi::filter::{self, Instruction, Transfers};
+use roam_image::script::call_at;
+use roam_os::clock::monotonic_ns;
+use roam_os::procfs::Fields;
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use roam_stub::layout::ZONE;
+
+use crate::process::Process;
+use crate::process::moving::deputy;
+use crate::trace::transfer;
+
+#[derive(Clone, Copy, Default)]
+pub struct AddedFilters {
+    shown: Transfers,
+    /// `None` until its descriptors have been looked at.
+    at_risk: Option<Transfers>,
+    shows_polls: bool,
+    pub has_pidfd: bool,
+    /// It can be given no filter. One of its own might kill it for the attempt.
+    is_barred: bool,
+}
+
+impl AddedFilters {
+    /// For a child, a new program, or a process that has made calls away: filters stay, but descriptors may have changed.
+    pub fn inherited(self) -> Self {
+        Self { at_risk: None, ..self }
+    }
+}
+
+impl Process {
+    /// Whether this thread has to be parked for `add_filters` before it goes on.
+    pub fn lacks_filter(&self, tid: Pid) -> bool {
+        let filters = self.filters;
+        let hides_transfers =
+            filters.at_risk.is_none_or(|at_risk| at_risk > filters.shown) && self.is_threaded_here(tid);
+        !filters.is_barred && (hides_transfers || filters.has_pidfd && !filters.shows_polls && self.is_own_thread(tid))
+    }
+
+    /// A vfork child has filters of its own.
+    fn is_own_thread(&self, tid: Pid) -> bool {
+        self.threads.get(&tid).is_some_and(|thread| thread.group == self.pid)
+    }
+
+    fn is_threaded_here(&self, tid: Pid) -> bool {
+        self.deputy.is_none() && self.is_own_thread(tid) && self.threads.has_rivals(&self.threads[&tid])
+    }
+
+    /// For a thread that is entering a watched call.
+    pub fn note_for_filters(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> io::Result<()> {
+        let filters = &mut self.filters;
+        filters.at_risk = filters.at_risk.map(|at_risk| at_risk.max(filter::transfers_after(nr, args)));
+        filters.has_pidfd |= nr == libc::SYS_pidfd_open as u64;
+        filters.is_barred |= match nr as i64 {
+            libc::SYS_seccomp => args[0] as u32 <= libc::SECCOMP_SET_MODE_FILTER,
+            libc::SYS_prctl => matches!(args[0] as i32, libc::PR_SET_SECCOMP | PR_SET_SYSCALL_USER_DISPATCH),
+            _ => false,
+        };
+        let (is_threaded, thread) = (self.is_threaded_here(tid), self.thread(tid)?);
+        if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() {
+            (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
+        }
+        Ok(())
+    }
+
+    /// The thread is parked. A process that refuses a filter is left with the tracing that follows signs of ignored signals.
+    pub async fn add_filters(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        match self.try_to_add_filters(tid, &tracee).await {
+            Err(error) if !tracee.is_dying() => {
+                tracing::warn!(pid = %self.pid, "some of its calls cannot be watched: {error:#}");
+                self.filters.is_barred = true;
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn try_to_add_filters(&mut self, tid: Pid, thread: &Tracee) -> anyhow::Result<()> {
+        if self.filters.has_pidfd && !self.filters.shows_polls {
+            wear(thread, &filter::polled_children()).await?;
+            self.filters.shows_polls = true;
+        }
+        if self.is_threaded_here(tid) {
+            let at_risk = self.filters.at_risk.map_or_else(|| transfer::at_risk(thread), Ok)?;
+            if at_risk > self.filters.shown {
+                wear(thread, &filter::threaded(at_risk, ZONE)).await?;
+                self.filters.shown = at_risk;
+            }
+            self.filters.at_risk = Some(at_risk);
+        }
+        Ok(())
+    }
+
+    /// For a thread that is entering a watched call. A pidfd is readable as soon as its process has died, but the parent can
+    /// reap that only after the tracer has.
+    pub fn collect_children(&self, tid: Pid, nr: u64, args: &[u64; 6]) {
+        let of_pidfd = || Fields::of(tid.0, &format!("fdinfo/{}", args[1] as i32)).map(|info| info.number("Pid", 10));
+        let child = match (nr as i64, args[0] as u32) {
+            (libc::SYS_waitid, libc::P_PIDFD) => of_pidfd().unwrap_or(0) as i32,
+            _ if !self.filters.has_pidfd => return,
+            (libc::SYS_waitid, libc::P_PID) => args[1] as i32,
+            (libc::SYS_waitid, _) => 0,
+            (libc::SYS_wait4, pid) => pid as i32,
+            _ => return,
+        };
+        if child > 0 { self.job.tracer.collect(child) } else { self.job.tracer.collect_all() }
+    }
+}
+
+const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
+
+/// Puts a filter on every thread of a process, which may have no stub. It passes through a page of its own, since the other threads
+/// are running and this one's stack may be tiny.
+async fn wear(thread: &Tracee, filter: &[Instruction]) -> anyhow::Result<()> {
+    anyhow::ensure!(thread.registers()?.is_64_bit(), "it is a 32-bit program");
+    let site = deputy::call_site(thread)?;
+    roam_image::thread::abort_sequence(thread, thread.rseq()?)?;
+    let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+    let page = call_at(thread, site, libc::SYS_mmap, [0, PAGE, protection as u64, flags as u64, u64::MAX, 0]).await?;
+    let header = [filter.len() as u64, page + size_of::<libc::sock_fprog>() as u64];
+    let words: Vec<_> = header.into_iter().chain(filter.iter().map(Instruction::word)).collect();
+    anyhow::ensure!(size_of_val(&words[..]) as u64 <= PAGE, "the filter is longer than a page");
+    let flags =
+        libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    thread.write_words(page, &words)?;
+    let worn =
+        call_at(thread, site, libc::SYS_seccomp, [libc::SECCOMP_SET_MODE_FILTER.into(), flags, page, 0, 0, 0]).await;
+    call_at(thread, site, libc::SYS_munmap, [page, PAGE, 0, 0, 0, 0]).await?;
+    Ok(worn.map(drop)?)
+}

@@ -1,0 +1,16 @@
+# `waitpid` found nothing although the child's pidfd was readable
+
+## How it showed
+An event loop polled a child's pidfd and then called `waitpid` with `WNOHANG`, which often returned 0.
+
+## Cause
+A traced zombie goes to its tracer first, but its pidfd is readable at once. Only `waitid` on the pidfd itself had the keeper collect the child beforehand.
+
+## Fix
+A process that calls `pidfd_open` or clones with `CLONE_PIDFD` gets a filter that stops its waits with `WNOHANG`. The keeper then collects the child that is named, or all.
+
+## Test
+`tests/cases/pidfd-waitpid`, and `tests/programs/processes/polled_children.c` for the other forms of wait.
+
+## Cost
+A stop (some 60 µs) at each `pidfd_open`, and at each such wait of that process and its descendants.
