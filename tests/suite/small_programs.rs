@@ -70,5 +70,5 @@ programs! {
         killing_threads, overdue_signals, signal_recipients, thread_churn, thread_fates ["first thread"], thread_signals,
         thread_state;
     ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings, shared_futexes, shared_instructions,
-        segments, shared_memory, shared_oddities ["shared memory", "mremap", "madvise"], unix_sockets;
+        segments, shared_memory, shared_oddities ["shared memory", "mremap", "madvise"], unfinished_messages, unix_sockets;
 }

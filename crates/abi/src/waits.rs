@@ -19,7 +19,7 @@ pub struct Timeout {
 pub enum Form {
     /// An `int` of milliseconds.
     Millis,
-    /// A pointer to a `timespec` that the kernel only reads.
+    /// A pointer to a `timespec` that the kernel leaves alone when the call is woken.
     Timespec,
     /// A pointer to a `timespec`, into which the kernel writes the time that is left.
     UpdatedTimespec,
@@ -63,6 +63,7 @@ const WAITS: &[(u32, Rule<Option<Timeout>>)] = &[
     (__NR_semtimedop, pointer!(3, Timespec)),
     (__NR_io_getevents, pointer!(4, Timespec)),
     (__NR_io_pgetevents, pointer!(4, Timespec)),
+    (__NR_recvmmsg, pointer!(4, Timespec)),
 ];
 
 pub(crate) fn rule(nr: u64) -> &'static Rule<Option<Timeout>> {
@@ -79,10 +80,13 @@ pub fn timeout(nr: u64, args: &[u64; 6]) -> Option<Timeout> {
     *rule(nr).decide(args)
 }
 
-/// Whether the call fails with EINTR whenever it is woken, even if no handler runs.
-pub(crate) fn eintr_rule(nr: u64) -> &'static Rule<bool> {
+/// Whether any wake-up spoils the call, even if no handler runs: it fails with EINTR, or forgets the room of its control buffer.
+pub(crate) fn spoilt_rule(nr: u64) -> &'static Rule<bool> {
     const UNLESS_INSTANT: Rule<bool> = cases! { is!(3: 0) => Rule::Always(false), else Rule::Always(true) };
+    const IF_FOR_ALL: Rule<bool> =
+        cases! { has!(2: libc::MSG_WAITALL) => Rule::Always(true), else Rule::Always(false) };
     match nr as u32 {
+        nr if nr == __NR_recvmsg => &IF_FOR_ALL,
         nr if [__NR_epoll_wait, __NR_epoll_pwait].contains(&nr) => &UNLESS_INSTANT,
         nr if [__NR_epoll_pwait2, __NR_rt_sigtimedwait, __NR_semop, __NR_semtimedop, __NR_io_getevents]
             .contains(&nr) =>
@@ -96,7 +100,8 @@ pub(crate) fn eintr_rule(nr: u64) -> &'static Rule<bool> {
 /// Whether the job's filter shows this wait to the keeper: it fails when it is woken, or the kernel does not count its
 /// timeout down in the caller's memory.
 pub fn is_watched(nr: u64, args: &[u64; 6]) -> bool {
-    *eintr_rule(nr).decide(args) || timeout(nr, args).is_some_and(|it| matches!(it.form, Form::Millis | Form::Timespec))
+    *spoilt_rule(nr).decide(args)
+        || timeout(nr, args).is_some_and(|it| matches!(it.form, Form::Millis | Form::Timespec))
 }
 
 /// The argument that leads to the signal mask under which the call waits, if it has one of its own.

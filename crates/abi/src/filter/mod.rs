@@ -109,7 +109,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
         let exposing = Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW });
         let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
             Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => TRACE,
-            _ => Decision::of(waits::eintr_rule(nr.into()), &|fails| if *fails { TRACE } else { exposing.clone() }),
+            _ => Decision::of(waits::spoilt_rule(nr.into()), &|fails| if *fails { TRACE } else { exposing.clone() }),
         });
         let by_row = Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
             Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,

@@ -144,6 +144,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             _ if (call.nr as i32) < 0 => false,
             Some(epoll_wait | epoll_pwait) => call.args[3] as i32 != 0,
             Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
+            Some(recvmsg) => call.args[2] as i32 & libc::MSG_WAITALL != 0,
             Some(getppid) => call.ip == HALT,
             Some(getrusage) => !matches!(call.args[0] as i32, 0 | 1),
             Some(times | process_vm_readv | process_vm_writev | process_madvise) => true,

@@ -11,6 +11,8 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use roam_abi::cpu::{Registers, signal_bit};
+use roam_image::interrupted::EINTR;
+use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 
@@ -135,6 +137,22 @@ impl IgnoredSignals {
             threads.interrupt(|thread| thread.tracing.has_blocked_signals());
         }
         Ok(())
+    }
+
+    /// A thread is leaving a call. If that is a `sigtimedwait` with a signal that natively would have been dropped as it was
+    /// sent, it becomes a mere wake-up. The kernel goes by the mask of the thread that it was sent to.
+    pub fn drop_awaited(&self, threads: &Threads, tid: Pid) -> io::Result<()> {
+        let (thread, registers) = (&threads[&tid], threads[&tid].tracee.registers()?);
+        let signal = registers.result() as i32;
+        if registers.call() != Some(libc::SYS_rt_sigtimedwait as u64) || !registers.is_64_bit() || signal <= 0 {
+            return Ok(());
+        }
+        let statuses = [Fields::of(tid.0, "status")?, Fields::of(thread.group.0, "status")?];
+        let is_blocked = statuses.iter().any(|status| status.number("SigBlk", 16) & signal_bit(signal) != 0);
+        if is_blocked || Action::of(&statuses[0], signal) != Action::Ignore {
+            return Ok(());
+        }
+        thread.tracee.set_registers(Registers { rax: EINTR as u64, ..registers })
     }
 
     /// The job's filter cannot tell a write to a pipe from one to a file, nor which sockets have a timeout.

@@ -188,7 +188,7 @@ impl Thread {
             let interrupted =
                 Interrupted::of(&self.tracee, &registers, self.entry).filter(|_| !self.is_idling(&registers));
             if interrupted.is_some() {
-                self.entry.unwrite_time_left(&self.tracee, nr, &registers.args());
+                self.entry.unwrite(&self.tracee, nr, &registers.args());
             }
             let is_undone = interrupted.is_some() || is_restart(registers.result());
             self.tracee.set_registers(if is_undone { registers.before_call(nr) } else { registers.outside_call() })?;
@@ -204,7 +204,7 @@ impl Thread {
     /// For a thread that is entering again the call whose exit it was wound back from.
     pub fn resume_call(&mut self, interrupted: Interrupted, flood: u64) -> io::Result<()> {
         let registers = self.tracee.registers()?;
-        self.entry.unwrite_time_left(&self.tracee, registers.orig_rax, &registers.args());
+        self.entry.unwrite(&self.tracee, registers.orig_rax, &registers.args());
         self.enter_rest_of_call(interrupted, flood)
     }
 

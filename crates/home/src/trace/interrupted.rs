@@ -6,13 +6,15 @@
 
 use std::io;
 
-use roam_abi::cpu::{Registers, words_of};
+use roam_abi::cpu::{CpuClock, Registers, words_of};
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::waits::{self, Form};
 use roam_image::interrupted::{EINTR, is_restart};
-use roam_os::clock::monotonic_ns;
+use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
+use roam_os::procfs::{CoreTimes, Fields};
 use roam_os::tracee::Tracee;
 
+use super::control::{Control, OUTCOME};
 use super::transfer::Transfer;
 
 const NS_PER_S: u64 = 1_000_000_000;
@@ -25,8 +27,10 @@ pub struct Interrupted {
     pub deadline_ns: Option<u64>,
     /// Bytes or messages already transferred.
     pub done: u64,
-    /// When the timeout of the socket that it waits on ends.
+    /// When the timeout of the socket or the terminal that it waits on ends.
     pub expiry_ns: Option<u64>,
+    /// Of its control buffer.
+    pub control_used: u64,
 }
 
 /// What is known of the time at which a thread entered its call.
@@ -38,6 +42,8 @@ pub struct Entry {
     pub began_ns: Option<u64>,
     /// What the latest sleep found where it is to put the time left.
     time_left: Option<[u8; TIMESPEC_LEN]>,
+    /// Of the control buffer of the latest watched call.
+    control_room: Option<u64>,
 }
 
 impl Entry {
@@ -55,13 +61,18 @@ impl Entry {
     /// For a thread that is entering a call.
     pub fn note(&mut self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
         self.deadline_ns = deadline_ns(thread, nr, args);
+        self.control_room = Control::of(thread, nr, args).map(|control| control.len);
         if let Some(address) = waits::time_left(nr, args) {
             self.time_left = thread.peek(address, TIMESPEC_LEN).ok().and_then(|bytes| bytes.try_into().ok());
         }
     }
 
-    /// A sleep that runs its course writes nothing, and programs that pass one structure twice rely on it.
-    pub fn unwrite_time_left(&self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
+    /// Takes back what the call wrote only because it was woken. A sleep that runs its course writes nothing, and programs that
+    /// pass one structure twice rely on it.
+    pub fn unwrite(&self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
+        if let Some((control, room)) = Control::of(thread, nr, args).zip(self.control_room) {
+            control.set_len(room);
+        }
         if let Some((address, before)) = waits::time_left(nr, args).zip(self.time_left) {
             thread.write_some(address, &before);
         }
@@ -75,6 +86,36 @@ pub struct Resumed {
     done: u64,
     pub expiry_ns: Option<u64>,
     pub is_expired: bool,
+    output: Output,
+}
+
+/// What the rest of a call puts elsewhere than the call itself would, if it transfers anything.
+enum Output {
+    None,
+    Copy {
+        from: u64,
+        to: u64,
+        len: usize,
+    },
+    /// Its result is to be added to the length of a message, which is here.
+    Length(u64),
+}
+
+/// A reading of the clock by which the call's timeout runs.
+fn now_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> u64 {
+    let cpu_ns = |clock: CpuClock| {
+        let of = if clock.of == 0 { thread.tid() } else { clock.of };
+        if clock.per_thread {
+            return CoreTimes::of(of).map(|times| times.running_ns);
+        }
+        let pid = Fields::of(of, "status")?.number("Tgid", 10) as i32;
+        process_cpu_ns(pid, if clock.user_only { Cpu::UserTicks } else { Cpu::Total })
+    };
+    match CpuClock::from_id(args[0] as i32).filter(|_| nr == libc::SYS_clock_nanosleep as u64) {
+        // The kernel refuses a clock whose owner has gone.
+        Some(clock) => cpu_ns(clock).unwrap_or(0),
+        None => monotonic_ns(),
+    }
 }
 
 /// When the relative timeout of the call that a thread is entering ends.
@@ -90,7 +131,7 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
             seconds.saturating_mul(NS_PER_S).saturating_add(fraction.saturating_mul(unit_ns))
         }
     };
-    Some(monotonic_ns().saturating_add(span_ns))
+    Some(now_ns(thread, nr, args).saturating_add(span_ns))
 }
 
 fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
@@ -102,14 +143,15 @@ impl Interrupted {
     pub fn of(thread: &Tracee, registers: &Registers, entry: Entry) -> Option<Self> {
         let (nr, args, result) = (registers.call()?, registers.args(), registers.result());
         let transfer = Transfer::new(thread, nr, args);
-        let expiry_ns = || Some(entry.began_ns?.saturating_add(transfer.socket_timeout_ns()?));
+        let expiry_ns = |done| Some(entry.began_ns?.saturating_add(transfer.timeout_ns(done)?));
         if result > 0 {
             let done = result as u64;
             // A 32-bit program's numbers mean other calls.
             return (registers.is_64_bit() && transfer.is_short(done)).then(|| Self {
-                deadline_ns: None,
+                deadline_ns: waits::timeout(nr, &args).and(entry.deadline_ns),
                 done,
-                expiry_ns: expiry_ns(),
+                expiry_ns: expiry_ns(done),
+                control_used: Control::of(thread, nr, &args).map_or(0, |control| control.len),
             });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
@@ -122,7 +164,7 @@ impl Interrupted {
                 Form::Millis | Form::Timespec => entry.deadline_ns,
                 Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
             });
-            Self { deadline_ns, done: 0, expiry_ns: expiry_ns() }
+            Self { deadline_ns, expiry_ns: expiry_ns(0), ..Self::default() }
         })
     }
 
@@ -131,34 +173,67 @@ impl Interrupted {
         leaving.result() != EINTR || self.expiry_ns.is_some() || waits::is_watched(leaving.orig_rax, &leaving.args())
     }
 
-    /// The result of call `nr`, if its socket's timeout has ended.
-    pub fn expired(&self, nr: u64) -> Option<i64> {
+    /// Ends the call that a parked thread is wound back to, if the timeout of its socket or terminal has ended. Returns the result.
+    pub fn expire(&self, thread: &Tracee, registers: &Registers) -> Option<i64> {
+        let (nr, args) = (registers.rax, registers.args());
+        (self.expiry_ns? <= monotonic_ns()).then_some(())?;
+        if self.done > 0 {
+            Control::of(thread, nr, &args).inspect(|control| control.set_len(self.control_used));
+        }
         let error = if nr == libc::SYS_connect as u64 { libc::EINPROGRESS } else { libc::EAGAIN };
-        let result = if self.done > 0 { self.done as i64 } else { -i64::from(error) };
-        (self.expiry_ns? <= monotonic_ns()).then_some(result)
+        let is_count = self.done > 0 || Transfer::new(thread, nr, args).is_raw_read();
+        Some(if is_count { self.done as i64 } else { -i64::from(error) })
+    }
+
+    /// The call that transfers what is left.
+    fn rest(&self, whole: Transfer, registers: &Registers) -> Option<(u64, [u64; 6], Output)> {
+        let Transfer { thread, nr, args } = whole.rest(self.done)?.continuing(self.done);
+        if let Some(control) = Control::of(thread, whole.nr as u64, &whole.args) {
+            let header = registers.spare_stack((size_of::<libc::msghdr>() + size_of::<libc::iovec>()) as u64);
+            let copied = control.copy_header(header, args[1], args[2]);
+            control.set_len(self.control_used);
+            let (from, to, len) = (header + OUTCOME.start, whole.args[1] + OUTCOME.start, OUTCOME.count());
+            return copied.map(|()| {
+                (whole.nr as u64, [args[0], header, whole.args[2], 0, 0, 0], Output::Copy { from, to, len })
+            });
+        }
+        let is_in_message = whole.nr == libc::SYS_sendmmsg && nr != whole.nr;
+        Some((
+            nr as u64,
+            args,
+            if is_in_message { Output::Length(whole.last_length(self.done)?) } else { Output::None },
+        ))
     }
 
     /// Changes the call that the thread is entering into what is left of it, which the signals in `flood` will not wake.
     pub fn enter(self, thread: &Tracee, flood: u64) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
-        let resumed = Resumed { nr, args, done: self.done, expiry_ns: self.expiry_ns, is_expired: false };
+        let mut resumed =
+            Resumed { nr, args, done: self.done, expiry_ns: self.expiry_ns, is_expired: false, output: Output::None };
+        if self.done > 0 {
+            let rest = self.rest(Transfer::new(thread, nr, args), &registers);
+            (registers.orig_rax, args, resumed.output) =
+                rest.unwrap_or((libc::SYS_sched_yield as u64, args, Output::None));
+        }
         if let (Some(deadline_ns), Some(timeout)) = (self.deadline_ns, waits::timeout(nr, &args)) {
-            let (left_ns, arg) = (deadline_ns.saturating_sub(monotonic_ns()), &mut args[timeout.arg]);
-            let (seconds, ns) = (left_ns / NS_PER_S, left_ns % NS_PER_S);
+            let (left_ns, arg) = (deadline_ns.saturating_sub(now_ns(thread, nr, &args)), &mut args[timeout.arg]);
+            let (seconds, ns, copy) = (left_ns / NS_PER_S, left_ns % NS_PER_S, registers.spare_stack(16));
             // If the program's memory refuses the new value, the old timeout is late but never early.
             let put = |address, fraction| thread.write_words(address, &[seconds, fraction]).is_ok();
             match timeout.form {
                 Form::Millis => *arg = left_ns.div_ceil(NS_PER_MS),
-                Form::Timespec if put(registers.spare_stack(16), ns) => *arg = registers.spare_stack(16),
+                Form::Timespec if put(copy, ns) => {
+                    let to = std::mem::replace(arg, copy);
+                    // It tells the time that was left at its last message.
+                    if nr == libc::SYS_recvmmsg as u64 {
+                        resumed.output = Output::Copy { from: copy, to, len: TIMESPEC_LEN };
+                    }
+                }
                 Form::Timespec => {}
                 Form::UpdatedTimespec => drop(put(*arg, ns)),
                 Form::UpdatedTimeval => drop(put(*arg, ns.div_ceil(NS_PER_US))),
             }
-        } else if self.done > 0 {
-            let rest = Transfer::new(thread, nr, args).rest(self.done).map(Transfer::continuing);
-            (registers.orig_rax, args) =
-                rest.map_or((libc::SYS_sched_yield as u64, args), |rest| (rest.nr as u64, rest.args));
         }
         if flood != 0 {
             block_in_call(thread, nr, &mut args, registers.spare_stack(48), flood);
@@ -182,6 +257,11 @@ fn block_in_call(thread: &Tracee, nr: u64, args: &mut [u64; 6], room: u64, signa
 }
 
 impl Resumed {
+    /// For a thread that is leaving the call. A terminal's timeout starts again with each byte.
+    pub fn has_restarted_timeout(&self, thread: &Tracee) -> io::Result<bool> {
+        Ok(self.done > 0 && thread.registers()?.result() > 0 && Transfer::new(thread, self.nr, self.args).is_raw_read())
+    }
+
     /// Shows the thread that is leaving the call its own arguments, and the whole result.
     /// Returns true if it was a transfer that has ended by itself, short or not.
     pub fn leave(self, thread: &Tracee) -> io::Result<bool> {
@@ -194,6 +274,15 @@ impl Resumed {
         registers.set_args(self.args);
         if self.done > 0 {
             registers.rax = self.done + result.max(0) as u64;
+        }
+        match self.output {
+            Output::Copy { from, to, len } if result > 0 => _ = thread.write_some(to, &thread.peek(from, len)?),
+            Output::Length(address) if result > 0 => {
+                let [sent] = thread.read_words(address).unwrap_or_default();
+                thread.write_some(address, &(sent as u32).wrapping_add(result as u32).to_ne_bytes());
+                registers.rax = self.done;
+            }
+            _ => {}
         }
         // Later stops must not take such a transfer up again.
         let has_ended = self.done > 0 && result <= 0 && !is_restart(result) && result != EINTR;

@@ -1,10 +1,12 @@
 //! What has to be known of a traced thread or process, and done to it, that needs no knowledge of its job.
 
 pub mod call_tracing;
+mod control;
 pub mod disposition;
 pub mod fuse;
 pub mod interrupted;
 pub mod obstacles;
 pub mod privileges;
+mod terminal;
 pub mod transfer;
 pub mod views;

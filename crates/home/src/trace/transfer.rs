@@ -23,7 +23,9 @@ use rustix::fs::{FileType, Statx};
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, SocketType};
 
+use super::control::Control;
 use super::fuse;
+use super::terminal::RawRead;
 
 /// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals between pages.
 const MEMORY_DEVICES: u32 = 1;
@@ -99,6 +101,9 @@ impl<'a> Transfer<'a> {
 
     /// A call that transfers the rest of the buffer in which byte `done` lies.
     pub fn rest(self, done: u64) -> Option<Self> {
+        if let Some(rest) = self.rest_of_last_message(done) {
+            return Some(rest);
+        }
         let mut args = self.args;
         let left = |count: u64, most| count.min(most).checked_sub(done).filter(|left| *left > 0);
         match self.nr {
@@ -126,6 +131,19 @@ impl<'a> Transfer<'a> {
         Some(Self { args, ..self })
     }
 
+    /// On a stream, `sendmmsg` counts a message of which only a part has gone.
+    fn rest_of_last_message(self, done: u64) -> Option<Self> {
+        let length = self.last_length(done).filter(|_| self.nr == SYS_sendmmsg)?;
+        let [sent] = self.thread.read_words(length).ok()?;
+        let args = [self.args[0], length - offset_of!(mmsghdr, msg_len) as u64, self.args[3], 0, 0, 0];
+        Self { nr: SYS_sendmsg, args, ..self }.rest(u64::from(sent as u32))
+    }
+
+    /// Where `sendmmsg` has put how much of its last message has gone.
+    pub fn last_length(self, done: u64) -> Option<u64> {
+        self.args[1].checked_add(done.checked_sub(1)?.checked_mul(MESSAGE_LEN)? + offset_of!(mmsghdr, msg_len) as u64)
+    }
+
     fn of_one_buffer(self, start: u64, len: u64, done: u64) -> Self {
         if let Some(offset) = self.offset() {
             let nr = if matches!(self.nr, SYS_pread64 | SYS_preadv | SYS_preadv2) { SYS_pread64 } else { SYS_pwrite64 };
@@ -150,7 +168,11 @@ impl<'a> Transfer<'a> {
     }
 
     /// For the rest of a transfer. A socket raises SIGPIPE, or connects, only in a call that has sent nothing yet.
-    pub fn continuing(mut self) -> Self {
+    /// A terminal would wait for its least number of bytes all over again.
+    pub fn continuing(mut self, done: u64) -> Self {
+        if let Some(read) = self.raw_read() {
+            self.args[2] = self.args[2].min(read.least_bytes.saturating_sub(done));
+        }
         if self.nr == SYS_sendto || self.nr == SYS_write && self.socket().is_some() {
             self.args[3] = (self.flags() & !libc::MSG_FASTOPEN | libc::MSG_NOSIGNAL) as u64;
             self.nr = SYS_sendto;
@@ -204,7 +226,22 @@ impl<'a> Transfer<'a> {
         }
     }
 
-    pub fn socket_timeout_ns(self) -> Option<u64> {
+    /// The timeout of the socket or the terminal that it waits on, with `done` bytes in hand.
+    pub fn timeout_ns(self, done: u64) -> Option<u64> {
+        self.socket_timeout_ns().or_else(|| self.raw_read()?.timeout_ns(done))
+    }
+
+    pub fn is_raw_read(self) -> bool {
+        self.raw_read().is_some()
+    }
+
+    fn raw_read(self) -> Option<RawRead> {
+        let is_terminal = |file: Statx| kind_of(file).is_char_device() && RawRead::is_terminal(&file);
+        (matches!(self.nr, SYS_read | SYS_readv) && self.file().is_ok_and(is_terminal)).then_some(())?;
+        RawRead::of(self.duplicate()?)
+    }
+
+    fn socket_timeout_ns(self) -> Option<u64> {
         let direction = match self.nr {
             SYS_read | SYS_readv | SYS_preadv2 | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg => Timeout::Recv,
             SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg | SYS_sendmmsg => Timeout::Send,
@@ -226,9 +263,8 @@ impl<'a> Transfer<'a> {
             SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev => self.vectors(start, len),
             SYS_pwritev2 if flags as i32 == 0 => self.vectors(start, len),
             SYS_sendmsg | SYS_recvmsg => {
-                let [_, _, vectors, count, control] = self.thread.read_words(start).ok()?;
-                // Descriptors that came with the rest would be lost.
-                self.vectors(vectors, count).filter(|_| self.nr == SYS_sendmsg || control == 0)
+                let [_, _, vectors, count] = self.thread.read_words(start).ok()?;
+                self.vectors(vectors, count)
             }
             _ => None,
         }
@@ -248,9 +284,20 @@ impl<'a> Transfer<'a> {
             SYS_sendfile => vec![offset(2)],
             SYS_copy_file_range | SYS_splice => vec![offset(1), offset(3)],
             SYS_sendmmsg | SYS_recvmmsg => {
-                (0..done).flat_map(|index| self.outputs_of_message(self.args[1] + index * MESSAGE_LEN)).collect()
+                let time_left =
+                    (self.nr == SYS_recvmmsg).then(|| Output::whole(self.args[4], size_of::<libc::timespec>() as u64));
+                (0..done)
+                    .flat_map(|index| self.outputs_of_message(self.args[1] + index * MESSAGE_LEN))
+                    .chain(time_left)
+                    .collect()
             }
-            _ => vec![Output { buffers: self.buffers().unwrap_or_default(), filled: done }],
+            _ => {
+                let control = self.control().map(|control| Output::whole(control.start, control.len.min(MOST_BYTES)));
+                [Output { buffers: self.buffers().unwrap_or_default(), filled: done }]
+                    .into_iter()
+                    .chain(control)
+                    .collect()
+            }
         }
     }
 
@@ -270,6 +317,10 @@ impl<'a> Transfer<'a> {
             ]);
         }
         outputs
+    }
+
+    fn control(self) -> Option<Control<'a>> {
+        Control::of(self.thread, self.nr as u64, &self.args)
     }
 
     fn flags(self) -> i32 {
@@ -300,6 +351,7 @@ impl<'a> Transfer<'a> {
                 target if target.socket().is_some() => target.waits_for_all(done),
                 target => target.file().is_ok_and(|file| kind_of(file).is_file()),
             },
+            SYS_read | SYS_readv if let Some(read) = self.raw_read() => done < read.least_bytes && blocks(),
             SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 => {
                 let is_memory = |file: Statx| kind_of(file).is_char_device() && file.stx_rdev_major == MEMORY_DEVICES;
                 let is_one_buffer = matches!(self.nr, SYS_read | SYS_pread64);
@@ -312,11 +364,14 @@ impl<'a> Transfer<'a> {
             SYS_recvfrom | SYS_recvmsg => {
                 flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL
                     && sound_socket().is_some_and(is_stream)
+                    && self.control().is_none_or(|control| !control.has_ended_call())
             }
             // When it is woken it leaves ERESTARTSYS as the socket's error, which its rest has to use up.
-            SYS_recvmmsg => flags & libc::MSG_WAITFORONE == 0 && blocks(),
-            // On a stream, the last message may have gone only in part.
-            SYS_sendmmsg => sound_socket().is_some_and(|socket| !is_stream(socket)),
+            SYS_recvmmsg => {
+                let has_timed_out = self.thread.read_words(self.args[4]).is_ok_and(|left| left == [0, 0]);
+                flags & libc::MSG_WAITFORONE == 0 && !has_timed_out && blocks()
+            }
+            SYS_sendmmsg => sound_socket().is_some(),
             _ => match self.file().map(kind_of) {
                 Ok(kind) if kind.is_socket() => sound_socket().is_some(),
                 Ok(kind) if self.nr == SYS_sendfile => kind.is_file(),
@@ -352,8 +407,11 @@ impl<'a> Transfer<'a> {
 
     /// A duplicate of the call's descriptor, if it is a socket.
     fn socket(self) -> Option<OwnedFd> {
+        self.file().ok().filter(|file| kind_of(*file).is_socket()).and_then(|_| self.duplicate())
+    }
+
+    fn duplicate(self) -> Option<OwnedFd> {
         let (tid, descriptor) = (self.thread.tid(), self.args[0] as i32);
-        self.file().ok().filter(|file| kind_of(*file).is_socket())?;
         roam_os::task::borrow_descriptor(Fields::of(tid, "status").ok()?.number("Tgid", 10) as i32, descriptor).ok()
     }
 }

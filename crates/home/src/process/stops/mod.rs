@@ -170,6 +170,7 @@ impl Process {
             thread.needs_exit_stop = true;
         } else if nr == libc::SYS_rt_sigtimedwait as u64 {
             let [signals] = thread.tracee.read_words(args[0]).unwrap_or_default();
+            thread.needs_exit_stop |= signals & !thread.tracee.mask()? != 0;
             self.record.facts.borrow_mut().awaited_signals |= signals;
         } else if nr == libc::SYS_kill as u64 {
             self.thread(tid)?.kill = Kill::foresee(&self.job, tid, &args);
@@ -228,6 +229,9 @@ impl Process {
             if resumed.is_expired {
                 thread.tracee.interrupt()?;
             }
+            if resumed.has_restarted_timeout(&thread.tracee)? {
+                thread.entry.began_ns = None;
+            }
             if resumed.leave(&thread.tracee)? {
                 thread.slot.iter_mut().for_each(|slot| slot.review(Review::Closed));
             }
@@ -236,6 +240,7 @@ impl Process {
         if std::mem::take(&mut thread.asks_usage) {
             self.correct_usage(tid).await?;
         }
+        self.ignored.drop_awaited(&self.threads, tid)?;
         if self.deputy.is_none() {
             self.amend_native_call(tid).await?;
         }

@@ -106,7 +106,7 @@ impl Process {
         thread.state = State::Running;
         if let Some(interrupted) = thread.interrupted {
             let registers = thread.tracee.registers()?;
-            let Some(result) = interrupted.expired(registers.rax) else { return self.reenter(tid).await };
+            let Some(result) = interrupted.expire(&thread.tracee, &registers) else { return self.reenter(tid).await };
             thread.tracee.set_registers(registers.after_call(result))?;
             (thread.interrupted, thread.entry.began_ns, thread.has_native_call) = (None, None, false);
             thread.slot.iter_mut().for_each(|slot| slot.review(Review::Closed));

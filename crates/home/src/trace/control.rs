@@ -1,0 +1,55 @@
+//! The control buffer of a `recvmsg` that waits for all its bytes.
+//!
+//! The kernel replaces the buffer's room by what it has used of it, even if the call was cut short. The rest of the call needs
+//! the room, and the program must see what was used if no more comes.
+
+use std::mem::offset_of;
+
+use libc::{cmsghdr, msghdr};
+use roam_os::tracee::Tracee;
+
+const LENGTH: u64 = offset_of!(msghdr, msg_controllen) as u64;
+/// The length and the flags, which the kernel writes.
+pub const OUTCOME: std::ops::Range<u64> = LENGTH..offset_of!(msghdr, msg_flags) as u64 + 4;
+
+pub struct Control<'a> {
+    thread: &'a Tracee,
+    header: u64,
+    pub start: u64,
+    /// The room before the call, and what has been used after it.
+    pub len: u64,
+    flags: i32,
+}
+
+impl<'a> Control<'a> {
+    pub fn of(thread: &'a Tracee, nr: u64, args: &[u64; 6]) -> Option<Self> {
+        (nr == libc::SYS_recvmsg as u64 && args[2] as i32 & libc::MSG_WAITALL != 0).then_some(())?;
+        let [_, _, _, _, start, len, flags] = thread.read_words(args[1]).ok()?;
+        (start != 0).then_some(Self { thread, header: args[1], start, len, flags: flags as i32 })
+    }
+
+    pub fn set_len(&self, len: u64) {
+        self.thread.write_some(self.header + LENGTH, &len.to_ne_bytes());
+    }
+
+    /// For a call that has returned. Descriptors end it, even if there was no room for them.
+    pub fn has_ended_call(&self) -> bool {
+        const RIGHTS: u64 = (libc::SCM_RIGHTS as u64) << 32 | libc::SOL_SOCKET as u64;
+        let mut at = 0;
+        while at < self.len {
+            match self.thread.read_words(self.start.wrapping_add(at)) {
+                Ok([len, kind]) if kind != RIGHTS && (size_of::<cmsghdr>() as u64..=self.len).contains(&len) => {
+                    at += len.next_multiple_of(8)
+                }
+                _ => return true,
+            }
+        }
+        self.flags & libc::MSG_CTRUNC != 0
+    }
+
+    /// Lays out at `room` a header for the rest of the call, which has this one buffer left to fill.
+    pub fn copy_header(&self, room: u64, start: u64, len: u64) -> Option<()> {
+        let vector = room + size_of::<msghdr>() as u64;
+        self.thread.write_words(room, &[0, 0, vector, 1, self.start, self.len, 0, start, len]).ok()
+    }
+}
