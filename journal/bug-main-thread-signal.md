@@ -13,8 +13,11 @@ A handled signal that another thread has stopped for is cancelled there, and que
 Its details are kept. The kernel does not say which queue a signal came from, so that is told from the details, and whatever may be a thread's own stays where it is: `tgkill`, faults, SIGPIPE, CPU timers,
 and a `sigqueue` from the process itself.
 
+The new test then failed once in five runs, for a sibling: a SIGCHLD that natively is dropped as it is sent waited for its stop, and another thread set a handler meanwhile. So the keeper notes, as it reaps a
+threaded process's child, whether that end is ignored, and cancels the signal if so. It cannot know that of signals that others send.
+
 ## Test
 `tests/cases/main-thread-signal` and `child-signal-thread`, and `tests/programs/threads/signal_recipients.c` for details, a forker that is not the first thread, and threads' own signals.
 
 ## Cost
-Two more stops for a signal that is passed on.
+Two more stops for a signal that is passed on, and a read of the parent's status at the end of each child of a threaded process.

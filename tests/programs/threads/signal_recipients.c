@@ -63,7 +63,15 @@ int main(void) {
         if (round % 2) EQ(value, round);
     }
     reap(sender);
-    handle(SIGCHLD, note, SA_NODEFER | SA_RESTART);
+    // A handler does not hear of a child that ended before it was set.
+    for (int round = 0; round < ROUNDS / 2; round++) {
+        signal(SIGCHLD, SIG_DFL);
+        pid_t child = IN_CHILD();
+        while (OK(waitpid(child, NULL, WNOHANG)) == 0) continue;
+        handle(SIGCHLD, note, SA_NODEFER | SA_RESTART);
+        usleep(1000);
+        EQ(taker, 0);
+    }
     pthread_t forker = start_thread(take_own_signals, 0);
     nap(NULL);
     join(forker), join(other);

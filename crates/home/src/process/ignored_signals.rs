@@ -17,7 +17,7 @@ use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 
 use super::thread::{State, Threads};
-use crate::trace::disposition::{Action, Disposition};
+use crate::trace::disposition::{Action, Disposition, ignored_signals};
 
 /// A few copies of a signal queue up while it is blocked. So many repeats, with no such gap between them, are a flood.
 const FLOOD_REPEATS: u32 = 16;
@@ -43,8 +43,16 @@ pub struct IgnoredSignals {
 struct Untraced {
     threads: RefCell<BTreeMap<Pid, Tracee>>,
     has_lost_child: Cell<bool>,
-    /// The children that have ended last, each with the thread that forked it.
-    ended: RefCell<VecDeque<(Pid, Pid)>>,
+    has_had_threads: Cell<bool>,
+    /// The latest is first.
+    ended: RefCell<VecDeque<EndedChild>>,
+}
+
+struct EndedChild {
+    pid: Pid,
+    forker: Pid,
+    /// Natively its SIGCHLD would have been dropped as it was sent.
+    is_ignored: bool,
 }
 
 impl IgnoredSignals {
@@ -62,7 +70,11 @@ impl IgnoredSignals {
         child.before_reaping(move || {
             let mut ended = untraced.ended.borrow_mut();
             ended.truncate(REMEMBERED_CHILDREN - 1);
-            ended.push_front((pid, forker));
+            let ignores = |status: Fields| {
+                ignored_signals(&status) & !status.number("SigBlk", 16) & signal_bit(libc::SIGCHLD) != 0
+            };
+            let is_ignored = untraced.has_had_threads.get() && Fields::of(forker.0, "status").is_ok_and(ignores);
+            ended.push_front(EndedChild { pid, forker, is_ignored });
             untraced.has_lost_child.set(true);
             for thread in untraced.threads.take().into_values() {
                 // One that has just died has a status to say so.
@@ -73,7 +85,13 @@ impl IgnoredSignals {
 
     /// The thread that made this child, which has just ended.
     pub fn forker_of(&self, child: Pid) -> Option<Pid> {
-        self.untraced.ended.borrow().iter().find(|(pid, _)| *pid == child).map(|(_, forker)| *forker)
+        self.untraced.ended.borrow().iter().find(|ended| ended.pid == child).map(|ended| ended.forker)
+    }
+
+    /// Whether the SIGCHLD that names this child stands only for ends that were ignored at the time. One thread may have set a
+    /// handler since, while another was on its way to the signal's stop.
+    pub fn was_end_ignored(&self, child: Pid) -> bool {
+        self.untraced.ended.borrow().iter().take_while(|ended| ended.is_ignored).any(|ended| ended.pid == child)
     }
 
     /// Its children are still there after an exec.
@@ -112,6 +130,7 @@ impl IgnoredSignals {
 
     /// Thread `tid` is stopped after making a thread or a process.
     pub fn note_birth(&mut self, threads: &mut Threads, tid: Pid, is_thread: bool) {
+        self.untraced.has_had_threads.update(|before| before || is_thread);
         if !is_thread || self.are_expected {
             self.expect(threads, tid);
         }

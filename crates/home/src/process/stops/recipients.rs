@@ -36,12 +36,20 @@ pub struct Passing {
 }
 
 impl Process {
-    /// For a thread that has stopped for a signal. Returns the one to resume it with: 0 if that has gone to another thread.
+    /// For a thread that has stopped for a signal. Returns the one to resume it with: 0 if that has gone to another thread,
+    /// or is for none.
     pub fn pass_to_recipient(&mut self, tid: Pid, signal: i32, disposition: Disposition) -> io::Result<i32> {
-        if disposition.action != Action::Handle || self.threads.len() == 1 || self.passing.len() >= MOST_PASSING {
-            return Ok(signal);
+        match disposition.action {
+            _ if self.threads.len() == 1 => return Ok(signal),
+            // Another thread might set a handler before this one has gone on.
+            Action::Ignore => return Ok(0),
+            Action::Handle if self.passing.len() < MOST_PASSING => {}
+            _ => return Ok(signal),
         }
         let (group, info) = (self.thread(tid)?.group, self.thread(tid)?.tracee.signal_info()?);
+        if tells_of_end(&info) && self.ignored.was_end_ignored(Pid(info.sender())) {
+            return Ok(0);
+        }
         let is_rival = |to: &Pid| *to != tid && self.threads.get(to).is_some_and(|thread| thread.group == group);
         let Some(to) = self.recipient(group, &info).filter(|to| is_rival(to) && can_take(*to, signal)) else {
             return Ok(signal);
@@ -74,7 +82,7 @@ impl Process {
         let (signal, is_own) = (info.signal(), info.sender() == group.0);
         let is_for_process = match info.code() {
             _ if info.errno() != 0 || matches!(signal, libc::SIGPROF | libc::SIGVTALRM | libc::SIGXCPU) => false,
-            libc::CLD_EXITED..=libc::CLD_DUMPED if signal == libc::SIGCHLD => {
+            _ if tells_of_end(info) => {
                 return self.ignored.forker_of(Pid(info.sender()));
             }
             // A write raises these two as if its own process had sent them. Details that found no room name no sender.
@@ -100,6 +108,10 @@ pub fn restore_details(thread: &Tracee) -> io::Result<()> {
     let is_replaced = info.errno() as u8 != info.code() as u8;
     let code = if is_replaced { (info.errno() as u8).into() } else { info.code() };
     thread.set_signal_info(info.with(code, 0))
+}
+
+fn tells_of_end(info: &SignalInfo) -> bool {
+    info.signal() == libc::SIGCHLD && (libc::CLD_EXITED..=libc::CLD_DUMPED).contains(&info.code())
 }
 
 /// One that waits for a disk would keep the handler waiting too.
