@@ -3,6 +3,7 @@
 //! The same code serves a process at home and a body on a host. All of it expects the process to have the stub, and
 //! its threads to be *parked*: in a ptrace stop, with registers that are not inside a call.
 
+pub mod cpu_timers;
 pub mod family;
 pub mod interrupted;
 pub mod memory;

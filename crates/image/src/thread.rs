@@ -31,6 +31,7 @@ pub async fn capture(thread: &Tracee, tid: Pid, mut script: Script) -> io::Resul
         clear_tid: results.words::<1>(clear)[0],
         rseq: thread.rseq()?,
         wait: None,
+        awaits_timer_signal: false,
         usage: Default::default(),
     };
     Ok((image, results))

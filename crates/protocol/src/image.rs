@@ -147,10 +147,12 @@ pub struct Vdso {
 pub struct ProcessState {
     /// The first eleven words of a `prctl_mm_map`: where code, data, heap, stack, arguments and environment lie.
     pub bounds: [u64; 11],
-    /// `ITIMER_VIRTUAL` and `ITIMER_PROF`, the only timers that must run where the process does.
-    pub cpu_timers: [[u64; 4]; 2],
+    pub cpu_timers: CpuTimers,
     pub membarriers: u64,
 }
+
+/// `ITIMER_VIRTUAL` and `ITIMER_PROF`, the only timers that must run where the process does. Each is an `itimerval`.
+pub type CpuTimers = [[u64; 4]; 2];
 
 /// The soft limits that the host's kernel has to enforce, and the limits of home's kernel.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -178,6 +180,8 @@ pub struct ThreadImage {
     pub rseq: Option<[u64; 3]>,
     /// Set if the call that was wound back is a futex wait, which a signal handler must still interrupt.
     pub wait: Option<Wait>,
+    /// Home has a CPU timer's signal, which the thread must take before its next instruction.
+    pub awaits_timer_signal: bool,
     pub usage: Usage,
 }
 

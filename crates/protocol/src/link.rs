@@ -199,8 +199,11 @@ pub struct Plan {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum News {
     Call(Call),
-    /// A CPU timer has expired.
-    Raise(i32),
+    /// A CPU timer has expired while this thread ran.
+    Raise {
+        tid: Pid,
+        signal: i32,
+    },
     /// The start of its arguments, which it may have rewritten.
     Title {
         address: u64,
@@ -274,6 +277,8 @@ pub enum Request {
     CannotShare(String),
     /// An instruction raised this signal.
     Fault(SignalInfo),
+    /// The thread does not go on without the signals that are pending for it, since one may be a CPU timer's.
+    TakeSignals,
     /// The next instruction, a call if `is_call`, cannot be carried out exactly on a host.
     GoHome {
         reason: String,

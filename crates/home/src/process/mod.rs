@@ -185,10 +185,7 @@ impl Process {
     async fn on_news(&mut self, epoch: Epoch, news: News) -> anyhow::Result<()> {
         match news {
             News::Call(call) if self.record.copies.borrow().admits(epoch) => return self.on_call(call).await,
-            News::Raise(signal @ (libc::SIGVTALRM | libc::SIGPROF)) => {
-                self.recovery.rule_out("one of its CPU timers has expired");
-                self.any_thread()?.signal_process(signal)?
-            }
+            News::Raise { tid, signal } => self.raise_timer_signal(tid, signal)?,
             News::Title { address, title } if self.record.is_live(epoch) => self.retitle(address, &title)?,
             News::Died(reason) if self.record.is_live(epoch) => self.on_loss(reason),
             _ if self.record.is_live(epoch) => self.on_replay_news(news).await,

@@ -4,6 +4,7 @@
 //! so the faults with which the runner catches instructions disturb nothing.
 
 mod calls;
+mod cpu_timers;
 mod in_process;
 mod log;
 mod moves;

@@ -5,15 +5,16 @@ use anyhow::{Context, bail};
 use roam_abi::cpu::SignalInfo;
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::filter::{VSYSCALL_PAGE, watched_arguments};
+use roam_image::cpu_timers;
 use roam_image::interrupted::is_restart;
 use roam_os::tracee::{Status, gone};
 use roam_protocol::Pid;
 use roam_protocol::image::Wait;
-use roam_protocol::link::News;
+use roam_protocol::link::Request;
 use roam_protocol::replay::{Entry, Value};
 use roam_stub::{answer, vdso};
 
-use super::calls::futex;
+use super::calls::{Then, futex};
 use super::thread::{State, Unfinished};
 use super::{Body, Phase};
 use crate::session::Meter;
@@ -132,7 +133,7 @@ impl Body {
             (registers.rip, registers.rsp) = (entry, registers.rsp.wrapping_sub(8));
         }
         let mut cause = match status {
-            Status::Signal(_) => self.heed(tracee.signal_info()?).map(Cause::Fault),
+            Status::Signal(_) => self.heed(tid, tracee.signal_info()?).map(Cause::Fault),
             _ => None,
         };
         if answer::is_inside(registers.rip) {
@@ -181,12 +182,9 @@ impl Body {
     }
 
     /// No signal of the host's reaches the program as it is. Returns the ones that are faults.
-    pub(super) fn heed(&self, info: SignalInfo) -> Option<SignalInfo> {
-        if matches!(info.signal(), libc::SIGVTALRM | libc::SIGPROF) && info.code() == libc::SI_KERNEL {
-            match &self.log {
-                Log::Replayed(replay) => replay.has_timer_expired.set(true),
-                _ => self.handle.tell(News::Raise(info.signal())),
-            }
+    pub(super) fn heed(&mut self, tid: Pid, info: SignalInfo) -> Option<SignalInfo> {
+        if cpu_timers::SIGNALS.contains(&info.signal()) && info.code() == libc::SI_KERNEL {
+            self.on_timer_expiry(tid, info.signal());
         }
         info.is_fault().then_some(info)
     }
@@ -207,7 +205,10 @@ impl Body {
         let thread = self.thread(tid)?;
         if !may_run || thread.is_held() || !thread.is_parked() {
             return Ok(());
+        } else if thread.awaits_timer_signal && thread.unfinished.is_none() {
+            return self.ask(tid, Request::TakeSignals, Then::TakeSignals);
         }
+        thread.awaits_timer_signal = false;
         let state = match thread.take_wait() {
             Some(wait) => self.enter_wait(tid, wait)?.map(|waiting| State::InFutex(Box::new(waiting))),
             None => Some(State::Running),

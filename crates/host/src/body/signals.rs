@@ -5,8 +5,8 @@
 
 use roam_abi::cpu::{Registers, SignalInfo, bytes_of, frame};
 use roam_image::interrupted::EINTR;
-use roam_image::script;
 use roam_image::vectors::{self, ForeignFrame};
+use roam_image::{cpu_timers, script};
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::link::{Request, Signal};
@@ -23,6 +23,7 @@ impl Body {
         let tracee = self.tracee(tid)?;
         for signal in signals {
             self.thread(tid)?.is_repeating = false;
+            self.thread(tid)?.awaits_timer_signal &= !cpu_timers::SIGNALS.contains(&signal.info.signal());
             self.cut_sleep(tid)?;
             self.leave_stub(tid)?;
             let registers = tracee.registers()?;
@@ -35,7 +36,7 @@ impl Body {
                 tracee.resume(0)?;
                 match tracee.stop().await? {
                     Status::Signal(arrived) if arrived == proxy => break,
-                    Status::Signal(_) => drop(self.heed(tracee.signal_info()?)),
+                    Status::Signal(_) => drop(self.heed(tid, tracee.signal_info()?)),
                     _ => {}
                 }
             }

@@ -36,6 +36,8 @@ pub(super) struct Thread {
     pub calm_sleeps: u32,
     pub scopes: Scopes,
     pub job_stopped: bool,
+    /// A CPU timer has expired, and the thread asks home for its signals before it goes on.
+    pub awaits_timer_signal: bool,
     /// The thread stays parked until this child is done with the memory.
     pub vfork_child: Option<Pid>,
     /// Registered only in the program's belief: see `thread::suspend_rseq`.
@@ -78,6 +80,7 @@ impl Thread {
             calm_sleeps: 0,
             scopes: Scopes::default(),
             job_stopped: false,
+            awaits_timer_signal: false,
             vfork_child: None,
             rseq: None,
         }

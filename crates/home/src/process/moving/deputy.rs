@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::{PAGE, signal_bit};
 use roam_abi::table::{self, Duty, Route};
+use roam_image::cpu_timers::{self, Reading};
 use roam_image::memory::{self, overlaps, span};
 use roam_image::script::{self, Script};
 use roam_image::{precopy, process, thread};
@@ -16,7 +17,7 @@ use roam_os::overcommit::Policy;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_os::tracer;
-use roam_protocol::image::{Backing, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
+use roam_protocol::image::{Backing, CpuTimers, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
 use roam_protocol::{Pid, ranges};
 use roam_stub::layout::{MAX_THREADS, SCRATCH, SCRIPT, ZONE};
 use roam_stub::vdso;
@@ -50,6 +51,8 @@ pub struct Deputy {
     pub arguments: Range<u64>,
     pub copies: MappedCopies,
     pub failed_returns: FailedReturns,
+    /// From the capture until the commit, during which they are stopped.
+    cpu_timers: Option<CpuTimers>,
 }
 
 impl Process {
@@ -76,6 +79,7 @@ impl Process {
             arguments: 0..0,
             copies: MappedCopies::default(),
             failed_returns: FailedReturns::default(),
+            cpu_timers: None,
         });
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
@@ -86,7 +90,9 @@ impl Process {
             accounting::show_own_usage(&leader).await.context("watching its CPU time")?;
             self.shows_own_usage = true;
         }
-        let state = process::capture(&leader).await?;
+        let state = process::capture(&leader, Reading::Stop).await?;
+        deputy.cpu_timers = Some(state.cpu_timers).filter(|timers| *timers != CpuTimers::default());
+        let timer_signals = cpu_timers::pending_signals(&leader)?;
         deputy.arguments = process::argument_pages(&state);
         let mut regions = memory::regions(&leader)?;
         regions.retain(|region| !overlaps(&region.range, &vdso.range));
@@ -126,7 +132,9 @@ impl Process {
             let (captured, results) = thread::capture(&thread.tracee, tid, script).await?;
             sharing::check_thread(&thread.tracee, &captured, &image.mappings)?;
             let [own, whole] = used_at_home(&results);
-            image.threads.insert(0, ThreadImage { wait, usage: own + thread.used_away, ..captured });
+            let awaits_timer_signal = timer_signals & !thread.tracee.mask()? != 0;
+            let usage_of_thread = own + thread.used_away;
+            image.threads.insert(0, ThreadImage { wait, usage: usage_of_thread, awaits_timer_signal, ..captured });
             image.usage = usage + whole;
         }
         let mut pages = memory::own_pages(&leader, &image, &regions)?;
@@ -148,7 +156,10 @@ impl Process {
     /// Takes the stub away again.
     pub async fn detach(&mut self) -> anyhow::Result<()> {
         self.threads.values_mut().for_each(|thread| thread.slot = None);
-        if let Some(Deputy { site, .. }) = self.deputy.take() {
+        if let Some(Deputy { site, cpu_timers, .. }) = self.deputy.take() {
+            let mut script = Script::default();
+            cpu_timers.inspect(|timers| cpu_timers::set(&mut script, timers));
+            script.run(&self.any_thread()?).await?;
             let [start, len] = span(&ZONE);
             script::call_at(&self.any_thread()?, site, libc::SYS_munmap, [start, len, 0, 0, 0, 0]).await?;
         }
@@ -167,9 +178,8 @@ impl Process {
             start_serving(&thread.tracee, slot, script).await?;
         }
         self.ignored.note_move(&mut self.threads, self.pid);
-        let mut script = Script::default();
-        process::set_cpu_timers(&mut script, &Default::default());
-        self.empty(image, script).await
+        self.deputy.as_mut().context("no deputy")?.cpu_timers = None;
+        self.empty(image).await
     }
 
     /// For a thread or a process that a deputy has just made, with the mask that its parent really has.
@@ -258,8 +268,8 @@ impl Process {
     }
 
     /// Drops every page but the arguments. Files stay mapped, as `lsof` expects and as a return needs.
-    pub async fn empty(&self, image: &Image, mut script: Script) -> anyhow::Result<()> {
-        let deputy = self.deputy.as_ref().context("no deputy")?;
+    pub async fn empty(&self, image: &Image) -> anyhow::Result<()> {
+        let (deputy, mut script) = (self.deputy.as_ref().context("no deputy")?, Script::default());
         let files = image
             .mappings
             .iter()

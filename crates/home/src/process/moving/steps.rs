@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use roam_faults::point;
-use roam_image::script::Script;
 use roam_protocol::image::Image;
 use roam_protocol::link::{News, Order, Plan, Step, Transfer};
 use roam_protocol::migrate::{Event, Place};
@@ -232,6 +231,7 @@ impl Process {
 
     pub async fn commit(&mut self, old: Place<Rc<RemoteBody>>) -> anyhow::Result<()> {
         let (image, new, was_away) = (self.image()?, self.record.live(), old.body().is_some());
+        self.raise_timer_signals_in_inbox()?;
         if let Some(old) = old.body() {
             self.record.add_used_away(old.used(Some(image.usage)));
         }
@@ -304,7 +304,7 @@ impl Process {
         self.order(order);
         let Some(image) = self.transit().room.take() else { return Ok(()) };
         while self.halt().await.is_err() && self.record.is_away() {}
-        if self.record.is_away() { self.empty(&image, Script::default()).await } else { Ok(()) }
+        if self.record.is_away() { self.empty(&image).await } else { Ok(()) }
     }
 
     pub fn image(&mut self) -> anyhow::Result<Rc<Image>> {

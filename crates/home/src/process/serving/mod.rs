@@ -2,6 +2,7 @@
 //!
 //! This is the general path. While the task has nothing to do, a link thread serves ordinary calls in its place (`direct`).
 
+mod cpu_timers;
 mod direct;
 pub mod forks;
 mod fscache;
@@ -94,6 +95,9 @@ impl Process {
             }
             return Ok(());
         };
+        if matches!(request, Request::TakeSignals) {
+            return self.hand_over_signals(tid, sequence).await;
+        }
         let Request::Packet(packet) = request else {
             slot.saved_call = None;
             slot.stop_awaiting_repeat();

@@ -13,7 +13,7 @@ use roam_image::script::Script;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
-use roam_protocol::link::{Order, Signal};
+use roam_protocol::link::{Order, Request, Signal};
 use roam_stub::code;
 
 use crate::calls::slot::{Progress, Slot};
@@ -65,7 +65,7 @@ impl Process {
             Progress::Done(result) => Some(result),
         };
         let signals = deliver_pending(&tracee, slot, vec![first]).await?;
-        let is_stuck = slot.waiting.is_some()
+        let is_stuck = slot.waiting.as_ref().is_some_and(|call| !matches!(call.request, Request::TakeSignals))
             || slot
                 .posted
                 .as_ref()
@@ -175,7 +175,7 @@ async fn deliver(thread: &Tracee, slot: &Slot, signal: i32) -> io::Result<Option
 
 /// Natively, no instruction runs while an unblocked signal is pending, so all such signals must travel together.
 /// Leaves the thread parked, with an empty mailbox.
-async fn deliver_pending(thread: &Tracee, slot: &Slot, mut signals: Vec<Signal>) -> io::Result<Vec<Signal>> {
+pub(super) async fn deliver_pending(thread: &Tracee, slot: &Slot, mut signals: Vec<Signal>) -> io::Result<Vec<Signal>> {
     // Ignored signals count too, since a flood of them never ends.
     for _ in (signals.len()..MOST_AT_ONCE).take_while(|_| !thread.is_job_stopped()) {
         thread.set_registers(slot.idle(thread.registers()?).at(code::halt()))?;

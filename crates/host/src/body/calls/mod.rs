@@ -62,7 +62,7 @@ impl Outstanding {
             | Then::Access(_)
             | Then::Clone(_) => true,
             Then::Nothing | Then::Result | Then::Unpack(_) | Then::Learn(..) | Then::Times(..) => false,
-            Then::Exit | Then::ReturnFromSignal | Then::AnsweredEarly => false,
+            Then::Exit | Then::ReturnFromSignal | Then::TakeSignals | Then::AnsweredEarly => false,
         }
     }
 }
@@ -89,6 +89,8 @@ pub(super) enum Then {
     Clone(Birth),
     Exit,
     ReturnFromSignal,
+    /// The thread is in no call, and only the signals in the reply matter.
+    TakeSignals,
     /// Only with [`Bug::EarlyWrite`].
     AnsweredEarly,
 }
@@ -138,6 +140,8 @@ impl Body {
             Duty::Sync => self.on_sync(tid, args),
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
+            // They survive an exec, and the deputy does not have them.
+            Duty::Exec if self.has_cpu_timer(tid).await? => self.refuse(tid, nr, "has to keep its CPU timers"),
             Duty::Exec => {
                 if self.threads.len() > 1 && self.threads[&tid].group == self.pid {
                     self.park_all().await?;
@@ -310,6 +314,10 @@ impl Body {
             }
             (Then::Clone(birth), Outcome::Born { tid: born, .. }) => self.finish_clone(tid, birth, born, child).await?,
             (Then::AnsweredEarly, _) => None,
+            (Then::TakeSignals, _) => {
+                self.thread(tid)?.awaits_timer_signal = false;
+                None
+            }
             (Then::Exit, _) => return self.finish_exit(tid).await,
             (Then::ReturnFromSignal, _) => self.finish_signal_return(tid).await.map(|()| None)?,
             (_, Outcome::Done { result, .. }) => Some(result),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use roam_faults::point;
+use roam_image::cpu_timers::{self, Reading};
 use roam_image::precopy::{self, Precopy};
 use roam_image::script::Script;
 use roam_image::{family, memory, process, thread};
@@ -174,8 +175,8 @@ impl Body {
 
     async fn capture(&mut self) -> anyhow::Result<(Image, Memory)> {
         let (leader, mut threads) = (self.tracee(self.pid)?, Vec::new());
-        let mut state = process::capture(&leader).await?;
-        process::keep_expired_timers(&mut state, &leader)?;
+        let mut state = process::capture(&leader, Reading::LeaveRunning).await?;
+        cpu_timers::keep_expired(&mut state.cpu_timers, &leader)?;
         for tid in self.tids() {
             self.leave_stub(tid)?;
             let mut script = Script::default();
@@ -187,6 +188,7 @@ impl Body {
                 rseq: own.rseq,
                 wait: own.wait().or(own.sleep().map(Sleep::as_wait)),
                 usage: own.usage(),
+                awaits_timer_signal: own.awaits_timer_signal,
                 ..captured
             });
         }

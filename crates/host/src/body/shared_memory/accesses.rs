@@ -208,7 +208,7 @@ impl Body {
         let fault = loop {
             tracee.step(0)?;
             if let Status::Signal(_) = tracee.stop().await?
-                && let Some(fault) = self.heed(tracee.signal_info()?)
+                && let Some(fault) = self.heed(tid, tracee.signal_info()?)
             {
                 break fault;
             }
