@@ -213,3 +213,22 @@ fn a_runner_whose_lease_lapses_while_it_slows_a_body_still_hears_home() {
     lab.heal();
     wait_until("the lost body to go", PATIENCE, || host.body(pid).is_none());
 }
+
+#[test]
+fn a_move_that_meets_a_vfork_is_refused_without_freezing_the_process() {
+    let lab = Lab::builder(2).faulty().up();
+    let home = lab.node(0);
+    let job = home.run("", "dash -c 'echo ready $$; read _; /bin/true; echo done; read _'");
+    let pid = job.ready();
+    let reserved = Hold::arm(home, "reserved", pid);
+    let mover = home.mover(pid, "n1").spawn();
+    reserved.wait();
+    job.send("\n");
+    let shells = || home.processes().iter().filter(|process| process.name == "dash").count();
+    wait_until("its child", PATIENCE, || shells() == 2);
+    reserved.release();
+
+    let refusal = mover.wait();
+    assert!(refusal.failure().contains("vfork"), "{refusal:?}");
+    assert_eq!(job.next_line(), "done");
+}

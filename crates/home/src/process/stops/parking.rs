@@ -6,7 +6,7 @@ use crate::trace::interrupted::Entry;
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
 use roam_protocol::link::Order;
@@ -25,12 +25,16 @@ const HALT_SPELLS: u32 = 10;
 impl Process {
     /// Parks every thread. They stay so until `release_all`.
     pub async fn halt(&mut self) -> anyhow::Result<()> {
-        self.halting = true;
-        self.threads.interrupt(|thread| !thread.is_parked());
-        self.await_halt().await
+        self.begin_halt();
+        self.await_halt(false).await
     }
 
-    async fn await_halt(&mut self) -> anyhow::Result<()> {
+    fn begin_halt(&mut self) {
+        self.halting = true;
+        self.threads.interrupt(|thread| !thread.is_parked());
+    }
+
+    async fn await_halt(&mut self, is_for_move: bool) -> anyhow::Result<()> {
         let (mut deadline, mut spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, 0);
         loop {
             if let Some((tid, status)) = self.threads.next_status() {
@@ -40,6 +44,9 @@ impl Process {
             } else if self.threads.values().all(|thread| thread.is_parked()) {
                 ensure!(!self.threads.is_empty(), "it has ended");
                 return Ok(());
+            } else if is_for_move && self.deputy.is_none() && self.threads.has_vfork_child(self.pid) {
+                // The parent cannot stop until the child has exec'd, and the child would be parked.
+                bail!("it is in the middle of a vfork");
             } else if !self.wait_for_wakeup(Some(deadline)).await {
                 (deadline, spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, spells + 1);
                 ensure!(spells < HALT_SPELLS, "it is in a call that cannot be interrupted");
@@ -50,13 +57,14 @@ impl Process {
     /// Halts, with no thread left between a signal's arrival and its handler. A body would run on without the signal,
     /// and `raise` would return too soon.
     pub async fn halt_for_move(&mut self) -> anyhow::Result<()> {
-        self.halt().await?;
+        self.begin_halt();
+        self.await_halt(true).await?;
         for _ in 0..MOST_AT_ONCE {
             let Some(thread) = self.threads.values_mut().find(|thread| thread.is_due_a_signal()) else { break };
             // No other thread can take the signal, so this one stops for it before its next instruction.
             thread.state = State::Running;
             thread.tracee.resume(0)?;
-            self.await_halt().await?;
+            self.await_halt(true).await?;
             if self.recall.is_some() {
                 break;
             }
