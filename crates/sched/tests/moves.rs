@@ -135,3 +135,14 @@ fn a_job_whose_moves_are_slow_waits_longer_before_the_next() {
     let (fast, slow) = (seconds_until_next_move(1), seconds_until_next_move(8));
     assert!(fast < 2.0 && slow > 7.0, "{fast} s and {slow} s");
 }
+
+#[test]
+fn a_slowed_caller_returns_to_a_full_home_but_not_at_once() {
+    let mut job = Job::new(1 << 20, None);
+    job.send_a_guest(0);
+    let left = job.now;
+    while let (pid, Destination::Node(_)) = job.run(30, (0.1, 0.9)).expect("a move") {
+        job.scheduler.move_failed(job.now, pid);
+    }
+    assert!((10..15).contains(&(job.now - left).as_secs()), "{:?}", job.now - left);
+}

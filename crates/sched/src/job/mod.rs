@@ -113,6 +113,8 @@ pub struct Scheduler {
     home_cpu: Duration,
     tick_period: Duration,
     told: Option<(Need, Duration)>,
+    /// Since when it has had processes that would take a core on a host.
+    asking_since: Option<Duration>,
     has_warned: bool,
     most_cores: Option<u32>,
     /// As of the last decision.
@@ -135,6 +137,7 @@ impl Scheduler {
             home_cpu: Duration::ZERO,
             tick_period: TICK,
             told: None,
+            asking_since: None,
             has_warned: false,
             most_cores: None,
             core_limit: None,
@@ -379,9 +382,11 @@ impl Scheduler {
         }
         self.stall.check(now, &self.table, self.sites.values().map(Site::cores).sum());
         let assured_cores = if now < self.started + queue::PASSING_LOAD { self.home_slots } else { 0 };
+        let asking_since = self.asking_since.unwrap_or(now);
         let Scheduler { table, sites, stall, outlook, .. } = self;
-        let lack = Refill { now, assured_cores, table, sites, stall, outlook, orders: &mut orders }
+        let lack = Refill { now, assured_cores, asking_since, table, sites, stall, outlook, orders: &mut orders }
             .run(&queue, self.core_limit);
+        self.asking_since = (lack.cores_away > 0).then_some(asking_since);
         if self.mode == Mode::Automatic && !is_any_held {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
         }

@@ -24,6 +24,9 @@ const SHORT: Duration = Duration::from_secs(30);
 const SETTLED: Duration = Duration::from_millis(500);
 /// A process that its host wants gone waits this long for a core before it takes part of one.
 const EVICTION_PATIENCE: Duration = Duration::from_secs(2);
+/// A process that is slowed by its calls stays this long on its own core before it takes part of one at home. That adds no
+/// core, and home then sends another away, so each such return must buy a stay that is long beside the two moves.
+const CALLER_PATIENCE: Duration = Duration::from_secs(10);
 /// A process moves from one oversubscribed place to another only if it will be this much faster there.
 const WORTH_SHARING: f32 = 1.5;
 /// Such a move adds no core and takes CPU time at both ends, so it must gain more the longer it is: this much more if it
@@ -36,6 +39,8 @@ pub(super) struct Refill<'a> {
     /// Those that a job which fits its home may use there without a grant. In its first seconds that is all of them, since
     /// the node may still be counting the load of whatever ran before it.
     pub assured_cores: u32,
+    /// Since when it has been telling its daemon that it lacks cores, or now if it has not.
+    pub asking_since: Duration,
     pub table: &'a mut Table,
     pub sites: &'a mut Sites,
     pub stall: &'a mut Stall,
@@ -300,13 +305,16 @@ impl Refill<'_> {
             // It mostly waits for home, where it would at least get part of a core.
             Reason::Calls => {
                 let (place, home) = (Destination::Home, &self.sites[&Destination::Home]);
-                let gains = process.is_io_bound() || (phase.is_last_wave && is_gain(&place, home));
+                let has_waited = self.now >= process.since + CALLER_PATIENCE;
+                let gains = process.is_io_bound() || (phase.is_last_wave && has_waited && is_gain(&place, home));
                 let has_room = home.usage.load < (home.cores() + HOME_SLACK) as f32;
                 return (gains && has_room && self.may_go(process, reason, phase, &place, home, None)).then_some(place);
             }
             Reason::Owner | Reason::Memory if !process.is_home() && process.role != Role::Newborn => {
                 self.now >= evicted_since + EVICTION_PATIENCE
             }
+            // The job hears of idle cores only once it has asked for them.
+            Reason::Load if self.now < self.asking_since + SETTLED => false,
             // While the link is full, it would stay where it is for want of any other choice.
             Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => {
                 phase.is_last_wave && site.usage.sending.has_room_for(process)
