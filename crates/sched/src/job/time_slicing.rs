@@ -14,6 +14,8 @@ use super::{Order, Reason};
 const PAUSE: Duration = Duration::from_millis(8);
 /// Pauses on a node are this far apart, so that each is judged by a new report.
 const PERIOD: Duration = Duration::from_millis(260);
+/// The kernel chooses which of a pair gains by a pause. One that is this far behind has lost several times running.
+const LONG_LAG: Duration = Duration::from_millis(400);
 
 /// With five processes on four cores, Linux leaves three alone and two at half speed, so that the two end long after the
 /// three. When one that is alone stops for a moment, one of the two takes its core, and the pair has changed.
@@ -37,13 +39,24 @@ pub(super) fn even_out(now: Duration, table: &mut Table, sites: &mut Sites, orde
         let mean = processes.iter().map(|process| process.meter.latest_rate).sum::<f32>() / processes.len() as f32;
         let (fast, slow): (Vec<_>, Vec<_>) =
             processes.into_iter().partition(|process| process.meter.latest_rate > mean);
+        let last_cpu = slow.first().map_or(Duration::ZERO, |last| last.meter.cpu());
+        let (passing, slow): (Vec<_>, Vec<_>) =
+            slow.into_iter().partition(|process| process.meter.cpu() > last_cpu + LONG_LAG);
+        let (mut pauses, ahead_since) = (Vec::new(), if passing.is_empty() { now } else { now + PAUSE });
         for (ahead, behind) in fast.into_iter().rev().zip(slow) {
             if ahead.meter.cpu() > behind.meter.cpu() + PERIOD / 2
                 && ahead.meter.latest_rate > 1.2 * behind.meter.latest_rate
             {
-                ahead.hold(now, Reason::TimeSlice);
-                orders.push(Order::Hold(ahead.pid));
+                pauses.push((ahead, ahead_since));
             }
+        }
+        // Those that may share the last one's core stop too. They go on first, and so wake on the core that is idle.
+        if !pauses.is_empty() {
+            pauses.extend(passing.into_iter().map(|process| (process, now)));
+        }
+        for (process, since) in pauses {
+            process.hold(since, Reason::TimeSlice);
+            orders.push(Order::Hold(process.pid));
         }
     }
 }
