@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use roam_protocol::fscache::{BLOCK_BYTES, FromCache, MOST_BLOCKS, MOST_DESCRIPTORS};
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, Holding, News, Report, Step, ToHome, ToHost};
 use roam_protocol::local::{FromKeeper, Reservation};
+use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Peer};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -26,6 +28,8 @@ pub const UNDER_GRANT: u64 = 0;
 /// A link that has had no use for this long is closed, which lets its runner go.
 const IDLE: Duration = Duration::from_secs(20);
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
+/// A listing waits this long for a host, and then shows its last report.
+const USAGE_PATIENCE: Duration = Duration::from_millis(25);
 const MOST_RELAYS: usize = 4096;
 const MOST_FILES_AT_ONCE: usize = 32;
 
@@ -44,6 +48,17 @@ pub async fn connect(job: &Rc<Job>, peer: Peer, reservation: u64) -> anyhow::Res
     ensure!(job.spec.may_use(&peer.node), "{} is not among the job's hosts", peer.node);
     let known = job.hosts.borrow().get(&peer.node).cloned();
     known.map_or_else(|| Listener::start(job, peer), Ok)?.reserved(reservation).await
+}
+
+/// Brings the CPU times of the job's bodies up to date, as far as their hosts answer at once.
+pub async fn refresh_usages(job: &Job) {
+    let ask = async |host: Arc<Host>| {
+        let answer = host.told_usages.notified();
+        host.outbox.send(ToHost::AskUsages);
+        answer.await
+    };
+    let hosts: Vec<_> = job.hosts.borrow().values().filter(|host| host.is_in_use()).cloned().collect();
+    let _ = tokio::time::timeout(USAGE_PATIENCE, join_all(hosts.into_iter().map(ask))).await;
 }
 
 /// A body of the process that the host is about to make.
@@ -113,6 +128,11 @@ impl Listener {
         self.job.record(self.host.direct.pid_of(epoch)?)
     }
 
+    fn live_guest(&self, epoch: Epoch) -> Option<(Rc<Record>, Rc<RemoteBody>)> {
+        let record = self.guest(epoch)?;
+        record.live().filter(|body| body.epoch == epoch).map(|body| (record, body))
+    }
+
     fn guests(&self) -> impl Iterator<Item = (Epoch, Rc<Record>)> {
         self.host.direct.list().into_iter().filter_map(|(epoch, pid)| Some((epoch, self.job.record(pid)?)))
     }
@@ -130,6 +150,7 @@ impl Listener {
                 self.host.direct.note_taken(epoch);
             }
             ToHome::Reports(reports) => reports.into_iter().for_each(|(epoch, report)| self.on_report(epoch, report)),
+            ToHome::Usages(usages) => self.on_usages(usages),
             ToHome::Fetch { file, offset } => {
                 self.fetches.borrow_mut().push_back((file, offset));
                 self.fetched.notify_one();
@@ -163,12 +184,19 @@ impl Listener {
     }
 
     fn on_report(&self, epoch: Epoch, report: Report) {
-        if let Some(record) = self.guest(epoch)
-            && let Some(body) = record.live().filter(|body| body.epoch == epoch)
-        {
+        if let Some((record, body)) = self.live_guest(epoch) {
             body.report.set(report);
             self.job.sample(&record);
         }
+    }
+
+    fn on_usages(&self, usages: Vec<(Epoch, Usage)>) {
+        for (epoch, usage) in usages {
+            if let Some((_, body)) = self.live_guest(epoch) {
+                body.report.update(|report| Report { usage, ..report });
+            }
+        }
+        self.host.told_usages.notify_waiters();
     }
 
     /// A body that is still being built has the epoch of its move.

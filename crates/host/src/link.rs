@@ -114,6 +114,7 @@ impl Recipient for LinkReader {
                 });
             }
             ToHost::Room => session.outbox.open_gate(),
+            ToHost::AskUsages => session.tell_usages(),
             ToHost::ForgetImage(image) => session.images.forget(image),
             ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
                 let handle = BodyHandle::open(session, epoch);

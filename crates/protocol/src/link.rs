@@ -63,6 +63,8 @@ pub enum ToHost {
     ForgetImage(Epoch),
     /// Answers `WantsRoom`.
     Room,
+    /// Answered by `Usages`.
+    AskUsages,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,6 +94,8 @@ pub enum ToHome {
     ImageKept(Epoch, Result<FileId, String>),
     /// The next message is a call that carries this many bytes. It and all that follows are sent after `Room` has come.
     WantsRoom(u64),
+    /// What each body has used by now. Unlike a report it is no sample for placement, which needs even intervals.
+    Usages(Vec<(Epoch, Usage)>),
 }
 
 /// Where a host stands with a file or a template.

@@ -1,6 +1,8 @@
 //! Scripts depend on the names of commands and fields, and on output that is plain when it is not a terminal.
 
-use roam_tests::{Lab, Value};
+use std::time::Instant;
+
+use roam_tests::{Lab, PATIENCE, Value, millis, wait_until};
 
 #[test]
 fn every_listing_has_its_fields_and_is_plain_in_a_pipe() {
@@ -26,4 +28,21 @@ fn every_listing_has_its_fields_and_is_plain_in_a_pipe() {
         let closed = home.shell(&format!("exec 3> >(:); wait $!; roam {command} >&3"));
         assert_eq!(closed.stderr, "", "roam {command}");
     }
+}
+
+#[test]
+fn a_listing_has_newer_cpu_times_than_the_hosts_last_report() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let _job = home.start_program("--on n1", "spin");
+    let away = || home.jobs()[0]["cpu_seconds_away"].as_f64().expect("a number");
+    // Reports come 250 ms apart.
+    wait_until("three different readings between two reports", PATIENCE, || {
+        let (start, mut readings) = (Instant::now(), Vec::new());
+        while let Some(reading) = Some(away()).filter(|_| start.elapsed() < millis(200)) {
+            readings.push(reading);
+        }
+        readings.dedup();
+        readings.len() >= 3
+    });
 }

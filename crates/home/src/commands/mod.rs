@@ -6,7 +6,7 @@
 mod why;
 
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use roam_net::local::{Incoming, LineReceiver};
 use roam_os::clock::now_ns;
@@ -25,6 +25,9 @@ pub type Receiver = LineReceiver<ToKeeper>;
 
 /// A rest is this many times as long as the round's CPU time, so the rounds take a tenth of the keeper's thread at most.
 const REST_FACTOR: u64 = 9;
+/// Hosts report only four times a second, which is too coarse to work out a job's speed from two listings. So a listing
+/// asks them, unless another has within this time.
+const FRESH: Duration = Duration::from_millis(50);
 
 pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
     // The daemon limits the listings that each user has under way.
@@ -62,7 +65,12 @@ fn is_public(question: &Question) -> bool {
 /// Equal questions of a round share one answer, which is made after all of them were asked.
 async fn answer_in_rounds(job: Rc<Job>, mut queue: mpsc::UnboundedReceiver<(u64, Question)>) {
     let (mut round, cpu_ns) = (Vec::new(), || now_ns(libc::CLOCK_THREAD_CPUTIME_ID));
+    let mut fresh_until = Instant::now();
     while queue.recv_many(&mut round, usize::MAX).await > 0 {
+        if Instant::now() >= fresh_until {
+            fresh_until = Instant::now() + FRESH;
+            hosts::refresh_usages(&job).await;
+        }
         let began_ns = cpu_ns();
         while let Some((_, question)) = round.first().cloned() {
             let answer = consider(&job, question.clone()).await.unwrap_or(Answer::Unknown);
@@ -90,7 +98,7 @@ async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
             Answer::Killed
         }
         Question::Move(pid, destination) => {
-            let asked = std::time::Instant::now();
+            let asked = Instant::now();
             let moved = move_now(job, &*job.record(pid)?, destination).await;
             Answer::Moved(moved.map(|row| MoveRow { total_ms: asked.elapsed().as_secs_f64() * 1e3, ..row }))
         }

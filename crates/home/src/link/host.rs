@@ -13,7 +13,7 @@ use roam_protocol::link::{Order, Report, ToHost};
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{ProcSample, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid, migrate};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::images::Answer;
 use crate::calls::direct::DirectCalls;
@@ -28,6 +28,8 @@ pub struct Host {
     pub cache: Arc<CacheClient>,
     /// It also lists the bodies that the host has been given.
     pub direct: Arc<DirectCalls>,
+    /// It has answered `AskUsages`.
+    pub told_usages: Notify,
     state: watch::Sender<State>,
     is_weaker: AtomicBool,
     /// Those who wait for a sample of a body, by the number of their question.
@@ -74,6 +76,7 @@ impl Host {
             outbox,
             cache,
             direct,
+            told_usages: Notify::new(),
             state: watch::Sender::new(State::Dialling),
             is_weaker,
             lookers,

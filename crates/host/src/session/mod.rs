@@ -148,6 +148,11 @@ impl Session {
         self.outbox.send(ToHome::ImageKept(image, outcome.map_err(|error| format!("{error:#}"))));
     }
 
+    pub fn tell_usages(&self) {
+        let usage = |slot: &Rc<Slot>| Some((slot.epoch, slot.meter.borrow_mut().as_mut()?.cpu()));
+        self.outbox.send(ToHome::Usages(self.slots.borrow().values().filter_map(usage).collect()));
+    }
+
     pub fn tell_cache(&self, epoch: Epoch, message: FromCache) {
         self.outbox.send(ToHome::FromCache(epoch, message));
     }
