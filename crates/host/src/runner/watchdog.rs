@@ -7,6 +7,7 @@
 //! A guest may also keep the runner waiting on purpose, so such lifts are rationed: see `protocol::lift`.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,8 @@ use tokio::sync::watch;
 
 /// The runner is in trouble if it cannot run an idle task, or finish a hurried step, within this.
 const PATIENCE: Duration = Duration::from_millis(200);
+/// A runner that has been blocked for so long is about to lose its lease, and with it healthy guests. No ration applies then.
+const LEASE_AT_STAKE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(5);
 /// How often the larger share is set again, since any of the node's runners may end it.
 const BOOST: Duration = Duration::from_millis(10);
 /// A script is a few instructions between calls. A thread that computes for this long in one is running something else.
@@ -46,20 +49,29 @@ impl Watchdog {
             // Slow steps must not use up what keeps the lease.
             let (start, mut for_runner, mut for_steps) = (Instant::now(), LiftBudget::default(), LiftBudget::default());
             loop {
-                let sign_of_life = runtime.spawn(async {});
+                let (asked, sign_of_life) = (start.elapsed(), runtime.spawn(async {}));
                 std::thread::sleep(PATIENCE);
                 let (mut is_lifted, mut untold) = (false, Duration::ZERO);
                 loop {
                     let (now, is_blocked) = (start.elapsed(), !sign_of_life.is_finished());
                     let is_hurried = overdue.load(Relaxed) > 0 && !terms.borrow().has_spent_lifts;
                     let budget = if is_blocked { &mut for_runner } else { &mut for_steps };
-                    if !(is_blocked || is_hurried) || budget.is_spent(now) || guests.set_idle(false).is_err() {
+                    let may_lift = !budget.is_spent(now) || is_blocked && LEASE_AT_STAKE.contains(&(now - asked));
+                    if is_blocked && !may_lift {
+                        // The same wait goes on being timed.
+                        if std::mem::take(&mut is_lifted) {
+                            let _ = guests.set_idle(true);
+                        }
+                        std::thread::sleep(PATIENCE);
+                        continue;
+                    } else if !(is_blocked || is_hurried) || !may_lift || guests.set_idle(false).is_err() {
                         break;
                     }
                     std::thread::sleep(BOOST);
                     let length = start.elapsed() - now;
                     budget.spend(now + length, length);
-                    (is_lifted, untold) = (true, untold + length);
+                    // The daemon's budget is for steps alone.
+                    (is_lifted, untold) = (true, if is_blocked { untold } else { untold + length });
                     if untold >= PATIENCE {
                         daemon.send(FromRunner::Lifted(std::mem::take(&mut untold)));
                     }

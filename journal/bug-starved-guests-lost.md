@@ -1,0 +1,18 @@
+# A busy owner cost honest guests their lease
+
+## How it showed
+Once [lifts were rationed](bug-stuck-guest.md), `races::an_owner_who_starves_the_guests_...` failed in 9 of 13 runs with six labs on six cores, and in none of 12 before.
+Home said that the host had been silent for 7 s, and ended eight healthy processes.
+
+## Cause
+A starved guest that holds the lock on its memory blocks the runner. Such guests used up the runner's 8 s of lifts, after which lifts of 10 ms did not free it in time.
+
+## Fix
+A runner that has been blocked for 1 s gets a lift whatever its budget, until it runs again or 5 s are over. Lifts for a blocked runner no longer count against
+the user's budget for steps, which the guests then need in order to leave.
+
+## Test
+`races::an_owner_who_starves_the_guests_neither_kills_nor_traps_them`.
+
+## Cost
+Guests that keep blocking their runner get more than a twentieth of the time at ordinary priority: for as long as it takes to free the runner, about once a second.
