@@ -37,6 +37,7 @@ impl Process {
     /// Answers `Request::TakeSignals` for a parked thread. One that is about to resume a call gets its signals in that call.
     pub(super) async fn hand_over_signals(&mut self, tid: Pid, sequence: u64) -> anyhow::Result<()> {
         let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
+        slot.stop_awaiting_repeat();
         let signals = match slot.saved_call {
             Some(_) => Vec::new(),
             None => deliver_pending(&tracee, slot, Vec::new()).await?,

@@ -346,7 +346,8 @@ impl Body {
     /// Notes where the call was made, to know the return to it from the handler.
     pub(super) async fn withdraw_for_signal(&mut self, tid: Pid) -> anyhow::Result<()> {
         let then = self.thread(tid)?.call().map(|call| &call.then);
-        let is_in_call = !matches!(then, None | Some(Then::ReturnFromSignal | Then::Access(_) | Then::Nothing));
+        let is_in_call =
+            !matches!(then, None | Some(Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing));
         self.withdraw(tid).await?;
         if is_in_call {
             self.leave_stub(tid)?;
