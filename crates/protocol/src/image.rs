@@ -155,7 +155,7 @@ pub struct ProcessState {
 pub type CpuTimers = [[u64; 4]; 2];
 
 /// The soft limits that the host's kernel has to enforce, and the limits of home's kernel.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     pub stack: u64,
     pub data: u64,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use roam_net::random_bytes;
 use roam_protocol::Epoch;
-use roam_protocol::image::Image;
+use roam_protocol::image::{Image, Limits};
 use roam_protocol::replay::ImageKey;
 use tokio::time::Instant;
 
@@ -35,7 +35,7 @@ pub struct Schedule {
     last_tried: Instant,
     next_check: Instant,
     /// The image whose copies are being made.
-    pending: Option<(Epoch, Rc<Image>)>,
+    pending: Option<(Epoch, Rc<Image>, Limits)>,
 }
 
 impl Schedule {
@@ -86,7 +86,7 @@ impl Process {
         self.deputy.iter().for_each(|deputy| start.files.mark_cut(&deputy.copies));
         let (job, record, key) = (self.job.clone(), self.record.clone(), ImageKey(random_bytes()));
         let original = ImageCopy::save(&body, epoch, key);
-        start.schedule.pending = Some((epoch, Rc::new(image)));
+        start.schedule.pending = Some((epoch, Rc::new(image), start.latest_limits));
         tokio::task::spawn_local(async move {
             record.post(Mail::Stored(epoch, store(&job, original, key, record.resident_bytes()).await))
         });
@@ -94,12 +94,12 @@ impl Process {
 
     pub fn on_stored(&mut self, epoch: Epoch, stored: anyhow::Result<StoredPages>) {
         let Some(start) = &mut self.recovery.start else { return };
-        let Some((_, image)) = start.schedule.pending.take_if(|(pending, _)| *pending == epoch) else { return };
+        let Some((_, image, limits)) = start.schedule.pending.take_if(|(pending, ..)| *pending == epoch) else { return };
         match stored {
             Ok(stored) if start.log.cut() => {
                 tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");
                 start.files.cut();
-                (start.image, start.snapshot, start.stored) = (image, None, Some(stored));
+                (start.image, start.limits, start.snapshot, start.stored) = (image, limits, None, Some(stored));
             }
             Ok(_) => {}
             Err(error) => tracing::info!(pid = %self.pid, "a later image could not be stored: {error:#}"),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use roam_faults::{Bug, point};
 use roam_net::pages::Memory;
-use roam_protocol::image::Image;
+use roam_protocol::image::{Image, Limits};
 use roam_protocol::link::{News, Order, Plan, Step};
 use roam_protocol::listing::EventKind;
 use roam_protocol::replay::ReplayPlan;
@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use super::Process;
 use super::later_images::Schedule;
-use super::moving::{Recall, deputy};
+use super::moving::Recall;
 use crate::files::copies::PinnedFiles;
 use crate::files::sources::Source;
 use crate::hosts;
@@ -49,6 +49,9 @@ pub struct Recovery {
 /// What a replay starts from.
 pub(super) struct Start {
     pub image: Rc<Image>,
+    /// Those that the body had when the image was taken, and those that it has at the end of the log.
+    pub limits: Limits,
+    pub latest_limits: Limits,
     /// The one that the image inherits from.
     pub snapshot: Option<Rc<Snapshot>>,
     /// Where the pages of a later image are. Those of the first are with the log.
@@ -77,6 +80,10 @@ impl Recovery {
         self.start.iter().for_each(|start| start.log.add_order(&Order::Run));
     }
 
+    pub fn note_limits(&mut self, limits: Limits) {
+        self.start.iter_mut().for_each(|start| start.latest_limits = limits);
+    }
+
     pub fn note_unconfirmed_birth(&mut self, child: Pid) {
         self.unconfirmed.push(child);
     }
@@ -89,16 +96,20 @@ impl Recovery {
 
 impl Process {
     /// A move to this body has been committed, and it has been sent nothing since.
-    pub fn log_move(&mut self, body: &RemoteBody, image: &Image, snapshot: Option<Rc<Snapshot>>) {
+    pub fn log_move(&mut self, body: &RemoteBody, image: &Image, limits: Limits, snapshot: Option<Rc<Snapshot>>) {
         let Some((store, spec)) = self.job.store.get().zip(self.job.spec.recovery.as_ref()) else { return };
         let start = self.recovery.start.get_or_insert_with(|| {
             let image = Rc::new(Image { revision: None, ..image.clone() });
             let (log, schedule) = (Arc::new(Log::new(store.clone())), Schedule::new(spec.image_period));
             let mut files = PinnedFiles::default();
             self.deputy.iter().for_each(|deputy| files.mark_cut(&deputy.copies));
-            Start { image, snapshot, stored: None, log, files, schedule }
+            Start { image, limits, latest_limits: limits, snapshot, stored: None, log, files, schedule }
         });
         body.host.direct.set_log(body.epoch, start.log.clone());
+        // A move also brings limits that were set from outside the job. A replay has to get them at the same point.
+        if std::mem::replace(&mut start.latest_limits, limits) != limits {
+            body.order(Order::Limits(limits));
+        }
     }
 
     /// The body is about to map a copy of this file, and so would a replay.
@@ -178,7 +189,7 @@ impl Process {
     }
 
     fn build_again(&mut self, to: &ReservedHost) -> anyhow::Result<()> {
-        let (limits, old) = (deputy::limits(&self.any_thread()?)?, self.record.live().context("no body")?);
+        let old = self.record.live().context("no body")?;
         let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return Ok(()) };
         attempt.reader = Some(start.log.read()?);
         let pages = start.stored.as_ref().map(StoredPages::sealed).transpose()?;
@@ -191,7 +202,7 @@ impl Process {
         new.order(Order::Build(Box::new(Plan {
             image: Image { usage: report.usage, ..Image::clone(&start.image) },
             is_precopy: false,
-            limits,
+            limits: start.limits,
             reservation: to.reservation,
             resident_bytes: report.resident_bytes,
             source: self.job.home().clone(),

@@ -171,6 +171,7 @@ impl Process {
                 Some(few) => Some(few.pack().await?.into()),
                 None => None,
             };
+            transit.limits = Some(limits);
             transit.enclosed_at = pages.is_some().then(Instant::now);
             let (image, reservation, resident_bytes) =
                 (Image::clone(&image), transit.reservation, transit.resident_bytes);
@@ -238,8 +239,8 @@ impl Process {
         if let Some(new) = &new {
             new.start(image.usage, self.transit().resident_bytes);
             self.travels_whole = false;
-            let snapshot = self.transit().snapshot.take();
-            self.log_move(new, &image, snapshot);
+            let (snapshot, limits) = (self.transit().snapshot.take(), self.transit().limits.context("no limits")?);
+            self.log_move(new, &image, limits, snapshot);
         } else {
             self.recovery.forget();
         }

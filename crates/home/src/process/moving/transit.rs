@@ -8,7 +8,7 @@ use std::time::Duration;
 use roam_image::precopy::Precopy;
 use roam_net::pages::{Memory, PageTransport};
 use roam_os::tracee::Wakeup;
-use roam_protocol::image::Image;
+use roam_protocol::image::{Image, Limits};
 use roam_protocol::link::Transfer;
 use roam_protocol::listing::MoveRow;
 use roam_protocol::rounds::Rounds;
@@ -63,6 +63,8 @@ pub struct Transit {
     pub pages_to_save: Option<Memory>,
     /// What the process has where it is.
     pub resident_bytes: u64,
+    /// Those with which the new body has been built.
+    pub limits: Option<Limits>,
     /// When the image was sent, if its pages went with it.
     pub enclosed_at: Option<Instant>,
     /// Set while the process is being copied from home as it runs.
@@ -115,6 +117,7 @@ impl Transit {
             pages: None,
             pages_to_save: None,
             resident_bytes: 0,
+            limits: None,
             enclosed_at: None,
             precopy: None,
             snapshot: None,

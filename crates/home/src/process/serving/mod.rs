@@ -250,7 +250,9 @@ impl Process {
 
     pub fn handle_limits(&mut self) -> anyhow::Result<()> {
         self.close_duplicates(Affected::All);
-        self.order(Order::Limits(deputy::limits(&self.any_thread()?)?));
+        let limits = deputy::limits(&self.any_thread()?)?;
+        self.recovery.note_limits(limits);
+        self.order(Order::Limits(limits));
         self.cpu_watch.look_again();
         Ok(())
     }
