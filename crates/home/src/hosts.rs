@@ -90,6 +90,7 @@ impl Listener {
                 error = listener.send_pieces() => error.into(),
                 error = listener.job.cache.serve(&listener.host.cache) => error.into(),
             };
+            listener.wait_out_lease().await;
             listener.lose(format!("{error:#}"));
         });
         Ok(host)
@@ -120,6 +121,14 @@ impl Listener {
             } else if used.elapsed() > IDLE {
                 return anyhow!("the link to {node} was idle");
             }
+        }
+    }
+
+    /// The link has ended, but the host may not know that. Its bodies are not lost until they have surely stopped.
+    async fn wait_out_lease(&self) {
+        while self.host.has_lease() && self.guests().next().is_some() {
+            self.fail_arrivals();
+            tokio::time::sleep(CHECK_PERIOD).await;
         }
     }
 

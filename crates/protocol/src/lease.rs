@@ -9,6 +9,8 @@ pub const RENEWAL_NS: u64 = SECOND_NS / 4;
 pub const TERM_NS: u64 = 5 * SECOND_NS;
 /// How long after a lease has ended its bodies are surely stopped, if they may be replayed. Home has not given them up by then.
 pub const OVERDUE_NS: u64 = (LOST_AFTER_NS - TERM_NS) * 3 / 4;
+/// How long after it has granted a lease home may take the bodies for stopped, however the link has ended.
+pub const STOPPED_AFTER_NS: u64 = TERM_NS + OVERDUE_NS + RENEWAL_NS;
 /// Leaves three of the ten promised seconds for a busy home to end the deputies.
 pub const LOST_AFTER_NS: u64 = 7 * SECOND_NS;
 /// No process is kept frozen for a move to a host that has been silent for this long. It may be a parent that has a

@@ -1,6 +1,7 @@
 //! One link as its link thread runs it: the connection, the lease, and the sorting of what comes in.
 
 use std::io;
+use std::io::ErrorKind::{PermissionDenied, QuotaExceeded, UnexpectedEof};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use roam_os::clock::monotonic_ns;
 use roam_protocol::JobKey;
 use roam_protocol::cpu::{Class, Cpu};
 use roam_protocol::fscache::FromCache;
-use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, RoundTripTimer, SilenceTimer};
+use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, RoundTripTimer, STOPPED_AFTER_NS, SilenceTimer};
 use roam_protocol::link::{News, Occupancy, Preface, Purpose, ToHome, ToHost};
 use tokio::sync::{mpsc, oneshot};
 
@@ -94,9 +95,15 @@ pub async fn run(
         error = connection.host.outbox.write(writer, || connection.preface()) => error,
     };
     tracing::debug!(%node, %error, "a link broke");
+    // A runner that closes the link takes its bodies with it, and one that is cut off for cause is not trusted to keep
+    // a lease. But a reset may come from a firewall, and beside a replay no body may run even for a moment.
+    let is_deliberate = matches!(error.kind(), UnexpectedEof | PermissionDenied | QuotaExceeded);
+    if is_deliberate && !connection.shared.is_logged {
+        connection.host.stopped_by_ns.store(0, Relaxed);
+    }
     match error.kind() {
-        io::ErrorKind::PermissionDenied => anyhow!("{node} has been revoked"),
-        io::ErrorKind::QuotaExceeded => anyhow!("{node} flooded its link"),
+        PermissionDenied => anyhow!("{node} has been revoked"),
+        QuotaExceeded => anyhow!("{node} flooded its link"),
         _ => anyhow!("the link to {node} broke"),
     }
 }
@@ -107,10 +114,16 @@ async fn dial(shared: &Shared, host: &Host, number: u64) -> anyhow::Result<Strea
         frame::write(&mut stream, &Purpose::Link { number, cpu: shared.shown.clone(), is_logged: shared.is_logged })
             .await?;
         let welcome = frame::read::<Result<Class, String>>(&mut stream, WELCOME_LIMIT_BYTES).await?;
+        note_lease(host);
         host.set_up(!welcome.map_err(|reason| anyhow!(reason))?.features.includes(shared.own.features));
         anyhow::Ok(stream)
     };
     greet.await.with_context(|| format!("linking to {}", host.peer.node))
+}
+
+/// The runner counts a lease from before this moment.
+fn note_lease(host: &Host) {
+    host.stopped_by_ns.store(monotonic_ns() + STOPPED_AFTER_NS, Relaxed);
 }
 
 impl Connection {
@@ -170,6 +183,7 @@ impl Recipient for Connection {
             ToHome::Renew { asked_ns, token } => {
                 let mut round_trips = self.round_trips.lock();
                 let asked_ns = round_trips.hear(token).then_some(asked_ns);
+                asked_ns.inspect(|_| note_lease(&self.host));
                 self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
             }
             ToHome::WantsRoom(bytes) => self.is_flooded.store(!self.ask_for_room(bytes), Relaxed),
@@ -191,7 +205,7 @@ impl Recipient for Connection {
 
     fn batch_ended(&self) -> io::Result<()> {
         self.host.direct.end_batch(std::mem::take(&mut self.batch.lock()));
-        if self.is_flooded.load(Relaxed) { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(()) }
+        if self.is_flooded.load(Relaxed) { Err(QuotaExceeded.into()) } else { Ok(()) }
     }
 }
 

@@ -3,12 +3,13 @@
 use std::cell::Cell;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::anyhow;
 use parking_lot::Mutex;
 use roam_net::channel::Outbox;
+use roam_os::clock::monotonic_ns;
 use roam_protocol::link::{Order, Report, ToHost};
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{ProcSample, View};
@@ -32,6 +33,8 @@ pub struct Host {
     pub told_usages: Notify,
     state: watch::Sender<State>,
     is_weaker: AtomicBool,
+    /// On the monotonic clock. Until then its bodies may be running, even if the link has ended.
+    pub(super) stopped_by_ns: AtomicU64,
     /// Those who wait for a sample of a body, by the number of their question.
     lookers: Mutex<HashMap<u64, (Epoch, oneshot::Sender<ProcSample>)>>,
     /// The later images that it keeps, and who waits to hear that it has one.
@@ -70,7 +73,7 @@ impl Host {
         let outbox = Outbox::default();
         let (cache, direct) =
             (CacheClient::new(outbox.clone()).into(), DirectCalls::new(outbox.clone(), changes).into());
-        let (is_weaker, lookers, images, users) = Default::default();
+        let (is_weaker, stopped_by_ns, lookers, images, users) = Default::default();
         Self {
             peer,
             outbox,
@@ -79,6 +82,7 @@ impl Host {
             told_usages: Notify::new(),
             state: watch::Sender::new(State::Dialling),
             is_weaker,
+            stopped_by_ns,
             lookers,
             images,
             users,
@@ -116,6 +120,11 @@ impl Host {
     /// Whether its CPU lacks features that home has, and that the job has not been shown.
     pub fn is_weaker(&self) -> bool {
         self.is_weaker.load(Relaxed)
+    }
+
+    /// Whether the last lease that it was granted may still let its bodies run.
+    pub fn has_lease(&self) -> bool {
+        monotonic_ns() < self.stopped_by_ns.load(Relaxed)
     }
 
     pub fn is_in_use(&self) -> bool {

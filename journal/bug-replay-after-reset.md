@@ -1,0 +1,20 @@
+# A reset link started a replay beside the old body
+
+## How it showed
+A firewall at home answered the link's packets with resets, while the host heard nothing. Home replayed the process at once, and the old body
+computed beside it for the 5 s of its lease. Without `--recover`, the parent was told of SIGPWR while the body still ran.
+
+## Cause
+Only silence was timed against the lease. Any other end of a link was taken for the death of the runner.
+
+## Fix
+Home notes when it last granted a lease. When a link ends, its bodies are not lost until that has run out, with the same margin as after silence. Moves to that host fail at once.
+
+Without `--recover` there is no wait if the runner has closed the link, or if home has cut it off for a revocation or a flood. With `--recover` there always is, since a dying
+runner's socket closes a moment before its bodies die.
+
+## Test
+`tests/cases/replay-after-reset`, and `tests/cases/loss-after-reset` for a job without `--recover`.
+
+## Cost
+Availability. After a reset, and under `--recover` after the death of a runner too, a loss is seen after 7 s instead of at once. The job cannot use that host meanwhile.
