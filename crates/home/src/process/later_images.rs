@@ -94,7 +94,9 @@ impl Process {
 
     pub fn on_stored(&mut self, epoch: Epoch, stored: anyhow::Result<StoredPages>) {
         let Some(start) = &mut self.recovery.start else { return };
-        let Some((_, image, limits)) = start.schedule.pending.take_if(|(pending, ..)| *pending == epoch) else { return };
+        let Some((_, image, limits)) = start.schedule.pending.take_if(|(pending, ..)| *pending == epoch) else {
+            return;
+        };
         match stored {
             Ok(stored) if start.log.cut() => {
                 tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");

@@ -16,6 +16,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use roam_net::blob::{Blob, Place};
+use roam_net::random_bytes;
 use roam_protocol::image::{Audience, FileId};
 use roam_protocol::local::RunnerSpec;
 use rustix::fs::FallocateFlags;
@@ -112,8 +113,9 @@ impl MappedFiles {
         if let Ok(blob) = check(&path, id).await {
             return Ok(Arc::new(blob));
         }
-        let partial = path.with_extension(std::process::id().to_string());
-        let create = || File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&partial);
+        // The hash is only a home's claim, which other fetches may share. So each has a new file that no other can write.
+        let partial = path.with_extension(u128::from_le_bytes(random_bytes()).to_string());
+        let create = || File::options().read(true).write(true).create_new(true).mode(0o600).open(&partial);
         let blob = self.fetch(fetcher, id, create).await.inspect_err(|_| drop(fs::remove_file(&partial)))?;
         fs::rename(&partial, &path)?;
         // Only the file that was written has been checked, and the name may lead to another by now.
