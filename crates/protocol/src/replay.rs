@@ -25,6 +25,8 @@ pub enum Entry {
     Call { tid: Pid, digest: Digest },
     /// The host itself gave the thread a value. `key` says what was asked, as far as the kind of value does not.
     Input { tid: Pid, key: u32, value: Value },
+    /// The body used so many nanoseconds of CPU time since the last entry of this kind.
+    Computed(u64),
     /// The runner took the next order of home's stream.
     Mark,
     /// A later image has been taken just before this, and its threads' calls are numbered on from here.
@@ -87,6 +89,8 @@ pub struct SealedPages {
 pub struct ReplayPlan {
     /// The CPU time that the replay may take.
     pub cpu_ns: u64,
+    /// It waits for only half of each `Entry::Computed`.
+    pub is_hurried: bool,
     /// If `None`, they come with the log.
     pub pages: Option<SealedPages>,
 }

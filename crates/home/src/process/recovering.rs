@@ -65,6 +65,8 @@ struct Attempt {
     lost: NodeId,
     /// How many hosts have been tried before this one.
     tried: u32,
+    /// An earlier replay has diverged, perhaps because its threads had got further than the first time.
+    is_hurried: bool,
     /// `None` while a host is being looked for.
     reader: Option<Reader>,
 }
@@ -153,7 +155,7 @@ impl Process {
             return self.fail_recovery(&why);
         }
         self.job.announce(EventKind::Recovering, self.pid, Some(lost.clone()), None, reason);
-        self.look_for_host(Attempt { lost, tried: 0, reader: None });
+        self.look_for_host(Attempt { lost, tried: 0, is_hurried: false, reader: None });
     }
 
     fn look_for_host(&mut self, attempt: Attempt) {
@@ -169,8 +171,8 @@ impl Process {
     /// This host would not build the body, or none was to be had.
     fn try_again(&mut self, refusal: anyhow::Error) {
         match self.recovery.attempt.take() {
-            Some(Attempt { lost, tried, .. }) if tried < MOST_HOSTS => {
-                self.look_for_host(Attempt { lost, tried: tried + 1, reader: None })
+            Some(attempt) if attempt.tried < MOST_HOSTS => {
+                self.look_for_host(Attempt { tried: attempt.tried + 1, reader: None, ..attempt })
             }
             _ => self.fail_recovery(&refusal),
         }
@@ -209,6 +211,7 @@ impl Process {
             pages: None,
             replay: Some(ReplayPlan {
                 cpu_ns: logged_ns.saturating_mul(2).saturating_add(CPU_SLACK.as_nanos() as u64),
+                is_hurried: attempt.is_hurried,
                 pages,
             }),
         })));
@@ -241,7 +244,10 @@ impl Process {
                 }
             }
             News::Step(_, Step::Failed(refusal)) => self.try_again(anyhow!(refusal)),
-            News::Diverged(why) => self.fail_recovery(&anyhow!(why)),
+            News::Diverged(why) => match self.recovery.attempt.take_if(|attempt| !attempt.is_hurried) {
+                Some(attempt) => self.look_for_host(Attempt { is_hurried: true, reader: None, ..attempt }),
+                None => self.fail_recovery(&anyhow!(why)),
+            },
             News::Replayed => self.end_recovery(),
             _ => {}
         }

@@ -35,7 +35,7 @@ use roam_protocol::usage::Usage;
 use self::calls::allocations::Allocations;
 use self::calls::descriptors::Descriptors;
 use self::in_process::InProcess;
-use self::log::Log;
+use self::log::{Kept, Log};
 use self::moves::Departure;
 pub use self::moves::build;
 use self::paging::PageFile;
@@ -85,8 +85,8 @@ impl Body {
     fn new(handle: BodyHandle, pid: Pid, leader: Thread, vdso: Vdso, usage: Usage) -> io::Result<Self> {
         let regions = Index::open(leader.tracee().live_tid()?)?;
         handle.occupy(Meter::new(leader.tracee().clone(), usage));
+        let log = if handle.session.is_logged { Log::Kept(Kept::new(leader.tracee().clone())) } else { Log::None };
         let (session, threads) = (handle.session.clone(), BTreeMap::from([(pid, leader)]));
-        let log = if session.is_logged { Log::Kept(Default::default()) } else { Log::None };
         Ok(Self {
             log,
             handle,

@@ -234,6 +234,10 @@ impl Session {
                 bail!("home has been silent for too long, so its bodies are destroyed");
             }
             self.check_lease();
+            if self.is_logged {
+                // They have chores even if they make no call.
+                self.wake_bodies();
+            }
             self.templates.sweep(&self.fetcher);
             for epoch in roam_faults::byzantine::usurped_epochs() {
                 self.tell(Epoch(epoch), News::Died("so it says".to_owned()));

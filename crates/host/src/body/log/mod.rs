@@ -3,6 +3,7 @@
 //! Every value that the host itself gives a program passes through `Body::given`. So a replay takes the same paths through
 //! the runner as the first run did.
 
+mod computing;
 mod replay;
 
 use anyhow::{bail, ensure};
@@ -12,21 +13,19 @@ use roam_faults::Bug;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Request, ToHome};
-use roam_protocol::replay::{Digest, Entries, Entry, Value};
+use roam_protocol::replay::{Digest, Entry, Value};
 use roam_protocol::usage::Usage;
 use rustix::rand::{GetRandomFlags, getrandom};
 
+pub(super) use self::computing::{Kept, Pacer};
 pub(super) use self::replay::Replay;
 use super::Body;
 
-/// A body that makes no call sends its log home when it has this much.
-const SENT_FROM_BYTES: usize = 32 << 10;
 const MOST_RANDOM_BYTES: u64 = 1 << 20;
 
 pub(super) enum Log {
     None,
-    /// With what has not been sent home yet.
-    Kept(Entries),
+    Kept(Kept),
     Replayed(Box<Replay>),
 }
 
@@ -39,13 +38,13 @@ impl Log {
         matches!(self, Self::Replayed(_))
     }
 
-    pub fn is_due_home(&self) -> bool {
-        matches!(self, Self::Kept(entries) if entries.bytes.len() >= SENT_FROM_BYTES)
+    pub fn is_due_home(&mut self) -> bool {
+        if let Self::Kept(kept) = self { kept.is_due_home() } else { false }
     }
 
     pub fn add(&mut self, entry: impl FnOnce() -> Entry) {
-        if let Self::Kept(entries) = self {
-            entries.add(&entry());
+        if let Self::Kept(kept) = self {
+            kept.add(&entry());
         }
     }
 
@@ -76,14 +75,11 @@ pub(super) fn key_of(&Notice { nr, args, .. }: &Notice) -> u32 {
 impl Body {
     /// Sends home what has been logged, with these positions of cached files. Returns them if no log is kept.
     pub(super) fn send_log(&mut self, positions: Vec<(i32, u64)>) -> Option<Vec<(i32, u64)>> {
-        let Log::Kept(entries) = &mut self.log else { return Some(positions) };
+        let Log::Kept(kept) = &mut self.log else { return Some(positions) };
+        let entries = kept.take_unsent();
         if !entries.bytes.is_empty() || !positions.is_empty() {
             self.session.count_call(entries.bytes.len() as u64);
-            self.session.outbox.send(ToHome::Log {
-                epoch: self.handle.epoch,
-                entries: std::mem::take(entries),
-                positions,
-            });
+            self.session.outbox.send(ToHome::Log { epoch: self.handle.epoch, entries, positions });
         }
         None
     }
@@ -93,9 +89,9 @@ impl Body {
         match &mut self.log {
             Log::None => Ok(fresh),
             Log::Replayed(replay) => replay.take_input(tid, key()),
-            Log::Kept(entries) => {
+            Log::Kept(kept) => {
                 let entry = Entry::Input { tid, key: key(), value: fresh };
-                entries.add(&entry);
+                kept.add(&entry);
                 let Entry::Input { value, .. } = entry else { unreachable!() };
                 Ok(value)
             }

@@ -20,10 +20,10 @@ use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, News, Order, Request};
-use roam_protocol::replay::{self, Digest, Entries, Entry, Value};
+use roam_protocol::replay::{self, Digest, Entry, Value};
 use roam_protocol::sequence::SequenceCounter;
 
-use super::{Log, key_of};
+use super::{Kept, Log, Pacer, key_of};
 use crate::body::thread::State;
 use crate::body::{Body, Phase};
 use crate::session::Meter;
@@ -53,6 +53,7 @@ pub struct Replay {
     /// No CPU timer had the first time, or home would not have asked for a replay.
     pub has_timer_expired: Cell<bool>,
     room: Memory,
+    pacer: Pacer,
     /// The body's CPU time at which the replay is given up.
     cpu_limit_ns: u64,
     /// When the next check is due, and the body's CPU time at the last.
@@ -82,7 +83,7 @@ struct Unsent {
 }
 
 impl Replay {
-    pub fn new(room: Memory, cpu_limit_ns: u64) -> Self {
+    pub fn new(room: Memory, pacer: Pacer, cpu_limit_ns: u64) -> Self {
         let (entries, first_since_ns, waiting, calls, later, is_stopped, check, idle_checks, alarm_ns) =
             Default::default();
         let supply = Supply::More;
@@ -97,6 +98,7 @@ impl Replay {
             later,
             is_stopped,
             room,
+            pacer,
             cpu_limit_ns,
             check,
             idle_checks,
@@ -199,11 +201,16 @@ impl Body {
         self.check_progress()?;
         let is_settling = self.is_settling()?;
         if !is_settling && self.take_entry().await? {
+            if let Log::Replayed(replay) = &mut self.log {
+                replay.pacer.drop_surplus(self.threads.len() as u64);
+            }
             return Ok(());
         }
+        let is_held_back = self.is_held_back();
         let (alarms, wakeup) = (&self.session.alarms, &self.handle.wakeup);
         let Log::Replayed(replay) = &mut self.log else { return Ok(()) };
-        let due_ns = if is_settling { replay.first_since_ns + SETTLING_NS } else { replay.check.0 };
+        let look_ns = replay.pacer.next_look_ns().filter(|_| !is_held_back).unwrap_or(u64::MAX);
+        let due_ns = if is_settling { replay.first_since_ns + SETTLING_NS } else { replay.check.0.min(look_ns) };
         if std::mem::replace(&mut replay.alarm_ns, due_ns) != due_ns {
             alarms.set(due_ns, wakeup)?;
         }
@@ -245,6 +252,7 @@ impl Body {
                 replay.room.file.write_all_at(bytes, *address)?;
                 Ok(replay.pop().is_some())
             }
+            Some(&Entry::Computed(ns)) => Ok(self.has_computed(ns)? && self.replayed()?.entries.pop_front().is_some()),
             Some(&Entry::Call { tid, digest }) => self.match_call(tid, digest).await,
             Some(Entry::Input { tid, key, value }) => {
                 let (tid, key, is_cycles, is_timeout) =
@@ -277,6 +285,25 @@ impl Body {
             }
             Some(Entry::Mark) => bail!("home left a mark in the log"),
         }
+    }
+
+    fn has_computed(&mut self, logged_ns: u64) -> anyhow::Result<bool> {
+        if self.is_held_back() {
+            return Ok(false);
+        }
+        let mut free_threads = 0;
+        for tid in self.tids() {
+            let is_waiting = self.threads[&tid].is_parked() || self.threads[&tid].is_held();
+            free_threads += u64::from(!is_waiting && self.asking(tid)?.is_none());
+        }
+        let Log::Replayed(replay) = &mut self.log else { return Ok(false) };
+        let is_runnable = || self.handle.meter.borrow().as_ref().is_some_and(Meter::is_runnable);
+        Ok(replay.pacer.has_computed(logged_ns, free_threads, is_runnable))
+    }
+
+    /// The runner has parked the threads, or puts their calls off. So it means nothing if they stand still.
+    fn is_held_back(&self) -> bool {
+        self.is_suspended || !self.takes_calls()
     }
 
     /// A thread that has been parked since it called will call again.
@@ -369,14 +396,12 @@ impl Body {
         if monotonic_ns() < self.replayed()?.check.0 {
             return Ok(());
         }
-        let (cpu_ns, is_runnable, is_suspended) =
-            (self.meter(Meter::cpu).cpu_ns, self.meter(|it| it.is_runnable()), self.is_suspended);
-        let takes_calls = self.takes_calls();
+        let (cpu_ns, is_runnable, is_held_back) =
+            (self.meter(Meter::cpu).cpu_ns, self.meter(|it| it.is_runnable()), self.is_held_back());
         let replay = self.replayed()?;
         let (_, before_ns) = std::mem::replace(&mut replay.check, (monotonic_ns() + CHECK_PERIOD_NS, cpu_ns));
         ensure!(cpu_ns <= replay.cpu_limit_ns, "its replay took more than twice as long as the first time");
-        // A thread whose call the runner has put off has not stalled: it is asking for the first entry.
-        let is_idle = cpu_ns == before_ns && !is_runnable && !is_suspended && takes_calls;
+        let is_idle = cpu_ns == before_ns && !is_runnable && !is_held_back;
         replay.idle_checks = if is_idle { replay.idle_checks + 1 } else { 0 };
         match replay.entries.front() {
             Some(Entry::Input { value, .. }) if replay.idle_checks > 1 && value.is_only_time() => replay.skip_first(),
@@ -389,7 +414,8 @@ impl Body {
 
     /// The threads make anew what they were waiting with, and their waits get their timeouts.
     async fn end_replay(&mut self) -> anyhow::Result<()> {
-        let Log::Replayed(replay) = std::mem::replace(&mut self.log, Log::Kept(Entries::default())) else {
+        let kept = Kept::new(self.tracee(self.pid)?);
+        let Log::Replayed(replay) = std::mem::replace(&mut self.log, Log::Kept(kept)) else {
             return Ok(());
         };
         self.park_all().await?;

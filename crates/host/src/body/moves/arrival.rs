@@ -14,7 +14,7 @@ use roam_protocol::link::{News, Plan, Step};
 use tokio::task::JoinSet;
 
 use crate::body::calls::allocations::Allocations;
-use crate::body::log::{Log, Replay};
+use crate::body::log::{Log, Pacer, Replay};
 use crate::body::thread::{Thread, Unfinished};
 use crate::body::{Body, Phase};
 use crate::sandbox::OpenFile;
@@ -143,7 +143,8 @@ impl Body {
                 Some(pages) => session.images.restore(pages, room).await.context("restoring its image")?,
                 None => room,
             };
-            self.log = Log::Replayed(Box::new(Replay::new(room, image.usage.cpu_ns.saturating_add(replay.cpu_ns))));
+            let cpu_limit_ns = image.usage.cpu_ns.saturating_add(replay.cpu_ns);
+            self.log = Log::Replayed(Box::new(Replay::new(room, Pacer::new(leader, replay.is_hurried), cpu_limit_ns)));
             return Ok(());
         } else if let Some(wire) = &plan.pages {
             let bytes = pages::receive(&mut &wire[..], &room).await?;

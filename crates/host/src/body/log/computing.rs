@@ -1,0 +1,118 @@
+//! How much a body computes between the entries of its log, and having a replay compute as much.
+//!
+//! A thread may work until a signal or another thread tells it to stop, and no request need show how far it got. If a replay
+//! gave that signal, or the other thread's reply, as fast as the log can be read, the work would be left out.
+
+use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns, resolution_ns};
+use roam_os::tracee::Tracee;
+use roam_protocol::replay::{Entries, Entry};
+
+const MS: u64 = 1_000_000;
+/// Less computing than this is left for a later entry, and the CPU clock is read no more often.
+const GRAIN_NS: u64 = MS;
+/// A body that makes no call sends its log home when it has this much, or after so long. A signal that is sent after the
+/// loss of its host then still comes after the work that it had done.
+const SENT_FROM_BYTES: usize = 32 << 10;
+const SENT_AFTER_NS: u64 = 200 * MS;
+/// The CPU clock lags by up to a tick for each thread that is running. No more than so many are allowed for.
+const MOST_LAGGING_THREADS: u64 = 16;
+
+/// The log of a first run.
+pub struct Kept {
+    leader: Tracee,
+    unsent: Entries,
+    /// The reading of the body's CPU clock up to which the log accounts for it.
+    logged_ns: u64,
+    /// When that clock was last read, and when the log was last sent.
+    looked_ns: u64,
+    sent_ns: u64,
+}
+
+/// Holds a replay to the computing in its log.
+pub struct Pacer {
+    leader: Tracee,
+    is_hurried: bool,
+    /// The reading of the body's CPU clock up to which entries have been paid for.
+    counted_ns: u64,
+    /// While an entry waits: when to look next, and the CPU clock at the last look.
+    look: Option<(u64, u64)>,
+}
+
+impl Kept {
+    pub fn new(leader: Tracee) -> Self {
+        Self { logged_ns: cpu_ns(&leader), leader, unsent: Entries::default(), looked_ns: 0, sent_ns: 0 }
+    }
+
+    pub fn add(&mut self, entry: &Entry) {
+        self.add_computing();
+        self.unsent.add(entry);
+    }
+
+    pub fn is_due_home(&mut self) -> bool {
+        let is_old = monotonic_ns() >= self.sent_ns + SENT_AFTER_NS;
+        if is_old {
+            self.add_computing();
+        }
+        self.unsent.bytes.len() >= if is_old { 1 } else { SENT_FROM_BYTES }
+    }
+
+    pub fn take_unsent(&mut self) -> Entries {
+        self.sent_ns = monotonic_ns();
+        std::mem::take(&mut self.unsent)
+    }
+
+    fn add_computing(&mut self) {
+        let now_ns = monotonic_ns();
+        if now_ns < self.looked_ns + GRAIN_NS {
+            return;
+        }
+        self.looked_ns = now_ns;
+        let computed_ns = cpu_ns(&self.leader).saturating_sub(self.logged_ns);
+        if computed_ns >= GRAIN_NS {
+            self.logged_ns += computed_ns;
+            self.unsent.add(&Entry::Computed(computed_ns));
+        }
+    }
+}
+
+impl Pacer {
+    pub fn new(leader: Tracee, is_hurried: bool) -> Self {
+        Self { counted_ns: cpu_ns(&leader), leader, is_hurried, look: None }
+    }
+
+    pub fn next_look_ns(&self) -> Option<u64> {
+        self.look.map(|(at_ns, _)| at_ns)
+    }
+
+    /// Whether the body has computed as much as an entry says, or can do no more before it has the next.
+    /// `free_threads` are those that do not wait for the log. They may all be waiting for each other.
+    pub fn has_computed(&mut self, logged_ns: u64, free_threads: u64, is_runnable: impl FnOnce() -> bool) -> bool {
+        let (used_ns, now_ns) = (cpu_ns(&self.leader), monotonic_ns());
+        let wanted_ns = self.counted_ns.saturating_add(if self.is_hurried { logged_ns / 2 } else { logged_ns });
+        if used_ns < wanted_ns && free_threads > 0 {
+            if self.look.is_some_and(|(at_ns, _)| now_ns < at_ns) {
+                return false;
+            }
+            // One look is not enough: a thread may only be in a short call to the runner, or about to wake another.
+            let is_runnable = is_runnable();
+            if is_runnable || self.look.is_none_or(|(_, before_ns)| before_ns != used_ns) {
+                let soonest_ns = if is_runnable { (wanted_ns - used_ns) / free_threads } else { 0 };
+                self.look = Some((now_ns.saturating_add(soonest_ns.max(GRAIN_NS)), used_ns));
+                return false;
+            }
+        }
+        (self.counted_ns, self.look) = (wanted_ns.min(used_ns), None);
+        true
+    }
+
+    /// An entry has been taken. If this host needed longer to get there, that must not pay for the computing that follows.
+    pub fn drop_surplus(&mut self, threads: u64) {
+        let lag_ns = resolution_ns(libc::CLOCK_MONOTONIC_COARSE) * threads.min(MOST_LAGGING_THREADS);
+        self.counted_ns = self.counted_ns.max(cpu_ns(&self.leader).saturating_sub(GRAIN_NS + lag_ns));
+    }
+}
+
+/// Zero for a body that has died, which its task is about to hear.
+fn cpu_ns(leader: &Tracee) -> u64 {
+    leader.live_tid().and_then(|pid| process_cpu_ns(pid, Cpu::Total)).unwrap_or(0)
+}

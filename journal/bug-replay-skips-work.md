@@ -1,0 +1,27 @@
+# A replay left out work that a signal or another thread had ended
+
+## How it showed
+A Monte Carlo run sampled until an alarm, or until its main thread woke from a sleep, and printed its result later. After a recovery it reported 437,827 samples
+instead of 1,794,953,689, with 3 s of CPU time and status 0.
+
+## Cause
+A replay gave each signal and reply after a millisecond at most. The requests were the same, since the count had not been shown to anybody yet.
+The same happened to the timeout of a futex, and to an alarm that rang at home after the host had died.
+
+## Fix
+The runner logs the CPU time that the body has used, before any entry and four times a second (`Entry::Computed`). A replay does not pass such an entry until it has
+used as much, or until no thread can go on without the log. The time is counted from the entry before, so that a slower host's lag in one phase does not shorten the next.
+
+That alone would lose recoveries that used to work. Take a main thread that prints a dot each second until a worker is done. On a host that is a little faster, the worker is done
+one dot early, and the requests differ. So a replay that diverges is tried once more, waiting for half of each entry's time. Not waiting at all in that second try was rejected:
+a process with both kinds of phase would lose its work again.
+
+CPU time is no exact measure of work. A run that is ended by time gets another count in a replay, as it does in any two native runs.
+
+## Test
+`tests/cases/replay-skips-work`. `tests/cases/replay-keeps-pace` has a futex's timeout, many short sleeps, an alarm after the crash, and a worker that is faster in the replay.
+
+## Cost
+- Protocol: the log has a new kind of entry, and a replay's plan a new field.
+- Speed: a body that computes under `--recover` sends four more small messages a second, and its CPU clock is read up to once a millisecond.
+- Availability: a replay now includes the computing since the last call, so handlers and moves wait for that too. A replay that cannot be exact is made twice before the SIGPWR.
