@@ -90,6 +90,9 @@ fn confine(wait: &OwnedFd, cgroups: &[File], most_tasks: u64) -> io::Result<()> 
     let maximum = rustix::process::getrlimit(Resource::Data).maximum;
     rustix::process::setrlimit(Resource::Data, Rlimit { current: maximum, maximum })?;
     rustix::process::setrlimit(Resource::Nproc, Rlimit { current: Some(most_tasks), maximum: Some(most_tasks) })?;
+    // Timers count against this, and what guests hold of it is counted against the host's root too.
+    let most = Some(rustix::process::getrlimit(Resource::Sigpending).maximum.unwrap_or(u64::MAX).min(2 * most_tasks));
+    rustix::process::setrlimit(Resource::Sigpending, Rlimit { current: most, maximum: most })?;
     rustix::process::setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     for capability in (0..64).filter(|capability| *capability != CAP_CHECKPOINT_RESTORE) {
         // SAFETY: the arguments are numbers. It fails, harmlessly, for capabilities that do not exist.

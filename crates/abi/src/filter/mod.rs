@@ -70,7 +70,7 @@ const GATE_CALLS: [u32; 14] = [
 ];
 
 /// The program of a body: what the table lets it do natively is allowed, and all else goes to the runner.
-/// One that keeps a log for replay gets its random bytes from the runner too.
+/// One that keeps a log for replay gets its random bytes from the runner too, and the runner gives it a timer.
 pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
     compile(NOTIFY, |nr| {
         let caught = if nr == __NR_rt_sigreturn { TRACE } else { NOTIFY };
@@ -90,6 +90,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
             _ if nr == __NR_mmap => Decision::when(has!(3: MAP_HUGETLB), guest.clone(), ALLOW),
             _ if GATE_CALLS.contains(&nr) => ALLOW,
             _ if [__NR_clone3, __NR_seccomp, __NR_userfaultfd].contains(&nr) => TRACE,
+            _ if is_logged && [__NR_timer_create, __NR_timer_settime].contains(&nr) => TRACE,
             _ if nr == __NR_prctl => Decision::when(
                 is!(0: PR_SET_MM, PR_GET_TID_ADDRESS, PR_SET_NAME, PR_SET_TSC, PR_SET_THP_DISABLE),
                 ALLOW,

@@ -12,6 +12,7 @@ mod paging;
 mod parking;
 mod shared_memory;
 mod signals;
+mod stop_timer;
 mod thread;
 mod views;
 
@@ -139,6 +140,8 @@ impl Body {
             .is_some()
         {
             self.release_all().await
+        } else if let Some(tid) = self.next_for_stop_timer() {
+            self.put_off_stop_timer(tid).await
         } else if let Some((order, child)) = self.handle.next_order() {
             self.take_order(order, child).await
         } else if self.log.is_due_home() {

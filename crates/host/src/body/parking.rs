@@ -209,7 +209,8 @@ impl Body {
             return self.ask(tid, Request::TakeSignals, Then::TakeSignals);
         }
         thread.awaits_timer_signal = false;
-        let state = match thread.take_wait() {
+        self.set_stop_timer(tid).await?;
+        let state = match self.thread(tid)?.take_wait() {
             Some(wait) => self.enter_wait(tid, wait)?.map(|waiting| State::InFutex(Box::new(waiting))),
             None => Some(State::Running),
         };

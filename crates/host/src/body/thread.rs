@@ -17,6 +17,7 @@ use super::calls::futex::Waiting;
 use super::calls::reads::Stall;
 use super::calls::repeats::Scopes;
 use super::calls::sleeps::Sleep;
+use super::stop_timer::StopTimer;
 use crate::sandbox::Caller;
 use crate::session::Tally;
 
@@ -42,6 +43,8 @@ pub(super) struct Thread {
     pub vfork_child: Option<Pid>,
     /// Registered only in the program's belief: see `thread::suspend_rseq`.
     pub rseq: Option<[u64; 3]>,
+    /// Only the first thread of a process has this.
+    pub stop_timer: Option<StopTimer>,
 }
 
 pub(super) enum State {
@@ -83,6 +86,7 @@ impl Thread {
             awaits_timer_signal: false,
             vfork_child: None,
             rseq: None,
+            stop_timer: None,
         }
     }
 

@@ -173,6 +173,11 @@ impl Session {
         self.lapsed.get()
     }
 
+    /// When bodies that may be replayed must have stopped, on `CLOCK_BOOTTIME`, unless the lease is renewed.
+    pub fn overdue_ns(&self) -> u64 {
+        self.lease.get().end_ns() + OVERDUE_NS
+    }
+
     pub fn list_guests(&self) {
         let slots = self.slots.borrow();
         let guests = || slots.values().filter(|slot| slot.meter.borrow().is_some());
@@ -224,11 +229,11 @@ impl Session {
     }
 
     async fn keep_lease(&self) -> anyhow::Result<()> {
-        // Home will replay the bodies elsewhere. If this node is paused meanwhile, they must not wake up with it.
+        // Home will replay the bodies elsewhere. If this node is paused meanwhile, they must not be released again.
         let timer = self.is_logged.then(KillTimer::new).transpose()?;
         loop {
             let asked_ns = lease_now_ns();
-            let end_ns = (!self.is_lapsed()).then(|| self.lease.get().end_ns() + OVERDUE_NS);
+            let end_ns = (!self.is_lapsed()).then(|| self.overdue_ns());
             timer.iter().try_for_each(|timer| timer.set(end_ns))?;
             if self.lease.get().is_abandoned(asked_ns) {
                 bail!("home has been silent for too long, so its bodies are destroyed");
