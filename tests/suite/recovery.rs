@@ -328,6 +328,44 @@ fn a_job_with_one_host_keeps_its_later_images_at_home() {
     chain.finish();
 }
 
+/// Runs `before`, and finds out whether it can have 400 MB once the file `go` is there. It tells after a recovery.
+fn has_a_large_allocation_refused(lab: &Lab, before: &str, meanwhile: impl FnOnce(i32)) {
+    let script = format!(
+        "import mmap, os, resource, sys, time\n{before}\n\
+        print(\"ready\", os.getpid(), flush=True)\n\
+        while not os.path.exists(\"go\"): time.sleep(0.05)\n\
+        try: answer = len(mmap.mmap(-1, 400 << 20, mmap.MAP_PRIVATE))\n\
+        except OSError: answer = \"refused\"\n\
+        print(\"tried\", flush=True); sys.stdin.read(); print(answer)"
+    );
+    let job = lab.node(0).run("--recover --on n1", &format!("python3 -c '{script}'"));
+    let pid = job.ready();
+    meanwhile(pid);
+    lab.node(0).write("go", "");
+    assert_eq!(job.next_line(), "tried");
+    kill_body(lab, pid);
+    wait_until("a recovery", PATIENCE, || !events(lab.node(0), "recovered").is_empty() || !job.is_running());
+    job.close_input();
+    assert_eq!(job.wait().ok().lines().last(), Some("refused"));
+}
+
+#[test]
+fn limits_are_replayed_from_a_later_image() {
+    let lab = lab_with_frequent_images(Lab::builder(3));
+    let before = "resource.setrlimit(resource.RLIMIT_AS, (300 << 20, 300 << 20))\n\
+        while time.process_time() < 2.5: sum(range(100000))";
+    has_a_large_allocation_refused(&lab, before, |_| {});
+}
+
+#[test]
+fn limits_are_replayed_if_a_move_brought_them_from_outside_the_job() {
+    let lab = Lab::with_nodes(3);
+    has_a_large_allocation_refused(&lab, "", |pid| {
+        lab.node(0).shell(&format!("prlimit --pid {pid} --as={}", 300 << 20)).ok();
+        lab.node(0).move_to(pid, "n2");
+    });
+}
+
 /// Its bodies die again and again, at random calls.
 fn gives_native_results_through_losses(command: &str) {
     let lab = Lab::builder(3).cpus(2).planted("FrequentLosses").up();
