@@ -16,6 +16,9 @@ That alone would lose recoveries that used to work. Take a main thread that prin
 one dot early, and the requests differ. So a replay that diverges is tried once more, waiting for half of each entry's time. Not waiting at all in that second try was rejected:
 a process with both kinds of phase would lose its work again.
 
+The second try also gives a signal that came between two calls right after the first, where the first try gives it at the second. `recovery::cpu_time_adds_up_after_a_replay` had failed once
+in a way that fits a loop which saw its handler's count one call earlier than the replay did. That failure did not come again in 40 runs, before or after these changes.
+
 CPU time is no exact measure of work. A run that is ended by time gets another count in a replay, as it does in any two native runs.
 
 ## Test

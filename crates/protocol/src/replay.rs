@@ -89,7 +89,7 @@ pub struct SealedPages {
 pub struct ReplayPlan {
     /// The CPU time that the replay may take.
     pub cpu_ns: u64,
-    /// It waits for only half of each `Entry::Computed`.
+    /// It waits for only half of each `Entry::Computed`, and gives signals as early as it can.
     pub is_hurried: bool,
     /// If `None`, they come with the log.
     pub pages: Option<SealedPages>,

@@ -201,7 +201,7 @@ impl Body {
         let may_run = matches!(self.phase, Phase::Running)
             && !self.is_suspended
             && self.execing.is_none()
-            && !matches!(&self.log, Log::Replayed(replay) if replay.keeps_parked(tid));
+            && !self.log.keeps_parked(tid);
         let thread = self.thread(tid)?;
         if !may_run || thread.is_held() || !thread.is_parked() {
             return Ok(());

@@ -328,7 +328,7 @@ impl Body {
 
     /// Ends the thread's call with `result`, unless its registers are already as they should be.
     async fn finish(&mut self, tid: Pid, result: Option<i64>, signals: Vec<Signal>) -> anyhow::Result<()> {
-        if let Some(result) = result.filter(|_| signals.is_empty())
+        if let Some(result) = result.filter(|_| signals.is_empty() && !self.log.keeps_parked(tid))
             && let Some(id) = self.thread(tid)?.unblock()
         {
             self.session.sandbox.listener.answer(id, result);

@@ -31,7 +31,7 @@ pub struct Kept {
 /// Holds a replay to the computing in its log.
 pub struct Pacer {
     leader: Tracee,
-    is_hurried: bool,
+    pub is_hurried: bool,
     /// The reading of the body's CPU clock up to which entries have been paid for.
     counted_ns: u64,
     /// While an entry waits: when to look next, and the CPU clock at the last look.

@@ -38,6 +38,10 @@ impl Log {
         matches!(self, Self::Replayed(_))
     }
 
+    pub fn keeps_parked(&self, tid: Pid) -> bool {
+        matches!(self, Self::Replayed(replay) if replay.keeps_parked(tid))
+    }
+
     pub fn is_due_home(&mut self) -> bool {
         if let Self::Kept(kept) = self { kept.is_due_home() } else { false }
     }

@@ -32,6 +32,8 @@ pub const DIFFERS: &str = "its replay did not do what it had done before";
 const MS: u64 = 1_000_000;
 /// An entry waits this long for the thread before it, and a signal for its own thread, to get to a call.
 const SETTLING_NS: u64 = MS;
+/// So little computing may all have been before the previous entry.
+const MOMENT_NS: u64 = 2 * MS;
 const CHECK_PERIOD_NS: u64 = 50 * MS;
 /// After so many checks in a row at which every thread was waiting, the replay has stalled.
 const STALLED_CHECKS: u32 = 40;
@@ -112,7 +114,14 @@ impl Replay {
     }
 
     pub fn keeps_parked(&self, tid: Pid) -> bool {
-        matches!(self.waiting.get(&tid), Some(Asking::Cycles))
+        matches!(self.waiting.get(&tid), Some(Asking::Cycles)) || self.signals_at_once(tid)
+    }
+
+    /// A signal that came between two calls is given at the second. In a hurried replay it is given after the first, in case
+    /// the thread had looked at what the handler did before it made the second.
+    fn signals_at_once(&self, tid: Pid) -> bool {
+        let next = self.entries.iter().take(2).find(|entry| !matches!(entry, Entry::Computed(ns) if *ns < MOMENT_NS));
+        self.pacer.is_hurried && next.is_some_and(|entry| is_signal(entry) && entry.thread() == Some(tid))
     }
 
     pub fn keep_call(&mut self, tid: Pid, request: Request) {
@@ -180,6 +189,10 @@ impl Replay {
     }
 }
 
+fn is_signal(entry: &Entry) -> bool {
+    matches!(entry, Entry::Order(order) if matches!(**order, Order::Signals { .. }))
+}
+
 impl Body {
     /// Keeps the thread waiting if what it gets for this call is in the log. Other calls concern only its own memory.
     pub(in crate::body) fn waits_for_turn(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<bool> {
@@ -222,9 +235,9 @@ impl Body {
     fn is_settling(&mut self) -> anyhow::Result<bool> {
         let replay = self.replayed()?;
         let (first, is_late) = (replay.entries.front(), monotonic_ns() >= replay.first_since_ns + SETTLING_NS);
-        let is_signal = matches!(first, Some(Entry::Order(order)) if matches!(**order, Order::Signals { .. }));
         let own = first.and_then(Entry::thread);
-        let awaited = [replay.previous.filter(|previous| Some(*previous) != own), own.filter(|_| is_signal)];
+        let awaited =
+            [replay.previous.filter(|previous| Some(*previous) != own), own.filter(|_| first.is_some_and(is_signal))];
         for tid in awaited.into_iter().flatten().filter(|_| !is_late) {
             if self.threads.get(&tid).is_some_and(|thread| thread.call().is_none()) && self.asking(tid)?.is_none() {
                 return Ok(true);
