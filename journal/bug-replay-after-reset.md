@@ -10,6 +10,9 @@ Only silence was timed against the lease. Any other end of a link was taken for 
 ## Fix
 Home notes when it last granted a lease. When a link ends, its bodies are not lost until that has run out, with the same margin as after silence. Moves to that host fail at once.
 
+Waiting alone made each killed runner cost 7 s, and its host with it. `planted_bugs::a_replay_that_makes_a_write_again` then saw too few replays to catch its bug.
+So home also tries a new link meanwhile. A welcome shows that the old runner is dead, or has killed the old link's bodies, and ends the wait.
+
 Without `--recover` there is no wait if the runner has closed the link, or if home has cut it off for a revocation or a flood. With `--recover` there always is, since a dying
 runner's socket closes a moment before its bodies die.
 
@@ -17,4 +20,4 @@ runner's socket closes a moment before its bodies die.
 `tests/cases/replay-after-reset`, and `tests/cases/loss-after-reset` for a job without `--recover`.
 
 ## Cost
-Availability. After a reset, and under `--recover` after the death of a runner too, a loss is seen after 7 s instead of at once. The job cannot use that host meanwhile.
+Availability. If a link breaks and its host will not take a new one, a loss is seen after 7 s instead of at once. That includes a runner's death under `--recover` on a host that is drained or has no daemon.

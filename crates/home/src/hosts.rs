@@ -90,7 +90,12 @@ impl Listener {
                 error = listener.send_pieces() => error.into(),
                 error = listener.job.cache.serve(&listener.host.cache) => error.into(),
             };
-            listener.wait_out_lease().await;
+            // The link has ended, but the host may not know that. Its bodies are not lost until they have surely stopped.
+            tokio::select! {
+                biased;
+                () = listener.wait_out_lease() => {}
+                Ok(()) = listener.link_anew() => {}
+            }
             listener.lose(format!("{error:#}"));
         });
         Ok(host)
@@ -124,12 +129,18 @@ impl Listener {
         }
     }
 
-    /// The link has ended, but the host may not know that. Its bodies are not lost until they have surely stopped.
     async fn wait_out_lease(&self) {
         while self.host.has_lease() && self.guests().next().is_some() {
             self.fail_arrivals();
             tokio::time::sleep(CHECK_PERIOD).await;
         }
+    }
+
+    /// A host welcomes a new link only when the bodies of the old one have been killed. That is all that this one is for.
+    async fn link_anew(&self) -> anyhow::Result<()> {
+        let Reservation { host, number } = self.job.reserve(Some(self.host.peer.node.clone()), None, 0).await?;
+        let (host, _link) = self.job.links.open(host, self.job.next_number())?;
+        host.reserved(number).await.map(drop)
     }
 
     /// A host is heard only about the bodies that it has been given.

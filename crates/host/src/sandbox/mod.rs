@@ -121,8 +121,11 @@ impl Sandbox {
         Ok(Self { runner: runner.clone(), zygote, turn, listener, socket, callers, open, names, stand_in })
     }
 
-    /// The kernel kills the whole PID namespace with its first process.
+    /// The kernel kills the whole PID namespace with its first process, but not before that has been given a core.
     pub fn destroy(&self) {
+        for caller in self.callers.borrow().values().filter_map(Weak::upgrade) {
+            let _ = caller.tracee.signal_process(libc::SIGKILL);
+        }
         let _ = self.zygote.signal_process(libc::SIGKILL);
     }
 
