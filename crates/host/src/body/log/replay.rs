@@ -173,7 +173,8 @@ impl Replay {
 
     /// For a planted bug: if the entry just taken was the last, and for a thread in a write, that write counts as never made.
     fn forget_last_write(&mut self) -> bool {
-        let call = self.previous.filter(|_| self.entries.is_empty()).and_then(|tid| self.calls.get_mut(&tid));
+        let is_last = self.entries.iter().all(|entry| matches!(entry, Entry::Computed(_)));
+        let call = self.previous.filter(|_| is_last).and_then(|tid| self.calls.get_mut(&tid));
         let is_write = |request: &Request| matches!(request, Request::Packet(it) if it.nr() == libc::SYS_write as u64);
         call.is_some_and(|call| is_write(&call.request) && call.numbers.take().is_some())
     }
