@@ -67,6 +67,8 @@ struct Attempt {
     tried: u32,
     /// An earlier replay has diverged, perhaps because its threads had got further than the first time.
     is_hurried: bool,
+    /// The CPU time that the lost body had used since the image. Replays that have failed do not add to it.
+    logged_ns: u64,
     /// `None` while a host is being looked for.
     reader: Option<Reader>,
 }
@@ -145,6 +147,8 @@ impl Process {
             return self.lose(reason);
         };
         start.schedule.cancel();
+        let used_ns = self.record.live().map_or(0, |body| body.report.get().usage.cpu_ns);
+        let logged_ns = used_ns.saturating_sub(start.image.usage.cpu_ns);
         self.recovery.losses += u32::from(!Bug::FrequentLosses.is_planted());
         self.record.facts.borrow_mut().recovering = Some(reason.clone());
         let is_possible = start.log.read().and_then(|_| {
@@ -155,7 +159,7 @@ impl Process {
             return self.fail_recovery(&why);
         }
         self.job.announce(EventKind::Recovering, self.pid, Some(lost.clone()), None, reason);
-        self.look_for_host(Attempt { lost, tried: 0, is_hurried: false, reader: None });
+        self.look_for_host(Attempt { lost, tried: 0, is_hurried: false, logged_ns, reader: None });
     }
 
     fn look_for_host(&mut self, attempt: Attempt) {
@@ -197,7 +201,6 @@ impl Process {
         let pages = start.stored.as_ref().map(StoredPages::sealed).transpose()?;
         // The time that is lost stays counted, since others may have seen it.
         let (report, new) = (old.report.get(), hosts::new_body(&to.host, &self.record, self.job.next_epoch()));
-        let logged_ns = report.usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns);
         self.record.add_used_away(old.used(None));
         new.start(report.usage, report.resident_bytes);
         new.host.direct.set_log(new.epoch, start.log.clone());
@@ -210,7 +213,7 @@ impl Process {
             source: self.job.home().clone(),
             pages: None,
             replay: Some(ReplayPlan {
-                cpu_ns: logged_ns.saturating_mul(2).saturating_add(CPU_SLACK.as_nanos() as u64),
+                cpu_ns: attempt.logged_ns.saturating_mul(2).saturating_add(CPU_SLACK.as_nanos() as u64),
                 is_hurried: attempt.is_hurried,
                 pages,
             }),
