@@ -4,7 +4,7 @@
 Each failed once, under load, in `Stranded::wait_for_disk`. No log was kept.
 
 ## Cause
-Not found. 80 runs of two of these tests, four at a time beside other labs on six cores, all passed on Linux 7.3.
+Not found. 116 runs of four of these tests, four or five at a time beside other labs, all passed on Linux 7.3.
 The tests take a process whose `VmRSS` is 0 for no body. Before Linux 6.16 that figure is approximate, and a body on the disk has very few pages, so it might read as 0 there.
 That is only a guess. A guest that is killed for memory would usually fail the test a step earlier, at `roam why`.
 

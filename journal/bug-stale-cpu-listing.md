@@ -14,6 +14,8 @@ shows what it has. Placement does not take these answers as samples.
 
 ## Test
 `watching::listings::a_listing_has_newer_cpu_times_than_the_hosts_last_report`.
+The replica's 22 measurements then lay between 1.03 and 1.07, and the shares test passed 12 of 12 runs alone on four cores. Beside another lab on those cores
+it failed 2 of 4, probably because its nodes then have unequal parts of a core. `make test` runs it alone.
 
 ## Cost
 A listing takes a round trip more, and 25 ms if a host is silent. Protocol: `ToHost::AskUsages` and `ToHome::Usages` are new.

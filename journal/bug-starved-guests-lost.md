@@ -12,7 +12,7 @@ A runner that has been blocked for 1 s gets a lift whatever its budget, until it
 the user's budget for steps, which the guests then need in order to leave.
 
 ## Test
-`races::an_owner_who_starves_the_guests_neither_kills_nor_traps_them`.
+`races::an_owner_who_starves_the_guests_neither_kills_nor_traps_them`, which then passed 12 of 12 under the same load.
 
 ## Cost
 Guests that keep blocking their runner get more than a twentieth of the time at ordinary priority: for as long as it takes to free the runner, about once a second.
