@@ -18,4 +18,12 @@ If another process truncates the file and makes it long again before the return,
 `tests/cases/truncated-map`, `rewritten-input` and `impossible-return`.
 
 ## Cost
-A process whose return would have worked after more than 20 s of errors is lost.
+A process whose return would have worked after more than 20 s of errors is lost, or after five minutes if the network is to blame.
+
+## Attacks
+SQLite with mapped databases, `dlopen` of a library that is rewritten in place, and private mappings of files that shrink and grow gave native results on disk, tmpfs and overlayfs: away, under `--shuffle` and under `--recover`.
+
+A host that refused new connections for 25 s, while the link lived, cost a process that had to come home. It used to live. Timeouts and refused or unreachable connections now get five minutes
+(a unit test in `retries.rs`; the 25 s were repeated by hand with `nft`).
+
+A file that was mapped over a changed mapping could make a return fail: see [replaced-mapping](bug-replaced-mapping.md).
