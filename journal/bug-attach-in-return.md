@@ -14,3 +14,6 @@ A pre-copy lands in the deputy, so calls that change its mappings have to wait. 
 
 ## Cost
 `shmat` and `shmdt` wait for the end of a return, as `mmap` does.
+
+## Attacks
+The change was only read, with no finding.

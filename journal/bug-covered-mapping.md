@@ -14,3 +14,6 @@ It goes to the runner. If it covers a file or shared memory, the deputy unmaps t
 
 ## Cost
 Each such call passes the runner, and takes a round trip if it covers a file, as the loading of most libraries does once.
+
+## Attacks
+Loops of `dlopen` and `dlclose` gave native results. A file that is mapped over another had a hole: see [replaced-mapping](bug-replaced-mapping.md).

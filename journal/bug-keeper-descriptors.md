@@ -14,3 +14,6 @@ Files go with their last mapping. Only ESRCH and ENOENT mean death. A process th
 
 ## Cost
 Under a low limit on descriptors, hosts fetch files again sooner.
+
+## Attacks
+See [deleted-scratch](bug-deleted-scratch.md).

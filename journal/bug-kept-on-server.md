@@ -14,3 +14,6 @@ The same. On NFS, a file that a log of `--recover` needs still keeps its hidden 
 
 ## Cost
 None.
+
+## Attacks
+See [deleted-scratch](bug-deleted-scratch.md).

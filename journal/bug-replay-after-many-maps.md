@@ -14,3 +14,6 @@ Home then forgot all the files that it had named, including those that logs need
 
 ## Cost
 None.
+
+## Attacks
+See [deleted-scratch](bug-deleted-scratch.md).

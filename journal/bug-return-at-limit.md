@@ -17,3 +17,6 @@ A limit that another process lowers to less than that still makes a return fail,
 
 ## Cost
 Under such a limit, each `mmap`, `munmap`, `mprotect` and `brk` stops for the runner. A process within a few megabytes of it runs at home.
+
+## Attacks
+Python made threads until its `ulimit -v` refused one, and set limits in one thread while another spawned commands. Both gave native results away and under `--shuffle`.

@@ -14,3 +14,6 @@ The same.
 
 ## Cost
 None.
+
+## Attacks
+The programs that were tried on [truncated-map](bug-truncated-map.md) found nothing here.

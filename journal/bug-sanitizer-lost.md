@@ -14,3 +14,6 @@ The same.
 
 ## Cost
 A process that has taken roam's addresses runs at home.
+
+## Attacks
+See [covered-mapping](bug-covered-mapping.md).

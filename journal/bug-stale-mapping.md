@@ -19,3 +19,6 @@ Root's files under `/usr` are taken to be replaced and never rewritten, as befor
 
 ## Cost
 A file that has a writer is hashed again for each mapping and each move. Any other is opened once more in each job, and on tmpfs for each mapping. A process with a private mapping on tmpfs comes home when somebody opens that file for writing.
+
+## Attacks
+The programs that were tried on [truncated-map](bug-truncated-map.md) found nothing here.

@@ -14,3 +14,6 @@ Each mapped file is [a source of its own](bug-deleted-scratch.md), and one that 
 
 ## Cost
 None.
+
+## Attacks
+The programs that were tried on [truncated-map](bug-truncated-map.md) found nothing here.

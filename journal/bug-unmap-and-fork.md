@@ -14,3 +14,6 @@ A fork stays in the inbox while another thread has a call that changes mappings,
 
 ## Cost
 Such calls wait for each other, as they do natively for the lock on the mappings.
+
+## Attacks
+Python forked children that came home, while three threads mapped and unmapped a file under a timer of 3 ms. It gave native results away and under `--shuffle`.

@@ -42,6 +42,21 @@ impl MappedCopies {
         self.sources().any(|source| !source.file().server.is_local())
     }
 
+    /// Where the image has one file and the deputy another, since the host could not follow an `mmap` over the first.
+    pub fn replaced(&self, image: &Image) -> Ranges {
+        let mut replaced = Ranges::new();
+        for (range, source) in &self.0 {
+            let from = image.mappings.partition_point(|mapping| mapping.range.end <= range.start);
+            for mapping in image.mappings[from..].iter().take_while(|mapping| mapping.range.start < range.end) {
+                if matches!(mapping.backing, Backing::File { file, .. } if file != source.id) {
+                    let part = range.start.max(mapping.range.start)..range.end.min(mapping.range.end);
+                    replaced = ranges::union(&replaced, &[part]);
+                }
+            }
+        }
+        replaced
+    }
+
     /// The pages of the image that lie past the end of a file that has shrunk. Linux discards those, even if the process has
     /// written to them. Only the files that `is_suspect` picks are looked at.
     pub async fn truncated(&self, image: &Image, is_suspect: impl Fn(&Source) -> bool) -> Ranges {
@@ -69,6 +84,8 @@ pub struct PinnedFiles {
     pinned: HashMap<*const Source, (Rc<Source>, u64)>,
     image: u64,
     unswept_bytes: u64,
+    /// Why those that are no longer mapped cost too much, as of the last sweep.
+    pub burden: Option<&'static str>,
 }
 
 impl PinnedFiles {
@@ -86,26 +103,23 @@ impl PinnedFiles {
     /// Lets go of those that were needed only before that image.
     pub fn cut(&mut self) {
         self.pinned.retain(|_, (_, image)| *image == self.image);
+        self.burden = None;
     }
 
     pub fn is_sweep_due(&self) -> bool {
         self.unswept_bytes >= SWEEP_BYTES
     }
 
-    /// Lets go of them all if those that are no longer mapped cost too much, and then says why.
-    pub fn sweep(&mut self, mapped: &MappedCopies, lacks_descriptors: bool) -> Option<&'static str> {
+    pub fn sweep(&mut self, mapped: &MappedCopies, lacks_descriptors: bool) {
         self.unswept_bytes = 0;
         let mut unmapped: HashMap<_, _> = self.pinned.iter().map(|(key, (source, _))| (*key, source)).collect();
         mapped.sources().for_each(|source| _ = unmapped.remove(&Rc::as_ptr(source)));
         let deleted = unmapped.values().filter(|source| source.file().is_deleted());
-        let reason = if lacks_descriptors && !unmapped.is_empty() {
-            "its job has mapped more files than home can keep"
-        } else if deleted.map(|source| source.id.len).sum::<u64>() > MOST_DELETED_BYTES {
-            "too many of the files that it had mapped have been deleted"
+        self.burden = if lacks_descriptors && !unmapped.is_empty() {
+            Some("its job has mapped more files than home can keep for a replay")
         } else {
-            return None;
+            let is_over = deleted.map(|source| source.id.len).sum::<u64>() > MOST_DELETED_BYTES;
+            is_over.then_some("it has deleted more of the files that it had mapped than home can keep for a replay")
         };
-        self.pinned.clear();
-        Some(reason)
     }
 }

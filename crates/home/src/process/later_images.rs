@@ -34,6 +34,8 @@ pub struct Schedule {
     period: Duration,
     last_tried: Instant,
     next_check: Instant,
+    /// The last was tried to let go of the log's files, and has not been stored.
+    is_relief_tried: bool,
     /// The image whose copies are being made.
     pending: Option<(Epoch, Rc<Image>, Limits)>,
 }
@@ -41,7 +43,17 @@ pub struct Schedule {
 impl Schedule {
     pub fn new(setting: Duration) -> Self {
         let (period, now) = (setting.mul_f64(0.7 + 0.2 * f64::from(random_bytes::<1>()[0]) / 255.0), Instant::now());
-        Self { period, last_tried: now, next_check: now + period / CHECKS_PER_PERIOD, pending: None }
+        Self {
+            period,
+            last_tried: now,
+            next_check: now + period / CHECKS_PER_PERIOD,
+            is_relief_tried: false,
+            pending: None,
+        }
+    }
+
+    pub fn check_now(&mut self) {
+        self.next_check = Instant::now();
     }
 
     /// The body is lost. Its replay has to reach the end of the log before that can be cut.
@@ -67,9 +79,14 @@ impl Process {
         let is_urgent = start.log.has_gap()
             || start.log.bytes() >= LONG_LOG_BYTES.max(report.resident_bytes)
             || start.stored.as_ref().is_some_and(StoredPages::has_lost_a_copy);
-        let is_due = waited.min(computed) >= period || is_urgent && waited >= period / 20;
+        let needs_relief = start.files.burden.is_some();
+        let is_due = needs_relief || waited.min(computed) >= period || is_urgent && waited >= period / 20;
         // One that waits for a core or for memory is not getting any further.
         if !is_due || report.is_paused || self.record.hold.get().is_some() {
+            return Ok(());
+        }
+        if std::mem::replace(&mut start.schedule.is_relief_tried, needs_relief) && needs_relief {
+            self.recall_if_files_are_a_burden();
             return Ok(());
         }
         start.schedule.last_tried = Instant::now();
@@ -101,6 +118,7 @@ impl Process {
             Ok(stored) if start.log.cut() => {
                 tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");
                 start.files.cut();
+                start.schedule.is_relief_tried = false;
                 (start.image, start.limits, start.snapshot, start.stored) = (image, limits, None, Some(stored));
             }
             Ok(_) => {}

@@ -120,17 +120,28 @@ impl Process {
     pub fn pin_for_replay(&mut self, source: &Rc<Source>) {
         let Some(start) = &mut self.recovery.start else { return };
         start.files.add(source);
-        if start.files.is_sweep_due() || self.job.files.sources.are_many() {
+        let was_burden = start.files.burden.is_some();
+        if was_burden || start.files.is_sweep_due() || self.job.files.sources.are_many() {
             self.sweep_pinned_files();
+        }
+        // It gets through files faster than images let go of them.
+        if was_burden {
+            self.recall_if_files_are_a_burden();
         }
     }
 
-    /// A log must not fill home's disk or the keeper's descriptors. One that would is given up, which brings a new image soon.
+    /// A log must not fill home's disk or the keeper's descriptors. One that would is ended by a new image.
     pub fn sweep_pinned_files(&mut self) {
-        if let (Some(start), Some(deputy), None) = (&mut self.recovery.start, &self.deputy, &self.recovery.attempt)
-            && let Some(reason) = start.files.sweep(&deputy.copies, self.job.files.sources.are_many())
-        {
-            start.log.give_up(reason);
+        if let (Some(start), Some(deputy), None) = (&mut self.recovery.start, &self.deputy, &self.recovery.attempt) {
+            start.files.sweep(&deputy.copies, self.job.files.sources.are_many());
+            start.files.burden.inspect(|_| start.schedule.check_now());
+        }
+    }
+
+    /// At home it needs no log, and it leaves again with a new image.
+    pub fn recall_if_files_are_a_burden(&mut self) {
+        if let Some(reason) = self.recovery.start.as_ref().and_then(|start| start.files.burden) {
+            self.recall.get_or_insert_with(|| Recall { reason: reason.to_owned(), native_call: None });
         }
     }
 

@@ -45,7 +45,7 @@ pub struct Memory {
     pub guards: Option<File>,
     /// For the receiver, which fills a huge page in a third of the time that small ones take.
     pub gatherer: Option<Gatherer>,
-    /// For a receiver, where pages are to be dropped, since they lie past the end of a file that has shrunk.
+    /// For a receiver, where pages are to be dropped, since their file has shrunk or has been mapped over.
     pub discarded: Ranges,
     /// For a receiver, where a write first reads the page from a file whose server may hang.
     pub served: Option<(Arc<Task>, Ranges)>,

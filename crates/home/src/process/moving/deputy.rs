@@ -17,8 +17,9 @@ use roam_os::overcommit::Policy;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_os::tracer;
+use roam_protocol::Pid;
 use roam_protocol::image::{Backing, CpuTimers, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
-use roam_protocol::{Pid, ranges};
+use roam_protocol::ranges::{self, Ranges};
 use roam_stub::layout::{MAX_THREADS, SCRATCH, SCRIPT, ZONE};
 use roam_stub::vdso;
 
@@ -50,6 +51,8 @@ pub struct Deputy {
     /// What `ps` shows, which stays at home.
     pub arguments: Range<u64>,
     pub copies: MappedCopies,
+    /// Where it has mapped something that the body was never told of, since the call is to be made again at home.
+    pub untold: Ranges,
     pub failed_returns: FailedReturns,
     /// From the capture until the commit, during which they are stopped.
     cpu_timers: Option<CpuTimers>,
@@ -78,6 +81,7 @@ impl Process {
             vdso: vdso.range.clone(),
             arguments: 0..0,
             copies: MappedCopies::default(),
+            untold: Ranges::new(),
             failed_returns: FailedReturns::default(),
             cpu_timers: None,
         });
@@ -224,8 +228,14 @@ impl Process {
         for unused in ranges::subtract(std::slice::from_ref(&(SCRATCH..ZONE.end)), &in_use) {
             script.call(libc::SYS_munmap, &span(&unused));
         }
+        // What the deputy has mapped over a file stays as it is. The process's next call is to do just that.
+        let of_files = kept.iter().filter(|mapping| mapping.backing != Backing::Anonymous);
+        let of_files: Ranges = of_files.map(|mapping| mapping.range.clone()).collect();
+        let replaced = ranges::union(&deputy.copies.replaced(image), &ranges::intersect(&of_files, &deputy.untold));
         for mapping in kept.iter().filter(|mapping| !overlaps(&mapping.range, &deputy.vdso)) {
-            memory::refresh(&mut script, mapping);
+            for range in ranges::subtract(std::slice::from_ref(&mapping.range), &replaced) {
+                memory::refresh(&mut script, &Mapping { range, ..Mapping::clone(mapping) });
+            }
         }
         precopy::extend(&mut script, &precopied, fresh)
             .iter()
@@ -236,10 +246,10 @@ impl Process {
         // No watch tells of what another client of a file server has done.
         self.job.files.watches.catch_up();
         let has_failed = deputy.failed_returns.are_any();
-        room.discarded = deputy.copies.truncated(image, |source| source.has_changed() || has_failed).await;
+        let truncated = deputy.copies.truncated(image, |source| source.has_changed() || has_failed).await;
+        room.discarded = ranges::union(&truncated, &replaced);
         if deputy.copies.need_a_server() {
-            let of_files = kept.iter().filter(|mapping| mapping.backing != Backing::Anonymous);
-            room.served = Some((leader.task()?.into(), of_files.map(|mapping| mapping.range.clone()).collect()));
+            room.served = Some((leader.task()?.into(), of_files));
         }
         Ok(room)
     }

@@ -22,9 +22,9 @@ use roam_faults::{Bug, point};
 use roam_image::memory::pages;
 use roam_image::script::is_error;
 use roam_os::maps::{self, Index};
-use roam_protocol::Pid;
 use roam_protocol::link::{Call, Order, Outcome, Request, Signal};
 use roam_protocol::marshal::{MAX_SIZE, Packet};
+use roam_protocol::{Pid, ranges};
 use roam_stub::code;
 
 use crate::process::Process;
@@ -204,10 +204,13 @@ impl Process {
                 let is_segment = packet.nr() == libc::SYS_shmat as u64;
                 let range = if is_segment { region.range.clone() } else { pages(result as u64, args[1]) };
                 self.forget_copies(&range);
-                match self.outcome_of_map(tid, region, range).await {
+                match self.outcome_of_map(tid, region, range.clone()).await {
                     Ok(mapped) => outcome = mapped,
-                    // The deputy's mapping goes with the rest of what the body does not have.
-                    Err(obstacle) => return self.redo_at_home(tid, &obstacle, signals),
+                    Err(obstacle) => {
+                        let deputy = self.deputy.as_mut().context("no deputy")?;
+                        deputy.untold = ranges::union(&deputy.untold, &[range]);
+                        return self.redo_at_home(tid, &obstacle, signals);
+                    }
                 }
             }
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
