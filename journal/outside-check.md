@@ -25,7 +25,7 @@ They do not try FUSE, Python's pools or the holes in security, which only their 
 
 ## Runs
 Fixes were landing meanwhile, so the runs are of four commits, in this order. Each had seven cores of its own, and none was repeated.
-In all: 14 runs, 380 faults, 3,513 processes, 3,056 moves seen and 355,222 numbered lines. **Not run, for lack of time:** 1001 with `--recover`; 1004; 1005 with `--recover`; 1006 with `--recover`; 1007 with `--recover`.
+In all: 15 runs, 387 faults, 3,805 processes, 3,090 moves seen and 389,347 numbered lines. **Not run, for lack of time:** 1001 with `--recover`; 1004; 1005 with `--recover`; 1006 with `--recover`.
 
 | commit | seed | faults | processes | moves | lost | recovered | cores busy | broken |
 |---|---|---|---|---|---|---|---|---|
@@ -43,6 +43,7 @@ In all: 14 runs, 380 faults, 3,513 processes, 3,056 moves seen and 355,222 numbe
 | 53d31f9 | 1002 brisk | 86 | 294 | 327 | 121 | 0 | 54% | R3 (8) |
 | 5606b7a | 1024 small `--recover`, wider | 19 | 301 | 337 | 8 | 20 | 49% | P3 (9) |
 | 5606b7a | 1003 tight `--recover` | 13 | 60 | 17 | 0 | 5 | 39% | nothing |
+| 5606b7a | 1007 packed `--recover` | 7 | 292 | 34 | 0 | 6 | 58% | nothing |
 
 `commands` at e45068c: 27 of 32 held. U5, U7, M4 and P17 broke (10 to 13). U4 could not be built twice, for lack of Open MPI's headers and then its libraries; it then failed without roam, for a wrong `TMPDIR` of the check's own; with that mended it held at 5606b7a.
 A first try of the wider clients did not compile, and ran nothing.
