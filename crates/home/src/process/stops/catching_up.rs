@@ -18,6 +18,7 @@ use roam_protocol::Pid;
 use tokio::time::Instant;
 
 use crate::process::Process;
+use crate::process::thread::Thread;
 use crate::record::Mail;
 use crate::trace::disposition::Action;
 use crate::turns::Ticket;
@@ -100,6 +101,11 @@ impl CatchUp {
         self.under_way.is_some()
     }
 
+    /// Only one thread is watched, so the others stay parked meanwhile.
+    pub fn keeps_parked(&self, tid: Pid) -> bool {
+        self.under_way.as_ref().is_some_and(|it| it.tid != tid)
+    }
+
     pub fn follows(&self, tid: Pid) -> bool {
         self.under_way.as_ref().is_some_and(|it| it.tid == tid)
             || self.skipped.as_ref().is_some_and(|call| call.0 == tid)
@@ -180,6 +186,13 @@ impl Process {
 
     /// Returns false if it is not behind.
     pub fn begin_catching_up(&mut self, tid: Pid) -> bool {
+        // Other threads that are running may have heard of something since the signal was sent.
+        let is_still = |thread: &Thread| thread.is_parked() || thread.is_held() || thread.resumed.is_some();
+        let is_held = self.record.is_held_here();
+        if !self.threads.iter().all(|(other, thread)| *other == tid || is_held && is_still(thread)) {
+            return self.catch_up.is_under_way();
+        }
+        self.threads.interrupt(|thread| thread.tracee.tid() != tid.0 && thread.resumed.is_some());
         if let (None, Some(owed)) = (&self.catch_up.under_way, self.time_owed()) {
             let ticket = self.job.turns.join(&self.record);
             let stage = Stage::Waiting { impatient_at: Some(Instant::now() + PATIENCE) };

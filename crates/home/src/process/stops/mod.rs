@@ -271,7 +271,8 @@ impl Process {
 
     /// Whether something waits for this thread to be parked.
     fn must_trap(&self, tid: Pid) -> bool {
-        self.halting || self.lacks_filter(tid) || self.passing.iter().any(|passing| passing.to == tid)
+        let is_recipient = self.passing.iter().any(|passing| passing.to == tid);
+        self.halting || self.lacks_filter(tid) || is_recipient || self.catch_up.keeps_parked(tid)
     }
 
     /// Lets a thread go on from a stop at which it cannot be parked.

@@ -92,7 +92,7 @@ impl Process {
         self.tell_job_control(tid)?;
         self.thread(tid)?.kill = None;
         self.finish_passing(|passing| passing.to == tid)?;
-        if self.halting || self.thread(tid)?.lent_to.is_some() {
+        if self.halting || self.thread(tid)?.lent_to.is_some() || self.catch_up.keeps_parked(tid) {
             return Ok(());
         }
         if !self.thread(tid)?.tracee.is_job_stopped() && self.thread(tid)?.slot.is_some() {
