@@ -15,3 +15,6 @@ Such a job is refused. The folders on the way down are now read-only, as they ar
 
 ## Cost
 A job confined to `/tmp/a/b` can no longer keep temporary files in `/tmp/a`.
+
+## Attacks
+A working folder above the job's is refused, a write to `..` fails, and results under `/var/tmp` are kept. Nothing was found.

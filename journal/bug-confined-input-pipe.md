@@ -7,15 +7,23 @@ In `./make-commands | sh`, a confined job opened `/proc/self/fd/0` for writing, 
 Opening a descriptor again through `/proc` asks only for the file's permissions. Inputs were put on a read-only mount, but a pipe or a deleted file has no path to mount, and such a mount does not protect a named pipe.
 
 ## Fix
-A deleted file is copied. For a pipe the job gets another, which a relay fills (`os/src/confine/pipe.rs`). It copies with `tee` and takes from the real pipe only what the job has read, so
-the shell keeps the rest of its script. The keeper hides the command's end from its parent until the relay has done that.
+A deleted file is copied. The job reads a pipe itself (`os/src/confine/pipe.rs`):
 
-Giving the pipe to root was considered. It needs no relay, but the user's own `prog -o /dev/stdout | roam run ...` could then no longer open its output.
+- If it is the only reader, writing to the pipe deceives nobody else, and nothing is done. `roam run` finds that out by opening the pipe anew, closing what it inherited, and asking epoll whether that is gone.
+- If not, the keeper makes the pipe read-only and gives it to a uid that nobody has, so that the job cannot change the mode back.
+- A named pipe has a path, so Landlock can refuse it. Only then does the job's domain have rules for files.
 
 ## Test
-`tests/cases/confined-input-pipe`, and `security::confinement::a_confined_job_takes_from_a_pipe...`.
+`tests/cases/confined-input-pipe`; `a_confined_job_takes_from_a_pipe...` and `confined_jobs_share_a_pipe...` in `security::confinement`.
 
 ## Cost
-A process for each input pipe, which passes 4 kB at a time (1 GB took 1.8 s in the lab). If another process reads the same pipe while the job does, both can get the same bytes. A relay that is killed gives the job
-an end of file, as a writer that is killed does. A deleted input takes its size again in `$TMPDIR`, and later writes to it are not seen.
-`RunOptions` has a new field, so the protocol's digest changes.
+The keeper uses `CAP_CHOWN`. The first job on a shared pipe starts 50 ms later. A deleted input takes its size again in `$TMPDIR`, and later writes to it are not seen.
+`RunOptions` has new fields, and a site's default confinement takes a second request (`Reply::Confine`), so the protocol's digest changes.
+
+**Still open:** the writer of a shared pipe can no longer open it as `/dev/stdout` (`tests/cases/shared-pipe-reopened`). It is the same user as the job, and Landlock does not look at pipes without a name.
+That is an error with a message, where the old bug ran a host's commands.
+
+## Attacks
+The first fix was a relay, which copied with `tee` and then took from the real pipe what the job had read. Two readers got the same bytes, and a killed relay looked like the end of the input.
+No relay can be exact, since it does not know how much a `read` will ask for, so it was removed.
+Tried since, without a finding: three jobs on one queue, make's tokens, here-documents, `bash <(...)`, a deleted named pipe, `chmod` before the write, root's jobs, and a build and a pool under the rules for files.

@@ -14,3 +14,6 @@ The job's `/proc` is read-only, and its filter refuses a new cgroup namespace.
 
 ## Cost
 A confined process cannot write its own files under `/proc` either: it cannot name another thread, raise its own `oom_score_adj`, or map IDs in a user namespace, as `unshare -r` and `bwrap` do.
+
+## Attacks
+A new `/proc` cannot be mounted, nor an outsider's `environ` read. `renice`, `chrt` and `ionice` still reach the user's other processes: a filter cannot tell their PIDs from those of the job's threads.

@@ -15,3 +15,6 @@ The other locks of the daemon, the authority and the cache are in folders of mod
 
 ## Cost
 One more file in the state folder.
+
+## Attacks
+A user can still lock the state's folder, `roster` and the socket's folder, but the daemon locks none of them. Nothing was found.

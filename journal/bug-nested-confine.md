@@ -16,3 +16,6 @@ its value and only another value is refused. Bad variables and settings are erro
 
 ## Cost
 A job that begins with `$ROAM_CONFINE` or `$ROAM_HOSTS` has one more variable for each. A daemon does not start with such a bad setting.
+
+## Attacks
+`$ROAM_CONFINE` set inside a job is refused (tried without `hidepid`). Nothing was found.

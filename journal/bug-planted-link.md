@@ -24,3 +24,9 @@ A job that is still running can also remove its link between the shell's open an
 
 ## Cost
 A job that inherits a file from outside its folders has all of them listed before it starts. A link of the user's own to such a file is refused too.
+
+## Attacks
+A link to a *folder* passed the check, so `>data/config` and `<data/key` still reached `~/.ssh`. And `--confine data` followed such a link. Both are now refused; a user's own link has to be named by its target.
+A `cd` through a planted link cannot be told from any other. Listing 100,000 files took 23 ms from the cache.
+
+Landlock's `MAKE_SYM` was tried as a cure. It kept the link from being made, but `tar x` and `python3 -m venv` failed under it.

@@ -137,6 +137,20 @@ fn a_confined_job_has_a_terminal_of_its_own_that_follows_the_users() {
 }
 
 #[test]
+fn a_confined_job_whose_relay_is_killed_gets_no_false_end_of_file() {
+    let lab = Lab::with_nodes(2);
+    let mut terminal = Terminal::open(&lab, "");
+    for options in ["", "--on n1"] {
+        let job = format!("roam run --confine . {options} sh -c 'echo $((6*7))?; read a; echo got $a; exec wc -l'");
+        terminal.press(&format!("{job}; echo status $?\n"), "42?");
+        terminal.press("it\n", "got it");
+        lab.node(0).shell("kill -KILL $(pgrep -x roam-relay)").ok();
+        terminal.expect("status 158");
+        terminal.expect(PROMPT);
+    }
+}
+
+#[test]
 fn a_confined_job_that_leads_its_session_has_a_terminal_and_hears_of_a_loss() {
     let lab = Lab::with_nodes(2);
     lab.node(0).install(&program("hold_memory"));

@@ -59,7 +59,12 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         Reply::Moved(row) => line(out, &row),
         Reply::Why(reason) => line(out, &serde_json::json!({ "reason": reason })),
         Reply::Events(events) => events.iter().try_for_each(|event| line(out, event)),
-        Reply::Seized { .. } | Reply::InJob | Reply::Done | Reply::Overview(_) | Reply::Timeline(_) => Ok(()),
+        Reply::Seized { .. }
+        | Reply::Confine(_)
+        | Reply::InJob
+        | Reply::Done
+        | Reply::Overview(_)
+        | Reply::Timeline(_) => Ok(()),
     }
 }
 
@@ -82,7 +87,12 @@ fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
             let zone = TimeZone::system();
             events.iter().try_for_each(|one| event(out, one, &zone))
         }
-        Reply::Seized { .. } | Reply::InJob | Reply::Done | Reply::Overview(_) | Reply::Timeline(_) => Ok(()),
+        Reply::Seized { .. }
+        | Reply::Confine(_)
+        | Reply::InJob
+        | Reply::Done
+        | Reply::Overview(_)
+        | Reply::Timeline(_) => Ok(()),
     }
 }
 

@@ -4,7 +4,7 @@ use std::env;
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -87,11 +87,13 @@ impl Run {
             None => None,
         };
         cpus.into_iter().for_each(|count| cpus::prepare(program, count));
-        let command = self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
+        let command: String =
+            self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
         let recover = (self.recover || self.no_recover).then_some(self.recover);
         // Only the reply tells whether the site confines the job.
         let (relays_pipe, ties) = io::pipe()?;
-        let options = RunOptions {
+        let mut options = RunOptions {
+            shared_pipes: Vec::new(),
             relays_pipe: Some(relays_pipe.as_raw_fd()),
             recover,
             confine: self.confinement()?,
@@ -107,14 +109,19 @@ impl Run {
         if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {
             rustix::thread::set_no_new_privs(true)?;
         }
-        let reply = Client::ask(Request::Run { command, options })?.reply()?;
+        let mut reply = ask_to_run(&command, &mut options)?;
+        if let Reply::Confine(folders) = &reply {
+            options.confine = Some(resolve(folders)?);
+            reply = ask_to_run(&command, &mut options)?;
+        }
         match reply {
-            Reply::Seized { shows_baseline, confine } => {
+            Reply::Seized { shows_baseline } => {
+                let confine = options.confine.unwrap_or_default();
                 for (name, at_start) in self.wanted_defaults() {
                     program.envs(env::var_os(name).map(|value| (at_start, value)));
                 }
                 let what = if confine.is_empty() { "entering the job" } else { "confining the job" };
-                roam_home::enter_job(shows_baseline, cpus.is_some(), &resolve(&confine)?, ties).context(what)
+                roam_home::enter_job(shows_baseline, cpus.is_some(), &confine, ties).context(what)
             }
             // Under `hidepid` only the daemon can tell.
             Reply::InJob => self.stay_in_job(),
@@ -162,22 +169,45 @@ impl Run {
     }
 }
 
+fn ask_to_run(command: &str, options: &mut RunOptions) -> Result<Reply> {
+    if options.is_confined() {
+        options.shared_pipes = roam_os::confine::shared_input_pipes().context("confining the job")?;
+    }
+    Client::ask(Request::Run { command: command.into(), options: options.clone() })?.reply()
+}
+
 /// Canonical paths, each before those below it.
 fn resolve(folders: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let resolve = |folder: &PathBuf| {
         let at_home = folder.strip_prefix("~").ok().zip(env::home_dir()).map(|(rest, home)| home.join(rest));
-        let path = at_home.as_ref().unwrap_or(folder).canonicalize();
+        let given = at_home.unwrap_or_else(|| folder.clone());
+        let path = given.canonicalize();
         let path = path.with_context(|| format!("cannot confine the job to {}", folder.display()))?;
         ensure!(
             path.is_dir() && path.parent().is_some(),
             "--confine needs a folder other than /, not {}",
             path.display()
         );
-        Ok(path)
+        Ok((given, path))
     };
-    let mut folders = folders.iter().map(resolve).collect::<Result<Vec<_>>>()?;
+    let (given, mut folders): (Vec<_>, Vec<_>) = folders.iter().map(resolve).collect::<Result<_>>()?;
     folders.sort();
+    given.iter().try_for_each(|given| refuse_links(given, &folders))?;
     Ok(folders)
+}
+
+/// An earlier job may have put a link in the place of a folder within its own, to be given more the next time.
+fn refuse_links(given: &Path, folders: &[PathBuf]) -> Result<()> {
+    let working_folder = env::current_dir()?;
+    let given: PathBuf = working_folder.join(given).components().collect();
+    for (link, parent) in given.ancestors().filter(|path| path.is_symlink()).filter_map(|it| Some((it, it.parent()?))) {
+        let (parent, target) = (parent.canonicalize()?, link.canonicalize()?);
+        ensure!(
+            folders.iter().chain([&working_folder]).all(|it| target.starts_with(it) || !parent.starts_with(it)),
+            "the link {link:?} leads out of the job's folder, and a job may have made it. If it is yours, name {target:?} instead"
+        );
+    }
+    Ok(())
 }
 
 fn parse_memory(text: &str) -> Result<u64, String> {

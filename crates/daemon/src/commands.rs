@@ -145,7 +145,9 @@ impl Daemon {
             return Err("a job of root's would give root here to each of its hosts. Run it as a user, or set `root_jobs = true`".into());
         }
         let hosts = self.choose_hosts(&options).await?;
-        let confine = options.confine.get_or_insert_with(|| self.settings.confine.clone()).clone();
+        if options.confine.is_none() && !self.settings.confine.is_empty() {
+            return Ok(Reply::Confine(self.settings.confine.clone()));
+        }
         match &mut options.on {
             Some(node) if node.0 == "home" || node == self.node() => *node = self.node().clone(),
             Some(node) if hosts.as_ref().is_some_and(|hosts| !hosts.contains(node)) => {
@@ -156,7 +158,7 @@ impl Daemon {
         }
         self.start_job(caller, claim, command, options, hosts)
             .await
-            .map(|()| Reply::Seized { shows_baseline: self.spec.shown.faults, confine })
+            .map(|()| Reply::Seized { shows_baseline: self.spec.shown.faults })
     }
 
     /// `None` stands for all. A name that the user gives must be known, but the settings may name a node that is yet to come.

@@ -14,7 +14,9 @@ use rustix::thread::{self, CapabilitySet, CapabilitySets};
 
 use crate::procfs::Fields;
 
-const ROOT: u32 = 0;
+pub(crate) const ROOT: u32 = 0;
+/// Just below the guests' IDs. Not that of `nobody`, whose processes could signal a thread that has it.
+pub(crate) const STRANGER: u32 = 1_999_999_999;
 /// Far above the uids that people and containers are given, and above those of guests.
 const FIRST_KEEPER_UID: u32 = 2_100_000_000;
 
@@ -115,6 +117,8 @@ pub(crate) enum Privilege {
     Lease,
     /// Raising a thread's priority, and advising the kernel on another process's memory.
     Schedule,
+    /// Giving a pipe of the user's to another owner.
+    GiveAway,
 }
 
 impl Privilege {
@@ -128,6 +132,7 @@ impl Privilege {
             Self::SeeFrames => CapabilitySet::SYS_PTRACE | CapabilitySet::SYS_ADMIN,
             Self::Lease => CapabilitySet::LEASE,
             Self::Schedule => CapabilitySet::SYS_NICE,
+            Self::GiveAway => CapabilitySet::CHOWN,
         };
         let before = USER.get().and_then(|_| thread::capabilities(None).ok());
         let Some(before) = before.filter(|before| !before.effective.contains(needed)) else { return work() };
@@ -176,8 +181,6 @@ pub fn raise_priority(niceness: i32) {
 
 /// Does `work` on a thread of its own, as a user who owns nothing, is in no group and has no capability.
 pub async fn as_stranger<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
-    /// Just below the guests' IDs. Not that of `nobody`, whose processes could signal the thread.
-    const STRANGER: u32 = 1_999_999_999;
     let become_stranger = || {
         let (uid, gid, own) = (Uid::from_raw(STRANGER), Gid::from_raw(STRANGER), thread::capabilities(None)?);
         thread::set_capabilities(None, thread::CapabilitySets { effective: own.permitted, ..own })?;

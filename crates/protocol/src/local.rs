@@ -36,6 +36,8 @@ pub struct RunOptions {
     pub hosts: Vec<String>,
     /// The caller's descriptor for a pipe that the relays of a confined job hold open until they have caught up with its end.
     pub relays_pipe: Option<i32>,
+    /// The caller's descriptors for the input pipes of a confined job that others can read too.
+    pub shared_pipes: Vec<i32>,
 }
 
 impl RunOptions {
@@ -120,7 +122,7 @@ pub struct JobLabel {
 /// The first message on a connection to the daemon's socket.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Hello {
-    Keeper(KeeperSpec),
+    Keeper(Box<KeeperSpec>),
     Runner(RunnerSpec),
     /// A `roam` command. It gets a `Result<Reply, String>`, or several if it follows events.
     Command(Request),
@@ -166,9 +168,9 @@ pub enum Request {
 pub enum Reply {
     Seized {
         shows_baseline: bool,
-        /// As asked for, or the site's default.
-        confine: Vec<PathBuf>,
     },
+    /// The site confines jobs to these folders by default. The sender of `Run` is to prepare for that, and ask again.
+    Confine(Vec<PathBuf>),
     /// The sender of `Run` is part of a job already.
     InJob,
     Processes(Vec<ProcessRow>),

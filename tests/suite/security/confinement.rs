@@ -128,6 +128,36 @@ fn a_confined_job_takes_from_a_pipe_only_what_it_reads() {
 }
 
 #[test]
+fn confined_jobs_share_a_pipe_exactly_and_cannot_write_to_it() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    // The writer begins when all are reading, and each write and read is of one whole line.
+    let queue = r#"
+        worker() { $1 sh -c "touch $2; exec dd bs=7 status=none of=$2" <&3 & }
+        { until test -e a -a -e b -a -e c; do sleep 0.05; done; seq 100000 104999 | dd obs=7 status=none; } |
+            { worker 'roam run --confine .' a; worker 'roam run --confine . --on n1' b; worker '' c; wait; } 3<&0
+        sort a b c | cmp - <(seq 100000 104999)"#;
+    as_ada(home, queue).ok();
+
+    let job = "roam run --confine . sh -c 'chmod 666 /dev/stdin; echo theirs >/dev/stdin; echo ran'";
+    let script = format!("echo mine | {{ {job}; cat /dev/stdin; }}");
+    assert_eq!(as_ada(home, &script).ok(), "ran\nmine");
+    assert_eq!(home.shell(&format!("cd /home && {script}")).ok(), "ran\nmine");
+    let reopened = format!("echo mine | {{ {job} </dev/stdin; cat; }}");
+    assert_eq!(as_ada(home, &reopened).ok(), "ran\nmine");
+
+    let job = "roam run --confine . sh -c 'mkdir d && echo ran >f && ln f d && cat d/f >/dev/stdout; echo theirs >/dev/stdin'";
+    let named = format!("mkfifo ../f; echo mine >../f & {{ {job} >../log; cat ../log -; }} <../f");
+    assert_eq!(as_ada(home, &named).ok(), "ran\nmine");
+
+    let late = "{ until test -e begun; do sleep 0.05; done; echo late >/dev/stdout; }";
+    assert_eq!(as_ada(home, &format!("{late} | roam run --confine . sh -c 'touch begun; cat'")).ok(), "late");
+    set(home, r#"confine = ["."]"#);
+    assert_eq!(as_ada(home, &script.replace(" --confine .", "")).ok(), "ran\nmine");
+}
+
+#[test]
 fn a_link_that_a_job_has_left_gives_the_next_job_no_file() {
     let lab = Lab::with_nodes(1);
     let home = lab.node(0);
@@ -144,6 +174,19 @@ fn a_link_that_a_job_has_left_gives_the_next_job_no_file() {
     }
     let outside = "chmod 700 in; roam run --confine . echo fine >../log; cat ../log ../.profile";
     assert_eq!(as_ada(home, outside).ok(), "fine");
+
+    as_ada(home, "roam run --confine . sh -c 'rm in/put; ln -s ../.ssh data; ln -s in inner' && ln -s work ../w").ok();
+    for command in [
+        "roam run --confine . echo evil >data/config",
+        "roam run --confine . cat <data/key",
+        "roam run --confine . --confine ./data/ cat ../.ssh/key",
+    ] {
+        let outcome = as_ada(home, command);
+        assert!(outcome.code == 125 && outcome.stderr.contains("work/data"), "{outcome:?}");
+    }
+    let above = as_ada(home, "ln -s .. up; roam run --confine up cat ../.ssh/key; s=$?; rm up; exit $s");
+    assert!(above.code == 125 && above.stderr.contains("work/up"), "{above:?}");
+    as_ada(home, "cd ../w && roam run --confine ~/w --confine inner true >../log").ok();
 }
 
 #[test]

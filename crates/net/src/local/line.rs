@@ -36,7 +36,7 @@ pub enum Incoming<T> {
 
 /// Must be called inside a runtime.
 pub fn keeper_line(spec: &KeeperSpec) -> Line<FromKeeper, ToKeeper> {
-    open(spec.node.daemon_socket.clone(), Hello::Keeper(spec.clone()))
+    open(spec.node.daemon_socket.clone(), Hello::Keeper(spec.clone().into()))
 }
 
 /// Must be called inside a runtime.

@@ -5,23 +5,23 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, PipeWriter};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, seek, tell};
+use rustix::fs::{Access, Mode, OFlags, SeekFrom, fcntl_getfl, seek, tell};
 use rustix::io::{Errno, FdFlags, fcntl_getfd};
 
 use super::terminal::{self, Seat};
-use super::{pipe, relay, tty};
+use super::{relay, tty};
 use crate::task::{path_of, reopen};
 
 /// The master of a pseudo-terminal is given on purpose, and is no user's keyboard.
 const MASTER: u64 = libc::makedev(5, 2);
 
 pub struct Inherited {
-    descriptor: BorrowedFd<'static>,
-    flags: OFlags,
-    status: Metadata,
+    pub descriptor: BorrowedFd<'static>,
+    pub flags: OFlags,
+    pub status: Metadata,
     path: PathBuf,
 }
 
@@ -91,21 +91,9 @@ fn is_own(path: &Path) -> bool {
 fn target_among<'a>(link: &Path, files: &[&'a Inherited]) -> Option<&'a Inherited> {
     let is_standard = |target: PathBuf| ["/dev/stdin", "/dev/stdout", "/dev/stderr"].map(Path::new).contains(&&*target);
     let status = fs::metadata(link).ok().filter(|_| !fs::read_link(link).is_ok_and(is_standard))?;
-    files.iter().find(|file| file.is_same(&status)).copied()
-}
-
-pub fn relay_pipes(all: &[Inherited], ties: &PipeWriter) -> io::Result<()> {
-    let mut pipes = BTreeMap::<_, Vec<_>>::new();
-    for pipe in all.iter().filter(|it| it.status.file_type().is_fifo()) {
-        pipes.entry((pipe.status.dev(), pipe.status.ino())).or_default().push(pipe);
-    }
-    // One that it is given to write as well, like make's pipe of tokens, stays as it is.
-    for ends in pipes.values().filter(|ends| ends.iter().all(|end| end.is_input())) {
-        let copy = pipe::relay(ends[0].descriptor, ties)?;
-        fcntl_setfl(&copy, ends[0].flags & OFlags::NONBLOCK)?;
-        ends.iter().try_for_each(|end| end.replace(&copy))?;
-    }
-    Ok(())
+    let folder = status.is_dir().then(|| link.canonicalize().ok()).flatten();
+    let is_below = |file: &Inherited| folder.as_ref().is_some_and(|folder| file.path.starts_with(folder));
+    files.iter().find(|file| file.is_same(&status) || is_below(file)).copied()
 }
 
 pub fn relay_terminals(all: &[Inherited], ties: &PipeWriter) -> io::Result<Terminals> {
@@ -152,7 +140,7 @@ pub fn protect_inputs(all: &[Inherited], open_read_only: impl Fn(&Path) -> io::R
 }
 
 impl Inherited {
-    fn is_input(&self) -> bool {
+    pub fn is_input(&self) -> bool {
         self.flags & OFlags::RWMODE == OFlags::RDONLY
     }
 
@@ -175,7 +163,7 @@ impl Inherited {
         reopen(copy, OFlags::RDONLY)
     }
 
-    fn replace(&self, by: impl AsFd) -> io::Result<()> {
+    pub fn replace(&self, by: impl AsFd) -> io::Result<()> {
         // SAFETY: nothing in this process owns the inherited descriptor, which stays open.
         crate::check(unsafe { libc::dup2(by.as_fd().as_raw_fd(), self.descriptor.as_raw_fd()) }.into()).map(drop)
     }

@@ -5,6 +5,7 @@
 //! Landlock closes what has no path: abstract sockets, and signalling or tracing other processes.
 
 mod descriptors;
+mod landlock;
 mod pipe;
 mod relay;
 mod terminal;
@@ -14,7 +15,7 @@ use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -26,6 +27,7 @@ use rustix::mount::{
 use rustix::process::{getegid, geteuid, pivot_root};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, UnshareFlags};
 
+pub use self::pipe::{seal as seal_pipe, shared_inputs as shared_input_pipes};
 pub use self::relay::Relays;
 
 /// Readable, where they exist. None of them should hold a socket, or anything of a user's.
@@ -52,17 +54,18 @@ struct Part {
 }
 
 /// For a process with one thread. `folders` are canonical paths, to which it may go on writing. The keeper has the other
-/// end of `ties`, as [`Relays`].
+/// end of `ties`, as [`Relays`], and has sealed the [`shared_input_pipes`].
 pub fn confine(folders: &[PathBuf], ties: PipeWriter) -> io::Result<()> {
-    let scopes = landlock_scopes().map_err(step("it needs Landlock's scopes, which came with Linux 6.12"))?;
+    let inherited = descriptors::list()?;
+    let named_pipes = pipe::named_inputs(&inherited);
+    let rules = landlock::Rules::new(!named_pipes.is_empty());
+    let rules = rules.map_err(step("it needs Landlock's scopes, which came with Linux 6.12"))?;
     let (working_folder, resolver) = (std::env::current_dir()?, fs::canonicalize("/etc/resolv.conf").ok());
     if is_in_own_folder(&working_folder, folders) {
         return Err(io::Error::other(NO_WORKING_FOLDER));
     }
     let secrets = if geteuid().is_root() { closed_to_others(Path::new("/etc"))? } else { Vec::new() };
-    let inherited = descriptors::list()?;
     descriptors::refuse_links(&inherited, folders)?;
-    descriptors::relay_pipes(&inherited, &ties).map_err(step("making pipes of its own"))?;
     let terminals = descriptors::relay_terminals(&inherited, &ties).map_err(step("making a terminal of its own"))?;
     enter_namespaces().map_err(step("making a user namespace"))?;
     descriptors::protect_inputs(&inherited, |path| crate::task::reopen(Part::copy(path, false)?.tree, OFlags::RDONLY))?;
@@ -97,8 +100,7 @@ pub fn confine(folders: &[PathBuf], ties: PipeWriter) -> io::Result<()> {
     let none = CapabilitySet::empty();
     thread::set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none })?;
     thread::set_no_new_privs(true)?;
-    // SAFETY: it takes no pointer.
-    crate::check(unsafe { libc::syscall(libc::SYS_landlock_restrict_self, scopes.as_raw_fd(), 0) }).map(drop)
+    rules.enforce(inherited.iter().map(|it| it.descriptor).filter(|it| !named_pipes.contains(&it.as_raw_fd())))
 }
 
 /// Whether what the job wrote at this path would go with it.
@@ -195,17 +197,6 @@ fn set_attributes(tree: &OwnedFd, set: u64, flags: i32) -> io::Result<()> {
     let (nr, flags, size) = (libc::SYS_mount_setattr, flags | libc::AT_EMPTY_PATH, size_of_val(&attributes));
     // SAFETY: the path is terminated, and the attributes are a live value of that size.
     crate::check(unsafe { libc::syscall(nr, tree.as_raw_fd(), c"".as_ptr(), flags, &attributes, size) }).map(drop)
-}
-
-/// A set of rules that keeps abstract sockets and signals within the domain. Any domain does so for tracing.
-fn landlock_scopes() -> io::Result<OwnedFd> {
-    const ABSTRACT_SOCKETS_AND_SIGNALS: u64 = 0b11;
-    let attributes = [0, 0, ABSTRACT_SOCKETS_AND_SIGNALS];
-    // SAFETY: that is a `landlock_ruleset_attr` of the given size, and the result is a new descriptor.
-    unsafe {
-        let result = libc::syscall(libc::SYS_landlock_create_ruleset, attributes.as_ptr(), size_of_val(&attributes), 0);
-        crate::check(result).map(|descriptor| OwnedFd::from_raw_fd(descriptor as i32))
-    }
 }
 
 fn step(what: &str) -> impl FnOnce(io::Error) -> io::Error {

@@ -2,12 +2,15 @@
 //! which it must not have. It stays in the caller's session and process group.
 
 use std::fs::File;
-use std::io::{self, PipeWriter};
+use std::io::{self, IoSlice, PipeWriter};
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::fs::FileType;
+use rustix::fs::{FileType, OFlags, fcntl_setfl};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
 
 use crate::inherit::{HeldSignals, OneThread};
@@ -37,6 +40,35 @@ impl Relays {
     pub fn wait(&self) -> io::Result<()> {
         let [events] = wait([(self.0.as_fd(), PollFlags::HUP)], Some(PATIENCE))?;
         if events.is_empty() { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
+    }
+}
+
+/// Has the kernel send SIGPWR to a process if this one is killed. Whichever socket it closes first signals through the other.
+pub(super) struct Alarm([UnixStream; 2]);
+
+impl Alarm {
+    /// `last` stays open until the signal has been sent, as a message that nobody reads.
+    pub fn set(target: i32, last: BorrowedFd) -> io::Result<Self> {
+        const F_SETSIG: i32 = 10;
+        let (sockets, last) = (<[_; 2]>::from(UnixStream::pair()?), [last]);
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&last));
+        sendmsg(&sockets[0], &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?;
+        for socket in &sockets {
+            for (request, value) in [(libc::F_SETOWN, target), (F_SETSIG, libc::SIGPWR), (libc::F_SETFL, libc::O_ASYNC)]
+            {
+                // SAFETY: each of these takes a number.
+                crate::check(unsafe { libc::fcntl(socket.as_raw_fd(), request, value) }.into())?;
+            }
+        }
+        Ok(Self(sockets))
+    }
+}
+
+impl Drop for Alarm {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|socket| _ = fcntl_setfl(socket, OFlags::empty()));
     }
 }
 

@@ -14,7 +14,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::termios::{QueueSelector, Winsize, tcflush, tcgetwinsize, tcsetwinsize};
 
-use super::relay::{self, Tie, wait};
+use super::relay::{self, Alarm, Tie, wait};
 use super::tty::{self, Modes};
 use crate::inherit::{send_signal, signal_descriptor};
 use crate::procfs::Stat;
@@ -96,7 +96,12 @@ pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &PipeWriter) -> io::Re
         last_passed: Instant::now(),
     };
     relay.set_inner_modes(modes)?;
-    relay::start(ties, &needed, |tie| relay.run(tie))?;
+    // A killed relay would leave the job with an end of file that nobody has typed, or without its last output.
+    let (is_needed, first) = (relay.is_stdin || relay.is_stdout, std::process::id() as i32);
+    relay::start(ties, &needed, |tie| {
+        let _alarm = is_needed.then(|| Alarm::set(first, master.as_fd())).transpose()?;
+        relay.run(tie)
+    })?;
     Ok(Terminal { seat, path: format!("/dev/pts/{number}").into(), master })
 }
 

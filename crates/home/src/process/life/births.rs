@@ -7,7 +7,7 @@ use anyhow::Context;
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
-use roam_os::confine::Relays;
+use roam_os::confine::{Relays, seal_pipe};
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs;
 use roam_os::tracee::Tracee;
@@ -55,6 +55,9 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     if let Some(number) = job.spec.options.relays_pipe.filter(|_| job.spec.options.is_confined()) {
         let _ = job.descriptor_relays.set(Relays::of(pid.0, number).context("taking the pipe of its relays")?);
         job.reports.terminal.remember(pid);
+    }
+    for number in &job.spec.options.shared_pipes {
+        seal_pipe(pid.0, *number).context("keeping the job from writing to its input pipe")?;
     }
     let weak = Rc::downgrade(job);
     tracee.before_reaping(move || _ = weak.upgrade().inspect(|job| job.before_root_is_reaped()));
