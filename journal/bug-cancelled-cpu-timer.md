@@ -16,3 +16,6 @@ raises all expiries that it has heard of before it commits.
 
 ## Cost
 Each expiry stops its thread for a round trip. Protocol: `Request::TakeSignals` and `ThreadImage::awaits_timer_signal` are new.
+
+## Attacks
+See [cpu-timer-twice](bug-cpu-timer-twice.md#attacks). Nothing was found.

@@ -17,3 +17,7 @@ since its signals count only if it runs again.
 
 ## Cost
 The CPU time of a capture is no longer charged to a timer.
+
+## Attacks
+A program used one-shot timers while it blocked their signal, cancelled timers amid calls under a SIGALRM of 500 Hz, and profiled four threads at 100 Hz that computed, used pipes, blocked
+the signal and spawned commands. It ran with `--on`, `--recover`, `--shuffle`, and with 100 MB to pre-copy. Of some 2,600 timers, no signal was late, missing or double, and the threads that computed got most of the profile.

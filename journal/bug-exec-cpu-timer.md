@@ -15,3 +15,6 @@ Every exec ends at home in any case, and the new program leaves again as usual.
 
 ## Cost
 Each exec away stops its thread for two injected calls. One with a running timer first sends its memory home.
+
+## Attacks
+See [cpu-timer-twice](bug-cpu-timer-twice.md#attacks). Nothing was found.

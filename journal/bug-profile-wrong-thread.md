@@ -15,3 +15,6 @@ Linux then prefers unless it blocks the signal.
 
 ## Cost
 Protocol: `News::Raise` has a thread.
+
+## Attacks
+See [cpu-timer-twice](bug-cpu-timer-twice.md#attacks). Nothing was found.

@@ -8,11 +8,14 @@ Home said that the host had been silent for 7 s, and ended eight healthy process
 A starved guest that holds the lock on its memory blocks the runner. Such guests used up the runner's 8 s of lifts, after which lifts of 10 ms did not free it in time.
 
 ## Fix
-A runner that has been blocked for 1 s gets a lift whatever its budget, until it runs again or 5 s are over. Lifts for a blocked runner no longer count against
+Part of the ration is kept for a runner that has been blocked for 1 s, and its guests [rest](bug-blocked-runner.md) before that is used up. Lifts for a blocked runner no longer count against
 the user's budget for steps, which the guests then need in order to leave.
 
 ## Test
 `races::an_owner_who_starves_the_guests_neither_kills_nor_traps_them`, which then passed 12 of 12 under the same load.
 
 ## Cost
-Guests that keep blocking their runner get more than a twentieth of the time at ordinary priority: for as long as it takes to free the runner, about once a second.
+See [the rest](bug-blocked-runner.md#cost).
+
+## Attacks
+The first fix lifted a runner that had been blocked for 1 s whatever its budget. A hostile guest [took the owner's core](bug-blocked-runner.md) that way.

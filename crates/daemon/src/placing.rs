@@ -109,7 +109,8 @@ impl Daemon {
             let harmless_bytes = terms.harmless_bytes.min(rounded_down(room_bytes));
             let cache_bytes = rounded_down(users_cache_bytes / jobs_of[&(&runner.home, runner.key.uid())]);
             let has_spent_lifts = runners.has_spent_lifts(runner, self.now());
-            runner.set_terms(Terms { runner_cores, harmless_bytes, cache_bytes, has_spent_lifts, ..terms });
+            let terms = Terms { has_spent_lifts, for_blocked: runners.lifts_for_blocked(runner), ..terms };
+            runner.set_terms(Terms { runner_cores, harmless_bytes, cache_bytes, ..terms });
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use roam_net::link::JobTag;
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
+use roam_os::clock::monotonic_ns;
 use roam_protocol::lift::LiftBudget;
 use roam_protocol::listing::GuestRow;
 use roam_protocol::local::{FromRunner, JobLabel, RunnerSpec, Terms, ToRunner};
@@ -36,6 +37,8 @@ pub struct Runners {
     labels: HashMap<JobKey, JobLabel>,
     /// For each home and user, so that a new job does not bring a new budget.
     lifts: HashMap<(NodeId, u32), LiftBudget>,
+    /// Likewise: see `Terms::for_blocked`.
+    lifts_for_blocked: HashMap<(NodeId, u32), LiftBudget>,
 }
 
 struct Start {
@@ -74,6 +77,10 @@ impl Runners {
 
     pub fn has_spent_lifts(&self, runner: &Runner, now: Duration) -> bool {
         self.lifts.get(&(runner.home.clone(), runner.key.uid())).is_some_and(|budget| budget.is_spent(now))
+    }
+
+    pub fn lifts_for_blocked(&self, runner: &Runner) -> LiftBudget {
+        self.lifts_for_blocked.get(&(runner.home.clone(), runner.key.uid())).copied().unwrap_or_default()
     }
 
     /// Those of the jobs that this job's user has here.
@@ -222,6 +229,11 @@ impl Daemon {
                         let (now, lifts) = (self.now(), &mut self.runners.borrow_mut().lifts);
                         lifts.retain(|_, budget| !budget.is_whole(now));
                         lifts.entry((spec.home.clone(), key.uid())).or_default().spend(now, length);
+                    }
+                    FromRunner::WasBlocked(left) => {
+                        let lifts = &mut self.runners.borrow_mut().lifts_for_blocked;
+                        lifts.retain(|_, budget| !budget.is_whole(Duration::from_nanos(monotonic_ns())));
+                        lifts.entry((spec.home.clone(), key.uid())).or_default().merge(left);
                     }
                     FromRunner::NeedsMemory { least_bytes } => {
                         self.measure_memory();

@@ -4,12 +4,18 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// Some hundreds of starved guests are frozen within this.
 const BURST: Duration = Duration::from_secs(8);
 /// After that, guests are lifted for this part of the time.
 const DIVISOR: u32 = 20;
+/// A blocked runner gets a lift at once until it has used this much of its burst. The rest is kept for saving its lease.
+const AMPLE: Duration = Duration::from_secs(3);
+/// Once it has used this much, its guests rest. They cannot block it then, so honest ones do not get to the end of the burst.
+const LOW: Duration = Duration::from_secs(4);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LiftBudget {
     /// When the whole burst will be available again.
     repaid: Duration,
@@ -24,8 +30,25 @@ impl LiftBudget {
         (self.repaid, self.counted) = (self.repaid.max(now) + length * DIVISOR, now);
     }
 
+    /// Takes on what another copy of this budget has spent.
+    pub fn merge(&mut self, other: Self) {
+        self.repaid = self.repaid.max(other.repaid);
+    }
+
+    pub fn is_ample(&self, now: Duration) -> bool {
+        !self.has_used(now, AMPLE)
+    }
+
+    pub fn is_low(&self, now: Duration) -> bool {
+        self.has_used(now, LOW)
+    }
+
     pub fn is_spent(&self, now: Duration) -> bool {
-        self.repaid > now + BURST * DIVISOR
+        self.has_used(now, BURST)
+    }
+
+    fn has_used(&self, now: Duration, length: Duration) -> bool {
+        self.repaid > now + length * DIVISOR
     }
 
     pub fn is_whole(&self, now: Duration) -> bool {

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::Cpu;
+use crate::lift::LiftBudget;
 use crate::listing::{Event, GuestRow, JobRow, MoveRow, NodeRow, Overview, ProcessRow};
 use crate::placement::{Claim, Grant, Need, Outlook};
 use crate::timeline::Timeline;
@@ -297,8 +298,10 @@ pub enum FromRunner {
     NeedsMemory { least_bytes: u64 },
     /// The memory that its file cache takes. Sent when that changes, and on reconnecting.
     Cached { bytes: u64 },
-    /// It has just lifted the guests' idle priority for this long.
+    /// It has just lifted the guests' idle priority for this long, for slow steps.
     Lifted(std::time::Duration),
+    /// It has done so because it was blocked, and this is left of `Terms::for_blocked`.
+    WasBlocked(LiftBudget),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -323,6 +326,8 @@ pub struct Terms {
     pub is_gentle: bool,
     /// Its user's runners have together lifted the guests' idle priority for as long as they may.
     pub has_spent_lifts: bool,
+    /// The lifts that its user's runners have for when they are blocked, on `CLOCK_MONOTONIC`.
+    pub for_blocked: LiftBudget,
     /// The part of a core that the runner itself may use for calls, while other users' guests want to run. Never zero.
     pub runner_cores: Option<f32>,
 }

@@ -65,9 +65,10 @@ impl Body {
         Ok(())
     }
 
-    /// The lease has lapsed, the job has no memory left here, or a replay has been stopped.
+    /// The lease has lapsed, the job has no memory or few lifts left here, or a replay has been stopped.
     pub(super) fn must_suspend(&self) -> bool {
-        self.session.is_lapsed() || self.handle.is_paused() || matches!(&self.log, Log::Replayed(it) if it.is_stopped())
+        let is_stopped = matches!(&self.log, Log::Replayed(replay) if replay.is_stopped());
+        self.session.is_lapsed() || self.session.is_resting() || self.handle.is_paused() || is_stopped
     }
 
     pub(super) async fn follow_suspension(&mut self) -> anyhow::Result<()> {

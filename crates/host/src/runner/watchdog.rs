@@ -4,35 +4,58 @@
 //! the runner blocks in the kernel, its lease runs out, and home declares healthy processes lost. Nor could a starved
 //! guest be frozen and sent away.
 //!
-//! A guest may also keep the runner waiting on purpose, so such lifts are rationed: see `protocol::lift`.
+//! A guest may also keep the runner waiting on purpose, so such lifts are rationed: see `protocol::lift`. Well before
+//! a blocked runner's ration is used up, its guests are made to rest until some has come back.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
 
 use roam_image::script::{Results, Script};
 use roam_net::local::LineSender;
 use roam_os::cgroup::Cgroup;
+use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Stat;
 use roam_os::tracee::Tracee;
 use roam_protocol::lift::LiftBudget;
 use roam_protocol::local::{FromRunner, Terms};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 /// The runner is in trouble if it cannot run an idle task, or finish a hurried step, within this.
 const PATIENCE: Duration = Duration::from_millis(200);
-/// A runner that has been blocked for so long is about to lose its lease, and with it healthy guests. No ration applies then.
-const LEASE_AT_STAKE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(5);
+/// A runner that has been blocked for so long may lose its lease, and with it healthy guests.
+const LEASE_AT_STAKE: Duration = Duration::from_secs(1);
+/// How often a runner that is silent, and has no lift, is looked at.
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// How often the larger share is set again, since any of the node's runners may end it.
 const BOOST: Duration = Duration::from_millis(10);
 /// A script is a few instructions between calls. A thread that computes for this long in one is running something else.
 const SCRIPT_USER_NS: u64 = 2_000_000_000;
 
-/// Counts the hurried steps that are overdue.
-pub struct Watchdog(Arc<AtomicUsize>);
+pub struct Watchdog(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    /// Counts the hurried steps that are overdue.
+    overdue: AtomicUsize,
+    must_rest: AtomicBool,
+}
+
+/// The watchdog's own thread.
+struct Lifter {
+    guests: Cgroup,
+    daemon: LineSender<FromRunner>,
+    terms: watch::Receiver<Terms>,
+    shared: Arc<Shared>,
+    /// The thread that it watches.
+    tid: i32,
+    for_blocked: LiftBudget,
+    /// Slow steps must not use up what keeps the lease.
+    for_steps: LiftBudget,
+}
 
 struct Overdue<'a>(&'a AtomicUsize);
 
@@ -43,46 +66,21 @@ pub struct TakenOver;
 impl Watchdog {
     /// Watches the calling runtime. `guests` is the cgroup of all the node's guests.
     pub fn start(guests: Cgroup, daemon: LineSender<FromRunner>, terms: watch::Receiver<Terms>) -> Self {
-        let (overdue, runtime) = (Arc::new(AtomicUsize::new(0)), tokio::runtime::Handle::current());
-        let watchdog = Self(overdue.clone());
+        let (runtime, tid) = (Handle::current(), rustix::thread::gettid().as_raw_pid());
+        let watchdog = Self(Arc::default());
+        let (shared, for_blocked, for_steps) = (watchdog.0.clone(), LiftBudget::default(), LiftBudget::default());
+        let mut lifter = Lifter { guests, daemon, terms, shared, tid, for_blocked, for_steps };
         std::thread::spawn(move || {
-            // Slow steps must not use up what keeps the lease.
-            let (start, mut for_runner, mut for_steps) = (Instant::now(), LiftBudget::default(), LiftBudget::default());
             loop {
-                let (asked, sign_of_life) = (start.elapsed(), runtime.spawn(async {}));
-                std::thread::sleep(PATIENCE);
-                let (mut is_lifted, mut untold) = (false, Duration::ZERO);
-                loop {
-                    let (now, is_blocked) = (start.elapsed(), !sign_of_life.is_finished());
-                    let is_hurried = overdue.load(Relaxed) > 0 && !terms.borrow().has_spent_lifts;
-                    let budget = if is_blocked { &mut for_runner } else { &mut for_steps };
-                    let may_lift = !budget.is_spent(now) || is_blocked && LEASE_AT_STAKE.contains(&(now - asked));
-                    if is_blocked && !may_lift {
-                        // The same wait goes on being timed.
-                        if std::mem::take(&mut is_lifted) {
-                            let _ = guests.set_idle(true);
-                        }
-                        std::thread::sleep(PATIENCE);
-                        continue;
-                    } else if !(is_blocked || is_hurried) || !may_lift || guests.set_idle(false).is_err() {
-                        break;
-                    }
-                    std::thread::sleep(BOOST);
-                    let length = start.elapsed() - now;
-                    budget.spend(now + length, length);
-                    // The daemon's budget is for steps alone.
-                    (is_lifted, untold) = (true, if is_blocked { untold } else { untold + length });
-                    if untold >= PATIENCE {
-                        daemon.send(FromRunner::Lifted(std::mem::take(&mut untold)));
-                    }
-                }
-                if is_lifted {
-                    let _ = guests.set_idle(true);
-                    daemon.send(FromRunner::Lifted(untold));
-                }
+                lifter.await_runner(&runtime);
             }
         });
         watchdog
+    }
+
+    /// The guests have blocked their user's runners so much that few lifts are left to save a lease.
+    pub fn must_guests_rest(&self) -> bool {
+        self.0.must_rest.load(Relaxed)
     }
 
     /// For a short step that needs guests to run, and that someone is waiting for.
@@ -91,8 +89,8 @@ impl Watchdog {
         if let Ok(outcome) = tokio::time::timeout(PATIENCE, &mut step).await {
             return outcome;
         }
-        self.0.fetch_add(1, Relaxed);
-        let _overdue = Overdue(&self.0);
+        self.0.overdue.fetch_add(1, Relaxed);
+        let _overdue = Overdue(&self.0.overdue);
         step.await
     }
 
@@ -106,6 +104,55 @@ impl Watchdog {
             }
         }
     }
+}
+
+impl Lifter {
+    /// Asks for a sign of life. Returns when that has come, and no step is due a lift.
+    fn await_runner(&mut self, runtime: &Handle) {
+        let (asked, sign_of_life) = (now(), runtime.spawn(async {}));
+        std::thread::sleep(PATIENCE);
+        let (mut is_lifted, mut untold) = (false, Duration::ZERO);
+        loop {
+            let (began, terms, is_silent) = (now(), *self.terms.borrow(), !sign_of_life.is_finished());
+            self.for_blocked.merge(terms.for_blocked);
+            self.shared.must_rest.store(self.for_blocked.is_low(began), Relaxed);
+            let may_free = self.for_blocked.is_ample(began)
+                || began >= asked + LEASE_AT_STAKE && !self.for_blocked.is_spent(began);
+            // One that is only busy, or short of CPU time itself, would gain nothing.
+            let frees = is_silent && may_free && Stat::of_thread(self.tid).is_ok_and(|stat| stat.state != 'R');
+            let is_hurried = !is_silent && self.shared.overdue.load(Relaxed) > 0;
+            let hurries = is_hurried && !terms.has_spent_lifts && !self.for_steps.is_spent(began);
+            let was_lifted = is_lifted;
+            is_lifted = (frees || hurries) && self.guests.set_idle(false).is_ok();
+            if was_lifted && !is_lifted {
+                let _ = self.guests.set_idle(true);
+                self.tell(&mut untold);
+            }
+            if !is_lifted && !is_silent {
+                return;
+            }
+            std::thread::sleep(if is_lifted { BOOST } else { LOOK_AGAIN });
+            let length = now() - began;
+            if is_lifted && frees {
+                self.for_blocked.spend(began + length, length);
+            } else if is_lifted {
+                self.for_steps.spend(began + length, length);
+                untold += length;
+            }
+            if untold >= PATIENCE {
+                self.tell(&mut untold);
+            }
+        }
+    }
+
+    fn tell(&self, for_steps: &mut Duration) {
+        self.daemon.send(FromRunner::Lifted(std::mem::take(for_steps)));
+        self.daemon.send(FromRunner::WasBlocked(self.for_blocked));
+    }
+}
+
+fn now() -> Duration {
+    Duration::from_nanos(monotonic_ns())
 }
 
 /// Goes by CPU time, since an honest guest can be starved for any length of time.

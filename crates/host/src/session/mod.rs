@@ -59,6 +59,7 @@ pub struct Session {
     /// From the latest renewal, to be echoed.
     token: Cell<u64>,
     lapsed: Cell<bool>,
+    resting: Cell<bool>,
     replaced: Notify,
     pub guests_changed: Notify,
     /// The runner's CPU time as of its last reports.
@@ -98,6 +99,7 @@ impl Session {
             lease: Cell::new(lease),
             token: Cell::new(0),
             lapsed: Cell::new(false),
+            resting: Cell::new(false),
             replaced: Notify::new(),
             guests_changed: Notify::new(),
             reported_times: Cell::new(own_times()),
@@ -173,6 +175,11 @@ impl Session {
         self.lapsed.get()
     }
 
+    /// While this holds, no body runs either: see `Watchdog::must_guests_rest`.
+    pub fn is_resting(&self) -> bool {
+        self.resting.get()
+    }
+
     /// When bodies that may be replayed must have stopped, on `CLOCK_BOOTTIME`, unless the lease is renewed.
     pub fn overdue_ns(&self) -> u64 {
         self.lease.get().end_ns() + OVERDUE_NS
@@ -239,8 +246,9 @@ impl Session {
                 bail!("home has been silent for too long, so its bodies are destroyed");
             }
             self.check_lease();
-            if self.is_logged {
-                // They have chores even if they make no call.
+            let must_rest = self.runner.watchdog.must_guests_rest();
+            // Those that keep a log have chores even if they make no call.
+            if self.resting.replace(must_rest) != must_rest || self.is_logged {
                 self.wake_bodies();
             }
             self.templates.sweep(&self.fetcher);

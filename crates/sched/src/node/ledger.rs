@@ -194,11 +194,9 @@ impl Ledger {
         Terms {
             limit_bytes: reserved.fold(granted, u64::saturating_add),
             harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
-            cache_bytes: 0,
             must_page_out: self.capacity.owner_is_nearly_out() || self.owner_present_for >= Some(TIME_TO_LEAVE),
             is_gentle: self.owner_needs_every_core(),
-            has_spent_lifts: false,
-            runner_cores: None,
+            ..Terms::default()
         }
     }
 
