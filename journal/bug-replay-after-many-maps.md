@@ -16,4 +16,5 @@ Home then forgot all the files that it had named, including those that logs need
 None.
 
 ## Attacks
-See [deleted-scratch](bug-deleted-scratch.md).
+The case needed most of the 45 s that it allows for its mappings, so it could fail on a busy machine. A host read its whole cache folder for each file that it fetched. It now does so once
+for 256 kB of small files, by which each runner may pass the limits on that folder. See also [deleted-scratch](bug-deleted-scratch.md).

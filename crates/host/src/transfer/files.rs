@@ -4,7 +4,7 @@
 //! on the disk is taken on trust: such a file is used only after its hash has been checked. Any other copy never has a
 //! name, so the kernel frees it when the job's last use of it ends, however that happens.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
+use roam_abi::cpu::PAGE;
 use roam_net::blob::{Blob, Place};
 use roam_net::random_bytes;
 use roam_protocol::image::{Audience, FileId};
@@ -32,6 +33,8 @@ const RESERVE_DIVISOR: u64 = 10;
 const RESERVE_BYTES: u64 = 1 << 30;
 /// Smaller files are checked sooner than a thread is woken.
 const SMALL_BYTES: u64 = 256 << 10;
+/// Making room reads the whole folder, so it is done only once for so many bytes of small files.
+const BATCH_BYTES: u64 = 256 << 10;
 const MOST_KEPT_OPEN: u64 = 1024;
 
 pub struct MappedFiles {
@@ -39,12 +42,15 @@ pub struct MappedFiles {
     /// The latest files first, for the job's later processes and its other hosts.
     kept: RefCell<VecDeque<Arc<Blob>>>,
     holdings: Holdings,
+    /// What is left of `BATCH_BYTES`.
+    batch_bytes: Cell<u64>,
 }
 
 impl MappedFiles {
     /// The administrator's folder may be open to all, so the files go in one below it.
     pub fn new(spec: &RunnerSpec) -> Self {
-        Self { folder: spec.cache.join("files"), kept: RefCell::default(), holdings: Holdings::new(spec) }
+        let (kept, batch_bytes) = Default::default();
+        Self { folder: spec.cache.join("files"), kept, holdings: Holdings::new(spec), batch_bytes }
     }
 
     /// Opens the file for reading, fetching it if need be. One caller at a time for each file.
@@ -129,7 +135,12 @@ impl MappedFiles {
         id: FileId,
         create: impl FnOnce() -> io::Result<File>,
     ) -> anyhow::Result<Arc<Blob>> {
-        make_room(&self.folder, id.len, self.holdings.users_bytes()?)?;
+        if let Some(left) = self.batch_bytes.take().checked_sub(id.len.max(PAGE)) {
+            self.batch_bytes.set(left);
+        } else {
+            make_room(&self.folder, id.len, self.holdings.users_bytes()?)?;
+            self.batch_bytes.set(BATCH_BYTES);
+        }
         let file = create()?;
         // Taken at once, so that fetches which run side by side do not count on the same room.
         match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, id.len.max(1)) {
