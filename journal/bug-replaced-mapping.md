@@ -11,7 +11,7 @@ to the new one. That fails past the end of the new file.
 A return leaves alone what the deputy has mapped over a file. Home either has refused the call itself (`Deputy::untold`), or sees that the image has another file there (`MappedCopies::replaced`).
 
 ## Test
-`tests/cases/replaced-mapping`, for a call that home refuses.
+`tests/cases/replaced-mapping`, for a call that home refuses, and `replaced-on-full-host` for one that the host does.
 
 ## Cost
 None.

@@ -18,6 +18,7 @@ a process with both kinds of phase would lose its work again.
 
 The second try also gives a signal that came between two calls right after the first, where the first try gives it at the second. `recovery::cpu_time_adds_up_after_a_replay` had failed once
 in a way that fits a loop which saw its handler's count one call earlier than the replay did. That failure did not come again in 40 runs, before or after these changes.
+With thousands of further calls after that loop, so that a loss nearly always follows it, 2 of 36 runs diverged in a `read` before these changes, and none of 78 after them.
 
 CPU time is no exact measure of work. A run that is ended by time gets another count in a replay, as it does in any two native runs.
 

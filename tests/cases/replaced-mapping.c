@@ -7,7 +7,9 @@
 #include <unistd.h>
 
 enum { BYTES = 4 * 4096 };
-static const off_t TOO_LARGE = 3L << 30;
+#ifndef TOO_LARGE
+#define TOO_LARGE (3L << 30)
+#endif
 
 int main(void) {
     int small = open("small", O_RDWR | O_CREAT | O_TRUNC, 0600), large = open("large", O_RDWR | O_CREAT | O_TRUNC, 0600);
