@@ -12,7 +12,7 @@ Linux discards such pages, so the return now drops exactly those that lie past t
 A return that has failed five times in a row and for 20 s ends the process by SIGPWR, with both reasons on record (`moving/retries.rs`). A wait is no failure: for a thread
 in a call that cannot be interrupted, for home's clock, or for the server of a mapped file.
 
-If another process truncates the file and makes it long again before the return, the changed pages are kept, where Linux would show the new contents. That is still open: `tests/cases/regrown-map`.
+For a file that is long again before the return, see [regrown-map](bug-regrown-map.md).
 
 ## Test
 `tests/cases/truncated-map`, `rewritten-input` and `impossible-return`.

@@ -63,10 +63,10 @@ impl MappedCopies {
         let mut truncated = Ranges::new();
         for (range, source) in self.0.iter().filter(|(_, source)| is_suspect(source)) {
             // If a file has shrunk unseen, the return fails on its pages.
-            let Ok(version) = source.file().version().await else { continue };
+            let Ok(len) = source.least_len().await else { continue };
             for Mapping { range: part, backing, .. } in image.mappings.iter().filter(|it| overlaps(&it.range, range)) {
                 let Backing::File { offset, .. } = backing else { continue };
-                let end = part.start.saturating_add(version.len.next_multiple_of(PAGE).saturating_sub(*offset));
+                let end = part.start.saturating_add(len.next_multiple_of(PAGE).saturating_sub(*offset));
                 let past = end.max(range.start)..part.end.min(range.end);
                 if !past.is_empty() {
                     truncated = ranges::union(&truncated, &[past]);

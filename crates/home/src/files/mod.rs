@@ -74,6 +74,9 @@ impl Files {
         ensure!(version.len <= LARGEST_BYTES, "it maps {}, which is too large to copy", file.name().display());
         ensure!(!self.sources.are_full(), "its job maps more files than its keeper has descriptors for");
         let (known, held, len) = self.watch(file, version).await.with_context(|| doing("watching"))?;
+        if !file.is_constant(&version) {
+            held.place_canary().await;
+        }
         if let Some(id) = known.id.get() {
             return Ok(self.sources.add(*id, held));
         }

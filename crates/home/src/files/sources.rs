@@ -77,6 +77,12 @@ impl Source {
         self.held.watch.has_changed()
     }
 
+    /// The least length that it is known to have had.
+    pub async fn least_len(&self) -> io::Result<u64> {
+        let len = self.file().version().await?.len;
+        Ok(if self.held.was_emptied() { 0 } else { len })
+    }
+
     pub async fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {
         let (id, file, server) = (self.id, self.file().clone(), &self.file().server);
         let open = move || Ok(Blob::whole(id, Place::file(file.open()?, id.len)));

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::sync::Notify;
 
+use roam_os::canary::Canary;
 use roam_os::writers::may_have_writers;
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
 
@@ -60,6 +61,22 @@ pub struct Held {
     pub watch: Rc<Watch>,
     /// To look for writers. It is of a local file system.
     guarded: OnceCell<File>,
+    canary: OnceCell<Canary>,
+}
+
+impl Held {
+    /// Only for a local file, since a mapping keeps it open.
+    pub async fn place_canary(&self) {
+        if self.file.server.is_local() && self.canary.get().is_none() {
+            let placing = self.file.with_open(|opened| Canary::new(&opened));
+            let _ = self.file.server.unless_stalled(0, placing).await.map(|canary| self.canary.set(canary));
+        }
+    }
+
+    /// Whether it is certain that the file has been empty since then.
+    pub fn was_emptied(&self) -> bool {
+        self.canary.get().is_some_and(Canary::is_gone)
+    }
 }
 
 impl Watch {
@@ -71,7 +88,8 @@ impl Watch {
 
     pub fn hold(self: &Rc<Self>, file: &Mapped) -> Rc<Held> {
         self.held().unwrap_or_else(|| {
-            let held = Rc::new(Held { file: file.clone(), watch: self.clone(), guarded: OnceCell::new() });
+            let (guarded, canary) = Default::default();
+            let held = Rc::new(Held { file: file.clone(), watch: self.clone(), guarded, canary });
             self.held.replace(Rc::downgrade(&held));
             held
         })
