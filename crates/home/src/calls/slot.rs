@@ -59,12 +59,21 @@ pub struct PostedCall {
     pub began_ns: u64,
 }
 
+const SEND_SIGNALS: [i64; 6] = [
+    libc::SYS_kill,
+    libc::SYS_tkill,
+    libc::SYS_tgkill,
+    libc::SYS_rt_sigqueueinfo,
+    libc::SYS_rt_tgsigqueueinfo,
+    libc::SYS_pidfd_send_signal,
+];
+
 /// Whether the thread is to repeat a call that a signal kept from beginning: see `process::serving::repeats`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Repeat {
     None,
     Owed,
-    /// One more signal has gone before it.
+    /// One more signal has gone before it, and the thread has raised none since.
     Overtaken,
     /// The thread stays parked until the call comes. `since_ns` is on the clock of the body's reports.
     Awaited {
@@ -167,6 +176,9 @@ impl Slot {
         // The call may block for good, as on a pipe, and one copy is all that it would have natively.
         if packet.input_bytes() > USUAL_BUFFER_BYTES {
             packet.drop_inputs();
+        }
+        if self.repeat == Repeat::Overtaken && SEND_SIGNALS.contains(&(packet.nr() as i64)) {
+            self.repeat = Repeat::Owed;
         }
         let began_ns = monotonic_ns();
         self.mailbox.post(packet.nr(), args);

@@ -27,10 +27,12 @@ impl Process {
     pub fn await_repeat(&mut self, tid: Pid, sequence: u64, packet: &Packet) -> anyhow::Result<bool> {
         let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
         let (Some(mask), Some(body)) = (words_of(packet.inputs()).next(), self.record.live()) else { return Ok(false) };
+        let status = Fields::of(tid.0, "status")?;
         match slot.repeat {
+            _ if has_urgent_signal(&status, mask) => return Ok(false),
             Repeat::None | Repeat::Awaited { .. } => return Ok(false),
             // The handler may have raised it, and natively it would come first.
-            Repeat::Owed if pending(&Fields::of(tid.0, "status")?) & !mask != 0 => {
+            Repeat::Owed if pending(&status) & !mask != 0 => {
                 slot.repeat = Repeat::Overtaken;
                 return Ok(false);
             }
@@ -59,7 +61,8 @@ impl Process {
         let is_coming = body.is_some_and(|body| {
             slot.waiting.is_some() || body.report.get().at_ns.saturating_sub(*since_ns) < PATIENCE_NS
         });
-        if is_coming && Fields::of(tid.0, "status").is_ok_and(|status| !has_urgent_signal(&status)) {
+        let may_wait = |status: Fields| !has_urgent_signal(&status, status.number("SigBlk", 16));
+        if is_coming && Fields::of(tid.0, "status").is_ok_and(may_wait) {
             return Ok(());
         }
         slot.stop_awaiting_repeat();
@@ -71,8 +74,8 @@ fn pending(status: &Fields) -> u64 {
     status.number("SigPnd", 16) | status.number("ShdPnd", 16)
 }
 
-fn has_urgent_signal(status: &Fields) -> bool {
-    let due = pending(status) & !status.number("SigBlk", 16);
+fn has_urgent_signal(status: &Fields, mask: u64) -> bool {
+    let due = pending(status) & !mask;
     let mut signals = (1..=64).filter(|signal| due & signal_bit(*signal) != 0);
     signals.any(|signal| !matches!(Action::of(status, signal), Action::Handle | Action::Ignore))
 }

@@ -236,7 +236,9 @@ impl Body {
         // Before the call, through which another process may learn that it should look.
         self.handle.tell_title(&self.session);
         let call = Call::new(tid, (sequence, withdrawals), request);
-        let precedes_repeat = self.thread(tid)?.is_repeating;
+        let thread = self.thread(tid)?;
+        let is_return = thread.call().is_some_and(|call| matches!(call.then, Then::ReturnFromSignal));
+        let precedes_repeat = thread.is_repeating && is_return;
         self.session.send_call(self.handle.epoch, Call { precedes_repeat, ..call });
         self.log.strike_at_random(sequence)
     }
