@@ -18,3 +18,6 @@ The pages are not put in the job's cgroup. On cgroup v2 only a process in it cou
 
 ## Cost
 On a host that is short of memory, more reads go home. `FromRunner` and `Terms` have changed; both stay on one node.
+
+## Attacks
+Two readers that started together in the cgroup v2 machine never finished, before this fix too. That was another bug: [starved-calls](bug-starved-calls.md).

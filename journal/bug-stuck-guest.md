@@ -18,3 +18,6 @@ for any length of time. One that sleeps there stalls only itself.
 
 ## Cost
 Guests that need more than 8 s of lifts to leave a busy owner leave more slowly. `FromRunner` and `Terms` have changed; both stay on one node.
+
+## Attacks
+151 guests left a one-core host whose owner kept it busy, on `roam drain --shutdown`, in 8 s (13 s before the fix), and none was lost.
