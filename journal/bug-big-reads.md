@@ -25,3 +25,10 @@ What remains: each blocked write keeps one copy at home, so those of a job must 
 ## Cost
 A write of more than 2 MB takes one more round trip, for which the other messages of its link wait too. Calls of 64 MB or more no longer overlap each other.
 Protocol: the new messages `ToHome::WantsRoom` and `ToHost::Room`.
+
+## Attacks
+- **A job that is stopped and continued** (`big-reads-stopped`). Each waiting read had its turn during the stop, all began at once after it, and the keeper was killed.
+  A stopped or held thread now gives its room up, and asks again.
+- **A host with a slow link** (`slow-neighbour`) had the whole budget for as long as its call took, and other hosts' large calls waited, with all that followed them on their links.
+  Now a host has at most 64 MB, and a call that is slower than 400 Mbit/s, with a second's grace, moves to a spare budget. So on a slow network two calls of 64 MB or more can overlap.
+  Two slow hosts together can still make a third wait.

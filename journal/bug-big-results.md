@@ -14,3 +14,6 @@ The same.
 
 ## Cost
 The same.
+
+## Attacks
+See [big-reads](bug-big-reads.md#attacks).

@@ -4,17 +4,29 @@
 //! So large calls take turns. One that is larger than the whole budget goes alone, and none is split.
 //!
 //! Nothing can deadlock here, since a call has its room for only so long, whatever it is waiting for at home.
+//! Nor can one host that is slow or silent hold up the others: its calls move to a spare budget, and it never has more than one budget's worth.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
+use roam_protocol::marshal::MAX_SIZE;
 use tokio::sync::{Semaphore, oneshot};
 
 /// Half a second of a gigabit link, which is enough to keep that busy.
 const BUDGET_BYTES: u64 = 64 << 20;
+/// A call is slow if it takes this much longer than it would at that speed, which is under half of a gigabit link's.
+const SLACK: Duration = Duration::from_secs(1);
+const BYTES_PER_MICROSECOND: u64 = 50;
 
-/// For one direction. Room is granted in the order in which it was asked for.
-pub struct Budget(Arc<Semaphore>);
+/// For one direction, as one host sees it. Room is granted in the order in which it was asked for.
+#[derive(Clone)]
+pub struct Budget {
+    own: Arc<Semaphore>,
+    /// These two are the whole job's.
+    usual: Arc<Semaphore>,
+    spare: Arc<Semaphore>,
+}
 
 /// A call's part of the budget, or its place in the queue. Dropping it gives that up.
 #[derive(Debug)]
@@ -25,11 +37,16 @@ pub struct Room {
 
 impl Default for Budget {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES as usize)))
+        let whole = || Arc::new(Semaphore::new(BUDGET_BYTES as usize));
+        Self { own: whole(), usual: whole(), spare: whole() }
     }
 }
 
 impl Budget {
+    pub fn for_another_host(&self) -> Self {
+        Self { own: Self::default().own, ..self.clone() }
+    }
+
     /// `tenure` begins when the room is granted. Once that ends or the room is dropped, and then `leaving` has ended, the bytes are free.
     pub fn ask(
         &self,
@@ -37,20 +54,33 @@ impl Budget {
         tenure: impl Future<Output = ()> + Send + 'static,
         leaving: impl Future<Output = ()> + Send + 'static,
     ) -> Room {
-        let (free, (_wanted, mut dropped)) = (self.0.clone(), oneshot::channel());
+        let (Self { own, usual, spare }, (_wanted, mut dropped)) = (self.clone(), oneshot::channel());
         let room = Room { is_granted: Arc::default(), _wanted };
         let is_granted = room.is_granted.clone();
         tokio::spawn(async move {
-            let _taken = tokio::select! {
-                taken = free.acquire_many(bytes.min(BUDGET_BYTES) as u32) => taken,
+            let part = bytes.min(BUDGET_BYTES) as u32;
+            let (_own, taken) = tokio::select! {
+                both = async { (own.acquire_many(part).await, usual.acquire_many(part).await) } => both,
                 _ = &mut dropped => return,
             };
             is_granted.store(true, SeqCst);
+            let stay = async {
+                tokio::select! {
+                    () = tenure => {}
+                    _ = dropped => {}
+                }
+                leaving.await
+            };
+            let step_aside = async {
+                tokio::time::sleep(SLACK + Duration::from_micros(bytes.min(MAX_SIZE) / BYTES_PER_MICROSECOND)).await;
+                let _spare = spare.acquire_many(part).await;
+                drop(taken);
+                std::future::pending().await
+            };
             tokio::select! {
-                () = tenure => {}
-                _ = dropped => {}
+                () = stay => {}
+                () = step_aside => {}
             }
-            leaving.await;
         });
         room
     }

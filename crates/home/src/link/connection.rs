@@ -23,7 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::host::Host;
 use super::stamp::Stamper;
-use crate::calls::budget::{Budget, Room};
+use crate::calls::budget::Room;
 use crate::calls::direct::Batch;
 use crate::files::watches::Changes;
 use crate::fscache::CacheServer;
@@ -63,7 +63,6 @@ struct Connection {
     silence: Mutex<SilenceTimer>,
     round_trips: Mutex<RoundTripTimer>,
     batch: Mutex<Batch>,
-    budget: Arc<Budget>,
     /// For the large call that comes next. The sender is dropped when that has come.
     room: Mutex<Option<(Room, oneshot::Sender<()>)>>,
     /// A message has been dropped for lack of room, so no later one may be acted on.
@@ -71,13 +70,7 @@ struct Connection {
 }
 
 /// Returns why the link has ended.
-pub async fn run(
-    shared: Arc<Shared>,
-    budget: Arc<Budget>,
-    host: Arc<Host>,
-    number: u64,
-    incoming: mpsc::Sender<Incoming>,
-) -> anyhow::Error {
+pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mpsc::Sender<Incoming>) -> anyhow::Error {
     let node = host.peer.node.clone();
     let (reader, writer) = match tokio::time::timeout(WELCOME_PATIENCE, dial(&shared, &host, number)).await {
         Ok(Ok(stream)) => tokio::io::split(stream),
@@ -86,7 +79,7 @@ pub async fn run(
     };
     let (silence, round_trips) = (SilenceTimer::new(monotonic_ns()).into(), RoundTripTimer::new(monotonic_ns()).into());
     let (batch, room, is_flooded) = Default::default();
-    let connection = Connection { shared, host, incoming, silence, round_trips, batch, budget, room, is_flooded };
+    let connection = Connection { shared, host, incoming, silence, round_trips, batch, room, is_flooded };
     let error = tokio::select! {
         biased;
         error = connection.keep_lease() => return error,
@@ -156,7 +149,7 @@ impl Connection {
             let _ = come.await;
             tokio::time::sleep(ROOM_PATIENCE).await
         };
-        self.room.lock().replace((self.budget.ask(bytes, tenure, async {}), coming)).is_none()
+        self.room.lock().replace((self.host.call_budget.ask(bytes, tenure, async {}), coming)).is_none()
     }
 
     fn pass_on(&self, incoming: Incoming) {

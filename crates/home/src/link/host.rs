@@ -17,6 +17,7 @@ use roam_protocol::{Epoch, NodeId, Peer, Pid, migrate};
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::images::Answer;
+use crate::calls::budget::Budget;
 use crate::calls::direct::DirectCalls;
 use crate::files::watches::Changes;
 use crate::fscache::CacheClient;
@@ -29,6 +30,9 @@ pub struct Host {
     pub cache: Arc<CacheClient>,
     /// It also lists the bodies that the host has been given.
     pub direct: Arc<DirectCalls>,
+    /// For large calls on their way home, and for large replies.
+    pub(super) call_budget: Budget,
+    pub reply_budget: Budget,
     /// It has answered `AskUsages`.
     pub told_usages: Notify,
     state: watch::Sender<State>,
@@ -69,7 +73,7 @@ pub struct RemoteBody {
 }
 
 impl Host {
-    pub(super) fn new(peer: Peer, changes: Arc<Changes>) -> Self {
+    pub(super) fn new(peer: Peer, changes: Arc<Changes>, [call_budget, reply_budget]: [Budget; 2]) -> Self {
         let outbox = Outbox::default();
         let (cache, direct) =
             (CacheClient::new(outbox.clone()).into(), DirectCalls::new(outbox.clone(), changes).into());
@@ -79,6 +83,8 @@ impl Host {
             outbox,
             cache,
             direct,
+            call_budget,
+            reply_budget,
             told_usages: Notify::new(),
             state: watch::Sender::new(State::Dialling),
             is_weaker,

@@ -29,8 +29,7 @@ const MOST_THREADS: usize = 4;
 pub struct Links {
     shared: Arc<Shared>,
     /// For large calls on their way home, and for large replies.
-    calls: Arc<Budget>,
-    pub replies: Budget,
+    budgets: [Budget; 2],
     /// Each link holds a reference to its thread's handle.
     threads: RefCell<Vec<Arc<Handle>>>,
 }
@@ -44,8 +43,8 @@ pub struct Link {
 
 impl Links {
     pub fn new(shared: Shared) -> Self {
-        let (calls, replies, threads) = Default::default();
-        Self { shared: Arc::new(shared), calls, replies, threads }
+        let (budgets, threads) = Default::default();
+        Self { shared: Arc::new(shared), budgets, threads }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -54,10 +53,11 @@ impl Links {
 
     /// `number` must rise from link to link.
     pub fn open(&self, peer: Peer, number: u64) -> io::Result<(Arc<Host>, Link)> {
-        let (host, thread) = (Arc::new(Host::new(peer, self.shared.changes.clone())), self.least_used_thread()?);
+        let budgets = self.budgets.each_ref().map(Budget::for_another_host);
+        let (host, thread) =
+            (Arc::new(Host::new(peer, self.shared.changes.clone(), budgets)), self.least_used_thread()?);
         let ((sender, incoming), mut connection) = (mpsc::channel(BACKLOG_LIMIT), JoinSet::new());
-        connection
-            .spawn_on(connection::run(self.shared.clone(), self.calls.clone(), host.clone(), number, sender), &thread);
+        connection.spawn_on(connection::run(self.shared.clone(), host.clone(), number, sender), &thread);
         Ok((host, Link { incoming, connection, _thread: thread }))
     }
 

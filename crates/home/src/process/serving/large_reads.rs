@@ -25,9 +25,23 @@ impl Process {
                 let _ = grant.send(());
                 tokio::time::sleep(PATIENCE).await
             };
-            self.job.links.replies.ask(bytes, tenure, async move { host.flushed().await })
+            body.host.reply_budget.ask(bytes, tenure, async move { host.flushed().await })
         });
         self.threads.slot(tid)?.room = room;
+        Ok(())
+    }
+
+    /// A call that cannot begin, because its thread is stopped or held, gives its room up and asks again later.
+    /// Otherwise each would have had its turn by then, and all would begin at once.
+    pub fn review_room(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let is_stopped = self.record.is_held_here() || self.thread(tid)?.tracee.is_job_stopped();
+        let Some(slot) = &mut self.thread(tid)?.slot else { return Ok(()) };
+        if is_stopped && slot.waiting.is_some() {
+            slot.room = None;
+        } else if let Some(call) = slot.waiting.take_if(|_| slot.room.is_none()) {
+            self.ask_for_room(tid, &call.request)?;
+            self.threads.slot(tid)?.waiting = Some(call);
+        }
         Ok(())
     }
 

@@ -95,6 +95,7 @@ impl Process {
         if self.halting || self.thread(tid)?.lent_to.is_some() || self.catch_up.keeps_parked(tid) {
             return Ok(());
         }
+        self.review_room(tid)?;
         if !self.thread(tid)?.tracee.is_job_stopped() && self.thread(tid)?.slot.is_some() {
             self.serve_parked(tid).await?;
         }
