@@ -17,3 +17,9 @@ A first attempt resumed the thread from the script's last stop. Its next stop wa
 
 ## Cost
 Two more ptrace stops for each fork away.
+
+## Attacks
+- **Threads** (`threads-fork-after-kill`). One thread forked while another had stopped for the signal, and the child lived on: in 3 of about 50 rounds, away and at home too.
+  Now a child that is born under such a signal is sent it before it runs. So is one whose birth was never reported, if a signal has just ended a threaded process of the job.
+  That costs a look at each thread's status for each fork of a threaded process.
+- Forks under a fast timer, and a stop and a continue among them, found nothing more. Children had the right mask.

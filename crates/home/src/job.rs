@@ -44,6 +44,8 @@ pub struct Job {
     pub processes: Processes,
     /// One of its processes adopts orphans, and so would adopt a snapshot.
     pub has_subreaper: Cell<bool>,
+    /// The signal that last ended a threaded process at home, and when on the monotonic clock: see `process::life::strays`.
+    pub last_fatal_signal: Cell<Option<(i32, u64)>>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
     pub shares_descriptors: Cell<bool>,
     pub cpus: Option<ShownCpus>,
@@ -90,6 +92,7 @@ impl Job {
             tracer: Tracer::new().context("preparing to trace")?,
             processes: Processes::default(),
             has_subreaper: Cell::new(false),
+            last_fatal_signal: Cell::new(None),
             shares_descriptors: Cell::new(false),
             cpus: spec.options.cpus.map(ShownCpus::new),
             mailboxes: Mailboxes::default(),

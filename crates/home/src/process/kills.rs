@@ -74,7 +74,7 @@ fn dies_with_threads(job: &Job, pid: Pid, signal: i32) -> Option<bool> {
     Some(statuses.any(|status| status.number("SigBlk", 16) & signal_bit(signal) == 0))
 }
 
-/// For a thread that is about to end the others, by an exit or an exec: a signal that natively would have ended them all by now.
+/// For a thread that is about to end the others, by an exit or an exec, or that has forked: a signal that natively would have ended them all by now.
 pub fn overdue_signal(job: &Job, threads: &Threads, tid: Pid, awaited_signals: u64) -> Option<i32> {
     let group = threads.get(&tid).filter(|thread| threads.has_rivals(thread))?.group;
     // In this order, since a signal that leaves a queue meanwhile has stopped its thread by the time that it is seen gone.

@@ -20,6 +20,7 @@ use roam_protocol::usage::Usage;
 
 use crate::job::Job;
 use crate::process::Process;
+use crate::process::kills::overdue_signal;
 use crate::process::thread::State;
 use crate::process::thread::Thread;
 use crate::record::Mail;
@@ -103,8 +104,13 @@ impl Process {
         self.handle_kinship(flags);
         self.job.cpus.iter().for_each(|cpus| cpus.inherit(parent, child));
         self.job.reports.count(|totals| totals.processes += u64::from(flags & THREAD == 0));
+        // Another thread has a signal that natively would have ended this one before its fork. So the child, which has not run, goes too.
+        let awaited_signals = self.record.facts.borrow().awaited_signals;
+        let overdue = (flags & THREAD == 0).then(|| overdue_signal(&self.job, &self.threads, parent, awaited_signals));
+        let pass_on = |child: &Tracee| _ = overdue.flatten().map(|signal| child.signal_process(signal));
         if flags & VM != 0 {
             let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
+            pass_on(&tracee);
             if flags & THREAD == 0 {
                 self.ignored.expect_death_of(&tracee, parent);
             }
@@ -115,6 +121,7 @@ impl Process {
         let mut process =
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
+        pass_on(&process.thread(child)?.tracee);
         self.ignored.expect_death_of(&process.thread(child)?.tracee, parent);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;

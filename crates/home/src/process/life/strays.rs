@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use roam_image::script;
+use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::{Frozen, Tracee, Wakeup};
 use roam_os::tracer;
@@ -19,6 +20,8 @@ use crate::record::Mail;
 
 /// Nearly every newborn is claimed within this, so its parent need not be disturbed.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A stray is adopted within this of its parent's death.
+const RECENT_NS: u64 = 5_000_000_000;
 /// Each look walks all tracees.
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
@@ -83,6 +86,10 @@ fn settle(job: &Rc<Job>, stray: &Tracee) {
         let _ = Frozen(job.tracer.claim(pid.0, &Wakeup::default())).0.set_options(tracer::OPTIONS);
         job.check_if_over();
     } else if !job.tracer.is_birth_queued(pid.0) {
+        // Natively such a signal may have prevented the fork, so the child must not outlive it. As it has not run, nothing is lost.
+        if let Some((signal, _)) = job.last_fatal_signal.get().filter(|(_, at_ns)| monotonic_ns() - at_ns < RECENT_NS) {
+            let _ = stray.signal_process(signal);
+        }
         let mut process = Process::new(job, pid, None);
         process.threads.insert(pid, Thread::new(job.tracer.claim(pid.0, &process.record.wakeup), pid));
         job.reports.count(|totals| totals.processes += 1);

@@ -112,7 +112,9 @@ impl Process {
             return self.proceed(tid, 0);
         }
         self.thread(tid)?.fatal_signal = (disposition.action == Action::Terminate).then_some(signal);
-        if disposition.action == Action::DumpCore {
+        if disposition.action == Action::Terminate && self.threads.len() > 1 {
+            self.job.last_fatal_signal.set(Some((signal, roam_os::clock::monotonic_ns())));
+        } else if disposition.action == Action::DumpCore {
             return Ok(tracee.resume_to_dump_core(signal)?);
         }
         self.note_signal(tid, signal, disposition);
