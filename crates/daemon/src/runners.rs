@@ -9,10 +9,12 @@ use std::time::Duration;
 use roam_net::link::JobTag;
 use roam_net::local::{MESSAGE_LIMIT_BYTES, Reader, Writer};
 use roam_os::clock::monotonic_ns;
+use roam_protocol::lease::STOPPED_AFTER_NS;
 use roam_protocol::lift::LiftBudget;
 use roam_protocol::listing::GuestRow;
 use roam_protocol::local::{FromRunner, JobLabel, RunnerSpec, Terms, ToRunner};
 use roam_protocol::{JobKey, NodeId};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
@@ -25,6 +27,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(6);
 /// Connections that a runner has not taken yet. More are dropped, and their senders try again.
 const DOOR_LIMIT: usize = 256;
 
+const EXIT_CHECK_PERIOD: Duration = Duration::from_millis(2);
 const NAME_LIMIT_BYTES: usize = 256;
 const CGROUP_REMOVALS: u32 = 60;
 
@@ -130,6 +133,9 @@ impl Daemon {
     /// Returns once the job has a runner here that is ready for connections.
     pub async fn ensure_runner(self: &Rc<Self>, key: JobKey, home: &NodeId) -> Result<(), String> {
         let tag = JobTag::from(key);
+        while self.runners.borrow().connected.get(&tag).is_some_and(|runner| runner.door.is_closed()) {
+            tokio::time::sleep(EXIT_CHECK_PERIOD).await;
+        }
         if !self.runners.borrow().connected.contains_key(&tag) {
             let mut start = self.start_runner(key, home)?;
             let _ = timeout(START_TIMEOUT, start.changed()).await;
@@ -246,6 +252,9 @@ impl Daemon {
             ended = handing => ended,
             ended = listening => ended,
         };
+        // A dying runner's sockets close before its bodies are killed, and home takes a successor's welcome to mean that they are.
+        drop(arrivals);
+        let _ = timeout(Duration::from_nanos(STOPPED_AFTER_NS), exit_of(pid)).await;
         if self.runners.borrow().connected.get(&tag).is_some_and(|runner| runner.pid == pid) {
             self.runners.borrow_mut().connected.remove(&tag);
             self.placing.tell(|placer| {
@@ -266,4 +275,10 @@ impl Daemon {
         }
         ended
     }
+}
+
+/// Fails if the process is gone already.
+async fn exit_of(pid: i32) -> io::Result<()> {
+    let pid = Pid::from_raw(pid).ok_or(io::ErrorKind::NotFound)?;
+    roam_os::watch(pidfd_open(pid, PidfdFlags::empty())?)?.readable().await.map(drop)
 }
