@@ -10,7 +10,7 @@ use crate::cpu::Cpu;
 use crate::fscache::{FromCache, Grant, ToCache};
 use crate::image::{FileId, Image, Limits, Rights};
 use crate::marshal::{Outputs, Packet};
-use crate::replay::{Entries, ImageKey, ReplayPlan};
+use crate::replay::{Entries, ImageKey, Progress, ReplayPlan};
 use crate::usage::Usage;
 use crate::views::{ProcSample, View};
 use crate::{Epoch, NodeId, Peer, Pid};
@@ -223,7 +223,7 @@ pub enum News {
     /// It has done all that is in the log, and goes on as usual.
     Replayed,
     /// Its replay has failed for this reason, and the body is gone.
-    Diverged(String),
+    Diverged(String, Progress),
     /// Answers `Outcome::Born`. If the host's kernel has refused the child, the parent's call has not been made.
     Forked {
         child: Pid,

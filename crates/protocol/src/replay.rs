@@ -27,6 +27,8 @@ pub enum Entry {
     Input { tid: Pid, key: u32, value: Value },
     /// The body used so many nanoseconds of CPU time since the last entry of this kind.
     Computed(u64),
+    /// Every thread was waiting, for home or for another thread.
+    Rested,
     /// The runner took the next order of home's stream.
     Mark,
     /// A later image has been taken just before this, and its threads' calls are numbered on from here.
@@ -89,10 +91,50 @@ pub struct SealedPages {
 pub struct ReplayPlan {
     /// The CPU time that the replay may take.
     pub cpu_ns: u64,
-    /// It waits for only half of each `Entry::Computed`, and gives signals as early as it can.
-    pub is_hurried: bool,
+    pub manner: Manner,
     /// If `None`, they come with the log.
     pub pages: Option<SealedPages>,
+}
+
+/// What differs between the tries of one replay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manner {
+    /// A signal that came between two calls is given after the first, instead of at the second.
+    pub signals_early: bool,
+    /// How much of each `Entry::Computed` is waited for.
+    pub pace_percent: u64,
+    /// How far the try at the next higher pace had got.
+    entries_before: u64,
+}
+
+/// How a replay stood when it diverged.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// How many entries it had taken.
+    pub entries: u64,
+    /// Its threads had run out of work sooner than the first time.
+    pub was_ahead: bool,
+}
+
+impl Manner {
+    pub const FIRST: Self = Self { signals_early: false, pace_percent: 100, entries_before: 0 };
+    const LEAST_PACE_PERCENT: u64 = 25;
+
+    /// For another host, which may be no faster than the one that was lost.
+    pub fn at_full_pace(self) -> Self {
+        Self { signals_early: self.signals_early, ..Self::FIRST }
+    }
+
+    /// For the try after one that has diverged. Work that is ended by time must get as far as it had. So the pace falls only
+    /// while the host shows itself too fast for it, and in steps so small that they take little more than the host's lead.
+    pub fn next(self, Progress { entries, was_ahead }: Progress) -> Option<Self> {
+        if !self.signals_early {
+            return Some(Self { signals_early: true, ..self });
+        }
+        let slower = Self { pace_percent: self.pace_percent * 85 / 100, entries_before: entries, ..self };
+        let may_help = was_ahead || entries > self.entries_before;
+        (may_help && slower.pace_percent >= Self::LEAST_PACE_PERCENT).then_some(slower)
+    }
 }
 
 impl std::fmt::Debug for ImageKey {
@@ -180,4 +222,23 @@ pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> postcard::Result<Vec<T>>
         values.push(value);
     }
     Ok(values)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn paces(mut progress: impl FnMut(u64) -> Progress) -> Vec<u64> {
+        let tries = std::iter::successors(Some(Manner::FIRST), |it| it.next(progress(it.pace_percent)));
+        tries.map(|it| it.pace_percent).collect()
+    }
+
+    #[test]
+    fn the_pace_of_a_replay_falls_only_while_that_may_help() {
+        let all = [100, 100, 85, 72, 61, 51, 43, 36, 30, 25];
+        assert_eq!(paces(|_| Progress::default()), all[..2]);
+        assert_eq!(paces(|_| Progress { entries: 9, was_ahead: false }), all[..3]);
+        assert_eq!(paces(|_| Progress { entries: 9, was_ahead: true }), all);
+        assert_eq!(paces(|pace| Progress { entries: 900 / pace, was_ahead: false }), all);
+    }
 }

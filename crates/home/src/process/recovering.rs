@@ -14,7 +14,7 @@ use roam_net::pages::Memory;
 use roam_protocol::image::{Image, Limits};
 use roam_protocol::link::{News, Order, Plan, Step};
 use roam_protocol::listing::EventKind;
-use roam_protocol::replay::ReplayPlan;
+use roam_protocol::replay::{Manner, ReplayPlan};
 use roam_protocol::{NodeId, Pid};
 use tokio::task::spawn_blocking;
 
@@ -65,8 +65,7 @@ struct Attempt {
     lost: NodeId,
     /// How many hosts have been tried before this one.
     tried: u32,
-    /// An earlier replay has diverged, perhaps because its threads had got further than the first time.
-    is_hurried: bool,
+    manner: Manner,
     /// The CPU time that the lost body had used since the image. Replays that have failed do not add to it.
     logged_ns: u64,
     /// `None` while a host is being looked for.
@@ -170,12 +169,13 @@ impl Process {
             return self.fail_recovery(&why);
         }
         self.job.announce(EventKind::Recovering, self.pid, Some(lost.clone()), None, reason);
-        self.look_for_host(Attempt { lost, tried: 0, is_hurried: false, logged_ns, reader: None });
+        self.look_for_host(Attempt { lost, tried: 0, manner: Manner::FIRST, logged_ns, reader: None }, None);
     }
 
-    fn look_for_host(&mut self, attempt: Attempt) {
+    fn look_for_host(&mut self, attempt: Attempt, wanted: Option<NodeId>) {
         let (job, record) = (self.job.clone(), self.record.clone());
-        let (node, avoid) = ((attempt.tried == MOST_HOSTS).then(|| job.home().clone()), Some(attempt.lost.clone()));
+        let node = (attempt.tried == MOST_HOSTS).then(|| job.home().clone()).or(wanted);
+        let avoid = Some(attempt.lost.clone());
         self.recovery.attempt = Some(attempt);
         tokio::task::spawn_local(async move {
             point("recovering", record.pid).await;
@@ -187,7 +187,8 @@ impl Process {
     fn try_again(&mut self, refusal: anyhow::Error) {
         match self.recovery.attempt.take() {
             Some(attempt) if attempt.tried < MOST_HOSTS => {
-                self.look_for_host(Attempt { tried: attempt.tried + 1, reader: None, ..attempt })
+                let manner = attempt.manner.at_full_pace();
+                self.look_for_host(Attempt { tried: attempt.tried + 1, manner, reader: None, ..attempt }, None)
             }
             _ => self.fail_recovery(&refusal),
         }
@@ -225,7 +226,7 @@ impl Process {
             pages: None,
             replay: Some(ReplayPlan {
                 cpu_ns: attempt.logged_ns.saturating_mul(2).saturating_add(CPU_SLACK.as_nanos() as u64),
-                is_hurried: attempt.is_hurried,
+                manner: attempt.manner,
                 pages,
             }),
         })));
@@ -258,8 +259,13 @@ impl Process {
                 }
             }
             News::Step(_, Step::Failed(refusal)) => self.try_again(anyhow!(refusal)),
-            News::Diverged(why) => match self.recovery.attempt.take_if(|attempt| !attempt.is_hurried) {
-                Some(attempt) => self.look_for_host(Attempt { is_hurried: true, reader: None, ..attempt }),
+            News::Diverged(why, progress) => match attempt.manner.next(progress) {
+                Some(manner) => {
+                    // A lower pace is right only for the host that has needed it.
+                    let wanted = self.record.host().filter(|_| manner.pace_percent < attempt.manner.pace_percent);
+                    let attempt = self.recovery.attempt.take().expect("it is there");
+                    self.look_for_host(Attempt { manner, reader: None, ..attempt }, wanted)
+                }
                 None => self.fail_recovery(&anyhow!(why)),
             },
             News::Replayed => self.end_recovery(),

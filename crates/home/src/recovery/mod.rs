@@ -204,7 +204,9 @@ impl Reader {
                     let bytes = read.context("a file that it had read has changed")?.into();
                     Entry::Input { tid, key, value: Value::Filled { result: len as i64, bytes } }
                 }
-                Entry::Call { .. } | Entry::Input { .. } | Entry::Computed(_) | Entry::Resumed(_) => entry,
+                Entry::Call { .. } | Entry::Input { .. } | Entry::Computed(_) | Entry::Rested | Entry::Resumed(_) => {
+                    entry
+                }
                 Entry::Order(_) | Entry::Pages { .. } => anyhow::bail!("its host's log is wrong"),
             };
             replay::append(&mut bytes, &entry);

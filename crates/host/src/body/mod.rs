@@ -123,8 +123,8 @@ impl Body {
         let node = &self.session.runner.spec.node.node;
         if !error.is::<TakenOver>() && self.threads.values().any(|thread| thread.tracee().is_dying()) {
             return News::Died(format!("it was killed on {node}, perhaps for lack of memory"));
-        } else if self.log.is_replayed() {
-            return News::Diverged(format!("{error:#}"));
+        } else if let Log::Replayed(replay) = &self.log {
+            return News::Diverged(format!("{error:#}"), replay.progress());
         }
         tracing::warn!(pid = %self.pid, "{error:#}");
         News::Died(format!("on {node}: {error:#}"))
@@ -145,6 +145,7 @@ impl Body {
         } else if let Some((order, child)) = self.handle.next_order() {
             self.take_order(order, child).await
         } else if self.log.is_due_home() {
+            self.note_rest(None);
             self.return_positions();
             self.send_log(Vec::new());
             Ok(())
@@ -176,6 +177,7 @@ impl Body {
             let Some(urgent) = replay.sort(order, self.pid)? else { return Ok(()) };
             order = urgent;
         } else if order.is_logged(self.pid) || matches!((&order, &self.phase), (Order::Run, Phase::Arriving)) {
+            self.note_rest(None);
             self.log.add(|| Entry::Mark);
         }
         self.obey(order, child).await

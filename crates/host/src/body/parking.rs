@@ -171,6 +171,7 @@ impl Body {
             _ => registers.outside_call(),
         };
         if let Some(key) = wait_key.filter(|_| registers.result() == -i64::from(libc::ETIMEDOUT)) {
+            self.note_rest(Some(tid));
             self.log.add(|| Entry::Input { tid, key, value: Value::TimedOut });
         }
         // A breakpoint is reported after its instruction. Stepping back makes it a fault like the others.

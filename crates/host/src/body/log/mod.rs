@@ -5,6 +5,7 @@
 
 mod computing;
 mod replay;
+mod rest;
 
 use anyhow::{bail, ensure};
 use roam_abi::shape::Arg;

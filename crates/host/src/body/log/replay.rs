@@ -20,7 +20,7 @@ use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, News, Order, Request};
-use roam_protocol::replay::{self, Digest, Entry, Value};
+use roam_protocol::replay::{self, Digest, Entry, Progress, Value};
 use roam_protocol::sequence::SequenceCounter;
 
 use super::{Kept, Log, Pacer, key_of};
@@ -40,6 +40,8 @@ const STALLED_CHECKS: u32 = 40;
 
 pub struct Replay {
     entries: VecDeque<Entry>,
+    /// How many there have been, with those that are left.
+    received: u64,
     supply: Supply,
     /// When the first entry became that.
     first_since_ns: u64,
@@ -91,6 +93,7 @@ impl Replay {
         let supply = Supply::More;
         Self {
             entries,
+            received: 0,
             supply,
             first_since_ns,
             previous: None,
@@ -113,15 +116,22 @@ impl Replay {
         self.is_stopped
     }
 
+    /// None counts for one that has used all its CPU time, since that is not for being too fast.
+    pub fn progress(&self) -> Progress {
+        let progress =
+            Progress { entries: self.received - self.entries.len() as u64, was_ahead: self.pacer.is_ahead() };
+        if self.check.1 <= self.cpu_limit_ns { progress } else { Progress::default() }
+    }
+
     pub fn keeps_parked(&self, tid: Pid) -> bool {
         matches!(self.waiting.get(&tid), Some(Asking::Cycles)) || self.signals_at_once(tid)
     }
 
-    /// A signal that came between two calls is given at the second. In a hurried replay it is given after the first, in case
+    /// A signal that came between two calls is given at the second. In a later try it is given after the first, in case
     /// the thread had looked at what the handler did before it made the second.
     fn signals_at_once(&self, tid: Pid) -> bool {
         let next = self.entries.iter().take(2).find(|entry| !matches!(entry, Entry::Computed(ns) if *ns < MOMENT_NS));
-        self.pacer.is_hurried && next.is_some_and(|entry| is_signal(entry) && entry.thread() == Some(tid))
+        self.pacer.manner.signals_early && next.is_some_and(|entry| is_signal(entry) && entry.thread() == Some(tid))
     }
 
     pub fn keep_call(&mut self, tid: Pid, request: Request) {
@@ -133,7 +143,9 @@ impl Replay {
         match order {
             Order::Replay(bytes) => {
                 self.supply = if bytes.is_empty() { Supply::Exhausted } else { Supply::More };
-                self.entries.extend(replay::decode(&bytes)?);
+                let entries = replay::decode(&bytes)?;
+                self.received += entries.len() as u64;
+                self.entries.extend(entries);
                 self.note_progress();
             }
             Order::End(ended) if ended == pid => return Ok(Some(order)),
@@ -173,7 +185,7 @@ impl Replay {
 
     /// For a planted bug: if the entry just taken was the last, and for a thread in a write, that write counts as never made.
     fn forget_last_write(&mut self) -> bool {
-        let is_last = self.entries.iter().all(|entry| matches!(entry, Entry::Computed(_)));
+        let is_last = self.entries.iter().all(|entry| matches!(entry, Entry::Computed(_) | Entry::Rested));
         let call = self.previous.filter(|_| is_last).and_then(|tid| self.calls.get_mut(&tid));
         let is_write = |request: &Request| matches!(request, Request::Packet(it) if it.nr() == libc::SYS_write as u64);
         call.is_some_and(|call| is_write(&call.request) && call.numbers.take().is_some())
@@ -266,7 +278,9 @@ impl Body {
                 replay.room.file.write_all_at(bytes, *address)?;
                 Ok(replay.pop().is_some())
             }
-            Some(&Entry::Computed(ns)) => Ok(self.has_computed(ns)? && self.replayed()?.entries.pop_front().is_some()),
+            Some(Entry::Computed(_) | Entry::Rested) => {
+                Ok(self.has_caught_up()? && self.replayed()?.entries.pop_front().is_some())
+            }
             Some(&Entry::Call { tid, digest }) => self.match_call(tid, digest).await,
             Some(Entry::Input { tid, key, value }) => {
                 let (tid, key, is_cycles, is_timeout) =
@@ -301,18 +315,25 @@ impl Body {
         }
     }
 
-    fn has_computed(&mut self, logged_ns: u64) -> anyhow::Result<bool> {
+    /// With the first entry, which is one of computing or of rest.
+    fn has_caught_up(&mut self) -> anyhow::Result<bool> {
         if self.is_held_back() {
             return Ok(false);
         }
-        let mut free_threads = 0;
+        let (mut free, mut is_any_asking) = (Vec::new(), false);
         for tid in self.tids() {
-            let is_waiting = self.threads[&tid].is_parked() || self.threads[&tid].is_held();
-            free_threads += u64::from(!is_waiting && self.asking(tid)?.is_none());
+            if self.asking(tid)?.is_some() {
+                is_any_asking = true;
+            } else if !self.threads[&tid].is_parked() && !self.threads[&tid].is_held() {
+                free.push(self.tracee(tid)?);
+            }
         }
         let Log::Replayed(replay) = &mut self.log else { return Ok(false) };
         let is_runnable = || self.handle.meter.borrow().as_ref().is_some_and(Meter::is_runnable);
-        Ok(replay.pacer.has_computed(logged_ns, free_threads, is_runnable))
+        Ok(match replay.entries.front() {
+            Some(&Entry::Computed(ns)) => replay.pacer.has_computed(ns, free.len() as u64, is_any_asking, is_runnable),
+            _ => replay.pacer.has_rested(&free),
+        })
     }
 
     /// The runner has parked the threads, or puts their calls off. So it means nothing if they stand still.

@@ -144,7 +144,7 @@ impl Body {
                 None => room,
             };
             let cpu_limit_ns = image.usage.cpu_ns.saturating_add(replay.cpu_ns);
-            self.log = Log::Replayed(Box::new(Replay::new(room, Pacer::new(leader, replay.is_hurried), cpu_limit_ns)));
+            self.log = Log::Replayed(Box::new(Replay::new(room, Pacer::new(leader, replay.manner), cpu_limit_ns)));
             return Ok(());
         } else if let Some(wire) = &plan.pages {
             let bytes = pages::receive(&mut &wire[..], &room).await?;
