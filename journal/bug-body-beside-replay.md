@@ -21,3 +21,7 @@ A pause that stops the kernel's own clock, as a hypervisor can, is beyond any ti
 
 ## Cost
 Under `--recover`, one thread of each body is stopped for a call every 3.5 s. The runner can have such a body call `timer_create` and `timer_settime`, so a sandbox now has a limit on pending signals, which counts timers.
+
+## Attacks
+A process with a computing thread, a timed and an untimed wait, vfork children and a handler for SIGCONT was stopped for 7.5 s, so that its timer expired: once as it ran, and once in a recovery.
+It went on each time, no wait ended early, and the handler saw only the signals that were sent. A body on the disk was not tried.

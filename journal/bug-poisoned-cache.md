@@ -22,3 +22,6 @@ Other ways from one job to another's mappings were looked for, and none was foun
 
 ## Cost
 None.
+
+## Attacks
+Only read: each fetch has a file of its own, which is renamed after its check. Nothing was found.

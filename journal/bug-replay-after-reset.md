@@ -21,3 +21,8 @@ runner's socket closes a moment before its bodies die.
 
 ## Cost
 Availability. If a link breaks and its host will not take a new one, a loss is seen after 7 s instead of at once. That includes a runner's death under `--recover` on a host that is drained or has no daemon.
+
+## Attacks
+- A successor could welcome the new link before a dying runner's bodies were killed: [replay-beside-dying-runner](bug-replay-beside-dying-runner.md).
+- By reading: the wait ends at most 7 s after the last lease was granted, so no later than after silence.
+- Not closed: a daemon that has just restarted does not know a runner that has yet to connect to it. If that runner's link is reset just then, a second one may welcome the new link.

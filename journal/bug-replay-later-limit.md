@@ -16,3 +16,6 @@ gives the new body whatever limits the deputy has, even if they were set from ou
 
 ## Cost
 None.
+
+## Attacks
+Only read: first images, later images and moves all carry their limits. Nothing was found.
