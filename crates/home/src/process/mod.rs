@@ -41,6 +41,7 @@ use self::moving::deputy::Deputy;
 use self::moving::urgency::Urgency;
 use self::moving::{Recall, Transit};
 use self::recovering::Recovery;
+use self::serving::ctrl_c::CtrlC;
 use self::stops::baseline::Faulting;
 use self::stops::catching_up::CatchUp;
 use self::stops::filters::AddedFilters;
@@ -84,6 +85,7 @@ struct Process {
     cpu_watch: CpuWatch,
     ignored: IgnoredSignals,
     catch_up: CatchUp,
+    ctrl_c: CtrlC,
     passing: Vec<Passing>,
     filters: AddedFilters,
 }
@@ -116,6 +118,7 @@ impl Process {
             cpu_watch: CpuWatch::default(),
             ignored: IgnoredSignals::default(),
             catch_up: CatchUp::default(),
+            ctrl_c: CtrlC::default(),
             passing: Vec::new(),
             filters: AddedFilters::default(),
         }
@@ -143,6 +146,7 @@ impl Process {
         self.recall_if_copies_are_stale();
         self.handle_lost_child();
         self.go_on_catching_up()?;
+        self.go_on_with_ctrl_c()?;
         if let Some((tid, status)) = self.threads.next_status() {
             self.on_status(tid, status).await
         } else if let Some(signal) = self.fatal_signal.take() {
@@ -225,6 +229,7 @@ impl Process {
             self.next_repeat_look().map(|(due, _)| due),
             self.next_image_check(),
             self.catch_up.next_look(),
+            self.ctrl_c.due(),
         ]
         .into_iter()
         .flatten()

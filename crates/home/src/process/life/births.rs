@@ -135,6 +135,7 @@ impl Process {
     /// The body wants a child. The deputy has one first, so that its PID and descriptors are real.
     pub async fn clone_deputy(&mut self, tid: Pid, sequence: u64, flags: u64) -> anyhow::Result<()> {
         point("fork-asked", self.pid).await;
+        self.send_delayed_ctrl_c()?;
         let (tracee, mut script) = (self.thread(tid)?.tracee.clone(), Script::default());
         let asked = if flags & CLEAR_SIGHAND == 0 {
             script.attempt(libc::SYS_clone, &[flags & DEPUTY_FLAGS])

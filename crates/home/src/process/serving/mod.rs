@@ -3,6 +3,7 @@
 //! This is the general path. While the task has nothing to do, a link thread serves ordinary calls in its place (`direct`).
 
 mod cpu_timers;
+pub mod ctrl_c;
 mod direct;
 pub mod forks;
 mod fscache;

@@ -30,6 +30,7 @@ impl Process {
             slot.stop_awaiting_repeat();
         }
         self.placing.accesses_shared_memory();
+        self.ctrl_c.note_access();
         let request = match self.sharing.affords(access, self.computed_away_ns()) {
             true => Request::Packet(Packet::of_access(access, call.tid)),
             false => Request::CannotShare(sharing::HEAVY.to_owned()),

@@ -47,7 +47,8 @@ impl Process {
             return self.take_signal_home(tid, signal, "it got a signal before it had started").await;
         }
         self.note_signal(tid, signal, disposition);
-        let signal = self.pass_to_recipient(tid, signal, disposition)?;
+        let is_delayed = self.delay_ctrl_c(tid, signal, disposition.action)?;
+        let signal = if is_delayed { 0 } else { self.pass_to_recipient(tid, signal, disposition)? };
         let (registers, slot) = (tracee.registers()?, self.threads.slot(tid)?);
         let progress = slot.progress(&registers);
         if (code::access()..code::access_end()).contains(&registers.rip) && tracee.signal_info()?.is_fault() {

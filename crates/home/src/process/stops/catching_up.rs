@@ -134,6 +134,14 @@ impl CatchUp {
 impl Process {
     /// A thread at home has stopped for a signal. Returns true if that has been put aside.
     pub fn put_aside(&mut self, tid: Pid, action: Action, is_asleep: bool) -> io::Result<bool> {
+        // The job cannot know when a key was pressed, so it does not matter what the process has heard since.
+        let is_key = !matches!(self.catch_up.debt, Debt::None) && {
+            let info = self.thread(tid)?.tracee.signal_info()?;
+            action == Action::Handle && self.is_ctrl_c(&info)
+        };
+        if is_key && matches!(self.catch_up.debt, Debt::Forfeited) {
+            self.catch_up.debt = Debt::Recalled(LONGEST_TURN);
+        }
         let is_behind = self.catch_up.is_under_way() || self.time_owed().is_some();
         if !is_behind && self.catch_up.resent.is_empty() {
             self.catch_up.debt = Debt::None;
@@ -147,7 +155,7 @@ impl Process {
         if self.catch_up.restore(&tracee, info)? || action == Action::Ignore || is_blocked {
             return Ok(false);
         }
-        let is_due = is_asleep || has_listened(&tracee)? || !can_wait(info, action, group);
+        let is_due = is_asleep || !is_key && has_listened(&tracee)? || !can_wait(info, action, group);
         if is_due || group != self.pid || !self.begin_catching_up(tid) {
             self.catch_up.debt = Debt::None;
             return self.end_catching_up().map(|()| false);

@@ -149,7 +149,7 @@ impl Process {
     pub fn tell_job_control(&mut self, tid: Pid) -> io::Result<()> {
         let job_stopped = self.thread(tid)?.tracee.is_job_stopped();
         self.placing.set_job_stopped(job_stopped);
-        let stopped = job_stopped || self.record.is_held_away();
+        let stopped = job_stopped || self.record.is_held_away() || self.ctrl_c.stops_body();
         let thread = self.thread(tid)?;
         if thread.slot.as_mut().is_some_and(|slot| std::mem::replace(&mut slot.told_stopped, stopped) != stopped) {
             self.order(Order::JobStopped { tid, stopped });

@@ -54,9 +54,7 @@ impl Process {
         let Some(to) = self.recipient(group, &info).filter(|to| is_rival(to) && can_take(*to, signal)) else {
             return Ok(signal);
         };
-        let code = if info.code() < 0 { info.code() } else { libc::SI_QUEUE };
-        let info = info.with(code, *MARK | u32::from(info.code() as u8));
-        let recipient = &self.threads[&to];
+        let (info, recipient) = (marked(info), &self.threads[&to]);
         if recipient.is_parked() {
             return Ok(if recipient.tracee.queue_signal(group.0, &info, true).is_ok() { 0 } else { signal });
         }
@@ -97,6 +95,12 @@ impl Process {
         };
         is_for_process.then_some(group)
     }
+}
+
+/// The details in a form that the keeper may send, and from which `restore_details` makes the true ones.
+pub fn marked(info: SignalInfo) -> SignalInfo {
+    let code = if info.code() < 0 { info.code() } else { libc::SI_QUEUE };
+    info.with(code, *MARK | u32::from(info.code() as u8))
 }
 
 /// Gives a signal that has been passed on its true details back. The thread has stopped for it.

@@ -1,0 +1,136 @@
+//! Keeps Ctrl-C from finding a body in the middle of taking a lock in shared memory.
+//!
+//! Python dies with a lock that it takes while a signal is pending. Natively that moment lasts microseconds. But a body waits a
+//! round trip at each access to the lock, and a signal that is on its way would find it there. So the keeper waits until the
+//! accesses pause, stops the body, and sends the signal if no access has crossed that order. Nothing in the job knows when a
+//! key was pressed, so nothing can tell.
+
+use std::io;
+use std::time::Duration;
+
+use roam_abi::cpu::SignalInfo;
+use roam_protocol::Pid;
+use roam_protocol::link::News;
+use tokio::time::Instant;
+
+use crate::calls::slot::Progress;
+use crate::process::Process;
+use crate::process::stops::recipients;
+use crate::record::Mail;
+use crate::trace::disposition::Action;
+
+/// Longer than the few calls that a pool's worker makes under its lock, on a busy host.
+const PAUSE: Duration = Duration::from_millis(30);
+/// Longer than an order's round trip while home's one core deals with forty signals, which was up to 40 ms.
+const STOPPING: Duration = Duration::from_millis(120);
+const LONGEST_DELAY: Duration = Duration::from_millis(1000);
+
+#[derive(Default)]
+pub struct CtrlC {
+    last_access: Option<Instant>,
+    delayed: Option<Box<Delayed>>,
+}
+
+struct Delayed {
+    info: SignalInfo,
+    deadline: Instant,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    AwaitingPause,
+    Stopping {
+        until: Instant,
+    },
+    /// The body stays stopped for long enough that the deputy can take the signal.
+    Sent {
+        until: Instant,
+    },
+}
+
+impl CtrlC {
+    pub fn note_access(&mut self) {
+        let now = *self.last_access.insert(Instant::now());
+        for delayed in self.delayed.iter_mut().filter(|delayed| now < delayed.deadline) {
+            delayed.stage = Stage::AwaitingPause;
+        }
+    }
+
+    fn is_sent(&self) -> bool {
+        self.delayed.as_ref().is_some_and(|delayed| matches!(delayed.stage, Stage::Sent { .. }))
+    }
+
+    pub fn stops_body(&self) -> bool {
+        self.delayed.as_ref().is_some_and(|delayed| !matches!(delayed.stage, Stage::AwaitingPause))
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        let delayed = self.delayed.as_ref()?;
+        Some(match delayed.stage {
+            Stage::AwaitingPause => delayed.deadline.min(self.last_access? + PAUSE),
+            Stage::Stopping { until } | Stage::Sent { until } => until,
+        })
+    }
+}
+
+impl Process {
+    /// Whether this is a SIGINT from a terminal, or from a process outside the job.
+    pub fn is_ctrl_c(&self, info: &SignalInfo) -> bool {
+        let is_sent = matches!(info.code(), libc::SI_USER | libc::SI_KERNEL) && info.errno() == 0;
+        info.signal() == libc::SIGINT && is_sent && self.job.record(Pid(info.sender())).is_none()
+    }
+
+    /// For a deputy thread that has stopped for a signal. Returns true if that is to come later.
+    pub fn delay_ctrl_c(&mut self, tid: Pid, signal: i32, action: Action) -> io::Result<bool> {
+        if signal != libc::SIGINT || action != Action::Handle || self.ctrl_c.last_access.is_none() {
+            return Ok(false);
+        }
+        let thread = self.threads.at(tid)?;
+        let (tracee, is_own) = (thread.tracee.clone(), thread.group == self.pid);
+        let info = tracee.signal_info()?;
+        if self.ctrl_c.delayed.is_some() {
+            // An access may have crossed the signal that was sent again.
+            if self.record.inbox.borrow().iter().any(|mail| matches!(mail, Mail::News(_, News::Call(_)))) {
+                self.ctrl_c.note_access();
+            }
+            return Ok(!self.ctrl_c.is_sent());
+        } else if !is_own || !self.is_ctrl_c(&info) {
+            return Ok(false);
+        }
+        let slot = self.threads.slot(tid)?;
+        match (slot.posted.as_ref().map(|call| call.packet.nr() as i64), slot.progress(&tracee.registers()?)) {
+            (Some(_), Progress::Interrupted(_)) => return Ok(false),
+            // It has been woken to take a lock.
+            (Some(libc::SYS_futex), _) => self.ctrl_c.note_access(),
+            _ => {}
+        }
+        let deadline = Instant::now() + LONGEST_DELAY;
+        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause }));
+        Ok(true)
+    }
+
+    pub fn go_on_with_ctrl_c(&mut self) -> io::Result<()> {
+        let (Some(due), now) = (self.ctrl_c.due(), Instant::now()) else { return Ok(()) };
+        // One that sleeps in a call must be interrupted there. At home its calls are not seen, and it could fork.
+        let can_stop = self.record.is_away() && self.threads.slots().all(|slot| slot.posted.is_none());
+        if let Some(delayed) = self.ctrl_c.delayed.as_mut().filter(|_| due <= now || !self.record.is_away()) {
+            match delayed.stage {
+                Stage::AwaitingPause if can_stop && now < delayed.deadline => {
+                    delayed.stage = Stage::Stopping { until: now + STOPPING }
+                }
+                Stage::Sent { .. } => self.ctrl_c.delayed = None,
+                _ => self.send_delayed_ctrl_c()?,
+            }
+        }
+        self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))
+    }
+
+    pub fn send_delayed_ctrl_c(&mut self) -> io::Result<()> {
+        let delayed = self.ctrl_c.delayed.as_mut().filter(|delayed| !matches!(delayed.stage, Stage::Sent { .. }));
+        let Some(delayed) = delayed else { return Ok(()) };
+        delayed.stage = Stage::Sent { until: Instant::now() + PAUSE };
+        let info = recipients::marked(delayed.info);
+        self.any_thread()?.queue_signal(self.pid.0, &info, false)
+    }
+}
