@@ -183,6 +183,7 @@ impl Process {
     /// Destroys the live body, and waits a little for its final usage.
     pub async fn end_body(&mut self) {
         let Some(body) = self.drop_body() else { return };
+        let counted = body.used(None);
         body.order(Order::End(self.pid));
         let deadline = Instant::now() + LAST_WORD_PATIENCE;
         let usage = loop {
@@ -194,7 +195,8 @@ impl Process {
                 None => break None,
             }
         };
-        self.record.add_used_away(body.used(usage) - body.used(None));
+        // Each account splits the CPU time by an estimate, so one part may have fallen, and their difference would leave that out.
+        self.record.used_away.update(|all| all - counted + body.used(usage));
         // A vfork child cannot go on without the memory that it had borrowed.
         self.threads.values().filter(|thread| thread.group != self.pid).for_each(kill);
     }
