@@ -20,3 +20,6 @@ No thread has to be stopped for the look, so an exit never waits for a disk.
 
 ## Cost
 A stop at each exit and exec of a process that has, or whose ancestor had, threads; and a read of each thread's status if it has several.
+
+## Attacks
+A blocked signal was taken for an overdue one if the first thread had ended: [blocked-but-killed](bug-blocked-but-killed.md).

@@ -71,7 +71,12 @@ fn dies_with_threads(job: &Job, pid: Pid, signal: i32) -> Option<bool> {
     let tids = std::fs::read_dir(format!("/proc/{pid}/task")).ok()?;
     let mut statuses =
         tids.filter_map(|entry| Fields::of(entry.ok()?.file_name().to_str()?.parse().ok()?, "status").ok());
-    Some(statuses.any(|status| status.number("SigBlk", 16) & signal_bit(signal) == 0))
+    Some(statuses.any(|status| accepts(&status, signal)))
+}
+
+/// A first thread that has ended before the others still shows the mask that it had.
+fn accepts(status: &Fields, signal: i32) -> bool {
+    status.number("SigBlk", 16) & signal_bit(signal) == 0 && !matches!(status.all("State").next(), Some("Z" | "X"))
 }
 
 /// For a thread that is about to end the others, by an exit or an exec, or that has forked: a signal that natively would have ended them all by now.
@@ -86,7 +91,8 @@ pub fn overdue_signal(job: &Job, threads: &Threads, tid: Pid, awaited_signals: u
         let taken = thread.tracee.signal_in_hand().or(thread.fatal_signal).map_or(0, signal_bit);
         let pending = (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !awaited_signals;
         let is_fatal = |signal: &i32| {
-            (taken | pending) & !status.number("SigBlk", 16) & signal_bit(*signal) != 0
+            (taken | pending) & signal_bit(*signal) != 0
+                && accepts(&status, *signal)
                 && Action::of(&status, *signal) == Action::Terminate
         };
         // The first process of a PID namespace survives what it has no handler for.
