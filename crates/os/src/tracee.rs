@@ -76,8 +76,10 @@ struct Shared {
     /// It has been interrupted since it was last resumed.
     interrupted: Cell<bool>,
     shielded: Cell<bool>,
+    mask_set_aside: Cell<Option<u64>>,
     memory: OpenMemory,
     before_reaping: Cell<Option<Box<dyn FnOnce()>>>,
+    after_reaping: Cell<Option<Box<dyn FnOnce()>>>,
 }
 
 /// A tracee that never runs by itself, and dies with this.
@@ -130,6 +132,17 @@ impl Tracee {
 
     pub(crate) fn prepare_reaping(&self) {
         if let Some(hook) = self.0.before_reaping.take() {
+            hook();
+        }
+    }
+
+    /// Has `hook` called once its parent has been told, but before any other status is collected.
+    pub fn after_reaping(&self, hook: impl FnOnce() + 'static) {
+        self.0.after_reaping.set(Some(Box::new(hook)));
+    }
+
+    pub(crate) fn finish_reaping(&self) {
+        if let Some(hook) = self.0.after_reaping.take() {
             hook();
         }
     }
@@ -377,7 +390,15 @@ impl Tracee {
         unsafe { self.get(GET_SIGNAL_MASK, size_of::<u64>()) }
     }
 
+    /// Its own mask, while the tracer has blocked everything instead.
+    pub fn mask_set_aside(&self) -> Option<u64> {
+        self.0.mask_set_aside.get()
+    }
+
     pub fn set_mask(&self, mask: u64) -> io::Result<()> {
+        // No thread's own mask has SIGKILL.
+        let own = (mask == u64::MAX).then(|| self.mask_set_aside().map_or_else(|| self.mask(), Ok));
+        self.0.mask_set_aside.set(own.transpose()?);
         // SAFETY: the kernel reads as many bytes as it is told: those of `mask`.
         unsafe { self.request(SET_SIGNAL_MASK, size_of::<u64>(), &raw const mask as usize) }
     }

@@ -185,6 +185,9 @@ impl Tracer {
         // SAFETY: `raw` is valid for the one word that is written.
         if unsafe { libc::waitpid(tid, &mut raw, libc::WNOHANG | libc::__WALL) } == tid {
             let (tracee, status) = (self.tracee(tid), decode(raw, cpu_ns));
+            if dead {
+                tracee.finish_reaping();
+            }
             if status == Status::Exiting && !tracee.is_claimed() {
                 // Killed with its parent, which will never report it; and its process cannot end before it has.
                 let _ = tracee.resume(0);

@@ -65,21 +65,27 @@ impl IgnoredSignals {
         self.repeats.insert((earlier.saturating_add(1), Instant::now())).0
     }
 
-    pub fn expect_death_of(&self, child: &Tracee, forker: Pid) {
-        let (untraced, pid) = (self.untraced.clone(), Pid(child.tid()));
+    pub fn expect_death_of(&self, child: &Tracee, forker: Tracee) {
+        let untraced = self.untraced.clone();
         child.before_reaping(move || {
-            let mut ended = untraced.ended.borrow_mut();
-            ended.truncate(REMEMBERED_CHILDREN - 1);
-            let ignores = |status: Fields| {
-                ignored_signals(&status) & !status.number("SigBlk", 16) & signal_bit(libc::SIGCHLD) != 0
-            };
-            let is_ignored = untraced.has_had_threads.get() && Fields::of(forker.0, "status").is_ok_and(ignores);
-            ended.push_front(EndedChild { pid, forker, is_ignored });
             untraced.has_lost_child.set(true);
             for thread in untraced.threads.take().into_values() {
                 // One that has just died has a status to say so.
                 let _ = thread.interrupt();
             }
+        });
+        // No sooner: a parent that has set its handler, and then found no child to reap, relies on the signal.
+        let (untraced, pid) = (self.untraced.clone(), Pid(child.tid()));
+        child.after_reaping(move || {
+            let mut ended = untraced.ended.borrow_mut();
+            ended.truncate(REMEMBERED_CHILDREN - 1);
+            let ignores = |status: Fields| {
+                let mask = forker.mask_set_aside().unwrap_or_else(|| status.number("SigBlk", 16));
+                ignored_signals(&status) & !mask & signal_bit(libc::SIGCHLD) != 0
+            };
+            let forker = Pid(forker.tid());
+            let is_ignored = untraced.has_had_threads.get() && Fields::of(forker.0, "status").is_ok_and(ignores);
+            ended.push_front(EndedChild { pid, forker, is_ignored });
         });
     }
 
@@ -128,9 +134,13 @@ impl IgnoredSignals {
         self.expect(threads, tid);
     }
 
+    /// It has a new thread, at home or away.
+    pub fn note_thread(&self) {
+        self.untraced.has_had_threads.set(true);
+    }
+
     /// Thread `tid` is stopped after making a thread or a process.
     pub fn note_birth(&mut self, threads: &mut Threads, tid: Pid, is_thread: bool) {
-        self.untraced.has_had_threads.update(|before| before || is_thread);
         if !is_thread || self.are_expected {
             self.expect(threads, tid);
         }

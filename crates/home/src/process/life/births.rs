@@ -100,7 +100,7 @@ impl Process {
 
     /// Adds a newborn to this process if it shares its memory. Otherwise returns it as a process of its own.
     fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
-        let group = self.thread(parent)?.group;
+        let (group, forker) = (self.thread(parent)?.group, self.thread(parent)?.tracee.clone());
         self.handle_kinship(flags);
         self.job.cpus.iter().for_each(|cpus| cpus.inherit(parent, child));
         self.job.reports.count(|totals| totals.processes += u64::from(flags & THREAD == 0));
@@ -112,7 +112,9 @@ impl Process {
             let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
             pass_on(&tracee);
             if flags & THREAD == 0 {
-                self.ignored.expect_death_of(&tracee, parent);
+                self.ignored.expect_death_of(&tracee, forker);
+            } else {
+                self.ignored.note_thread();
             }
             self.threads.insert(child, Thread::new(tracee, if flags & THREAD != 0 { group } else { child }));
             return Ok(None);
@@ -122,7 +124,7 @@ impl Process {
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
         pass_on(&process.thread(child)?.tracee);
-        self.ignored.expect_death_of(&process.thread(child)?.tracee, parent);
+        self.ignored.expect_death_of(&process.thread(child)?.tracee, forker);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
         process.filters = self.filters.inherited();
