@@ -103,8 +103,8 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time, allocate much, reach into or kill another process, get or reap by a pidfd or bear on the lending of files, and the
-/// waits that the kernel cannot restart exactly: see [`waits::is_watched`].
+/// that pin, report others' CPU time, allocate much, reach into or kill another process, queue a signal for one thread, ask for an untraced child,
+/// get or reap by a pidfd or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
         let exposing = Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW });
@@ -121,7 +121,8 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 asks_own_usage(nr, ALLOW, if nr == __NR_getrusage { TRACE } else { by_row })
             }
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
-            _ if nr == __NR_pidfd_open => TRACE,
+            _ if nr == __NR_pidfd_open || nr == __NR_rt_tgsigqueueinfo => TRACE,
+            _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), TRACE, by_row),
             _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prlimit64 => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prctl => Decision::when(is!(0: PR_SET_CHILD_SUBREAPER), TRACE, by_row),

@@ -105,6 +105,8 @@ pub struct Facts {
     pub needed_at_home: Option<String>,
     /// The signals that it has waited for with `sigtimedwait` since its last exec.
     pub awaited_signals: u64,
+    /// Those that the job has sent to one of its threads since then, with the details of a signal for the whole process.
+    pub aimed_signals: u64,
     /// The descriptors that its last body shared with no other process.
     pub unshared: Vec<i32>,
     /// All that it had used at its latest move.
@@ -116,7 +118,7 @@ pub struct Facts {
 impl Facts {
     pub fn forget_program(&mut self) {
         (self.why, self.pinned, self.needed_at_home, self.recalls, self.last_recall) = Default::default();
-        self.awaited_signals = 0;
+        (self.awaited_signals, self.aimed_signals) = (0, 0);
     }
 
     /// Why it cannot leave home before its next exec.

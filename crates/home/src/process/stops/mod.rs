@@ -176,11 +176,15 @@ impl Process {
             self.record.facts.borrow_mut().awaited_signals |= signals;
         } else if nr == libc::SYS_kill as u64 {
             self.thread(tid)?.kill = Kill::foresee(&self.job, tid, &args);
+        } else if nr == libc::SYS_clone as u64 && thread.slot.is_none() {
+            // The child inherits the filters, and without a tracer every call that they show would fail.
+            thread.tracee.set_registers(Registers { rdi: args[0] & !(libc::CLONE_UNTRACED as u64), ..registers })?;
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         }
         if is_native {
             self.collect_children(tid, nr, &args);
+            self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
         }

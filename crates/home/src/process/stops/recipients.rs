@@ -75,21 +75,37 @@ impl Process {
         Ok(())
     }
 
+    /// For a thread that is entering a watched call. A signal's details will not show that it was meant for one thread.
+    pub fn note_aim(&self, nr: u64, args: &[u64; 6]) {
+        let group_of = |tid: i32| Fields::of(tid, "status").ok().map(|status| status.number("Tgid", 10) as i32);
+        let (group, signal) = match (nr as i64, args[0] as i32) {
+            (libc::SYS_rt_tgsigqueueinfo, group) => (Some(group), args[2] as i32),
+            (libc::SYS_kill, tid @ 1..) if self.job.record(Pid(tid)).is_none() => (group_of(tid), args[1] as i32),
+            _ => return,
+        };
+        if let Some(record) = group.and_then(|group| self.job.record(Pid(group))) {
+            record.facts.borrow_mut().aimed_signals |= signal_bit(signal);
+        }
+    }
+
     /// `None` if the signal may have been sent to one thread, or is for whichever was running, or has been passed once already.
     fn recipient(&self, group: Pid, info: &SignalInfo) -> Option<Pid> {
         let (signal, is_own) = (info.signal(), info.sender() == group.0);
+        let is_aimed = self.record.facts.borrow().aimed_signals & signal_bit(signal) != 0;
         let is_for_process = match info.code() {
             _ if info.errno() != 0 || matches!(signal, libc::SIGPROF | libc::SIGVTALRM | libc::SIGXCPU) => false,
+            // To queue it again would undo a later stop. It wakes all threads, so natively too any may take it.
+            _ if signal == SIGCONT => false,
             _ if tells_of_end(info) => {
                 return self.ignored.forker_of(Pid(info.sender()));
             }
+            libc::SI_USER | libc::SI_QUEUE if is_aimed => false,
             // A write raises these two as if its own process had sent them. Details that found no room name no sender.
             libc::SI_USER => info.sender() != 0 && !(is_own && matches!(signal, libc::SIGPIPE | libc::SIGXFSZ)),
-            libc::SI_QUEUE => !is_own,
-            libc::SI_MESGQ => true,
+            libc::SI_QUEUE | libc::SI_MESGQ => true,
             libc::SI_TIMER => is_wall_timer_of_process(group, info.sender()),
             libc::SI_KERNEL => {
-                matches!(signal, SIGALRM | SIGHUP | SIGINT | SIGQUIT | SIGWINCH | SIGTSTP | SIGCONT | SIGTTIN | SIGTTOU)
+                matches!(signal, SIGALRM | SIGHUP | SIGINT | SIGQUIT | SIGWINCH | SIGTSTP | SIGTTIN | SIGTTOU)
             }
             _ => false,
         };
