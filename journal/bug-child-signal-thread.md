@@ -14,3 +14,6 @@ See [main-thread-signal](bug-main-thread-signal.md).
 
 ## Cost
 As there.
+
+## Attacks
+See [main-thread-signal](bug-main-thread-signal.md).

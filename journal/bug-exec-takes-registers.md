@@ -19,3 +19,6 @@ running one must have the stub.
 
 ## Cost
 One more system call for each write through `/proc/PID/mem` outside roam's own addresses.
+
+## Attacks
+The change was reviewed, and its tests were repeated. That found nothing. No further program was written for it.

@@ -18,3 +18,6 @@ blocked, and the keeper keeps its interrupts back until it has returned. Only a 
 
 ## Cost
 On a home with a writable FUSE mount, other than the three that every desktop has, each close of each job takes a stop (some 60 µs), at home and away. A move waits for such a close, and is given up after 2 s.
+
+## Attacks
+The change was reviewed, and its tests were repeated. That found nothing. No further program was written for it.

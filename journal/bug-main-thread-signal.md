@@ -21,3 +21,10 @@ threaded process's child, whether that end is ignored, and cancels the signal if
 
 ## Cost
 Two more stops for a signal that is passed on, and a read of the parent's status at the end of each child of a threaded process.
+
+## Attacks
+The fix had brought four bugs, now mended: [a lost SIGCHLD](bug-late-child-handler.md), [a stop that a SIGCONT undid](bug-continued-twice.md), and [two kinds of signal for one thread](bug-aimed-signals.md)
+that went to the first. The last remain if the sender is outside the job (`tests/cases/aimed-from-outside`).
+
+`signal_recipients.c` also failed by chance: with moves, 2% of the children that had ended before a handler was set still reached it. The keeper had not counted a thread that was born away.
+It now does. It also goes by the forker's own mask while it has itself blocked every signal there, though that alone had changed nothing.

@@ -14,3 +14,6 @@ A process that calls `pidfd_open` or clones with `CLONE_PIDFD` gets a filter tha
 
 ## Cost
 A stop (some 60 µs) at each `pidfd_open`, and at each such wait of that process and its descendants.
+
+## Attacks
+Python's asyncio and node reap their children as natively, at home, away and with moves. The filter is worn once, however many execs follow.

@@ -14,3 +14,6 @@ It is a wait with a relative timeout like the others, so it resumes with the tim
 
 ## Cost
 A stop for each `recvmmsg` that has a timeout.
+
+## Attacks
+The change was reviewed, and its tests were repeated. That found nothing. No further program was written for it.

@@ -19,3 +19,10 @@ The 256 calls stay for what is left: a process with a seccomp filter of its own,
 ## Cost
 Speed at home. A watched call takes two stops in a threaded process, as a timed `epoll_wait` does (some 130 µs on a busy machine). Filters are inherited, so it takes one stop (some 60 µs) in that process's
 children and their programs, threaded or not. Calls made away cost nothing more.
+
+## Attacks
+Threaded programs in Python, Java, node and OpenMP, with children, pipes and TCP, print the same as natively at home, away and with moves. Filters do not pile up: a process had four in all after 300 execs,
+each with threads, a socket and a pidfd. 400 signals and 300 stops, timed around the birth of a second thread, were all taken. An untraced child could no longer write or exec: [untraced-child](bug-untraced-child.md).
+
+The worst cost: two threads on two cores that only write to `/dev/null` take 61 µs for each write, against 0.1 µs before. That is for 8 KiB, or for 100 bytes once the process has a TCP socket. So a threaded process at home
+makes some 16,000 watched calls a second at most.

@@ -15,3 +15,7 @@ Like that, it can end late by its length once, since the keeper does not see a n
 
 ## Cost
 A look at the descriptor for each short or interrupted read that the keeper sees.
+
+## Attacks
+Reading the code shows a gap that remains: where the keeper has seen a read begin, it counts `VTIME` from then and not from the latest byte (`tests/cases/trickling-terminal`).
+Linux does not tell when that came. Counting from the wake-up instead would need a way to tell it from a timeout, which has the same result.

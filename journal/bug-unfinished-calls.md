@@ -17,3 +17,6 @@ The kernel overwrites the control buffer's room, and counts a message that has g
 
 ## Cost
 A stop for each `recvmsg` with `MSG_WAITALL`.
+
+## Attacks
+The change was reviewed, and its tests were repeated. That found nothing. No further program was written for it.
