@@ -27,3 +27,6 @@ a terminal or from outside the job, whose time no process in the job can know.
 
 ## Cost
 As there. A body that has used shared memory and is not asleep handles Ctrl-C 0.15 s late, and at most about 1.1 s.
+
+## Attacks
+See [signal-kills-held](bug-signal-kills-held.md#attacks).

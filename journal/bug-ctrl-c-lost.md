@@ -14,3 +14,6 @@ A held process catches up before it takes a signal: see [signal-kills-held](bug-
 
 ## Cost
 As there.
+
+## Attacks
+See [signal-kills-held](bug-signal-kills-held.md#attacks).

@@ -30,3 +30,13 @@ finish one after another with no host, and the test demands that. `processes_tha
 ## Cost
 A sample and a decision for each large `mmap` at home, and one more file read for each sample. Processes whose allocations do not fit together run their first 20 ms one after another.
 With less than 192 MB of room, a process whose allocation does not fit can wait for 10 s, even if it would have touched little.
+
+## Attacks
+Three workers took 500 MB each in huge pages on a home of 1 GB, four times in each of seven ways. None was killed with plain `mmap`, with a sleep between allocating and filling,
+or with `MAP_NORESERVE`, `mprotect` or `mremap`. One was killed once with `brk`, and twice with pieces of 8 MB. With three jobs of one worker each, one was killed every time.
+Those are still open: `small-pieces-fill-home` and `jobs-fill-home`. They need a limit that the kernel enforces, or grants by the daemon.
+
+Six JVMs, node scripts or numpy scripts that each reserve about 1 GB, on three nodes of 1 GB, spread and ended within 6 s. All this was on cgroup v1.
+
+The tests were reviewed by someone else, and are as strict as the one that b63f5d1 eased. `take_turns` has its workload, its statuses and its check for kills, and must now
+pass with no host at all. The half-grown test keeps its wait for all three to be held, and for a host to free them.

@@ -14,3 +14,6 @@ A worker that is asleep and has children is not counted (`Process::has_begun`). 
 
 ## Cost
 None.
+
+## Attacks
+A parent that had 780 MB of a home of 1 GB, and a busy child, ran numpy scripts that allocate 1 GB. Each ended in under a second.

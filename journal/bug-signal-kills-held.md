@@ -32,3 +32,20 @@ too early (`slow-start-killed`). While it catches up, a process can see a file o
 
 ## Cost
 A signal for a held process is late by its turn and those before it: about 10 ms for each process, divided by home's cores. A process that is killed may first do up to 0.9 s of its work.
+
+## Attacks
+Five things were worse than before the fix, and are mended (`tests/cases/several-signals-held`):
+- Two signals of a kind, sent 0.3 s apart, were merged. Two different ones could change places. SIGTERM overtook the handler of a SIGUSR1 before it.
+  Signals now come one by one, with a step of catching up after each, up to 32 in a turn.
+- Workers that kept opening files, or blocked on a full pipe, each used all of their 0.9 s, so 40 of them got a signal half a minute late. Once no signal
+  is fatal, a turn now ends after 30 ms of CPU time, or when the process sleeps or is held for memory.
+- `sigwait` and a signalfd named the keeper as the sender. They now name the right one, but with the code `SI_QUEUE`.
+
+`signals-for-held` lost one script in about 20 runs: a process that had just been let go took its signal at once. By the code, one that has just listed a folder passed
+for one that was asleep in a call. That is mended, but was not seen directly.
+
+Nothing was found with SIGSTOP, Ctrl-Z, threads, a fast timer, `timeout` or `--recover`, or by Ctrl-C at various moments on concurrent.futures, joblib, `make -j` and
+2,000 children of xargs. Ctrl-C while `make -j` is still starting commands misses a shell's child, as it does natively.
+
+Still open is `slow-kill-loop`: when 60 scripts are signalled one by one, those that were let go just before catch up side by side. Between 2 and 38 of them were killed, before and
+after these repairs, probably because their 0.9 s ran out while they shared two cores.

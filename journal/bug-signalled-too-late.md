@@ -14,3 +14,7 @@ The same test.
 
 ## Cost
 None.
+
+## Attacks
+The change was reviewed by someone else, and the test is as strict as before. The new wait comes after `thread.join()`, so a thread that is left held still hangs
+the job. The workload, the signal and the limits are the same, and a `kill` that fails still fails the test.

@@ -15,3 +15,6 @@ Their allocations are [granted before they are used](bug-home-filled-at-once.md)
 
 ## Cost
 See [home-filled-at-once](bug-home-filled-at-once.md).
+
+## Attacks
+See [home-filled-at-once](bug-home-filled-at-once.md#attacks).

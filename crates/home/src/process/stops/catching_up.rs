@@ -5,8 +5,9 @@
 //! lock. So the signal is put aside, and the process runs until it computes or waits for something. Then it gets the signal.
 //!
 //! It must not hear of anything that was done after the signal was sent, so its calls are traced meanwhile
-//! (journal/bug-signal-kills-held.md).
+//! (journal/bug-signal-kills-held.md). Several signals come one by one, with time for each handler, as they were sent.
 
+use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
@@ -25,7 +26,9 @@ use crate::turns::Ticket;
 
 /// A thread that has computed for this long without loading anything has started. Python's imports pause for 1 to 5 ms.
 const STARTED_NS: u64 = 10_000_000;
-/// The same for a body, whose CPU time home hears of too late. It cannot grow much in this time, so its return is short.
+/// One that is ready for its signals has started after this long, even if it goes on loading. Its work may be to read files.
+const READY_NS: u64 = 30_000_000;
+/// A body counts as behind for this long, as home hears of its CPU time too late. It cannot grow much in this time, so its return is short.
 const STARTED_AWAY: Duration = Duration::from_millis(50);
 const POLL: Duration = Duration::from_millis(5);
 /// The most that a process catches up, which is enough for Python to import numpy while it shares a core.
@@ -36,6 +39,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const KEYS: [i32; 2] = [libc::SIGINT, libc::SIGQUIT];
 /// Real-time signals are not put aside, since they have to stay in order with those behind them.
 const FIRST_REAL_TIME: i32 = 32;
+/// The most signals that are put aside in one turn, which a fast timer would otherwise keep going for ever.
+const MOST_SIGNALS: usize = 32;
 /// Of `/dev/null`, `/dev/urandom` and the like.
 const MEMORY_DEVICES: u32 = 1;
 
@@ -74,7 +79,9 @@ enum Debt {
 struct UnderWay {
     /// The thread that took the first signal.
     tid: Pid,
-    signals: Vec<SignalInfo>,
+    signals: VecDeque<SignalInfo>,
+    /// How many it has had, counting those that have been sent again.
+    count: usize,
     ticket: Ticket,
     /// How long its turn may last. That is never longer than it was kept waiting.
     owed: Duration,
@@ -83,7 +90,14 @@ struct UnderWay {
 
 enum Stage {
     Waiting { impatient_at: Option<Instant> },
-    Running { until: Instant, next_look: Instant, loaded_at_ns: u64 },
+    Running { until: Instant, next_look: Instant, loaded_at_ns: u64, unready_at_ns: u64 },
+}
+
+impl Stage {
+    fn running(tid: Pid, owed: Duration) -> Stage {
+        let (now, cpu_ns) = (Instant::now(), cpu_ns(tid));
+        Stage::Running { until: now + owed, next_look: now + POLL, loaded_at_ns: cpu_ns, unready_at_ns: cpu_ns }
+    }
 }
 
 /// What a call means for a thread that is catching up.
@@ -126,7 +140,9 @@ impl CatchUp {
     /// Makes a signal that was sent again look as it did at first, and says whether this is one.
     fn restore(&mut self, thread: &Tracee, info: SignalInfo) -> io::Result<bool> {
         let is_keepers = info.sender() == std::process::id() as i32;
-        let at = self.resent.iter().position(|first| is_keepers && first.signal() == info.signal());
+        let is_copy =
+            |first: &SignalInfo| is_keepers || (info.code(), info.sender()) == (libc::SI_QUEUE, first.sender());
+        let at = self.resent.iter().position(|first| first.signal() == info.signal() && is_copy(first));
         at.map_or(Ok(false), |at| thread.set_signal_info(self.resent.swap_remove(at)).map(|()| true))
     }
 }
@@ -155,13 +171,20 @@ impl Process {
         if self.catch_up.restore(&tracee, info)? || action == Action::Ignore || is_blocked {
             return Ok(false);
         }
-        let is_due = is_asleep || !is_key && has_listened(&tracee)? || !can_wait(info, action, group);
+        let is_full = self.catch_up.under_way.as_ref().is_some_and(|it| it.count >= MOST_SIGNALS);
+        // A listing that has not filled its buffer looks as if it was cut short, but has waited for nothing.
+        let is_asleep = is_asleep && tracee.registers()?.call() != Some(libc::SYS_getdents64 as u64);
+        let is_due = is_full || is_asleep || !is_key && has_listened(&tracee)? || !can_wait(info, action, group);
         if is_due || group != self.pid || !self.begin_catching_up(tid) {
             self.catch_up.debt = Debt::None;
             return self.end_catching_up().map(|()| false);
         }
         for it in self.catch_up.under_way.iter_mut() {
-            it.signals.extend(Some(info).filter(|_| it.signals.iter().all(|other| other.signal() != info.signal())));
+            it.signals.push_back(info);
+            it.count += 1;
+            if let Stage::Waiting { impatient_at } = &mut it.stage {
+                impatient_at.get_or_insert(Instant::now() + PATIENCE);
+            }
         }
         Ok(true)
     }
@@ -204,7 +227,8 @@ impl Process {
         if let (None, Some(owed)) = (&self.catch_up.under_way, self.time_owed()) {
             let ticket = self.job.turns.join(&self.record);
             let stage = Stage::Waiting { impatient_at: Some(Instant::now() + PATIENCE) };
-            self.catch_up.under_way = Some(Box::new(UnderWay { tid, signals: Vec::new(), ticket, owed, stage }));
+            let signals = VecDeque::new();
+            self.catch_up.under_way = Some(Box::new(UnderWay { tid, signals, count: 0, ticket, owed, stage }));
         }
         self.catch_up.is_under_way()
     }
@@ -240,11 +264,11 @@ impl Process {
     pub fn go_on_catching_up(&mut self) -> io::Result<()> {
         self.note_debt();
         let (Some(it), now) = (&mut self.catch_up.under_way, Instant::now()) else { return Ok(()) };
-        let tid = it.tid;
+        let (tid, signals) = (it.tid, it.all_signals());
         let is_over = match &mut it.stage {
             // One that placement has let go has a core of its own.
             Stage::Waiting { .. } if it.ticket.is_called() || !self.record.is_held_here() => {
-                it.stage = Stage::Running { until: now + it.owed, next_look: now + POLL, loaded_at_ns: cpu_ns(tid) };
+                it.stage = Stage::running(tid, it.owed);
                 false
             }
             Stage::Waiting { impatient_at } => {
@@ -253,14 +277,22 @@ impl Process {
                     && (it.signals.is_empty() || it.signals_that_are_fatal(self.pid) & !worth_waiting != 0)
             }
             Stage::Running { next_look, .. } if now < *next_look => false,
-            Stage::Running { until, next_look, loaded_at_ns } => {
-                *next_look = now + POLL;
-                now >= *until || cpu_ns(tid) >= *loaded_at_ns + STARTED_NS
+            Stage::Running { until, next_look, loaded_at_ns, unready_at_ns } => {
+                let (cpu_ns, is_ready) = (cpu_ns(tid), fatal_among(signals, self.pid) == 0);
+                (*next_look, *unready_at_ns) = (now + POLL, if is_ready { *unready_at_ns } else { cpu_ns });
+                // One that waits for memory, a full pipe or a lock would only keep the line waiting too.
+                let is_stuck = || match self.threads.get(&tid).is_some_and(Thread::is_held) {
+                    true => self.record.is_held_here() && !self.placing.is_held_as_newborn(),
+                    false => Fields::of(tid.0, "status").is_ok_and(|status| status.all("State").next() == Some("S")),
+                };
+                now >= *until
+                    || cpu_ns >= (*loaded_at_ns + STARTED_NS).min(unready_at_ns.saturating_add(READY_NS))
+                    || (is_ready && is_stuck())
             }
         };
         let has_turn = matches!(it.stage, Stage::Running { .. });
         if is_over {
-            return self.end_catching_up();
+            return self.send_next_signal().map(drop);
         }
         // An exec, or the end of a heavy start, has it held anew.
         if has_turn && self.placing.is_held_as_newborn() {
@@ -275,50 +307,89 @@ impl Process {
     /// For a thread that is entering a call.
     pub fn catch_up_with_call(&mut self, tid: Pid) -> io::Result<()> {
         let Some(it) = self.catch_up.under_way.as_mut().filter(|it| it.tid == tid) else { return Ok(()) };
-        let tracee = &self.threads.at(tid)?.tracee;
+        let tracee = self.threads.at(tid)?.tracee.clone();
         let registers = tracee.registers()?;
-        match (it.step(tracee, &registers)?, &mut it.stage) {
-            (Step::Loads, Stage::Running { loaded_at_ns, .. }) => *loaded_at_ns = cpu_ns(tid),
-            (Step::Loads | Step::GoesOn, _) => {}
-            (Step::Skip(result), _) if !it.signals.is_empty() => {
-                tracee.set_registers(registers.outside_call())?;
-                self.catch_up.skipped = Some(Box::new((tid, Registers { rax: result as u64, ..registers })));
-                self.end_catching_up()?;
+        let result = match (it.step(&tracee, &registers)?, &mut it.stage) {
+            (Step::Loads, Stage::Running { loaded_at_ns, .. }) => {
+                *loaded_at_ns = cpu_ns(tid);
+                return Ok(());
             }
-            (Step::Waits | Step::Skip(_), _) => self.end_catching_up()?,
+            (Step::Loads | Step::GoesOn, _) => return Ok(()),
+            (Step::Skip(result), _) => Some(result),
+            (Step::Waits, _) => None,
+        };
+        // A call is skipped only for a signal that the thread will take, and is not made while more are to come.
+        let is_due = self.send_next_signal()?;
+        if let Some(result) = result.or(self.catch_up.is_under_way().then_some(-ERESTARTNOINTR)).filter(|_| is_due) {
+            tracee.set_registers(registers.outside_call())?;
+            self.catch_up.skipped = Some(Box::new((tid, Registers { rax: result as u64, ..registers })));
         }
         Ok(())
     }
 
-    /// Sends the signals that were put aside.
+    /// Sends what was put aside, as far as the first signal that the thread does not block. Returns whether it has one to take.
+    fn send_next_signal(&mut self) -> io::Result<bool> {
+        let mut is_due = false;
+        while let Some(it) = self.catch_up.under_way.as_mut() {
+            let (tid, status) = (it.tid, Fields::of(it.tid.0, "status"));
+            is_due |= status.is_ok_and(|status| status.number("SigPnd", 16) & !status.number("SigBlk", 16) != 0);
+            if is_due && !it.signals.is_empty() {
+                it.stage = Stage::running(tid, it.owed);
+                break;
+            }
+            match it.signals.pop_front() {
+                Some(info) => is_due = self.send_again(tid, info)?,
+                None => {
+                    let until = Instant::now() + it.owed;
+                    self.end_catching_up()?;
+                    // Its handler is late too, and the next signal must not overtake that.
+                    if is_due {
+                        self.catch_up.debt = Debt::Released { until, cpu_ns: cpu_ns(self.pid) };
+                    }
+                }
+            }
+        }
+        Ok(is_due)
+    }
+
+    /// Sends all the signals that were put aside.
     fn end_catching_up(&mut self) -> io::Result<()> {
         let Some(it) = self.catch_up.under_way.take() else { return Ok(()) };
-        let survived = it.all_signals() & !it.signals_that_are_fatal(self.pid);
-        self.job.turns.survived.update(|before| before | survived);
-        let blocked = Fields::of(it.tid.0, "status").map_or(u64::MAX, |status| status.number("SigBlk", 16));
-        for info in it.signals {
-            match self.threads.get(&it.tid).filter(|_| blocked & signal_bit(info.signal()) == 0) {
-                Some(thread) => thread.tracee.signal(info.signal())?,
-                None => self.any_thread()?.signal_process(info.signal())?,
-            }
-            self.catch_up.resent.retain(|other| other.signal() != info.signal());
-            self.catch_up.resent.push(info);
-        }
+        it.signals.into_iter().try_for_each(|info| self.send_again(it.tid, info).map(drop))?;
         self.catch_up.debt = Debt::None;
         self.end_hold();
         Ok(())
     }
+
+    /// Returns false if the thread cannot take the signal, which has then gone to its process.
+    fn send_again(&mut self, tid: Pid, info: SignalInfo) -> io::Result<bool> {
+        let bit = signal_bit(info.signal());
+        self.job.turns.survived.update(|before| before | bit & !fatal_among(bit, self.pid));
+        self.catch_up.resent.retain(|other| other.signal() != info.signal());
+        self.catch_up.resent.push(info);
+        let blocked = Fields::of(tid.0, "status").map_or(u64::MAX, |status| status.number("SigBlk", 16));
+        match self.threads.get(&tid).filter(|_| blocked & bit == 0) {
+            Some(thread) => thread.tracee.signal(info.signal()).map(|()| true),
+            // `sigwait` and a signalfd take it without a stop, so it has to bear its sender's name already.
+            None => self.any_thread()?.queue_signal(self.pid.0, &info.with(libc::SI_QUEUE, 0), false).map(|()| false),
+        }
+    }
+}
+
+/// Those of the signals that would end the process as things stand.
+fn fatal_among(signals: u64, process: Pid) -> u64 {
+    let Ok(status) = Fields::of(process.0, "status") else { return signals };
+    let is_fatal = |signal: &i32| matches!(Action::of(&status, *signal), Action::Terminate | Action::DumpCore);
+    (1..FIRST_REAL_TIME).filter(|signal| signals & signal_bit(*signal) != 0).filter(is_fatal).map(signal_bit).sum()
 }
 
 impl UnderWay {
     fn all_signals(&self) -> u64 {
-        self.signals.iter().map(|info| signal_bit(info.signal())).sum()
+        self.signals.iter().fold(0, |all, info| all | signal_bit(info.signal()))
     }
 
     fn signals_that_are_fatal(&self, process: Pid) -> u64 {
-        let Ok(status) = Fields::of(process.0, "status") else { return self.all_signals() };
-        let is_fatal = |signal: &i32| matches!(Action::of(&status, *signal), Action::Terminate | Action::DumpCore);
-        self.signals.iter().map(SignalInfo::signal).filter(is_fatal).map(signal_bit).sum()
+        fatal_among(self.all_signals(), process)
     }
 
     #[expect(non_upper_case_globals, reason = "the calls' names are libc's")]
