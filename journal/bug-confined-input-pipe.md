@@ -27,3 +27,6 @@ That is an error with a message, where the old bug ran a host's commands.
 The first fix was a relay, which copied with `tee` and then took from the real pipe what the job had read. Two readers got the same bytes, and a killed relay looked like the end of the input.
 No relay can be exact, since it does not know how much a `read` will ask for, so it was removed.
 Tried since, without a finding: three jobs on one queue, make's tokens, here-documents, `bash <(...)`, a deleted named pipe, `chmod` before the write, root's jobs, and a build and a pool under the rules for files.
+
+The writer in `confined_jobs_share_a_pipe...` was corrected after a failure, because it split lines between readers. A second reader checked the test as it stands: 5,000 distinct lines are
+sorted without `-u` and compared with `cmp`, so any lost or doubled byte fails it. It does not require that each of the three readers gets a share.

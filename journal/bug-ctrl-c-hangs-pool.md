@@ -30,3 +30,6 @@ As there. A body that has used shared memory and is not asleep handles Ctrl-C 0.
 
 ## Attacks
 See [signal-kills-held](bug-signal-kills-held.md#attacks).
+
+Counting the handler's runs in a threaded process under `--on` showed signals that were lost, doubled and overtaken: see [ctrl-c-miscounted](bug-ctrl-c-miscounted.md).
+Exec, a blocked SIGINT and the sender's details were only read, without a finding.

@@ -14,3 +14,6 @@ Its other threads stay parked until the signal has been sent again, new ones too
 
 ## Cost
 A process that waits for another of its threads before it sets a handler gets the signal there.
+
+## Attacks
+The change was read, without a finding. No other program was run against it.

@@ -3,7 +3,7 @@
 //! Python dies with a lock that it takes while a signal is pending. Natively that moment lasts microseconds. But a body waits a
 //! round trip at each access to the lock, and a signal that is on its way would find it there. So the keeper waits until the
 //! accesses pause, stops the body, and sends the signal if no access has crossed that order. Nothing in the job knows when a
-//! key was pressed, so nothing can tell.
+//! key was pressed, but a sender that goes on to write to the job can tell (tests/cases/ctrl-c-overtaken).
 
 use std::io;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use roam_protocol::Pid;
 use roam_protocol::link::News;
 use tokio::time::Instant;
 
-use crate::calls::slot::Progress;
+use crate::calls::slot::{PostedCall, Progress};
 use crate::process::Process;
 use crate::process::stops::recipients;
 use crate::record::Mail;
@@ -46,6 +46,7 @@ enum Stage {
     /// The body stays stopped for long enough that the deputy can take the signal.
     Sent {
         until: Instant,
+        is_crossed: bool,
     },
 }
 
@@ -53,12 +54,17 @@ impl CtrlC {
     pub fn note_access(&mut self) {
         let now = *self.last_access.insert(Instant::now());
         for delayed in self.delayed.iter_mut().filter(|delayed| now < delayed.deadline) {
-            delayed.stage = Stage::AwaitingPause;
+            match &mut delayed.stage {
+                Stage::Sent { is_crossed, .. } => *is_crossed = true,
+                stage => *stage = Stage::AwaitingPause,
+            }
         }
     }
 
-    fn is_sent(&self) -> bool {
-        self.delayed.as_ref().is_some_and(|delayed| matches!(delayed.stage, Stage::Sent { .. }))
+    /// For a SIGINT that has yet to be delivered. Only if that is cancelled may another be sent, or there would be two.
+    fn take_back(&mut self) -> bool {
+        let crossed = self.delayed.as_mut().filter(|it| matches!(it.stage, Stage::Sent { is_crossed: true, .. }));
+        crossed.map(|delayed| delayed.stage = Stage::AwaitingPause).is_some()
     }
 
     pub fn stops_body(&self) -> bool {
@@ -69,7 +75,7 @@ impl CtrlC {
         let delayed = self.delayed.as_ref()?;
         Some(match delayed.stage {
             Stage::AwaitingPause => delayed.deadline.min(self.last_access? + PAUSE),
-            Stage::Stopping { until } | Stage::Sent { until } => until,
+            Stage::Stopping { until } | Stage::Sent { until, .. } => until,
         })
     }
 }
@@ -94,7 +100,10 @@ impl Process {
             if self.record.inbox.borrow().iter().any(|mail| matches!(mail, Mail::News(_, News::Call(_)))) {
                 self.ctrl_c.note_access();
             }
-            return Ok(!self.ctrl_c.is_sent());
+            // A further SIGINT does not wait, since it would merge with the first.
+            let is_exit = |call: &PostedCall| call.packet.nr() == libc::SYS_exit_group as u64;
+            let is_leaving = self.threads.slots().any(|slot| slot.posted.as_ref().is_some_and(is_exit));
+            return Ok(!is_leaving && self.ctrl_c.take_back());
         } else if !is_own || !self.is_ctrl_c(&info) {
             return Ok(false);
         }
@@ -129,7 +138,7 @@ impl Process {
     pub fn send_delayed_ctrl_c(&mut self) -> io::Result<()> {
         let delayed = self.ctrl_c.delayed.as_mut().filter(|delayed| !matches!(delayed.stage, Stage::Sent { .. }));
         let Some(delayed) = delayed else { return Ok(()) };
-        delayed.stage = Stage::Sent { until: Instant::now() + PAUSE };
+        delayed.stage = Stage::Sent { until: Instant::now() + PAUSE, is_crossed: false };
         let info = recipients::marked(delayed.info);
         self.any_thread()?.queue_signal(self.pid.0, &info, false)
     }

@@ -126,6 +126,9 @@ impl Process {
         if self.dies_instead(tid, packet.nr()) {
             return Ok(());
         }
+        if packet.nr() == libc::SYS_exit_group as u64 {
+            self.send_delayed_ctrl_c()?;
+        }
         // So that a close is the last one if it would be natively.
         self.close_duplicates(Affected::by(&packet));
         let (thread, nr) = (self.threads.at(tid)?, packet.nr());
