@@ -25,4 +25,4 @@ This still rests on a bound, now of 32 GB/s for a core. The kernel offers no har
 A runner reads its cgroup's usage up to four times as often: every 25 ms with 800 MB of room, and never more often than every 4 ms unless the job is growing.
 
 ## Attacks
-None that was aimed at it: the case was only run again. It still rests on the bound above.
+None yet. It still rests on the bound above.
