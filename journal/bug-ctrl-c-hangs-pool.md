@@ -23,7 +23,8 @@ a terminal or from outside the job, whose time no process in the job can know.
 | also waiting again if an access has crossed the signal | 0 in 220 |
 
 ## Test
-`tests/cases/ctrl-c-hangs-pool`.
+`tests/cases/ctrl-c-hangs-pool`. Its control, the same job without roam, once hung on crowded cores, which broke the set-up. The control now has a second try.
+The runs under roam have one each, as before.
 
 ## Cost
 As there. A body that has used shared memory and is not asleep handles Ctrl-C 0.15 s late, and at most about 1.1 s.
