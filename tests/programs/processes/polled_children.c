@@ -2,7 +2,7 @@
 #include "check.h"
 
 int main(void) {
-    for (int round = 0; round < 120; round++) {
+    for (int round = 0; round < 240; round++) {
         int go[2];
         OK(pipe(go));
         pid_t child = IN_CHILD(expect(go[0], "go"));
