@@ -9,9 +9,10 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use roam_net::frame;
-use roam_net::local::{self, MESSAGE_LIMIT_BYTES};
+use roam_net::local::{self, MESSAGE_LIMIT_BYTES, REQUEST_LIMIT_BYTES};
+use roam_protocol::listing::printable;
 use roam_protocol::local::{Hello, Reply, Request};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{RecvFlags, recv};
@@ -34,6 +35,7 @@ pub struct Client(UnixStream);
 impl Client {
     pub fn ask(request: Request) -> Result<Client> {
         let opening = local::opening(&Hello::Command(request))?;
+        ensure!(opening.len() <= REQUEST_LIMIT_BYTES, "the options are longer than {} kB", REQUEST_LIMIT_BYTES >> 10);
         for _ in 0..TRIES {
             let mut socket = connect()?;
             // Only a socket that was closed with the request unread is reset. Then it is safe to ask the next daemon.
@@ -56,7 +58,9 @@ impl Client {
             return Err(start_over_as(&program)).context("becoming the daemon's version of roam");
         }
         let reply = frame::decode::<Result<Reply, String>>(&body);
-        reply.context("the daemon is of another version now; run the command again")?.map_err(anyhow::Error::msg)
+        let reply = reply.context("the daemon is of another version now; run the command again")?;
+        // A refusal may quote another user or another machine.
+        reply.map_err(|refusal| anyhow::Error::msg(printable(&refusal)))
     }
 
     fn read_frame(&mut self, descriptor: &mut Option<OwnedFd>) -> io::Result<Vec<u8>> {

@@ -102,6 +102,9 @@ impl Daemon {
             slots: self.placing.node.borrow().ledger.limits().slots,
             free_bytes: self.placing.node.borrow().ledger.free_home_bytes(),
         };
+        if !spawn::can_pass(&spec) {
+            return Err("the job's options, with the names of all its hosts, are too long".into());
+        }
         let (owner, row) = (whose(&spec), spec.first_row());
         let file = self.state.on_disk(move |state| job_files::create(state, owner, row)).await.and_then(|made| {
             made.inspect_err(|error| tracing::warn!(job, %error, "this job will not be recorded on the disk")).ok()

@@ -27,6 +27,7 @@ mod peers;
 mod placing;
 mod ports;
 mod pre_auth;
+mod preflight;
 mod quotas;
 mod roster;
 mod runners;
@@ -105,6 +106,7 @@ impl Daemon {
 pub fn run(flags: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let settings = flags.with_file()?;
     if settings.check {
+        preflight::check(&settings)?;
         println!("The settings are good. This program speaks protocol {}", Protocol::own());
         return Ok(());
     }
@@ -127,13 +129,9 @@ pub fn run(flags: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
 async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let hangups = signal(SignalKind::hangup())?;
     upgrade::reap_inherited_children();
-    let identity = Identity::load(&settings.identity())
-        .context("this node is in no cluster; found one with `roam init`, or `roam join` one")?;
+    let identity = preflight::load_identity(&settings)?;
     identity.read_files_in_background();
     let node = identity.node().clone();
-    if let Some(name) = &settings.name {
-        ensure!(*name == node.0, "this node is set to be called {name}, but its certificate is for {node}");
-    }
     let state = state::State::open(&settings.state())?;
     cache::prepare(&settings.cache())?;
     let ports = ports::Ports::open(&settings, inherited)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use roam_net::identity::Identity;
 use roam_net::link::{self, Knock, Tag};
-use roam_net::local::{self, Greeting, Reader, Writer};
+use roam_net::local::{self, Greeting, MESSAGE_LIMIT_BYTES, REQUEST_LIMIT_BYTES, Reader, Writer};
 use roam_net::version::Protocol;
 use roam_protocol::local::Hello;
 use tokio::net::unix::UCred;
@@ -25,7 +25,6 @@ use crate::quotas::Resource;
 use crate::{Daemon, Settings};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(30);
-const HELLO_LIMIT_BYTES: usize = 64 << 10;
 /// After a restart, the time that keepers and runners get to come back before anyone is told that they do not exist.
 const REUNION: Duration = Duration::from_millis(400);
 
@@ -100,14 +99,16 @@ impl Daemon {
     ) -> io::Result<()> {
         let (uid, pid) = (credentials.uid(), credentials.pid().unwrap_or(0));
         let caller = Caller { uid, account: self.users.account(uid).await, pid };
-        let (greeting, _): (Greeting, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
+        let (greeting, _): (Greeting, _) = timeout(HELLO_TIMEOUT, reader.recv(REQUEST_LIMIT_BYTES)).await??;
         let share = if greeting.is_command { Some(self.versions.admit_command().await) } else { None };
         if greeting.protocol != Protocol::own() && (greeting.is_command || caller.uid == 0) {
-            timeout(HELLO_TIMEOUT, reader.recv::<()>(HELLO_LIMIT_BYTES)).await??;
+            timeout(HELLO_TIMEOUT, reader.recv::<()>(REQUEST_LIMIT_BYTES)).await??;
             drop(place);
             return self.serve_foreigner(caller, greeting, reader, writer).await;
         }
-        let (hello, _) = timeout(HELLO_TIMEOUT, reader.recv(HELLO_LIMIT_BYTES)).await??;
+        // A keeper repeats its job's request and adds to it, and would try for ever if that were refused.
+        let limit_bytes = if caller.uid == 0 { MESSAGE_LIMIT_BYTES } else { REQUEST_LIMIT_BYTES };
+        let (hello, _) = timeout(HELLO_TIMEOUT, reader.recv(limit_bytes)).await??;
         drop(place);
         match hello {
             Hello::Command(request) => {

@@ -13,6 +13,13 @@ pub const SPEC_VARIABLE: &str = "ROAM_SPEC";
 pub const KEEPER_NAME: &str = "roam-keeper";
 pub const RUNNER_NAME: &str = "roam-runner";
 
+/// Linux passes on no variable of 128 kB.
+const SPEC_LIMIT_BYTES: usize = 127 << 10;
+
+pub fn can_pass(spec: &impl Serialize) -> bool {
+    serde_json::to_string(spec).is_ok_and(|text| text.len() <= SPEC_LIMIT_BYTES)
+}
+
 pub fn start(subcommand: &str, spec: &impl Serialize, input: Option<File>) -> Result<Child> {
     // This is the daemon's own version even after an upgrade has replaced the file.
     Command::new("/proc/self/exe")

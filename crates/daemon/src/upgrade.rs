@@ -24,6 +24,7 @@ use tokio::time::sleep;
 
 use crate::Daemon;
 use crate::commands::Caller;
+use crate::preflight::HELD_PORT_VARIABLE;
 use crate::quotas::Resource;
 
 const FOREIGNER_LIMIT: usize = 4096;
@@ -74,8 +75,9 @@ impl Versions {
     }
 
     /// Also makes sure that it will accept the settings.
-    async fn installed_protocol(&self) -> Result<Protocol> {
-        let output = tokio::process::Command::from(self.installed()).arg("--check").output().await;
+    async fn installed_protocol(&self, held_port: u16) -> Result<Protocol> {
+        let mut check = tokio::process::Command::from(self.installed());
+        let output = check.arg("--check").env(HELD_PORT_VARIABLE, held_port.to_string()).output().await;
         let output = output.with_context(|| format!("starting {}", self.program.display()))?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
         let last_word = String::from_utf8_lossy(&output.stdout).split_whitespace().next_back().map(str::parse);
@@ -110,7 +112,7 @@ impl Daemon {
                 () = self.has_no_jobs(), if versions.awaited.get().is_some() => {}
             }
             versions.awaited.set(None);
-            match versions.installed_protocol().await {
+            match versions.installed_protocol(self.settings.port()).await {
                 Ok(protocol) if protocol == Protocol::own() => return versions.finish_commands().await,
                 Ok(_) if self.is_without_jobs() => return,
                 Ok(protocol) => {

@@ -17,6 +17,7 @@ const BOUNDS: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
 const HEAP_START: usize = 4;
 const HEAP_END: usize = 5;
 const ARGUMENTS: usize = 7;
+const ARGUMENTS_END: usize = 8;
 const ENVIRONMENT_END: usize = 10;
 
 pub async fn capture(thread: &Tracee, timers: Reading) -> io::Result<ProcessState> {
@@ -47,6 +48,21 @@ pub fn restore(script: &mut Script, state: &ProcessState) {
 pub fn name_program(script: &mut Script, state: &ProcessState, descriptor: u64) {
     let map = script.data(&[state.bounds.as_slice(), &[0, descriptor << 32]].concat());
     script.attempt(libc::SYS_prctl, &[libc::PR_SET_MM as u64, libc::PR_SET_MM_MAP as u64, map, 13 * 8]);
+}
+
+/// Where a process's arguments end. A body is not told, since anyone on its host could then read them in `/proc`.
+#[derive(Clone, Copy, Default)]
+pub struct ArgumentsEnd(u64);
+
+impl ArgumentsEnd {
+    pub fn take_from(state: &mut ProcessState) -> Self {
+        let start = state.bounds[ARGUMENTS];
+        Self(std::mem::replace(&mut state.bounds[ARGUMENTS_END], start))
+    }
+
+    pub fn put_back(self, state: &mut ProcessState) {
+        state.bounds[ARGUMENTS_END] = self.0;
+    }
 }
 
 pub fn heap_start(state: &ProcessState) -> u64 {

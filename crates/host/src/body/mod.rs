@@ -25,6 +25,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use roam_faults::{Bug, point};
+use roam_image::process::ArgumentsEnd;
 use roam_os::maps::Index;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::{Status, Tracee};
@@ -58,6 +59,7 @@ struct Body {
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
     allocations: Allocations,
+    arguments_end: ArgumentsEnd,
     descriptors: Descriptors,
     in_process: InProcess,
     phase: Phase,
@@ -99,6 +101,7 @@ impl Body {
             regions,
             watched: Vec::new(),
             allocations: Allocations::default(),
+            arguments_end: ArgumentsEnd::default(),
             descriptors: Descriptors::default(),
             in_process: InProcess::default(),
             phase: Phase::Arriving,

@@ -13,6 +13,8 @@ use crate::version::Protocol;
 
 /// The longest message. A listing of every process of a large job must fit.
 pub const MESSAGE_LIMIT_BYTES: usize = 64 << 20;
+/// The most that the daemon reads from anyone but root.
+pub const REQUEST_LIMIT_BYTES: usize = 64 << 10;
 
 /// Comes before the [`Hello`], and is the same in every protocol. A daemon of another answers a command with an empty
 /// message and the descriptor of its own program.

@@ -138,6 +138,7 @@ impl Body {
             body.phase = Phase::Running;
             (body.is_suspended, body.template) = (body.must_suspend(), self.template.clone());
             (body.watched, body.allocations) = (self.watched.clone(), self.allocations);
+            body.arguments_end = self.arguments_end;
             body.release(born).await?;
             tokio::task::spawn_local(body.live());
         } else {

@@ -169,7 +169,9 @@ impl Body {
         let leader = self.tracee(self.pid)?;
         self.vdso = image.vdso.clone();
         self.map_stand_ins(&mut script, &image.mappings).await?;
-        process::restore(&mut script, &image.state);
+        let mut state = image.state.clone();
+        self.arguments_end = process::ArgumentsEnd::take_from(&mut state);
+        process::restore(&mut script, &state);
         self.allocations = Allocations::watch(&mut script, &limits, &image.state);
         for captured in &image.threads {
             if captured.tid != self.pid {

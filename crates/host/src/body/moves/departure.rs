@@ -176,6 +176,7 @@ impl Body {
     async fn capture(&mut self) -> anyhow::Result<(Image, Memory)> {
         let (leader, mut threads) = (self.tracee(self.pid)?, Vec::new());
         let mut state = process::capture(&leader, Reading::LeaveRunning).await?;
+        self.arguments_end.put_back(&mut state);
         cpu_timers::keep_expired(&mut state.cpu_timers, &leader)?;
         for tid in self.tids() {
             self.leave_stub(tid)?;
