@@ -247,6 +247,27 @@ fn a_process_that_is_stopped_during_its_recovery_goes_on_when_it_is_continued() 
 }
 
 #[test]
+fn one_failure_is_one_loss() {
+    let lab = Lab::builder(3).faulty().up();
+    let home = lab.node(0);
+    let job = home.run("--recover --on n1", "bash -c 'sleep 1000 & echo $!; sleep 1000 & echo $!; wait'");
+    let [first, second]: [i32; 2] = [(); 2].map(|()| job.next_line().parse().expect("a PID"));
+    let losses = |pid: i32| events(home, "recovering").iter().filter(|event| event["pid"] == pid).count();
+    let sleeps_away =
+        |pid| home.ps().iter().any(|row| row["pid"] == pid && row["command"] == "sleep 1000" && row["node"] == "n1");
+    wait_until("both to sleep on n1", PATIENCE, || sleeps_away(first) && sleeps_away(second));
+    // The first dies a moment before its host, and the second shows when home has heard of that too.
+    home.write(&format!("recovering.{first}"), "");
+    kill_body(&lab, first);
+    wait_until("the loss of the first", PATIENCE, || losses(first) == 1);
+    lab.node(1).crash();
+    wait_until("the second's recovery", PATIENCE, || {
+        events(home, "recovered").iter().any(|event| event["pid"] == second)
+    });
+    assert_eq!(losses(first), 1);
+}
+
+#[test]
 fn a_crash_of_the_new_host_during_a_replay_costs_only_time() {
     let lab = Lab::builder(4).faulty().up();
     let chain = Chain::start(&lab, &format!("1 {ALL_INPUTS}"));

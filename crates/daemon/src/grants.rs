@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use roam_protocol::cpu::Class;
-use roam_protocol::local::{Advice, Destination, KeeperSpec, Reservation};
+use roam_protocol::listing::NodeState;
+use roam_protocol::local::{Advice, Destination, KeeperSpec, Reservation, Wish};
 use roam_protocol::placement::{Claim, Grant, Refusal};
 use roam_protocol::{JobKey, NodeId, Peer};
 
@@ -39,18 +40,13 @@ impl Daemon {
         self.advise(key, Advice::Answer { place: Destination::Node(node), host, grant });
     }
 
-    /// Gets room for one process on `node` however busy its cores are; with no `node`, on any but `avoid`.
-    pub async fn reserve(
-        self: &Rc<Self>,
-        job: &KeeperSpec,
-        node: Option<NodeId>,
-        avoid: Option<NodeId>,
-        memory_bytes: u64,
-    ) -> Result<Reservation, String> {
+    /// Gets room for one process, however busy the node's cores are.
+    pub async fn reserve(self: &Rc<Self>, job: &KeeperSpec, wish: Wish) -> Result<Reservation, String> {
+        let Wish { node, avoid, memory_bytes, yields_to_owner } = wish;
         let key = job.key;
         let hosts = match node {
             Some(node) if !job.may_use(&node) => return Err(format!("{node} is not among the job's hosts")),
-            // Only a replay asks for this, when no other node will have it.
+            // For a replay or a later image that no other node will have.
             Some(node) if node == *self.node() => {
                 let number =
                     self.reserve_here(&node, key, memory_bytes).await.map_err(|refusal| refusal.to_string())?;
@@ -59,20 +55,21 @@ impl Daemon {
             Some(node) => vec![self.find_member(&node).await?],
             None => {
                 let members = self.gossip.members.borrow();
-                let others =
-                    members.up().filter(|member| Some(&member.node) != avoid.as_ref() && job.may_use(&member.node));
+                let others = members.up().filter(|member| !avoid.contains(&member.node) && job.may_use(&member.node));
                 let mut hosts: Vec<Peer> = others.map(|member| member.peer()).collect();
                 hosts.shuffle(&mut self.gossip.random.borrow_mut());
                 let peer_reports = &self.placing.node.borrow().peer_reports;
                 hosts.sort_by_key(|host| {
-                    peer_reports.get(&host.node).is_some_and(|report| !peer_reports.may_fit(report))
+                    let report = peer_reports.get(&host.node);
+                    let is_closed = yields_to_owner && report.is_some_and(|report| report.state != NodeState::Up);
+                    (report.is_some_and(|report| !peer_reports.may_fit(report)), is_closed)
                 });
                 hosts
             }
         };
         let mut refused = "no other node is up".to_owned();
         for host in hosts.into_iter().take(TRIES) {
-            match self.ask_host(&host, key, Wanted::Reservation { memory_bytes }).await {
+            match self.ask_host(&host, key, Wanted::Reservation { memory_bytes, yields_to_owner }).await {
                 Ok(Granted::Reservation(number)) => return Ok(Reservation { host, number }),
                 Ok(Granted::Grant(_)) => refused = format!("{} answered out of turn", host.node),
                 Err(refusal) => refused = format!("{} cannot take it: {refusal}", host.node),
@@ -118,7 +115,10 @@ impl Daemon {
         cpu.fits(&self.spec.cpu.class()).map_err(Refusal::OtherCpu)?;
         match wanted {
             Wanted::Grant(claim) => self.grant(home, key, claim).map(Granted::Grant),
-            Wanted::Reservation { memory_bytes } => {
+            Wanted::Reservation { memory_bytes, yields_to_owner } => {
+                if yields_to_owner && self.placing.node.borrow().ledger.state() == NodeState::OwnerActive {
+                    return Err(Refusal::Failed("its owner needs it".into()));
+                }
                 self.reserve_here(home, key, memory_bytes).await.map(Granted::Reservation)
             }
         }

@@ -220,10 +220,10 @@ impl Daemon {
                     let _ = waiting.seized.send(outcome);
                 }
             }
-            FromKeeper::Reserve { id, node, avoid, memory_bytes } => {
+            FromKeeper::Reserve { id, wish } => {
                 let (daemon, outbox, job) = (self.clone(), outbox.clone(), job.clone());
                 spawn_local(async move {
-                    let reservation = daemon.reserve(&job, node, avoid, memory_bytes).await;
+                    let reservation = daemon.reserve(&job, wish).await;
                     let _ = outbox.send(ToKeeper::Reserved { id, reservation }).await;
                 });
             }

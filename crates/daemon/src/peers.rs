@@ -44,7 +44,7 @@ pub enum Response {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Wanted {
     Grant(Claim),
-    Reservation { memory_bytes: u64 },
+    Reservation { memory_bytes: u64, yields_to_owner: bool },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use roam_protocol::fscache::{BLOCK_BYTES, FromCache, MOST_BLOCKS, MOST_DESCRIPTORS};
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, Holding, News, Report, Step, ToHome, ToHost};
-use roam_protocol::local::{FromKeeper, Reservation};
+use roam_protocol::local::{FromKeeper, Reservation, Wish};
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Peer};
 use tokio::sync::Notify;
@@ -40,7 +40,11 @@ pub async fn reserve(
     avoid: Option<NodeId>,
     bytes: u64,
 ) -> anyhow::Result<ReservedHost> {
-    let Reservation { host, number } = job.reserve(node, avoid, bytes).await?;
+    reserve_as(job, Wish { node, avoid: Vec::from_iter(avoid), memory_bytes: bytes, yields_to_owner: false }).await
+}
+
+pub async fn reserve_as(job: &Rc<Job>, wish: Wish) -> anyhow::Result<ReservedHost> {
+    let Reservation { host, number } = job.reserve(wish).await?;
     connect(job, host, number).await
 }
 
@@ -138,7 +142,8 @@ impl Listener {
 
     /// A host welcomes a new link only when the bodies of the old one have been killed. That is all that this one is for.
     async fn link_anew(&self) -> anyhow::Result<()> {
-        let Reservation { host, number } = self.job.reserve(Some(self.host.peer.node.clone()), None, 0).await?;
+        let wish = Wish { node: Some(self.host.peer.node.clone()), ..Wish::default() };
+        let Reservation { host, number } = self.job.reserve(wish).await?;
         let (host, _link) = self.job.links.open(host, self.job.next_number())?;
         host.reserved(number).await.map(drop)
     }
@@ -206,6 +211,7 @@ impl Listener {
     fn on_report(&self, epoch: Epoch, report: Report) {
         if let Some((record, body)) = self.live_guest(epoch) {
             body.report.set(report);
+            record.peak_bytes.update(|peak| peak.max(report.resident_bytes));
             self.job.sample(&record);
         }
     }

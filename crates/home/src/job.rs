@@ -16,7 +16,7 @@ use roam_os::task::Task;
 use roam_os::tracer::Tracer;
 use roam_protocol::image::FileId;
 use roam_protocol::listing::{Event, EventKind, JobRow, quoted};
-use roam_protocol::local::{FromKeeper, KeeperSpec, Reservation};
+use roam_protocol::local::{FromKeeper, KeeperSpec, Reservation, Wish};
 use roam_protocol::relay::Relay;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::{Notify, oneshot};
@@ -171,16 +171,11 @@ impl Job {
         Epoch(self.next_number())
     }
 
-    /// Asks the daemon for room on `node`, or on any node but `avoid`.
-    pub async fn reserve(
-        &self,
-        node: Option<NodeId>,
-        avoid: Option<NodeId>,
-        memory_bytes: u64,
-    ) -> anyhow::Result<Reservation> {
+    /// Asks the daemon for room.
+    pub async fn reserve(&self, wish: Wish) -> anyhow::Result<Reservation> {
         let (id, (sender, receiver)) = (self.next_number(), oneshot::channel());
         self.reservations.borrow_mut().insert(id, sender);
-        self.daemon.send(FromKeeper::Reserve { id, node, avoid, memory_bytes });
+        self.daemon.send(FromKeeper::Reserve { id, wish });
         let answer = tokio::time::timeout(DAEMON_PATIENCE, receiver).await;
         self.reservations.borrow_mut().remove(&id);
         let answer = answer.ok().and_then(Result::ok).context("this node's daemon did not answer; is it running?")?;

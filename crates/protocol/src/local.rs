@@ -198,6 +198,17 @@ pub enum Destination {
     Node(NodeId),
 }
 
+/// The room that a keeper asks for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Wish {
+    /// With `None`, any other node will do, except those in `avoid`.
+    pub node: Option<NodeId>,
+    pub avoid: Vec<NodeId>,
+    pub memory_bytes: u64,
+    /// A host that is sending its guests away must refuse.
+    pub yields_to_owner: bool,
+}
+
 /// Room that a host has set aside for one process. It lapses unless a body claims it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
@@ -209,13 +220,10 @@ pub struct Reservation {
 pub enum FromKeeper {
     /// The first process is seized, so `roam run` may exec; or why it is not.
     Seized(Result<(), String>),
-    /// Asks for room on a node that a user chose, however busy its cores are. When the answer comes, the job has a
-    /// runner there. With no `node`, any other node will do, except `avoid`.
+    /// Asks for room for one process, however busy the cores are. When the answer comes, the job has a runner there.
     Reserve {
         id: u64,
-        node: Option<NodeId>,
-        avoid: Option<NodeId>,
-        memory_bytes: u64,
+        wish: Wish,
     },
     Event(Event),
     Answer {

@@ -106,6 +106,10 @@ impl PinnedFiles {
         self.burden = None;
     }
 
+    pub fn has_any_changed(&self) -> bool {
+        self.pinned.values().any(|(source, _)| source.has_changed())
+    }
+
     pub fn is_sweep_due(&self) -> bool {
         self.unswept_bytes >= SWEEP_BYTES
     }

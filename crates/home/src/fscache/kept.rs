@@ -1,9 +1,11 @@
 //! The files that hosts have been given, kept open so that a replay can read from them again what a body has read.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -18,10 +20,21 @@ const MOST_LEASES: usize = 1 << 18;
 
 #[derive(Default)]
 pub struct KeptFiles {
-    by_lease: HashMap<CacheLease, Arc<File>>,
-    by_inode: HashMap<(u64, u64), Arc<File>>,
+    by_lease: HashMap<CacheLease, Arc<Kept>>,
+    by_inode: HashMap<(u64, u64), Arc<Kept>>,
+    grants: u64,
     swept: Option<Instant>,
 }
+
+struct Kept {
+    file: Arc<File>,
+    /// The number of its latest grant.
+    granted: AtomicU64,
+    readers: FilePin,
+}
+
+/// A log holds one for each file that it would have to read again.
+pub type FilePin = Arc<()>;
 
 impl KeptFiles {
     /// A file that cannot be kept must not be granted. Its reads then go home, and their bytes into the log.
@@ -30,30 +43,43 @@ impl KeptFiles {
         let inode = file.metadata().map(|status| (status.dev(), status.ino()))?;
         ensure!(self.by_lease.len() < MOST_LEASES);
         ensure!((self.by_inode.len() as u64) < most || self.by_inode.contains_key(&inode));
-        self.by_lease.insert(lease, self.by_inode.entry(inode).or_insert(file).clone());
+        let new = || Arc::new(Kept { file, granted: 0.into(), readers: FilePin::default() });
+        let kept = self.by_inode.entry(inode).or_insert_with(new);
+        self.grants += 1;
+        kept.granted.store(self.grants, Relaxed);
+        self.by_lease.insert(lease, kept.clone());
         Ok(())
     }
 
-    /// Lets go of the largest deleted files, from time to time.
+    /// Lets go of deleted files, from time to time. The room is first for those that logs have read, the smallest first. What is
+    /// left is for those granted last, whose reads may be on their way.
     pub fn sweep(&mut self) {
         if self.swept.is_some_and(|at| at.elapsed() < SWEEP_PERIOD) {
             return;
         }
         self.swept = Some(Instant::now());
-        let size_if_deleted = |file: &File| file.metadata().ok().filter(|it| it.nlink() == 0).map(|it| it.len());
-        let mut deleted: Vec<_> =
-            self.by_inode.iter().filter_map(|(inode, file)| Some((size_if_deleted(file)?, *inode))).collect();
+        let rank = |(inode, kept): (&(u64, u64), &Arc<Kept>)| {
+            let len = kept.file.metadata().ok().filter(|it| it.nlink() == 0)?.len();
+            let unread = (Arc::strong_count(&kept.readers) == 1).then(|| Reverse(kept.granted.load(Relaxed)));
+            Some((unread, len, *inode))
+        };
+        let mut deleted: Vec<_> = self.by_inode.iter().filter_map(rank).collect();
         deleted.sort_unstable();
-        let mut bytes = 0;
-        for (len, inode) in deleted {
-            bytes += len;
-            if let Some(file) = (bytes > MOST_DELETED_BYTES).then(|| self.by_inode.remove(&inode)).flatten() {
-                self.by_lease.retain(|_, other| !Arc::ptr_eq(other, &file));
+        let mut room_bytes = MOST_DELETED_BYTES;
+        for (_, len, inode) in deleted {
+            if len <= room_bytes {
+                room_bytes -= len;
+            } else if let Some(kept) = self.by_inode.remove(&inode) {
+                self.by_lease.retain(|_, other| !Arc::ptr_eq(other, &kept));
             }
         }
     }
 
+    pub fn pin(&self, lease: CacheLease) -> Option<FilePin> {
+        self.by_lease.get(&lease).map(|kept| kept.readers.clone())
+    }
+
     pub fn get(&self, lease: CacheLease) -> Option<Arc<File>> {
-        self.by_lease.get(&lease).cloned()
+        self.by_lease.get(&lease).map(|kept| kept.file.clone())
     }
 }

@@ -31,6 +31,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::time::MissedTickBehavior;
 
 pub use self::client::CacheClient;
+pub use self::kept::FilePin;
 use self::kept::KeptFiles;
 use self::mounts::Inode;
 use self::paths::Rights;
@@ -91,6 +92,10 @@ impl CacheServer {
         let file = self.state.lock().kept.as_ref()?.get(lease).filter(|_| len <= LONGEST_READ_BYTES)?;
         let mut bytes = vec![0; len as usize];
         file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+    }
+
+    pub fn pin(&self, lease: CacheLease) -> Option<FilePin> {
+        self.state.lock().kept.as_ref()?.pin(lease)
     }
 
     /// To be called now and then, while the job has a host.

@@ -187,7 +187,7 @@ impl Recipient for Connection {
                 }
             }
             ToHome::Log { epoch, entries, positions } => {
-                self.host.direct.log_of(epoch).inspect(|log| log.add_entries(&entries));
+                self.host.direct.log_of(epoch).inspect(|log| log.add_entries(&entries, &self.shared.cache));
                 if !positions.is_empty() {
                     self.pass_on(Incoming::Message(ToHome::FromCache(epoch, FromCache::Positions(positions))));
                 }

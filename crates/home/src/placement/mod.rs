@@ -4,6 +4,7 @@
 
 pub mod evacuation;
 pub mod process;
+pub mod replay;
 
 use std::rc::Rc;
 use std::time::Duration;

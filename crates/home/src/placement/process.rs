@@ -101,6 +101,10 @@ impl Placing {
         self.job.balancer.tell(|policy, now| policy.needs_home(now, self.record.pid))
     }
 
+    pub fn speed_in_place(&self) -> f32 {
+        self.job.balancer.consult(|policy, _| policy.speed_in_place(self.record.pid))
+    }
+
     /// It is about to allocate much memory at home. It may have to wait, or to leave, before it fills that.
     pub fn allocates(&self, bytes: u64) {
         if self.job.balancer.is_directed || self.record.is_away() {

@@ -33,6 +33,8 @@ pub struct Schedule {
     /// Between 0.7 and 0.9 of the setting, so that a job's processes do not all write at once, and there is time to copy.
     period: Duration,
     last_tried: Instant,
+    /// Set until the last that was tried has been stored: how soon to try again. It doubles up to the period.
+    retry: Option<Duration>,
     next_check: Instant,
     /// The last was tried to let go of the log's files, and has not been stored.
     is_relief_tried: bool,
@@ -46,10 +48,21 @@ impl Schedule {
         Self {
             period,
             last_tried: now,
+            retry: None,
             next_check: now + period / CHECKS_PER_PERIOD,
             is_relief_tried: false,
             pending: None,
         }
+    }
+
+    /// From one try to the next.
+    fn pause(&self) -> Duration {
+        self.retry.unwrap_or(self.period)
+    }
+
+    fn note_try(&mut self) {
+        self.last_tried = Instant::now();
+        self.retry = Some(self.retry.map_or(self.period / 20, |retry| self.period.min(2 * retry)));
     }
 
     pub fn check_now(&mut self) {
@@ -80,7 +93,8 @@ impl Process {
             || start.log.bytes() >= LONG_LOG_BYTES.max(report.resident_bytes)
             || start.stored.as_ref().is_some_and(StoredPages::has_lost_a_copy);
         let needs_relief = start.files.burden.is_some();
-        let is_due = needs_relief || waited.min(computed) >= period || is_urgent && waited >= period / 20;
+        let is_time = computed >= period && waited >= start.schedule.pause();
+        let is_due = needs_relief || is_time || is_urgent && waited >= period / 20;
         // One that waits for a core or for memory is not getting any further.
         if !is_due || report.is_paused || self.record.hold.get().is_some() {
             return Ok(());
@@ -89,7 +103,7 @@ impl Process {
             self.recall_if_files_are_a_burden();
             return Ok(());
         }
-        start.schedule.last_tried = Instant::now();
+        start.schedule.note_try();
         if self.reason_to_stay().is_some() { Ok(()) } else { self.begin_image().await }
     }
 
@@ -101,6 +115,7 @@ impl Process {
             return;
         }
         self.deputy.iter().for_each(|deputy| start.files.mark_cut(&deputy.copies));
+        start.peak_bytes = start.peak_bytes.max(self.record.peak_bytes.take());
         let (job, record, key) = (self.job.clone(), self.record.clone(), ImageKey(random_bytes()));
         let original = ImageCopy::save(&body, epoch, key);
         start.schedule.pending = Some((epoch, Rc::new(image), start.latest_limits));
@@ -118,7 +133,7 @@ impl Process {
             Ok(stored) if start.log.cut() => {
                 tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");
                 start.files.cut();
-                start.schedule.is_relief_tried = false;
+                (start.schedule.is_relief_tried, start.schedule.retry, start.peak_bytes) = (false, None, 0);
                 (start.image, start.limits, start.snapshot, start.stored) = (image, limits, None, Some(stored));
             }
             Ok(_) => {}
@@ -148,4 +163,19 @@ async fn store(job: &Rc<Job>, mut original: ImageCopy, key: ImageKey, bytes: u64
     let home = hosts::reserve(job, Some(job.home().clone()), None, 0).await.context("no room at home")?;
     let mut copy = original.copy_to(&home.host, file);
     copy.confirmed(bytes).await.map(|_| StoredPages::new(file, key, vec![copy]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_image_that_is_not_stored_is_tried_again_soon_and_then_less_often() {
+        let mut schedule = Schedule { period: Duration::from_secs(400), ..Schedule::new(Duration::ZERO) };
+        let pauses = [(); 7].map(|()| {
+            schedule.note_try();
+            schedule.pause().as_secs()
+        });
+        assert_eq!(pauses, [20, 40, 80, 160, 320, 400, 400]);
+    }
 }

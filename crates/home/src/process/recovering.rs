@@ -16,7 +16,7 @@ use roam_protocol::link::{News, Order, Plan, Step};
 use roam_protocol::listing::EventKind;
 use roam_protocol::replay::{Manner, ReplayPlan};
 use roam_protocol::{NodeId, Pid};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Process;
 use super::later_images::Schedule;
@@ -26,13 +26,14 @@ use crate::files::sources::Source;
 use crate::hosts;
 use crate::link::{RemoteBody, ReservedHost, StoredPages};
 use crate::memory::Snapshot;
+use crate::placement::replay::Search;
 use crate::record::Mail;
 use crate::recovery::{Log, Reader};
 
 /// A process that has lost this many hosts may be what brings them down.
 const MOST_LOSSES: u32 = 3;
-/// Other nodes that are tried for one replay, before home itself.
-const MOST_HOSTS: u32 = 3;
+/// A replay that keeps less than the first part of its speed cannot go on where it is. With the second, it has no reason to leave.
+const SPEEDS: (f32, f32) = (0.1, 0.8);
 /// A replay may take twice the CPU time that is in the log, and this much more.
 const CPU_SLACK: Duration = Duration::from_secs(10);
 
@@ -44,6 +45,8 @@ pub struct Recovery {
     attempt: Option<Attempt>,
     /// Threads and vfork children that the deputy has, and that no body has yet said that it has too.
     unconfirmed: Vec<Pid>,
+    /// A return that waits for room at home. The policy forgets it when a replay begins, and no replay asks for it again.
+    waiting_return: Option<Recall>,
 }
 
 /// What a replay starts from.
@@ -59,23 +62,41 @@ pub(super) struct Start {
     pub log: Arc<Log>,
     pub files: PinnedFiles,
     pub schedule: Schedule,
+    /// The most memory that it had between this image and the next that was tried.
+    pub peak_bytes: u64,
 }
 
 struct Attempt {
     lost: NodeId,
-    /// How many hosts have been tried before this one.
-    tried: u32,
+    search: Search,
     manner: Manner,
     /// The CPU time that the lost body had used since the image. Replays that have failed do not add to it.
     logged_ns: u64,
-    /// `None` while a host is being looked for.
-    reader: Option<Reader>,
+    /// The node that is asked first.
+    wanted: Option<NodeId>,
+    stage: Stage,
+}
+
+#[derive(Default)]
+enum Stage {
+    /// The last body has been told to end. No other is built before it has, so that two never run at once.
+    #[default]
+    Ending,
+    /// The search ends when this is dropped.
+    Searching {
+        _task: JoinSet<()>,
+    },
+    Replaying(Reader),
 }
 
 impl Recovery {
     /// The process is at home again, or its program is over.
     pub fn forget(&mut self) {
-        (self.start, self.attempt) = (None, None);
+        (self.start, self.attempt, self.waiting_return) = (None, None, None);
+    }
+
+    pub fn note_waiting_return(&mut self, recall: Recall) {
+        self.waiting_return = Some(recall);
     }
 
     /// A replay starts a body where this order is in the log.
@@ -101,12 +122,15 @@ impl Process {
     /// A move to this body has been committed, and it has been sent nothing since.
     pub fn log_move(&mut self, body: &RemoteBody, image: &Image, limits: Limits, snapshot: Option<Rc<Snapshot>>) {
         let Some((store, spec)) = self.job.store.get().zip(self.job.spec.recovery.as_ref()) else { return };
+        // The move has withdrawn that call.
+        self.recovery.waiting_return = None;
         let start = self.recovery.start.get_or_insert_with(|| {
+            self.record.peak_bytes.set(0);
             let image = Rc::new(Image { revision: None, ..image.clone() });
             let (log, schedule) = (Arc::new(Log::new(store.clone())), Schedule::new(spec.image_period));
             let mut files = PinnedFiles::default();
             self.deputy.iter().for_each(|deputy| files.mark_cut(&deputy.copies));
-            Start { image, limits, latest_limits: limits, snapshot, stored: None, log, files, schedule }
+            Start { image, limits, latest_limits: limits, snapshot, stored: None, log, files, schedule, peak_bytes: 0 }
         });
         body.host.direct.set_log(body.epoch, start.log.clone());
         // A move also brings limits that were set from outside the job. A replay has to get them at the same point.
@@ -153,6 +177,12 @@ impl Process {
 
     /// The live body is gone, or out of reach for good.
     pub fn on_loss(&mut self, reason: String) {
+        match self.recovery.attempt.as_ref().map(|attempt| &attempt.stage) {
+            // The end of a link may follow that of its body, and is no further loss.
+            Some(Stage::Searching { .. }) => return,
+            Some(Stage::Ending) => return self.look_for_host(),
+            Some(Stage::Replaying(_)) | None => {}
+        }
         let (Some(start), Some(lost)) = (&mut self.recovery.start, self.record.host()) else {
             return self.lose(reason);
         };
@@ -169,39 +199,57 @@ impl Process {
             return self.fail_recovery(&why);
         }
         self.job.announce(EventKind::Recovering, self.pid, Some(lost.clone()), None, reason);
-        self.look_for_host(Attempt { lost, tried: 0, manner: Manner::FIRST, logged_ns, reader: None }, None);
+        let (search, manner) = (Search::after_loss_of(lost.clone()), Manner::FIRST);
+        self.recovery.attempt = Some(Attempt { lost, search, manner, logged_ns, wanted: None, stage: Stage::Ending });
+        self.look_for_host();
     }
 
-    fn look_for_host(&mut self, attempt: Attempt, wanted: Option<NodeId>) {
+    /// The last body is gone. A replay needs the most memory that the process has had since its image.
+    fn look_for_host(&mut self) {
+        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return };
         let (job, record) = (self.job.clone(), self.record.clone());
-        let node = (attempt.tried == MOST_HOSTS).then(|| job.home().clone()).or(wanted);
-        let avoid = Some(attempt.lost.clone());
-        self.recovery.attempt = Some(attempt);
-        tokio::task::spawn_local(async move {
+        let bytes = start.peak_bytes.max(record.peak_bytes.get()).max(record.resident_bytes());
+        let (search, wanted, mut task) = (attempt.search.clone(), attempt.wanted.take(), JoinSet::new());
+        task.spawn_local(async move {
             point("recovering", record.pid).await;
-            record.post(Mail::Replay(hosts::reserve(&job, node, avoid, record.resident_bytes()).await));
+            record.post(Mail::Replay(search.run(&job, record.pid, wanted, bytes).await));
         });
+        attempt.stage = Stage::Searching { _task: task };
     }
 
-    /// This host would not build the body, or none was to be had.
-    fn try_again(&mut self, refusal: anyhow::Error) {
-        match self.recovery.attempt.take() {
-            Some(attempt) if attempt.tried < MOST_HOSTS => {
-                let manner = attempt.manner.at_full_pace();
-                self.look_for_host(Attempt { tried: attempt.tried + 1, manner, reader: None, ..attempt }, None)
-            }
-            _ => self.fail_recovery(&refusal),
+    /// The replay has failed for something that its host lacks, and its body is gone.
+    fn try_elsewhere(&mut self, trouble: String) {
+        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return };
+        let host = self.job.node_of(&self.record);
+        // No waiting brings back a file's old bytes.
+        if host == *self.job.home() && (attempt.search.add_failure_at_home() || start.files.has_any_changed()) {
+            return self.fail_recovery(&anyhow!(trouble));
+        }
+        tracing::info!(pid = %self.pid, "its replay begins again: {trouble}");
+        attempt.manner = attempt.manner.at_full_pace();
+        attempt.search.avoid(host);
+        self.look_for_host();
+    }
+
+    /// The process should be on this node. A replay cannot be moved, so it begins again there if it would be over sooner.
+    pub fn consider_new_replay(&mut self, to: NodeId) {
+        let (Some(attempt), Some(body)) = (&mut self.recovery.attempt, self.record.live()) else { return };
+        let (speed, done) = (self.placing.speed_in_place(), body.used(None).cpu_ns as f32 / attempt.logged_ns as f32);
+        let is_sooner = speed < SPEEDS.1.min(1.0 - done) && !attempt.search.has_tried_enough_hosts();
+        if matches!(attempt.stage, Stage::Replaying(_)) && to != *body.node() && (speed < SPEEDS.0 || is_sooner) {
+            body.order(Order::End(self.pid));
+            attempt.search.avoid(body.node().clone());
+            (attempt.wanted, attempt.stage) = (Some(to), Stage::Ending);
         }
     }
 
-    pub async fn begin_replay(&mut self, to: anyhow::Result<ReservedHost>) -> anyhow::Result<()> {
-        if self.recovery.attempt.as_ref().is_none_or(|attempt| attempt.reader.is_some()) {
+    pub async fn begin_replay(&mut self, to: ReservedHost) -> anyhow::Result<()> {
+        if !matches!(self.recovery.attempt, Some(Attempt { stage: Stage::Searching { .. }, .. })) {
             return Ok(());
         }
-        match to.map(|to| self.build_again(&to)) {
-            Ok(Ok(())) => self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?,
-            Ok(Err(why)) => self.fail_recovery(&why),
-            Err(refusal) => self.try_again(refusal),
+        match self.build_again(&to) {
+            Ok(()) => self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?,
+            Err(why) => self.fail_recovery(&why),
         }
         Ok(())
     }
@@ -209,7 +257,12 @@ impl Process {
     fn build_again(&mut self, to: &ReservedHost) -> anyhow::Result<()> {
         let old = self.record.live().context("no body")?;
         let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return Ok(()) };
-        attempt.reader = Some(start.log.read()?);
+        attempt.stage = Stage::Replaying(start.log.read()?);
+        // A lower pace is right only for the host that has needed it.
+        if to.host.peer.node != *old.node() && attempt.manner != attempt.manner.at_full_pace() {
+            attempt.manner = attempt.manner.at_full_pace();
+            attempt.search.avoid(old.node().clone());
+        }
         let pages = start.stored.as_ref().map(StoredPages::sealed).transpose()?;
         // The time that is lost stays counted, since others may have seen it.
         let (report, new) = (old.report.get(), hosts::new_body(&to.host, &self.record, self.job.next_epoch()));
@@ -247,28 +300,31 @@ impl Process {
             }
             return;
         }
-        let Some(attempt) = self.recovery.attempt.as_mut().filter(|attempt| attempt.reader.is_some()) else { return };
-        match news {
-            News::WantsLog => {
-                let (mut reader, cache) = (attempt.reader.take().expect("it is there"), self.job.cache.clone());
+        let Some(attempt) = &mut self.recovery.attempt else { return };
+        match (news, &attempt.stage) {
+            (News::WantsLog, Stage::Replaying(_)) => {
+                let Stage::Replaying(mut reader) = std::mem::take(&mut attempt.stage) else { return };
+                let cache = self.job.cache.clone();
                 let read = spawn_blocking(move || (reader.next(&cache), reader)).await.expect("it does not panic");
-                attempt.reader = Some(read.1);
+                attempt.stage = Stage::Replaying(read.1);
                 match read.0 {
                     Ok(entries) => self.order(Order::Replay(entries.into())),
                     Err(why) => self.fail_recovery(&why),
                 }
             }
-            News::Step(_, Step::Failed(refusal)) => self.try_again(anyhow!(refusal)),
-            News::Diverged(why, progress) => match attempt.manner.next(progress) {
+            (News::Step(_, Step::Failed(trouble)), Stage::Replaying(_)) => self.try_elsewhere(trouble),
+            (News::Diverged(why, progress), Stage::Replaying(_)) => match attempt.manner.next(progress) {
                 Some(manner) => {
-                    // A lower pace is right only for the host that has needed it.
-                    let wanted = self.record.host().filter(|_| manner.pace_percent < attempt.manner.pace_percent);
-                    let attempt = self.recovery.attempt.take().expect("it is there");
-                    self.look_for_host(Attempt { manner, reader: None, ..attempt }, wanted)
+                    attempt.wanted = self.record.host().filter(|_| manner.pace_percent < attempt.manner.pace_percent);
+                    attempt.manner = manner;
+                    self.look_for_host()
                 }
                 None => self.fail_recovery(&anyhow!(why)),
             },
-            News::Replayed => self.end_recovery(),
+            (News::Replayed, Stage::Replaying(_)) => self.end_recovery(),
+            (News::Ended(_) | News::Diverged(..) | News::Step(_, Step::Failed(_)), Stage::Ending) => {
+                self.look_for_host()
+            }
             _ => {}
         }
     }
@@ -280,6 +336,8 @@ impl Process {
         if host == *self.job.home() {
             let reason = "it was recovered, and no other node would have it".to_owned();
             self.recall.get_or_insert(Recall { reason, native_call: None });
+        } else if let Some(recall) = self.recovery.waiting_return.take_if(|_| self.placing.may_come_home()) {
+            self.recall.get_or_insert(recall);
         }
         self.job.announce(EventKind::Recovered, self.pid, lost, Some(host), reason);
     }

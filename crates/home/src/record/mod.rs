@@ -43,6 +43,8 @@ pub struct Record {
     pub facts: RefCell<Facts>,
     /// By bodies that are over, and by writer threads.
     pub used_away: Cell<Usage>,
+    /// The most memory that its bodies have reported since its latest image.
+    pub peak_bytes: Cell<u64>,
     pub children: RefCell<Children>,
     /// See `calls` for the present count.
     pub tally: Cell<Tally>,
@@ -72,7 +74,7 @@ pub enum Mail {
     /// Nobody has reported the birth of this child of its own.
     Stray(Pid),
     /// The search for a host on which to replay it has ended.
-    Replay(anyhow::Result<ReservedHost>),
+    Replay(ReservedHost),
     /// The copies of this later image have been made.
     Stored(Epoch, anyhow::Result<StoredPages>),
 }
@@ -130,8 +132,23 @@ impl Facts {
 impl Record {
     fn new(pid: Pid, parent: Option<Pid>) -> Self {
         let (wakeup, inbox, hold, facts, used_away, children, tally, reading, timeline, sampler) = Default::default();
-        let copies = Copies::new(Place::Home).into();
-        Self { pid, parent, wakeup, inbox, copies, hold, facts, used_away, children, tally, reading, timeline, sampler }
+        let (copies, peak_bytes) = (Copies::new(Place::Home).into(), Cell::new(0));
+        Self {
+            pid,
+            parent,
+            wakeup,
+            inbox,
+            copies,
+            hold,
+            facts,
+            used_away,
+            peak_bytes,
+            children,
+            tally,
+            reading,
+            timeline,
+            sampler,
+        }
     }
 
     pub fn post(&self, mail: Mail) {

@@ -4,7 +4,7 @@
 
 mod store;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::marker::PhantomData;
 use std::sync::Arc;
 
@@ -12,13 +12,14 @@ use anyhow::{Context, anyhow, ensure};
 use parking_lot::Mutex;
 use roam_net::pages::Memory;
 use roam_net::sealed_pages;
+use roam_protocol::fscache::CacheLease;
 use roam_protocol::link::Order;
 use roam_protocol::replay::{self, Digest, Entries, Entry, Value};
 use serde::de::DeserializeOwned;
 
 use self::store::Segment;
 pub use self::store::Store;
-use crate::fscache::CacheServer;
+use crate::fscache::{CacheServer, FilePin};
 
 /// Each stream has less than this in memory.
 const SEGMENT_BYTES: usize = 128 << 10;
@@ -44,6 +45,8 @@ struct State {
     gap: Option<String>,
     /// How many segments of each stream came before the latest image.
     cut: Option<[usize; 2]>,
+    /// The cached files that it has read: before the latest image that was taken, and since.
+    files: [HashMap<CacheLease, FilePin>; 2],
 }
 
 #[derive(Default)]
@@ -65,6 +68,8 @@ struct Cursor<T> {
     /// The segment that is being read, and how far that has got.
     bytes: Vec<u8>,
     at: usize,
+    /// What follows the segments. It does not go by way of the disk, which may be full.
+    latest: Vec<u8>,
     values: PhantomData<T>,
 }
 
@@ -79,12 +84,14 @@ impl Log {
         self.change(|state| saved.map(|pages| state.pages = pages).context("its memory could not be saved"));
     }
 
-    pub fn add_entries(&self, entries: &Entries) {
+    pub fn add_entries(&self, entries: &Entries, cache: &CacheServer) {
+        let files: Vec<_> = entries.files.iter().filter_map(|file| Some((*file, cache.pin(*file)?))).collect();
         self.change(|state| {
             state.unmarked = state.unmarked.checked_sub(entries.marks.into()).context("its host lost count")?;
             ensure!(entries.bytes.len() as u64 <= 4 * PIECE_BYTES, "its host sent too much of its log at once");
             if state.is_of_use() {
                 state.runners.latest.extend_from_slice(&entries.bytes);
+                state.files[1].extend(files);
             }
             state.seal(&self.store, SEGMENT_BYTES)
         });
@@ -118,6 +125,8 @@ impl Log {
     pub fn mark_cut(&self) -> bool {
         self.change(|state| {
             state.seal(&self.store, 1)?;
+            let [before, since] = &mut state.files;
+            before.extend(since.drain());
             state.cut = (state.unmarked == 0).then_some([state.runners.segments.len(), state.homes.segments.len()]);
             Ok(())
         });
@@ -130,6 +139,7 @@ impl Log {
         let Some([runners, homes]) = state.cut.take() else { return false };
         state.runners.drop_first(runners);
         state.homes.drop_first(homes);
+        state.files[0].clear();
         (state.pages, state.gap) = (Vec::new(), None);
         true
     }
@@ -140,7 +150,7 @@ impl Log {
             for _ in 0..std::mem::take(&mut state.unmarked) {
                 replay::append(&mut state.runners.latest, &Entry::Mark);
             }
-            state.seal(&self.store, 1)
+            Ok(())
         });
         let State { pages, runners, homes, gap, .. } = &*self.state.lock();
         gap.iter().try_for_each(|reason| Err(anyhow!("{reason}")))?;
@@ -217,13 +227,18 @@ impl Reader {
 
 impl<T: DeserializeOwned> Cursor<T> {
     fn of(stream: &Stream) -> Self {
-        Self { segments: stream.segments.clone().into(), bytes: Vec::new(), at: 0, values: PhantomData }
+        let (segments, latest) = (stream.segments.clone().into(), stream.latest.clone());
+        Self { segments, bytes: Vec::new(), at: 0, latest, values: PhantomData }
     }
 
     fn next(&mut self) -> anyhow::Result<Option<T>> {
         while self.at == self.bytes.len() {
-            let Some(segment) = self.segments.pop_front() else { return Ok(None) };
-            (self.bytes, self.at) = (segment.read().context("its log could not be read")?, 0);
+            self.bytes = match self.segments.pop_front() {
+                Some(segment) => segment.read().context("its log could not be read")?,
+                None if self.latest.is_empty() => return Ok(None),
+                None => std::mem::take(&mut self.latest),
+            };
+            self.at = 0;
         }
         let (value, rest) = postcard::take_from_bytes(&self.bytes[self.at..]).context("its host's log is wrong")?;
         self.at = self.bytes.len() - rest.len();

@@ -14,6 +14,8 @@ use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, fstatvfs};
 
 /// What may wait in memory for the disk. Beyond that, a log is given up rather than its process held up.
 const MOST_QUEUED_BYTES: u64 = 128 << 20;
+/// What a full disk has refused stays in memory, up to this much. So a short log outlasts an image that cannot be stored.
+const MOST_REFUSED_BYTES: u64 = 16 << 20;
 /// Logs leave this part of the disk free, or this much if that is less.
 const SPARED_DIVISOR: u64 = 10;
 const SPARED_BYTES: u64 = 1 << 30;
@@ -28,6 +30,7 @@ struct Disk {
     end: AtomicU64,
     used_bytes: AtomicU64,
     queued_bytes: AtomicU64,
+    refused_bytes: AtomicU64,
 }
 
 /// Some bytes of a log, which the store keeps for as long as this lasts.
@@ -40,6 +43,7 @@ pub struct Segment {
 #[derive(Clone)]
 enum Place {
     Memory(Arc<Vec<u8>>),
+    Refused(Arc<Vec<u8>>),
     Disk(u64),
     Lost(io::ErrorKind),
 }
@@ -53,7 +57,8 @@ impl Store {
     pub fn open(folder: &Path) -> io::Result<Arc<Self>> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         let file = as_node(|| rustix::fs::open(folder, flags, Mode::empty()))?.into();
-        let disk = Arc::new(Disk { file, end: 0.into(), used_bytes: 0.into(), queued_bytes: 0.into() });
+        let (end, used_bytes, queued_bytes, refused_bytes) = Default::default();
+        let disk = Arc::new(Disk { file, end, used_bytes, queued_bytes, refused_bytes });
         let ((work, queue), own) = (mpsc::channel(), disk.clone());
         let serve = move || queue.into_iter().for_each(|work| own.serve(work));
         std::thread::Builder::new().name("roam-logs".to_owned()).spawn(serve)?;
@@ -86,8 +91,15 @@ impl Disk {
                 if let Some(segment) = segment.upgrade()
                     && let Place::Memory(bytes) = segment.place()
                 {
-                    let written = self.write(&bytes);
-                    *segment.place.lock() = written.map_or_else(|error| Place::Lost(error.kind()), Place::Disk);
+                    let place = match self.write(&bytes) {
+                        Ok(offset) => Place::Disk(offset),
+                        Err(_) if self.refused_bytes.load(Relaxed) + len <= MOST_REFUSED_BYTES => {
+                            self.refused_bytes.fetch_add(len, Relaxed);
+                            Place::Refused(bytes)
+                        }
+                        Err(error) => Place::Lost(error.kind()),
+                    };
+                    *segment.place.lock() = place;
                 }
                 self.queued_bytes.fetch_sub(len, Relaxed);
             }
@@ -117,7 +129,7 @@ impl Segment {
     /// Waits for the disk.
     pub fn read(&self) -> io::Result<Vec<u8>> {
         match self.place() {
-            Place::Memory(bytes) => Ok(bytes.to_vec()),
+            Place::Memory(bytes) | Place::Refused(bytes) => Ok(bytes.to_vec()),
             Place::Disk(offset) => {
                 let mut bytes = vec![0; self.len as usize];
                 self.store.disk.file.read_exact_at(&mut bytes, offset).map(|()| bytes)
@@ -141,8 +153,12 @@ impl Segment {
 
 impl Drop for Segment {
     fn drop(&mut self) {
-        if let Place::Disk(offset) = self.place() {
-            let _ = self.store.work.send(Work::Free { offset, len: self.len.next_multiple_of(PAGE) });
+        match self.place() {
+            Place::Disk(offset) => {
+                _ = self.store.work.send(Work::Free { offset, len: self.len.next_multiple_of(PAGE) })
+            }
+            Place::Refused(_) => _ = self.store.disk.refused_bytes.fetch_sub(self.len, Relaxed),
+            Place::Memory(_) | Place::Lost(_) => {}
         }
     }
 }

@@ -127,7 +127,10 @@ impl Body {
         if !error.is::<TakenOver>() && self.threads.values().any(|thread| thread.tracee().is_dying()) {
             return News::Died(format!("it was killed on {node}, perhaps for lack of memory"));
         } else if let Log::Replayed(replay) = &self.log {
-            return News::Diverged(format!("{error:#}"), replay.progress());
+            return match &replay.trouble {
+                Some(trouble) => News::Step(self.handle.epoch, Step::Failed(format!("on {node}: {trouble}"))),
+                None => News::Diverged(format!("{error:#}"), replay.progress()),
+            };
         }
         tracing::warn!(pid = %self.pid, "{error:#}");
         News::Died(format!("on {node}: {error:#}"))

@@ -62,7 +62,7 @@ impl Body {
             return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "has no frame to return from");
         };
         if ForeignFrame::of(&tracee).is_some_and(|frame| !vectors::fit(&frame.area)) {
-            return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "restores registers that its host lacks");
+            return self.refuse_here(tid, libc::SYS_rt_sigreturn as u64, "restores registers that its host lacks");
         }
         let resumes_at = tracee.read_words(tracee.registers()?.rsp.wrapping_add(frame::RSP - frame::CONTEXT)).ok();
         let thread = self.thread(tid)?;
@@ -106,7 +106,9 @@ impl Body {
                 self.go_home(tid, "it reads the kernel's clock data".to_owned(), false)
             }
             _ if self.allocations.may_explain(&info, &registers) => {
-                self.go_home(tid, "it needs more stack than its host allows".to_owned(), false)
+                let reason = "it needs more stack than its host allows";
+                self.log.note_trouble(reason);
+                self.go_home(tid, reason.to_owned(), false)
             }
             _ => self.ask(tid, Request::Fault(info), Then::Nothing),
         }

@@ -237,12 +237,14 @@ impl Session {
 
     async fn keep_lease(&self) -> anyhow::Result<()> {
         // Home will replay the bodies elsewhere. If this node is paused meanwhile, they must not be released again.
-        let timer = self.is_logged.then(KillTimer::new).transpose()?;
+        // Home's own runner is paused together with its keeper, and may hold the only copy of an image.
+        let is_at_home = self.runner.spec.home == self.runner.spec.node.node;
+        let timer = (self.is_logged && !is_at_home).then(KillTimer::new).transpose()?;
         loop {
             let asked_ns = lease_now_ns();
             let end_ns = (!self.is_lapsed()).then(|| self.overdue_ns());
             timer.iter().try_for_each(|timer| timer.set(end_ns))?;
-            if self.lease.get().is_abandoned(asked_ns) {
+            if self.lease.get().is_abandoned(asked_ns) && !is_at_home {
                 bail!("home has been silent for too long, so its bodies are destroyed");
             }
             self.check_lease();

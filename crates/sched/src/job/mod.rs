@@ -295,6 +295,17 @@ impl Scheduler {
         )
     }
 
+    /// The part of its full speed that a process can expect if it stays where it is.
+    pub fn speed_in_place(&self, pid: Pid) -> f32 {
+        let place = self.table.get(pid).and_then(|process| Some((process, self.sites.get(&process.place)?)));
+        match place {
+            Some((process, _)) if process.meter.is_paused() || self.is_held(pid) => 0.0,
+            Some((process, site)) if !process.is_home() && site.pressure().is_some() => 0.0,
+            Some((_, site)) => site.speed(),
+            None => 1.0,
+        }
+    }
+
     pub fn has_outgrown_host(&self, pid: Pid) -> bool {
         self.table.get(pid).is_some_and(|process| process.has_outgrown_host)
     }

@@ -191,10 +191,12 @@ impl Ledger {
     pub fn terms(&self, key: JobKey) -> Terms {
         let reserved = self.reservations.values().filter(|one| one.key == key).map(|one| one.bytes);
         let granted = self.tenants.get(&key).map_or(0, |tenant| tenant.limit_bytes);
+        // A replay at home has nowhere else to go, and without roam it would run beside the owner too.
+        let must_leave = self.owner_present_for >= Some(TIME_TO_LEAVE) && self.home_of(key) != Some(&self.node);
         Terms {
             limit_bytes: reserved.fold(granted, u64::saturating_add),
             harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
-            must_page_out: self.capacity.owner_is_nearly_out() || self.owner_present_for >= Some(TIME_TO_LEAVE),
+            must_page_out: self.capacity.owner_is_nearly_out() || must_leave,
             is_gentle: self.owner_needs_every_core(),
             ..Terms::default()
         }
@@ -215,11 +217,13 @@ impl Ledger {
         self.admit(key, home)?;
         let own_promise_bytes = self.tenants.get(&key).map_or(0, Tenant::promised_bytes);
         let free_bytes = self.capacity.guest_bytes(self.promised_bytes() - own_promise_bytes);
-        if self.drain.is_some() {
+        // The node's own jobs are not what a drain keeps out. They ask for no memory when they need only its disk.
+        let is_own = *home == self.node;
+        if self.drain.is_some() && !is_own {
             return Err(Refusal::Draining);
         } else if self.reservations.len() >= MOST_RESERVATIONS {
             return Err(Refusal::Failed("it has too many processes on their way".into()));
-        } else if free_bytes < bytes.max(1) {
+        } else if free_bytes < bytes.max((!is_own).into()) {
             return Err(Refusal::NoMemory { free_bytes, needed_bytes: bytes });
         }
         self.tenant(key, home);

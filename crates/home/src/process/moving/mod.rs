@@ -66,6 +66,9 @@ impl Process {
         // One that waits for a core would gain nothing by being let run. `--shuffle 0` wants a move between two calls.
         let waits = self.record.is_held_here() || self.job.spec.options.shuffle_ms == Some(0);
         self.placing.answered(&order);
+        if let Ok(to) = &order.to {
+            self.consider_new_replay(self.node_of(to.as_ref()));
+        }
         let MoveOrder { to, reason, asker } = order;
         let cause = Cause::Order { to: to.as_ref().ok().map(|to| self.node_of(to.as_ref())), reason, asker };
         match self.urgency.check_new_move().and(to) {

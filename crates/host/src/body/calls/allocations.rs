@@ -119,7 +119,7 @@ impl Body {
         let is_beyond_limit =
             nr != SYS_mprotect && self.allocations.limits.is_some_and(|it| charged_bytes > it.address_space);
         if !is_beyond_limit && (result == -i64::from(libc::ENOMEM) || nr == SYS_brk && (result as u64) < address) {
-            return self.refuse(tid, nr as u64, "its host refused for lack of memory");
+            return self.refuse_here(tid, nr as u64, "its host refused for lack of memory");
         }
         tracee.set_registers(registers.after_call(result))?;
         self.release(tid).await

@@ -76,7 +76,9 @@ impl Body {
     pub fn on_clone(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         let is_vfork_child = self.threads[&tid].group != self.pid;
         match Birth::read(&self.tracee(tid)?, nr, args) {
-            _ if self.session.sandbox.is_full() => self.refuse(tid, nr, "needs more PIDs than its host allows a job"),
+            _ if self.session.sandbox.is_full() => {
+                self.refuse_here(tid, nr, "needs more PIDs than its host allows a job")
+            }
             Some(birth)
                 if birth.flags & TID_WORDS != 0
                     && (self.is_shared(birth.child_tid) || self.is_shared(birth.parent_tid)) =>
@@ -117,6 +119,11 @@ impl Body {
         let caller = match session.sandbox.clone_task(&parent, args, born, wakeup).await {
             Ok(caller) => caller,
             Err(error) if parent.is_dying() || error.is::<TakenOver>() => return Err(error),
+            // The deputy has long had this child, so the birth cannot be taken back.
+            Err(error) if self.log.is_replayed() => {
+                self.log.note_trouble(format_args!("it was refused a thread: {error:#}"));
+                return Err(error);
+            }
             Err(error) => {
                 self.handle.tell(News::Forked { child: born, is_refused: true });
                 self.refuse(tid, parent.registers()?.rax, &format!("its host refused ({error:#})"))?;

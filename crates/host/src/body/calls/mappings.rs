@@ -57,7 +57,7 @@ impl Body {
         let mapping = FileMapping { args, is_reserved: is_reserved && !is_error(args[0] as i64) };
         if is_error(args[0] as i64) || self.is_roams(args[0], len) {
             self.cancel_map(tid, &mapping).await?;
-            return self.refuse(tid, nr, "found no place for its mapping");
+            return self.refuse_here(tid, nr, "found no place for its mapping");
         }
         self.remove_patches_in(tid, pages(args[0], len)).await?;
         self.ask(tid, Request::Packet(at_home(args)), Then::Map(mapping))
@@ -92,6 +92,7 @@ impl Body {
                 return Ok(Some(result));
             }
         }
+        self.log.note_trouble(mapped.err().unwrap_or_else(|| anyhow::anyhow!("it could not map a file")));
         self.cancel_map(tid, &mapping).await?;
         if may_ask {
             self.refuse(tid, tracee.registers()?.rax, "maps a file that its host could not copy")?;
@@ -129,6 +130,7 @@ impl Body {
         if !is_error(result) {
             return Ok(Some(result));
         }
+        self.log.note_trouble("it was refused a mapping");
         // A body must not keep a file that its deputy lacks. Natively too, a failure may leave the range unmapped.
         self.finish_unmap(tid, pages(args[0], args[1])).await?;
         if may_ask {

@@ -247,6 +247,12 @@ impl Body {
         self.go_home(tid, format!("it called {}, which {which}", table::name(nr)), true)
     }
 
+    /// The same for a reason that is this host's alone.
+    pub(super) fn refuse_here(&mut self, tid: Pid, nr: u64, which: &str) -> anyhow::Result<()> {
+        self.log.note_trouble(format_args!("it called {}, which {which}", table::name(nr)));
+        self.refuse(tid, nr, which)
+    }
+
     pub(super) fn go_home(&mut self, tid: Pid, reason: String, is_call: bool) -> anyhow::Result<()> {
         self.ask(tid, Request::GoHome { reason, is_call }, Then::Nothing)
     }

@@ -4,8 +4,11 @@
 //! the runner as the first run did.
 
 mod computing;
+mod pollers;
 mod replay;
 mod rest;
+
+use std::fmt::Display;
 
 use anyhow::{bail, ensure};
 use roam_abi::shape::Arg;
@@ -41,6 +44,13 @@ impl Log {
 
     pub fn keeps_parked(&self, tid: Pid) -> bool {
         matches!(self, Self::Replayed(replay) if replay.keeps_parked(tid))
+    }
+
+    /// The host lacks something that another may have. If a replay fails after that, it has not shown itself to differ.
+    pub fn note_trouble(&mut self, trouble: impl Display) {
+        if let Self::Replayed(replay) = self {
+            replay.trouble.get_or_insert_with(|| format!("{trouble:#}"));
+        }
     }
 
     pub fn is_due_home(&mut self) -> bool {
@@ -140,10 +150,12 @@ impl Body {
 
     /// `None` if the thread has to wait for its turn in a replay.
     pub(super) fn given_cycles(&mut self, tid: Pid) -> anyhow::Result<Option<u64>> {
-        if let Log::Replayed(replay) = &mut self.log
-            && replay.must_wait_for_cycles(tid)
-        {
-            return Ok(None);
+        if let Log::Replayed(replay) = &mut self.log {
+            if let Some(cycles) = replay.pollers.take_repeat(tid) {
+                return Ok(Some(cycles));
+            } else if replay.must_wait_for_cycles(tid) {
+                return Ok(None);
+            }
         }
         let fresh = Value::Cycles(self.session.clock.read_cycles());
         let Value::Cycles(cycles) = self.given(tid, || 0, fresh)? else { bail!(replay::DIFFERS) };

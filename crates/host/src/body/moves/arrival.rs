@@ -144,7 +144,8 @@ impl Body {
                 None => room,
             };
             let cpu_limit_ns = image.usage.cpu_ns.saturating_add(replay.cpu_ns);
-            self.log = Log::Replayed(Box::new(Replay::new(room, Pacer::new(leader, replay.manner), cpu_limit_ns)));
+            let (pacer, cycles) = (Pacer::new(leader, replay.manner), image.last_readings.cycles);
+            self.log = Log::Replayed(Box::new(Replay::new(room, pacer, cpu_limit_ns, cycles)));
             return Ok(());
         } else if let Some(wire) = &plan.pages {
             let bytes = pages::receive(&mut &wire[..], &room).await?;
