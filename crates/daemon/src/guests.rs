@@ -65,6 +65,7 @@ struct Setting {
 /// Of a job's guests and its runner together.
 struct CpuUse {
     total: Duration,
+    latest_cores: f32,
     /// Rises at once, and falls slowly.
     recent_cores: f32,
 }
@@ -169,13 +170,18 @@ impl Guests {
         let measure = |(job, runner): (&JobCgroup, i32)| {
             let runners_time = Duration::from_nanos(process_cpu_ns(runner, Cpu::Total).unwrap_or(0));
             let total = self.cpu_time_of(job) + runners_time;
-            let recent_cores = self.uses.get(job).map_or(0.0, |before| {
-                let remembered = before.recent_cores * (-interval.div_duration_f32(USE_MEMORY)).exp();
-                remembered.max(total.saturating_sub(before.total).div_duration_f32(interval)).min(self.cores())
+            let (latest_cores, remembered) = self.uses.get(job).map_or((0.0, 0.0), |before| {
+                let latest_cores = total.saturating_sub(before.total).div_duration_f32(interval).min(self.cores());
+                (latest_cores, before.recent_cores * (-interval.div_duration_f32(USE_MEMORY)).exp())
             });
-            (job.clone(), CpuUse { total, recent_cores })
+            (job.clone(), CpuUse { total, latest_cores, recent_cores: latest_cores.max(remembered) })
         };
         self.uses = jobs.map(measure).collect();
+    }
+
+    /// What a job used between the last two measurements.
+    pub fn latest_cores(&self, job: &JobCgroup) -> f32 {
+        self.uses.get(job).map_or(0.0, |used| used.latest_cores)
     }
 
     /// What each job's runner may use, if that is less than a core and another user's job is computing: the job's part

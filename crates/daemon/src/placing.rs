@@ -1,7 +1,7 @@
 //! The daemon's side of placement: it feeds measurements and messages to its [`Node`], and carries out its steps.
 
 use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -70,12 +70,14 @@ impl Daemon {
         let (now, runners) = (self.now(), self.runners.borrow());
         let (interval, own_load) =
             self.placing.machine.borrow_mut().own_load(now, runners.iter().map(|runner| runner.pid));
-        // Only where users compete, since it takes a file and a clock for each job.
         let hosted = || runners.iter().filter(|runner| runner.guests > 0);
-        let users: HashSet<_> = hosted().map(|runner| (&runner.home, runner.key.uid())).collect();
-        let rivals = hosted().filter(|_| users.len() > 1).map(|runner| (&runner.cgroup, runner.pid));
-        self.placing.machine.borrow_mut().guests.measure_cpu(interval, rivals);
-        self.placing.node.borrow_mut().tick(now, interval, own_load);
+        let (mut machine, mut node) = (self.placing.machine.borrow_mut(), self.placing.node.borrow_mut());
+        machine.guests.measure_cpu(interval, hosted().map(|runner| (&runner.cgroup, runner.pid)));
+        for runner in hosted() {
+            let slots = machine.guests.latest_cores(&runner.cgroup) / machine.core_fraction().unwrap_or(1.0);
+            node.ledger.set_load(runner.key, interval, slots);
+        }
+        node.tick(now, interval, own_load);
     }
 
     /// Also before each grant, since a process can fill a gigabyte between two ticks.

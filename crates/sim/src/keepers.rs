@@ -35,6 +35,7 @@ pub struct Job {
     /// The scheduler has been told something since it was last polled.
     pub(crate) has_news: bool,
     pub(crate) launcher_cpu: f64,
+    pub(crate) keeper_cpu: f64,
     pub(crate) at_barrier: usize,
     pub(crate) cluster: Cluster,
     pub(crate) queue_locked_until: Duration,
@@ -76,6 +77,7 @@ impl Job {
             scheduler,
             has_news: true,
             launcher_cpu: 0.0,
+            keeper_cpu: 0.0,
             at_barrier: 0,
             cluster: world.cluster.clone(),
             queue_locked_until: now,
@@ -134,6 +136,7 @@ impl World {
         }
         if now >= job.next_tick {
             job.scheduler.to_sample().into_iter().for_each(|pid| job.sample(now, pid));
+            job.scheduler.sampled_keeper(now, Duration::from_secs_f64(job.keeper_cpu));
             (job.next_tick, job.has_news) = (now + job.scheduler.tick_period(), true);
         }
         job.launch(now);

@@ -169,6 +169,7 @@ impl World {
                 process.rate = if process.is_runnable(now) { used / step } else { 0.0 };
                 if process.is_runnable(now) && process.node != job.home {
                     process.waited += used * job.workload.calls * round_trip;
+                    job.keeper_cpu += used * job.workload.calls * self.cluster.call_seconds / 2.0;
                     process.queued += step * (1.0 - speed);
                 }
                 ended.extend(job.advance(now, process, used, self.nodes[process.node].speed).then_some(*pid));

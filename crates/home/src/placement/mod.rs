@@ -32,6 +32,8 @@ pub async fn balance(job: Rc<Job>) {
             () = sleep_until(last_tick + balancer.consult(|scheduler, _| scheduler.tick_period())) => {
                 let pids = balancer.consult(|scheduler, _| scheduler.to_sample());
                 pids.into_iter().filter_map(|pid| job.record(pid)).for_each(|record| job.sample(&record));
+                let cpu = Duration::from_nanos(roam_os::clock::now_ns(libc::CLOCK_PROCESS_CPUTIME_ID));
+                balancer.consult(|scheduler, now| scheduler.sampled_keeper(now, cpu));
                 last_tick = Instant::now();
             }
             () = balancer.news() => {}

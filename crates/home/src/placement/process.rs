@@ -185,6 +185,11 @@ impl Placing {
         }
     }
 
+    /// Its move is failing although its image was taken.
+    pub fn failed_on(&self, host: NodeId) {
+        self.job.balancer.consult(|policy, now| policy.failed_on(now, self.record.pid, host));
+    }
+
     pub fn refused(&mut self) {
         self.job.balancer.tell(|policy, now| policy.move_failed(now, self.record.pid));
         self.follow_policy();

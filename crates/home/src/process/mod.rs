@@ -22,6 +22,7 @@ mod recovering;
 mod serving;
 mod stops;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,7 +30,7 @@ use std::time::Duration;
 use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Tracee;
 use roam_protocol::link::{News, Order};
-use roam_protocol::{Epoch, Pid};
+use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::time::Instant;
 
 use self::cpu_limit::CpuWatch;
@@ -72,8 +73,8 @@ struct Process {
     fatal_signal: Option<FatalSignal>,
     placing: Placing,
     family: Member,
-    /// A move with an inheritance has failed, so the next is made without.
-    travels_whole: bool,
+    /// The hosts to which a move with an inheritance has failed, since the last that succeeded.
+    failed_to_inherit: BTreeSet<NodeId>,
     urgency: Urgency,
     sharing: Sharing,
     views: Views,
@@ -107,7 +108,7 @@ impl Process {
             recovery: Recovery::default(),
             fatal_signal: None,
             family: Member::default(),
-            travels_whole: false,
+            failed_to_inherit: BTreeSet::new(),
             urgency: Urgency::default(),
             sharing: Sharing::default(),
             views: Views::default(),

@@ -83,13 +83,15 @@ impl Kind {
 }
 
 pub(super) struct Kinds {
+    /// Every kind of worker is taken to grow this large at least.
+    pub stated_bytes: u64,
     programs: HashMap<String, KindId>,
     kinds: Vec<Kind>,
 }
 
 impl Kinds {
     pub fn new() -> Kinds {
-        Kinds { programs: HashMap::new(), kinds: vec![Kind::default(), Kind::default()] }
+        Kinds { stated_bytes: 0, programs: HashMap::new(), kinds: vec![Kind::default(), Kind::default()] }
     }
 
     pub fn of_program(&mut self, program: &str) -> KindId {

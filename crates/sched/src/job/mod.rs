@@ -2,6 +2,7 @@
 //!
 //! This file takes in what happens. For each decision, `table` tells workers from helpers, `holds` stops what must wait,
 //! `queue` lists what wants a core, `refill` hands out the cores that the job has, and `claims` asks for the rest.
+//! All of those guess what programs will do, and `overdue` steps in when they have guessed wrong.
 
 mod claims;
 mod core_limit;
@@ -9,30 +10,37 @@ mod holds;
 mod kinds;
 mod meter;
 mod move_speed;
+mod overdue;
 mod pledge;
 mod process;
 mod queue;
 mod refill;
 mod sample;
+mod saturation;
 mod site;
+mod spell;
 mod stall;
 mod start;
 mod table;
 mod time_slicing;
 mod why;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use claims::{Claims, Lack, Sites};
 use core_limit::CoreLimit;
+use overdue::{Overdue, Review};
 use process::{Process, Role, State};
 use queue::Waiting;
 use refill::Refill;
-use roam_protocol::Pid;
 use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Need, Outlook};
+use roam_protocol::{NodeId, Pid};
 pub use sample::Sample;
+use saturation::KeeperLoad;
 use site::{Site, Usage, bytes_needed};
+use spell::Spell;
 use stall::Stall;
 use start::Start;
 use table::{HomeRoom, Table};
@@ -110,6 +118,10 @@ pub struct Scheduler {
     sites: Sites,
     outlook: Outlook,
     stall: Stall,
+    overdue: Overdue,
+    keeper_load: KeeperLoad,
+    /// The hosts to which the job's last move failed, and when.
+    failed_hosts: BTreeMap<NodeId, Duration>,
     home_cpu: Duration,
     tick_period: Duration,
     told: Option<(Need, Duration)>,
@@ -134,6 +146,9 @@ impl Scheduler {
             sites: Sites::from([(Destination::Home, home)]),
             outlook: Outlook::default(),
             stall: Stall::default(),
+            overdue: Overdue::default(),
+            keeper_load: KeeperLoad::default(),
+            failed_hosts: BTreeMap::new(),
             home_cpu: Duration::ZERO,
             tick_period: TICK,
             told: None,
@@ -146,7 +161,7 @@ impl Scheduler {
 
     /// With what its user has said: the size that a worker grows to, and the most cores that the job may take.
     pub fn as_stated(mut self, worker_bytes: Option<u64>, most_cores: Option<u32>) -> Scheduler {
-        self.table.stated_bytes = worker_bytes.unwrap_or(0);
+        self.table.kinds.stated_bytes = worker_bytes.unwrap_or(0);
         Scheduler { most_cores, ..self }
     }
 
@@ -180,6 +195,11 @@ impl Scheduler {
         }
     }
 
+    /// All the CPU time that the keeper itself has used.
+    pub fn sampled_keeper(&mut self, now: Duration, cpu: Duration) {
+        self.keeper_load.observe(now, cpu);
+    }
+
     /// A process at home, which has just been sampled, is about to allocate `bytes`. It is held at once, without an order,
     /// if that ends a heavy start or home has no room.
     pub fn allocates(&mut self, now: Duration, pid: Pid, bytes: u64) {
@@ -203,8 +223,13 @@ impl Scheduler {
         if !process.is_home() {
             process.tried_speed = Some((process.meter.speed_despite_calls(), now + CHOSEN_STAY));
         }
+        if let Destination::Node(host) = &place {
+            self.failed_hosts.remove(host);
+        }
         process.state = State::Running;
         process.run(kinds);
+        process.is_on_trial &= was_ordered;
+        (process.starved, process.has_failed_on_host) = (Spell::default(), false);
         (process.place, process.needs_home, process.start) = (place, false, Start::Over);
         match arrival {
             Arrival::Recalled => process.recalled(now, speed.time_for(process)),
@@ -246,6 +271,12 @@ impl Scheduler {
         self.sites.entry(place).and_modify(|site| site.avoid(now));
     }
 
+    /// A move is failing after the process was found fit to go. The host may be to blame, so others are asked first from now on.
+    pub fn failed_on(&mut self, now: Duration, pid: Pid, host: NodeId) {
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.has_failed_on_host = true);
+        self.failed_hosts.insert(host, now);
+    }
+
     /// A move that was ordered did not happen.
     pub fn move_failed(&mut self, now: Duration, pid: Pid) {
         if let Some((process, _)) = self.table.get_mut(pid)
@@ -253,6 +284,7 @@ impl Scheduler {
         {
             let held = |reason| State::Held { since: now, reason, is_announced: true };
             process.state = held_for.map_or(State::Running, held);
+            process.is_on_trial = false;
             process.back_off(now);
         }
     }
@@ -315,6 +347,7 @@ impl Scheduler {
         let host_cores = if outlook.host_cores == 0 { self.outlook.host_cores } else { outlook.host_cores };
         let share = if self.mode == Mode::AtBirth { 0 } else { outlook.share };
         self.outlook = Outlook { host_cores, share, ..outlook };
+        self.outlook.vacancies.sort_by_key(|vacancy| self.failed_hosts.get(&vacancy.host));
     }
 
     /// A node has answered a claim, or could not be reached.
@@ -394,9 +427,20 @@ impl Scheduler {
         self.stall.check(now, &self.table, self.sites.values().map(Site::cores).sum());
         let assured_cores = if now < self.started + queue::PASSING_LOAD { self.home_slots } else { 0 };
         let asking_since = self.asking_since.unwrap_or(now);
+        let is_saturated = self.is_saturated(now);
         let Scheduler { table, sites, stall, outlook, .. } = self;
-        let lack = Refill { now, assured_cores, asking_since, table, sites, stall, outlook, orders: &mut orders }
-            .run(&queue, self.core_limit);
+        let lack = Refill {
+            now,
+            assured_cores,
+            asking_since,
+            is_saturated,
+            table,
+            sites,
+            stall,
+            outlook,
+            orders: &mut orders,
+        }
+        .run(&queue, self.core_limit);
         self.asking_since = (lack.cores_away > 0).then_some(asking_since);
         if self.mode == Mode::Automatic && !is_any_held {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
@@ -416,7 +460,25 @@ impl Scheduler {
         }
         self.announce(now, &mut orders);
         self.tell(now, lack, &mut orders);
+        if self.mode == Mode::Automatic && self.overdue.is_review_due(now) {
+            // This forgets the places and links that were only kept in mind for processes that have not set out.
+            self.count_usage(now);
+            self.overdue.review(Review {
+                now,
+                home_slots: self.home_slots,
+                is_saturated,
+                core_limit: self.core_limit,
+                table: &mut self.table,
+                sites: &mut self.sites,
+                vacancies: &mut self.outlook.vacancies,
+                orders: &mut orders,
+            });
+        }
         orders
+    }
+
+    fn is_saturated(&self, now: Duration) -> bool {
+        self.keeper_load.is_saturated(now, &self.table, &self.sites[&Destination::Home])
     }
 
     /// How soon the processes at home could have taken half of what the job may yet have there. The other half is for a
@@ -477,8 +539,10 @@ impl Scheduler {
         let cores = self.sites.values().map(Site::cores).sum();
         let hosts = self.sites.iter().filter(|(place, _)| **place != Destination::Home);
         let in_place = hosts.map(|(_, site)| site.cores_needed().saturating_sub(site.cores())).sum();
-        let least_bytes = lack.least.map_or(0, |least| least.bytes);
-        let need = Need { cores, waiting: lack.cores_away.max(in_place), least_bytes, home_cpu: self.home_cpu };
+        let overdue_bytes = self.overdue.asks_for_bytes();
+        let least_bytes = lack.least.map(|least| least.bytes).into_iter().chain(overdue_bytes).min().unwrap_or(0);
+        let waiting = lack.cores_away.max(in_place).max(overdue_bytes.is_some().into());
+        let need = Need { cores, waiting, least_bytes, home_cpu: self.home_cpu };
         let is_due = |(told, at): &(Need, Duration)| {
             (told.waiting == 0 && need.waiting > 0) || (*told != need && now >= *at + TICK / 2)
         };

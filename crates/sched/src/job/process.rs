@@ -8,6 +8,7 @@ use roam_protocol::local::Destination;
 use super::Reason;
 use super::kinds::{KindId, Kinds};
 use super::meter::Meter;
+use super::spell::Spell;
 use super::stall::Urgency;
 use super::start::Start;
 
@@ -78,6 +79,12 @@ pub(super) struct Process {
     pub has_outgrown_host: bool,
     /// It has a call to make that works only at home, and waits for the memory there.
     pub needs_home: bool,
+    /// It was started or sent here against the guesses, which no longer count for it.
+    pub is_on_trial: bool,
+    /// The time in which its host has given it next to no CPU time.
+    pub starved: Spell,
+    /// Its last move failed on the way, and not for anything that keeps it at home.
+    pub has_failed_on_host: bool,
     pub stays_until: Duration,
     /// It is not held before this, so that it can hear of a lost child.
     pub awake_until: Duration,
@@ -114,6 +121,9 @@ impl Process {
             urgency: None,
             has_outgrown_host: false,
             needs_home: false,
+            is_on_trial: false,
+            starved: Spell::default(),
+            has_failed_on_host: false,
             stays_until: now,
             awake_until: now,
             tried_speed: None,
@@ -201,7 +211,8 @@ impl Process {
 
     /// What it is expected to add to that. One that its host had to pause is far from done.
     pub fn growth_bytes(&self, kinds: &Kinds) -> u64 {
-        let expected = if self.starts_own_kind { 0 } else { kinds[self.kind].bytes };
+        let like_siblings = if self.starts_own_kind { 0 } else { kinds[self.kind].bytes };
+        let expected = if self.is_on_trial { like_siblings.min(kinds.stated_bytes) } else { like_siblings };
         let least = if self.meter.is_paused() { self.meter.own_bytes() / 4 } else { 0 };
         expected.saturating_sub(self.meter.own_bytes()).max(least)
     }
@@ -291,7 +302,7 @@ impl Process {
 
     /// Its next failure to move pins it.
     pub fn pin(&mut self) {
-        self.retry = self.retry.max(RETRIES[1] / 4);
+        (self.retry, self.has_failed_on_host) = (self.retry.max(RETRIES[1] / 4), false);
     }
 
     /// It had to come home. That is held against it unless its stay was long enough to be worth two moves.

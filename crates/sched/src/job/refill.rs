@@ -13,7 +13,7 @@ use super::claims::{self, Lack, Sites, Size};
 use super::core_limit::CoreLimit;
 use super::process::{Process, Role, State};
 use super::queue::{NO_SLOWER, Waiting};
-use super::site::{MOST_PER_CORE, Packing, Site, bytes_needed, work_left};
+use super::site::{Packing, Site, bytes_needed, work_left};
 use super::stall::{Stall, Urgency};
 use super::table::{HOME_SLACK, Table};
 use super::{Order, Reason};
@@ -41,6 +41,7 @@ pub(super) struct Refill<'a> {
     pub assured_cores: u32,
     /// Since when it has been telling its daemon that it lacks cores, or now if it has not.
     pub asking_since: Duration,
+    pub is_saturated: bool,
     pub table: &'a mut Table,
     pub sites: &'a mut Sites,
     pub stall: &'a mut Stall,
@@ -55,7 +56,6 @@ struct Phase {
     /// No more than one process is held for each core, and no more cores are in sight. Starting them all now lets
     /// them end together, where they would otherwise make a wave that leaves cores idle.
     is_last_wave: bool,
-    is_saturated: bool,
     /// All of the job is at home, and only a few of its processes have just begun to wait. A job that fits its home is
     /// often over by one for a moment, and its processes may share memory, which is slow away.
     may_fit_home: bool,
@@ -81,13 +81,6 @@ impl Mover {
             && self.gain <= other.gain
             && (self.is_home, self.is_starting) == (other.is_home, other.is_starting)
     }
-}
-
-/// Whether home is so slow to answer that more processes away would only queue for it.
-pub(super) fn is_saturated(now: Duration, table: &Table) -> bool {
-    let away = || table.processes.values().filter(|process| process.is_busy() && !process.is_home());
-    let is_starved = |process: &&Process| now >= process.stays_until && process.speed_away(now) < 1.0 / MOST_PER_CORE;
-    2 * away().filter(is_starved).count() > away().count()
 }
 
 impl Refill<'_> {
@@ -178,7 +171,6 @@ impl Refill<'_> {
                 () => Packing::Full,
             },
             is_last_wave: !is_deep && is_complete() && !has_grown() && !expects_cores,
-            is_saturated: is_saturated(now, table),
             may_fit_home: held().count() <= HOME_SLACK as usize
                 && now < self.stall.queue_since() + SETTLED
                 && is_all_home(),
@@ -306,7 +298,10 @@ impl Refill<'_> {
             Reason::Calls => {
                 let (place, home) = (Destination::Home, &self.sites[&Destination::Home]);
                 let has_waited = self.now >= process.since + CALLER_PATIENCE;
-                let gains = process.is_io_bound() || (phase.is_last_wave && has_waited && is_gain(&place, home));
+                // One on trial left in spite of its calls, so only its measured speed can bring it back.
+                let is_faster = !process.is_on_trial || self.gain(process, reason, &place, home) > 1.0;
+                let gains =
+                    (process.is_io_bound() && is_faster) || (phase.is_last_wave && has_waited && is_gain(&place, home));
                 let has_room = home.usage.load < (home.cores() + HOME_SLACK) as f32;
                 return (gains && has_room && self.may_go(process, reason, phase, &place, home, None)).then_some(place);
             }
@@ -319,7 +314,7 @@ impl Refill<'_> {
             Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => {
                 phase.is_last_wave && site.usage.sending.has_room_for(process)
             }
-            Reason::Drain | Reason::TimeSlice | Reason::NativeCall | Reason::CoreLimit => false,
+            Reason::Drain | Reason::TimeSlice | Reason::NativeCall | Reason::CoreLimit | Reason::Overdue => false,
         };
         let is_open = |place: &Destination, site: &Site| {
             self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)
@@ -399,7 +394,7 @@ impl Refill<'_> {
         let is_starting = process.is_running() && process.has_heavy_start(&self.table.kinds);
         !is_starting
             && process.may_move(self.now)
-            && !(wants_home || lingers || (phase.is_saturated && process.is_home()))
+            && !(wants_home || lingers || (self.is_saturated && process.is_home()))
     }
 
     /// What the process needs on a host. One with more threads than a host has cores takes a whole host.
@@ -419,6 +414,7 @@ impl Refill<'_> {
         let has_link = to.receiving.has_room_for(process);
         to.expect(&place, process, kinds, lengths);
         process.urgency = urgency;
+        process.is_on_trial &= process.place == place;
         process.has_outgrown_host |= process.meter.is_paused();
         if process.place == place {
             process.run(kinds);

@@ -274,6 +274,19 @@ impl Site {
         self.real_cores() - self.usage.demand >= threads - SPARE
     }
 
+    /// The whole cores that the job has there, and that nothing of its own is measured or on its way to use.
+    pub fn idle_cores(&self) -> u32 {
+        (self.real_cores() - self.usage.load + SPARE) as u32
+    }
+
+    /// The memory that is granted, and neither used nor about to be. What processes are only expected to add is part of it.
+    pub fn unused_bytes(&self) -> u64 {
+        let Usage { bytes, arriving_bytes, pledged_bytes, disk_bytes, .. } = self.usage;
+        let is_open = self.grant.bytes > 0 && self.grant.pressure.is_none();
+        let limit = if is_open { self.grant.bytes.saturating_add(self.granted_on_bytes) } else { 0 };
+        [bytes, arriving_bytes, pledged_bytes, disk_bytes].into_iter().fold(limit, u64::saturating_sub)
+    }
+
     /// The cores that its processes there can use. Callers wait for home part of the time, and others can have that time.
     pub fn cores_needed(&self) -> u32 {
         let Usage { load, demand, held, unstarted, .. } = self.usage;

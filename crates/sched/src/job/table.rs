@@ -40,8 +40,6 @@ pub(super) type Birth = u64;
 pub(super) struct Table {
     pub processes: BTreeMap<Birth, Process>,
     pub kinds: Kinds,
-    /// Every kind of worker is taken to grow this large at least.
-    pub stated_bytes: u64,
     pub move_speed: MoveSpeed,
     births: HashMap<Pid, Birth>,
     next_birth: Birth,
@@ -92,7 +90,6 @@ impl Table {
         Table {
             processes: BTreeMap::from([(0, first)]),
             kinds: Kinds::new(),
-            stated_bytes: 0,
             move_speed: MoveSpeed::new(),
             births: HashMap::from([(root, 0)]),
             next_birth: 0,
@@ -157,14 +154,14 @@ impl Table {
             let Lengths { count, sum, longest, horizon } = self.lengths;
             self.lengths = Lengths { count: count + 1, sum: sum + cpu, longest: longest.max(cpu), horizon };
             // One giant must not count for ever. The living raise it again at their next sample.
-            let bytes = &mut self.kinds[process.kind].bytes;
-            *bytes = process.meter.own_bytes().max(*bytes / 20 * 19).max(self.stated_bytes);
+            let (stated_bytes, bytes) = (self.kinds.stated_bytes, &mut self.kinds[process.kind].bytes);
+            *bytes = process.meter.own_bytes().max(*bytes / 20 * 19).max(stated_bytes);
         }
         Some(process)
     }
 
     pub fn sampled(&mut self, pid: Pid, sample: Sample, core_fraction: Option<f32>) {
-        let stated_bytes = self.stated_bytes;
+        let stated_bytes = self.kinds.stated_bytes;
         let Some((process, kinds)) = self.get_mut(pid) else { return };
         let (kind, cpu_before) = (&mut kinds[process.kind], process.meter.cpu());
         if process.held_for().is_some() {

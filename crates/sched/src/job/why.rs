@@ -4,10 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use roam_protocol::Pid;
-use roam_protocol::local::Destination;
 use roam_protocol::placement::Shortfall;
 
-use super::{Scheduler, queue, refill};
+use super::{Scheduler, queue};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
@@ -24,6 +23,8 @@ pub enum Reason {
     /// It has a call to make that works only at home, and has had to wait for the memory.
     NativeCall,
     CoreLimit,
+    /// It has lacked a core for long, and is moved whatever was guessed about it.
+    Overdue,
 }
 
 impl fmt::Display for Reason {
@@ -33,6 +34,7 @@ impl fmt::Display for Reason {
             Reason::Load => "its node had more to run than cores",
             Reason::TimeSlice => "it was ahead of a sibling that shared its core",
             Reason::CoreLimit => "its job had more to run than --max-cores allows",
+            Reason::Overdue => "it had lacked a core for 20 s",
             Reason::Memory => "its node was short of memory",
             Reason::Owner => "its host's owner was at work",
             Reason::Drain => "its host was draining",
@@ -54,7 +56,7 @@ impl Scheduler {
             let stays = process.is_home() && process.is_io_bound();
             return stays.then(|| "it mostly reads and writes, which home would have to do for it anyway".to_owned());
         }
-        let is_slower_away = !is_held && queue::is_better_at_home(now, process, site);
+        let is_slower_away = !is_held && process.is_home() && queue::is_better_at_home(now, process, site);
         let is_out_of_memory = self.outlook.shortfall == Some(Shortfall::Memory)
             || process.held_for() == Some(Reason::Memory)
             || process.meter.is_paused();
@@ -67,8 +69,11 @@ impl Scheduler {
             () if is_held && self.core_limit.is_some_and(|limit| limit.is_reached()) => {
                 "its job has all the cores that --max-cores allows"
             }
+            () if process.has_failed_on_host && now < process.stays_until => {
+                "its last move failed, and another will be tried"
+            }
             () if process.is_pinned(now) => "it must be at home, which has no core for it yet",
-            () if process.place == Destination::Home && (is_slower_away || refill::is_saturated(now, &self.table)) => {
+            () if process.is_home() && self.is_saturated(now) => {
                 "its home is saturated by the job's calls, so that it would be slower elsewhere"
             }
             () if !site.usage.sent.has_room_for(process) => "its link is already full of moves",
@@ -79,7 +84,11 @@ impl Scheduler {
             () if self.outlook.shortfall == Some(Shortfall::Cpu) => {
                 "no reachable idle node fits the process's CPU or memory; `roam move` says what its CPU lacks"
             }
-            () if !process.may_move(now) => "a move is not yet worth its cost",
+            () if is_slower_away => "its calls would probably make it slower elsewhere; it is tried there after 20 s",
+            () if self.overdue.sees_idle_core() && process.likely_growth_bytes(&self.table.kinds) > 0 => {
+                "it is expected to grow as its siblings did; it is tried on an idle node after 20 s, if it fits as it is"
+            }
+            () if !process.may_move(now) || self.overdue.sees_idle_core() => "a move is not yet worth its cost",
             () => "no reachable node has an idle core",
         };
         Some(match process.meter.disk_bytes().div_ceil(1 << 20) {

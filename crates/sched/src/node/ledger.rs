@@ -1,4 +1,4 @@
-//! A node's grants: the cores and memory that each job has here. It decides nothing from what guests do with them.
+//! A node's grants: the cores and memory that each job has here. Cores that guests leave idle for long are granted a second time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,6 +9,7 @@ use roam_protocol::placement::{Claim, Grant, Pressure, Refusal};
 use roam_protocol::{JobKey, NodeId};
 
 use super::capacity::{Capacity, Limits};
+use super::unused::Unused;
 use crate::RENEWAL;
 
 /// Long enough for a link to be made, after which the process that a reservation is for takes its place.
@@ -50,6 +51,7 @@ struct Tenant {
     home: NodeId,
     claim: Claim,
     cores: u32,
+    unused: Unused,
     /// What it may use in all, and what it does use. For the node's own jobs only the difference is known.
     limit_bytes: u64,
     used_bytes: u64,
@@ -112,6 +114,18 @@ impl Ledger {
         if guests > 0 || self.tenants.contains_key(&key) {
             let tenant = self.tenant(key, home);
             (tenant.guests, tenant.used_bytes) = (guests, used_bytes);
+            if guests == 0 {
+                tenant.unused = Unused::default();
+            }
+        }
+    }
+
+    /// The cores that a job's guests and their runner have used in the last `interval`.
+    pub fn set_load(&mut self, key: JobKey, interval: Duration, cores: f32) {
+        if let Some(tenant) =
+            self.tenants.get_mut(&key).filter(|tenant| tenant.home != self.node && !interval.is_zero())
+        {
+            tenant.unused.observe(interval, tenant.cores, cores);
         }
     }
 
@@ -280,7 +294,7 @@ impl Ledger {
     }
 
     pub(super) fn load(&self) -> f32 {
-        self.capacity.other_load() + self.tenants.values().map(|tenant| tenant.cores as f32).sum::<f32>()
+        self.capacity.other_load() + self.tenants.values().map(|tenant| tenant.cores_in_use() as f32).sum::<f32>()
     }
 
     /// Those that it has granted or would.
@@ -289,8 +303,9 @@ impl Ledger {
     }
 
     pub fn spare_cores(&self) -> u32 {
-        let all = self.capacity.cores().saturating_sub(self.tenants.values().map(|tenant| tenant.cores).sum());
-        let for_guests = self.limits().guest_slots().saturating_sub(self.guest_jobs().map(|(_, _, cores)| cores).sum());
+        let all = self.capacity.cores().saturating_sub(self.tenants.values().map(Tenant::cores_in_use).sum());
+        let guests = self.tenants.values().filter(|tenant| tenant.home != self.node);
+        let for_guests = self.limits().guest_slots().saturating_sub(guests.map(Tenant::cores_in_use).sum());
         if self.pressure().is_none() { all.min(for_guests) } else { 0 }
     }
 
@@ -325,6 +340,10 @@ impl Ledger {
             .values_mut()
             .map(|tenant| (tenant.home == *node, std::mem::take(&mut tenant.cores), tenant))
             .collect();
+        // What a job leaves idle it keeps beside whoever gets it now. The kernel shares such a core by their weights.
+        for (_, held, tenant) in all.iter_mut().filter(|_| guest_cores > 0) {
+            tenant.cores = tenant.unused.cores().min(*held);
+        }
         let right = |(is_own, held, tenant): &(bool, u32, &mut Tenant)| {
             let (next, fair) = (tenant.cores as f32 + 0.5, tenant.claim.fair_cores);
             // What the node's own jobs must run here comes first, as it does in the kernel.
@@ -374,7 +393,8 @@ impl Ledger {
     fn tenant(&mut self, key: JobKey, home: &NodeId) -> &mut Tenant {
         self.tenants.entry(key).or_insert_with(|| {
             let (claim, cores, limit_bytes, used_bytes, cached_bytes, guests, renewed, told) = Default::default();
-            Tenant { home: home.clone(), claim, cores, limit_bytes, used_bytes, cached_bytes, guests, renewed, told }
+            let (home, unused) = (home.clone(), Unused::default());
+            Tenant { home, claim, cores, unused, limit_bytes, used_bytes, cached_bytes, guests, renewed, told }
         })
     }
 }
@@ -386,9 +406,13 @@ impl Tenant {
         self.limit_bytes = self.limit_bytes.min(self.used_bytes);
     }
 
+    fn cores_in_use(&self) -> u32 {
+        self.cores.saturating_sub(self.unused.cores())
+    }
+
     /// The cores that it would lose to a job with a right to a whole one.
     fn borrowed(&self) -> u32 {
-        self.cores.saturating_sub((self.claim.fair_cores + (INCUMBENCY - 1.0)) as u32)
+        self.cores_in_use().saturating_sub((self.claim.fair_cores + (INCUMBENCY - 1.0)) as u32)
     }
 
     fn promised_bytes(&self) -> u64 {

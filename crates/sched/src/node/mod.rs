@@ -8,6 +8,7 @@ mod jobs;
 mod ledger;
 mod peer_reports;
 mod shares;
+mod unused;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -145,7 +145,7 @@ impl Process {
         let whole = self.job.store.get().map(|_| (pages.ranges.clone(), pages.blank.clone()));
         if let Some(precopy) = &self.transit().precopy {
             precopy.revise(&mut image, &mut pages)?;
-        } else if !self.travels_whole {
+        } else if !self.travels_whole() {
             let shared = self.family.share(&self.job, &leader, &mut image, &mut pages).await;
             self.transit().snapshot =
                 shared.inspect_err(|error| tracing::debug!(pid = %self.pid, "no snapshot: {error:#}")).unwrap_or(None);

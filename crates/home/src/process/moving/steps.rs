@@ -96,7 +96,14 @@ impl Process {
     }
 
     fn is_sent_whole(&self) -> bool {
-        self.record.next().is_none() || self.travels_whole
+        self.record.next().is_none() || self.travels_whole()
+    }
+
+    /// Whether it goes without its family's memory. One failure says nothing of other hosts, and a dead host fails many moves.
+    pub fn travels_whole(&self) -> bool {
+        let has_failed_there =
+            self.record.next().is_some_and(|next| self.failed_to_inherit.contains(&next.host.peer.node));
+        has_failed_there || self.failed_to_inherit.len() > 1
     }
 
     pub async fn settle(&mut self) -> NextEvent {
@@ -238,7 +245,7 @@ impl Process {
         }
         if let Some(new) = &new {
             new.start(image.usage, self.transit().resident_bytes);
-            self.travels_whole = false;
+            self.failed_to_inherit.clear();
             let (snapshot, limits) = (self.transit().snapshot.take(), self.transit().limits.context("no limits")?);
             self.log_move(new, &image, limits, snapshot);
         } else {
@@ -286,7 +293,8 @@ impl Process {
         if let Some(new) = new.body() {
             new.order(Order::End(self.pid));
             if let Ok(image) = self.image() {
-                self.travels_whole = image.inheritance.is_some();
+                self.failed_to_inherit.extend(image.inheritance.is_some().then(|| new.host.peer.node.clone()));
+                self.placing.failed_on(new.host.peer.node.clone());
             }
         }
         let undone = match self.record.is_away() {

@@ -1,0 +1,35 @@
+//! The cores that a job's guests have been granted and leave idle, as they do when they mostly wait for their home.
+
+use std::time::Duration;
+
+use crate::smooth;
+
+const SMOOTHING: Duration = Duration::from_secs(1);
+/// A core counts as idle while less than this part of it is used.
+const IDLE_BELOW: f32 = 0.25;
+/// It is granted again once it has been idle for this long, which leaves another job half of the promised 30 s to take it.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct Unused {
+    used_cores: f32,
+    /// How long cores have been idle, since the last time that they were counted, and the fewest in that time.
+    idle: Option<(Duration, u32)>,
+    cores: u32,
+}
+
+impl Unused {
+    /// The guests and their runner have used `used_cores` in the last `interval`.
+    pub fn observe(&mut self, interval: Duration, granted_cores: u32, used_cores: f32) {
+        smooth(&mut self.used_cores, used_cores, interval, SMOOTHING);
+        let idle_cores = (granted_cores as f32 - self.used_cores + IDLE_BELOW) as u32;
+        let (time, fewest) = self.idle.map_or((interval, idle_cores), |(time, fewest)| (time + interval, fewest));
+        let fewest = fewest.min(idle_cores);
+        self.cores = if time >= PATIENCE { fewest } else { self.cores.min(idle_cores) };
+        self.idle = (time < PATIENCE && fewest > 0).then_some((time, fewest));
+    }
+
+    pub fn cores(&self) -> u32 {
+        self.cores
+    }
+}
