@@ -28,8 +28,9 @@ pub struct Job {
     pub native_seconds: f64,
     pub ended: Option<Duration>,
     pub outcome: Outcome,
+    /// It may be changed while the job runs.
+    pub workload: Workload,
     pub(crate) key: JobKey,
-    pub(crate) workload: Workload,
     pub(crate) processes: BTreeMap<Pid, Process>,
     pub(crate) scheduler: Scheduler,
     /// The scheduler has been told something since it was last polled.
@@ -92,6 +93,11 @@ impl Job {
     /// How many of its processes can run on a node.
     pub fn running_on(&self, node: usize) -> usize {
         self.processes.values().filter(|process| process.node == node && !process.held).count()
+    }
+
+    /// What `roam why` would say of its youngest process.
+    pub fn why_youngest_waits(&self, now: Duration) -> Option<String> {
+        self.scheduler.why_waiting(now, *self.processes.last_key_value()?.0)
     }
 
     pub(crate) fn is_launching(&self) -> bool {

@@ -33,3 +33,18 @@ impl Unused {
         self.cores
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cores_count_as_unused_only_after_long_and_only_until_they_are_used() {
+        let mut unused = Unused::default();
+        let mut after = |seconds: u32, used_cores| {
+            (0..10 * seconds).for_each(|_| unused.observe(Duration::from_millis(100), 4, used_cores));
+            unused.cores()
+        };
+        assert_eq!([after(14, 1.1), after(2, 1.1), after(60, 1.1), after(1, 4.0), after(60, 3.5)], [0, 3, 3, 1, 0]);
+    }
+}

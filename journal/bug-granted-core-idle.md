@@ -1,0 +1,16 @@
+# A core that was granted to callers stayed nearly idle
+
+## How it showed
+One job's guests waited for their home and used a tenth of a host's core. Another job's processes were held meanwhile.
+
+## Cause
+A node knew only what it had granted, and not what was used.
+
+## Fix
+The daemon measures each job's guests and runner. A core of which they have used less than a quarter for 15 s stays theirs, and is also granted to somebody else (`crates/sched/src/node/unused.rs`). The kernel shares it by weight. Once the first job uses it again, it counts as one core, and goes to the better right.
+
+## Test
+`tests/cases/granted-core-idle`, and the unit test in that file.
+
+## Cost
+The daemon reads a file and a clock for each job at each tick, which it did only while users competed. Callers on such a core wait a little longer for it.
