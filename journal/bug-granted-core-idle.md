@@ -7,7 +7,7 @@ One job's guests waited for their home and used a tenth of a host's core. Anothe
 A node knew only what it had granted, and not what was used.
 
 ## Fix
-The daemon measures each job's guests and runner. A core of which they have used less than a quarter for 15 s stays theirs, and is also granted to somebody else (`crates/sched/src/node/unused.rs`). The kernel shares it by weight. Once the first job uses it again, it counts as one core, and goes to the better right.
+The daemon measures each job's guests and runner. A core of which they have used less than 40% for 15 s, and nobody else the rest, stays theirs, and is also granted to somebody else (`crates/sched/src/node/unused.rs`). The kernel shares it by weight. Once the first job uses it again, it counts as one core, and goes to the better right.
 
 ## Test
 `tests/cases/granted-core-idle`, and the unit test in that file.

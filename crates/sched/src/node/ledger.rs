@@ -122,10 +122,15 @@ impl Ledger {
 
     /// The cores that a job's guests and their runner have used in the last `interval`.
     pub fn set_load(&mut self, key: JobKey, interval: Duration, cores: f32) {
+        let guests_load: f32 = self.tenants.values().map(|tenant| tenant.unused.used_cores()).sum();
+        let own_cores: u32 =
+            self.tenants.values().filter(|tenant| tenant.home == self.node).map(|tenant| tenant.cores).sum();
+        let idle_cores =
+            self.limits().slots.saturating_sub(own_cores) as f32 - self.capacity.other_load() - guests_load;
         if let Some(tenant) =
             self.tenants.get_mut(&key).filter(|tenant| tenant.home != self.node && !interval.is_zero())
         {
-            tenant.unused.observe(interval, tenant.cores, cores);
+            tenant.unused.observe(interval, tenant.cores, cores, idle_cores);
         }
     }
 
@@ -412,7 +417,7 @@ impl Tenant {
 
     /// The cores that it would lose to a job with a right to a whole one.
     fn borrowed(&self) -> u32 {
-        self.cores_in_use().saturating_sub((self.claim.fair_cores + (INCUMBENCY - 1.0)) as u32)
+        self.cores.saturating_sub((self.claim.fair_cores + (INCUMBENCY - 1.0)) as u32).min(self.cores_in_use())
     }
 
     fn promised_bytes(&self) -> u64 {
