@@ -10,7 +10,7 @@ Home counted as saturated whenever most guests had less than an eighth of their 
 The keeper must also be measured to be busy: 0.8 of a core, or 0.25 on a home that has no core left for the job (`crates/sched/src/job/saturation.rs`). `roam why` names the exemption only then.
 
 ## Test
-`tests/cases/callers-stop-moves`, and `crates/sim/tests/overdue.rs`, which also has a home that really is saturated.
+`tests/cases/callers-stop-moves`, and `crates/sim/tests/overdue.rs`. That and `crates/sched/tests/moves.rs` also have a home that really is saturated.
 
 ## Cost
 More callers leave a home whose calls wait for a slow disk or network.

@@ -20,6 +20,7 @@ struct Job {
     samples: [Sample; 3],
     guest: Option<Pid>,
     core_fraction: Option<f32>,
+    keeper_cores: f32,
     /// In its last claim on the host.
     claimed_cores: u32,
 }
@@ -33,7 +34,7 @@ impl Job {
         let mut scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 1, PLENTY_BYTES);
         (1..3).for_each(|pid| scheduler.exec(Duration::ZERO, Pid(pid), None, "program", Duration::ZERO));
         let samples = [Sample { resident_bytes: bytes, faults: bytes / 4096, ..Sample::default() }; 3];
-        Job { scheduler, now: Duration::ZERO, samples, guest: None, core_fraction, claimed_cores: 0 }
+        Job { scheduler, now: Duration::ZERO, samples, guest: None, core_fraction, keeper_cores: 0.0, claimed_cores: 0 }
     }
 
     /// Returns the first move that is ordered within so many seconds.
@@ -48,6 +49,7 @@ impl Job {
                 (sample.at, sample.runnable) = (self.now, u32::from(computing > 0.0));
                 self.scheduler.sampled(pid, *sample);
             }
+            self.scheduler.sampled_keeper(self.now, self.now.mul_f32(self.keeper_cores));
             let (host, spare_cores) = (NodeId("host".into()), 1 - self.claimed_cores.min(1));
             let vacancies = vec![Vacancy { host, spare_cores, borrowed_cores: 0, free_bytes: PLENTY_BYTES }];
             self.scheduler.advised(Outlook { share: 2, vacancies, host_cores: 1, shortfall: None });
@@ -145,4 +147,20 @@ fn a_slowed_caller_returns_to_a_full_home_but_not_at_once() {
         job.scheduler.move_failed(job.now, pid);
     }
     assert!((10..15).contains(&(job.now - left).as_secs()), "{:?}", job.now - left);
+}
+
+#[test]
+fn no_more_processes_leave_a_home_whose_keeper_is_busy_with_calls() {
+    for (keeper_cores, is_saturated) in [(0.2, false), (0.95, true)] {
+        let mut job = Job { keeper_cores, ..Job::new(1 << 20, None) };
+        job.send_a_guest(0);
+        let (arrived, mut has_sent_more) = (job.now, false);
+        while job.now < arrived + Duration::from_secs(9) {
+            let Some((pid, place)) = job.run(1, (0.02, 0.98)) else { continue };
+            // The guest's speed is known after its first seconds.
+            has_sent_more |= place == host() && job.now > arrived + Duration::from_secs(3);
+            job.scheduler.move_failed(job.now, pid);
+        }
+        assert_eq!(has_sent_more, !is_saturated);
+    }
 }

@@ -63,20 +63,15 @@ fn processes_that_have_begun_to_make_many_calls_are_tried_on_a_node_that_falls_i
 fn home_counts_as_saturated_only_if_calls_keep_its_keeper_busy() {
     for (call_seconds, is_saturated) in [(100e-6, true), (1e-6, false)] {
         for mut world in worlds(Cluster { call_seconds, ..Cluster::of(8, 0) }) {
-            let away = |world: &World| (1..8).map(|node| world.jobs[0].running_on(node)).sum::<usize>();
-            world.nodes[4..].iter_mut().for_each(|node| node.owner_threads = 1);
+            world.nodes[7].owner_threads = 1;
             world.run_for(5.0);
             world.start(0, "ada", Workload { calls: 10_000.0, ..Workload::endless(200) });
             world.run_for(20.0);
-            let before = away(&world);
-            world.nodes.iter_mut().for_each(|node| node.owner_threads = 0);
+            world.nodes[7].owner_threads = 0;
             world.run_for(PROMISE_SECONDS);
-            let (why, after) = (world.jobs[0].why_youngest_waits(world.now).unwrap(), away(&world));
-            assert_eq!(
-                [why.contains("saturated"), after <= before],
-                [is_saturated; 2],
-                "{before}, then {after}; {why}"
-            );
+            let why = world.jobs[0].why_youngest_waits(world.now).unwrap();
+            assert_eq!(why.contains("saturated"), is_saturated, "{why}");
+            assert!(is_saturated || all_nodes_run(&world, 1));
         }
     }
 }
