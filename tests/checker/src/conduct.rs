@@ -62,10 +62,9 @@ struct Conductor<'a> {
 /// Trouble with the lab itself is a panic, as in the harness.
 pub fn conduct(options: &Options, folder: &Path) {
     let nodes = usize::from(options.nodes);
-    let mut lab = match options.scenario {
-        Scenario::Saturation | Scenario::Crowding => Lab::builder(nodes).link(SATURATED_LINK),
-        _ => Lab::builder(nodes).cpus(options.cpus),
-    };
+    let flooded = [Scenario::Saturation, Scenario::Crowding].contains(&options.scenario);
+    let mut lab =
+        if flooded { Lab::builder(nodes).link(SATURATED_LINK) } else { Lab::builder(nodes).cpus(options.cpus) };
     if options.is_automatic() {
         lab = lab.automatic();
     }
@@ -75,7 +74,7 @@ pub fn conduct(options: &Options, folder: &Path) {
         lab = (usize::from(options.homes)..nodes).fold(lab, |lab, host| lab.node_memory(host, size));
     }
     let (automatic, slots, recover) = (options.is_automatic(), options.slots(), options.recover);
-    let run = Mutex::new(Run { automatic, slots, recover, ..Run::default() });
+    let run = Mutex::new(Run { automatic, slots, recover, flooded, ..Run::default() });
     let places = (0..=nodes).map(|_| Mutex::default()).collect();
     let conductor = Conductor { options, folder, lab: lab.up(), run, places };
     for node in conductor.lab.nodes() {
@@ -96,9 +95,10 @@ pub fn conduct(options: &Options, folder: &Path) {
             let going_on = Arc::downgrade(&going_on);
             scope.spawn(move || conductor.keep_listing(home, || going_on.strong_count() == 0));
         }
-        match options.scenario {
-            Scenario::Saturation | Scenario::Crowding => conductor.saturate(),
-            _ => conductor.play(),
+        if flooded {
+            conductor.saturate()
+        } else {
+            conductor.play()
         }
         conductor.wind_down();
     });

@@ -56,6 +56,10 @@ impl Instance<'_> {
         self.sightings[0].0.from
     }
 
+    pub fn was_there_before(&self, time: Time) -> bool {
+        self.sightings[0].0.to < time
+    }
+
     pub fn advances(&self) -> impl Iterator<Item = Advance> {
         self.sightings.windows(2).filter_map(|pair| {
             let ((earlier, old), (later, new)) = (pair[0], pair[1]);
@@ -101,6 +105,16 @@ impl<'r> Process<'r> {
         let scans = &self.home_scans[self.home_scans.partition_point(|scan| scan.from <= from)..];
         let scans = scans.iter().take_while(move |scan| scan.to < to);
         scans.map(|scan| (scan, scan.listed.iter().find(|listed| listed.pid == self.pid)))
+    }
+
+    /// A time by which its lane's log had the entry at this position, whatever the writer's clock said.
+    pub fn written_by(&self, position: usize) -> Option<Time> {
+        self.home_scans.iter().find(|scan| scan.logs.get(&self.lane.name) > Some(&position)).map(|scan| scan.to)
+    }
+
+    /// When it made its last entry, or else was born.
+    pub fn last_heard(&self) -> Time {
+        self.entries.last().map_or(self.began(), |(_, entry)| self.time_of(entry))
     }
 
     /// The last time at which home's kernel is known to have had it alive.

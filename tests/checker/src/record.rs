@@ -37,6 +37,9 @@ pub struct Run {
     /// How many cores each node has, if more than one.
     #[serde(default)]
     pub slots: usize,
+    /// Whether other programs kept every link full.
+    #[serde(default)]
+    pub flooded: bool,
     pub began: Time,
     /// When the jobs were told to stop.
     pub stopped: Time,

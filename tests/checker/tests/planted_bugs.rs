@@ -58,6 +58,12 @@ fn a_home_that_never_gives_up_a_host() {
     is_caught("NeverLost", "host-pause --seconds=15 --workers=8", &["LossSeenInTime"]);
 }
 
+/// The planted losses come with no fault, and a process that writes what `rdrand` gave it cannot be recovered from them.
+#[test]
+fn bodies_that_die_with_no_fault() {
+    is_caught("FrequentLosses", "churn --recover --rdrand --seconds=10 --workers=1", &["NoFalseDeath"]);
+}
+
 #[test]
 fn work_that_is_never_spread() {
     is_caught("NeverSpread", "balance --seconds=40", &["NoIdleWaiting"]);

@@ -59,8 +59,7 @@ pub fn still_after_its_end(history: &History, process: &Process) -> Option<Strin
     let grace = if process.status() == Some(super::loss::LOST) { 0.0 } else { LIMIT_SECONDS };
     // The reading of a parent that is away may lag, but the log shows by when it was written.
     let (position, _) = process.waited?;
-    let written = process.home_scans.iter().find(|scan| scan.logs.get(&process.lane.name) > Some(&position));
-    let end = if process.waited?.1.pid == process.overseer.pid { end } else { written?.to };
+    let end = if process.waited?.1.pid == process.overseer.pid { end } else { process.written_by(position)? };
     process.bodies().find_map(|body| runs_after(history, body, end + grace, "it had been waited for"))
 }
 

@@ -11,8 +11,9 @@ use crate::history::{History, Process};
 use crate::record::{Fault, Node, Time};
 
 const LIMIT_SECONDS: Time = 30.0;
-/// CPU time in a second, in hundredths, that still leaves a node idle.
+/// CPU time in a second, in hundredths, that still leaves a core idle.
 const IDLE_TICKS: u64 = 2;
+const CORE_TICKS: u64 = 100;
 
 /// What one node did in one second.
 #[derive(Clone, Default)]
@@ -31,7 +32,8 @@ impl Use {
     }
 
     fn has_idle_core(&self, slots: usize) -> bool {
-        self.cores_wanted() < slots && self.ticks <= IDLE_TICKS && self.busy_scans <= 0
+        let cores_used = self.cores_wanted() + self.ticks.saturating_sub(IDLE_TICKS).div_ceil(CORE_TICKS) as usize;
+        cores_used < slots && self.busy_scans <= 0
     }
 }
 

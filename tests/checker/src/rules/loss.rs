@@ -7,16 +7,32 @@ use crate::record::{Blow, Fault, Part, Time};
 
 pub const LIMIT_SECONDS: Time = 10.0;
 /// "A pause of 3 s ends nothing."
-const HARMLESS_SECONDS: Time = 3.0;
+pub const HARMLESS_SECONDS: Time = 3.0;
+/// A witness that waits for no child writes several times a second, and no promise lets it be kept waiting for longer than this.
+const HANG_SECONDS: Time = 30.0;
 /// How far the clock of a parent that is away may be behind home's.
 const LAG_SECONDS: Time = 0.1;
 pub const LOST: u64 = 128 + libc::SIGPWR as u64;
 pub const KILLED: u64 = 128 + libc::SIGKILL as u64;
 
 pub fn never_hangs(history: &History, process: &Process) -> Option<String> {
-    let hangs = process.waited.is_none() && history.crash_of(process.lane.home).is_none();
-    let last = process.entries.last().map_or(process.began(), |(_, entry)| process.time_of(entry));
-    hangs.then(|| format!("was never seen to end; it was last heard of at {}", history.clock(last)))
+    let crash = history.crash_of(process.lane.home);
+    let hangs = process.waited.is_none() && crash.is_none_or(|crash| stood_still_until(history, process, crash.begun));
+    hangs.then(|| format!("was never seen to end; it was last heard of at {}", history.clock(process.last_heard())))
+}
+
+/// A crash of its home does not excuse a process that had been hanging before it.
+fn stood_still_until(history: &History, process: &Process, end: Time) -> bool {
+    let from = end - HANG_SECONDS;
+    let is_child = |other: &&Process| other.born.is_some_and(|born| born.token == process.token);
+    // Whether it was right to hold a process at home is for `NoIdleWaiting` to say.
+    let may_be_held = history.record.run.automatic && process.bodies().all(|body| body.gone < end);
+    process.last_heard() < from
+        && process.last_alive() > end - HARMLESS_SECONDS
+        && !may_be_held
+        && process.copies.iter().flat_map(Instance::advances).all(|advance| advance.to < from)
+        && history.processes.values().filter(is_child).all(|child| child.last_alive() < from)
+        && !was_disturbed(history, process, from, end)
 }
 
 pub fn judge(history: &History, process: &Process, verdict: &mut Verdict) {
@@ -59,13 +75,14 @@ pub fn is_final(history: &History, process: &Process, blow: &Blow) -> bool {
 }
 
 /// When its parent's `wait` returned. A parent that was away may have been struck itself, or have died and left it to
-/// the overseer; what counts then is when home's kernel had the end ready.
+/// the overseer; what counts then is when home's kernel had the end ready. But a fault excuses no parent for more than 10 s after it.
 fn end_seen(history: &History, process: &Process) -> Time {
     let Some((_, waited)) = process.waited else { return Time::INFINITY };
     let is_own_parent = process.born.is_some_and(|born| born.token == waited.token);
     let never_left = |parent: &Process| !parent.lane.pinned && parent.bodies().next().is_none();
     let (ready, seen) = (process.last_alive(), process.time_of(waited));
-    let was_able = |parent: &Process| never_left(parent) || !was_disturbed(history, parent, ready, seen);
+    let was_able =
+        |parent: &Process| never_left(parent) || !was_disturbed(history, parent, ready.max(seen - LIMIT_SECONDS), seen);
     let counts = waited.token == OVERSEER || history.processes.get(&waited.token).is_some_and(was_able);
     if is_own_parent && counts { seen } else { ready }
 }
@@ -162,13 +179,17 @@ fn may_strike_unseen(history: &History, process: &Process, blow: &Blow) -> bool 
     };
     let times = process.copies.iter().chain(&process.shadows).map(|copy| copy.gone).filter(|gone| gone.is_finite());
     let vanished = times.fold(process.began(), Time::max);
-    let ran_later = process.copies.iter().flat_map(Instance::runs).any(|run| run.from > over(blow));
+    // Under `--recover` a copy that runs later may be the replay of the unseen body, unless it was there before the fault.
+    let is_no_replay =
+        |copy: &&Instance| !history.record.run.recover || copy.is_body && copy.was_there_before(blow.begun);
+    let ran_later =
+        process.copies.iter().filter(is_no_replay).flat_map(Instance::runs).any(|run| run.from > over(blow));
     let listings = process.listings(process.began(), process.waited_at().unwrap_or(Time::INFINITY));
     let at_home = listings.filter(|(_, listed)| listed.is_some_and(|listed| listed.native)).last();
     let left_home = at_home.map(|(scan, _)| scan.from).filter(|time| *time < blow.struck);
     can_end(blow)
         && reaches
-        && (!ran_later || history.record.run.recover)
+        && !ran_later
         && process.began() < over(blow) + HARMLESS_SECONDS
         && blow.begun < left_home.map_or(vanished, |time| time.max(vanished)) + HARMLESS_SECONDS
 }
@@ -214,8 +235,10 @@ fn outlives_its_host(history: &History, process: &Process) -> Option<String> {
             // Otherwise it had just left by an exec, and waited elsewhere without a card.
             let stayed = body.gone > blow.mending && others().all(|other| other.gone < blow.mending);
             // Or it had been given up, and its replay was over before a scan found the new body's card.
+            // That cannot be if the process still wrote long afterwards, and this was still its only copy.
+            let lingered = process.last_heard().min(body.gone) > blow.mended + LIMIT_SECONDS;
             let went_on_here = body.advances().any(|advance| advance.to > blow.mending)
-                || stayed && !recovery::was_listed(history, process, blow.struck, blow.mending);
+                || stayed && (lingered || !recovery::was_listed(history, process, blow.struck, blow.mending));
             let later = body.sightings.iter().filter(|(scan, _)| scan.from > blow.mended);
             let mut returned = later.map(|(_, card)| card.slots[0].returned);
             // One reply may have been under way all along.

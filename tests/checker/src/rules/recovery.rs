@@ -18,10 +18,22 @@ pub fn may_be_undone(history: &History, process: &Process, copy: &Instance, slot
     if shown.any(|other| other.thread == slot.thread && other.returned >= slot.step) {
         return false;
     }
-    let was_struck = |body| history.blows().any(|blow| strikes(history, process, body, blow));
+    let taken_over = taken_over(process, copy, slot).unwrap_or(Time::INFINITY);
+    let mut shown_later =
+        copy.sightings.iter().filter(|(scan, _)| scan.from > taken_over).flat_map(|(_, card)| &card.slots);
+    if shown_later.any(|other| other.thread == slot.thread && other.step < slot.step) {
+        return false;
+    }
+    let was_struck = history.blows().any(|blow| blow.begun < taken_over && strikes(history, process, copy, blow));
     let is_last = process.copies.iter().all(|other| other.first_seen() <= copy.first_seen());
-    was_struck(copy)
-        || is_last && was_listed(history, process, copy.first_seen() - 1.0, copy.gone) && !ran_on(process, copy)
+    was_struck || is_last && was_listed(history, process, copy.first_seen() - 1.0, copy.gone) && !ran_on(process, copy)
+}
+
+/// When the log had this step, if the copy is too old to be replaying it. By then the copy must have begun the step and been
+/// struck, or else two copies ran side by side.
+fn taken_over(process: &Process, copy: &Instance, slot: &Slot) -> Option<Time> {
+    let (position, entry) = process.steps.get(&slot.thread)?.iter().find(|(_, entry)| entry.step == slot.step)?;
+    process.written_by(*position).filter(|_| copy.was_there_before(process.time_of(entry)))
 }
 
 fn ran_on(process: &Process, copy: &Instance) -> bool {

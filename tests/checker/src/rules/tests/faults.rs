@@ -4,6 +4,7 @@ use super::sample::{KEEPER, PID, Sample, TOKEN, by_overseer, by_process, card};
 use crate::entry::{Entry, Kind};
 use crate::record::{Fault, Listed, Node, Part};
 use crate::rules::Rule::*;
+use crate::rules::identity::REFUSED;
 use crate::rules::loss::{KILLED, LOST};
 
 fn crash(node: Node) -> Fault {
@@ -175,6 +176,39 @@ fn a_parent_that_is_away_must_see_a_loss_in_time_unless_it_was_struck_itself() {
     child_of_a_guest(30.2).breaks(&[]);
     child_of_a_guest(33.2).breaks(&[LossSeenInTime]);
     child_of_a_guest(33.2).strike(cut(0, 1), 28.0, 32.0).breaks(&[]);
+    child_of_a_guest(44.0).strike(cut(0, 1), 28.0, 32.0).breaks(&[]);
+    child_of_a_guest(46.0).strike(cut(0, 1), 28.0, 32.0).breaks(&[LossSeenInTime]);
+}
+
+#[test]
+fn a_crash_of_home_does_not_excuse_an_earlier_hang() {
+    let silent_until = |time| {
+        let mut sample = Sample::ending(10.6, 59.0, LOST).strike(crash(0), time, 60.0);
+        sample.remove(|entry| entry.kind == Kind::Waited);
+        sample
+    };
+    silent_until(35.0).breaks(&[]);
+    silent_until(45.0).breaks(&[NeverHangs]);
+    silent_until(45.0).strike(Fault::Pause(0), 20.0, 30.0).breaks(&[]);
+
+    let mut waiting = silent_until(45.0);
+    waiting.insert(Entry { subject: TOKEN + 1, value: PID + 1, ..by_process(Kind::Born, 10.2) });
+    waiting.scans(0)[10..20].iter_mut().for_each(|scan| scan.listed.push(Listed { pid: PID + 1, ..Listed::default() }));
+    waiting.breaks(&[]);
+}
+
+#[test]
+fn a_job_may_be_refused_only_just_after_a_fault_at_home() {
+    let refused = || {
+        let mut sample = Sample::new();
+        sample.insert(by_overseer(Kind::Born, 20.0, TOKEN + 1, PID + 1));
+        sample.insert(by_overseer(Kind::Waited, 20.1, PID + 1, REFUSED));
+        sample
+    };
+    refused().strike(Fault::Kill(0, Part::Daemon), 19.9, 19.9).breaks(&[]);
+    refused().breaks(&[TrueStatus]);
+    refused().strike(Fault::Kill(0, Part::Daemon), 10.0, 10.0).breaks(&[TrueStatus]);
+    refused().strike(Fault::Kill(1, Part::Daemon), 19.9, 19.9).breaks(&[TrueStatus]);
 }
 
 #[test]
@@ -212,7 +246,7 @@ fn held_until(end: f64) -> Sample {
     let mut sample = Sample::new();
     sample.0.run.automatic = true;
     sample.insert(Entry { step: 1, ..by_overseer(Kind::Born, 2.0, TOKEN + 1, PID + 1) });
-    sample.insert(by_overseer(Kind::Waited, end, PID + 1, 125));
+    sample.terminate(TOKEN + 1, PID + 1, end);
     for scan in sample.scans(0).iter_mut().filter(|scan| scan.to < end) {
         scan.listed.push(crate::record::Listed { pid: PID + 1, ..Default::default() });
     }
@@ -247,7 +281,7 @@ fn beside_threads(threads: u64) -> Sample {
     let mut sample = held_until(45.0);
     sample.0.run.slots = 2;
     sample.insert(Entry { step: threads, ..by_overseer(Kind::Born, 2.0, TOKEN + 2, PID + 2) });
-    sample.insert(by_overseer(Kind::Waited, 45.0, PID + 2, 125));
+    sample.terminate(TOKEN + 2, PID + 2, 45.0);
     sample.compute(2, 31, 2..45);
     for scan in &mut sample.scans(2)[2..45] {
         (scan.cards[0].token, scan.cards[0].slots[0].returned, scan.runnable) = (TOKEN + 2, 0, 1);
@@ -260,4 +294,9 @@ fn beside_threads(threads: u64) -> Sample {
 fn a_node_is_idle_while_one_of_its_cores_is() {
     beside_threads(1).breaks(&[NoIdleWaiting]);
     beside_threads(2).breaks(&[]);
+    // A process that rests between its steps takes one core at most.
+    beside_threads(0).breaks(&[NoIdleWaiting]);
+    let mut on_both_cores = beside_threads(0);
+    on_both_cores.scans(2)[2..45].iter_mut().for_each(|scan| scan.cards[0].ticks *= 2);
+    on_both_cores.breaks(&[]);
 }

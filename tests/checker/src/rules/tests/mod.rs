@@ -6,6 +6,7 @@ mod sample;
 
 use super::Rule::*;
 use crate::entry::{Entry, Kind};
+use crate::record::Fault;
 use sample::{OVERSEER_PID, PID, Sample, TOKEN, by_overseer, by_process, card, clocks};
 
 fn spoilt(spoil: impl FnOnce(&mut Sample)) -> Sample {
@@ -115,6 +116,18 @@ fn signals_that_are_lost_doubled_reordered_or_forged_are_caught() {
     }
     signalled(&[1, 2], 0, 9.3).breaks(&[SignalsArrive]);
     spoilt(|it| it.insert(by_overseer(Kind::Sent, 9.1, TOKEN, 15))).breaks(&[SignalsArrive]);
+}
+
+#[test]
+fn a_late_handler_is_caught_unless_a_fault_or_a_flood_is_in_the_way() {
+    let handled_at = |time| signalled(&[1, 2], OVERSEER_PID, time);
+    handled_at(18.3).breaks(&[]);
+    handled_at(20.3).breaks(&[SignalsArrive]);
+    handled_at(20.3).strike(Fault::Pause(1), 10.0, 15.0).breaks(&[]);
+    handled_at(30.3).strike(Fault::Pause(1), 10.0, 15.0).breaks(&[SignalsArrive]);
+    let mut flooded = handled_at(20.3);
+    flooded.0.run.flooded = true;
+    flooded.breaks(&[]);
 }
 
 #[test]

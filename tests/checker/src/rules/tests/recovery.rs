@@ -2,7 +2,7 @@
 
 use super::sample::{PID, Sample, card};
 use crate::entry::{Kind, seal};
-use crate::record::{Fault, Listing, Time};
+use crate::record::{Card, Fault, Listing, Slot, Time};
 use crate::rules::Rule::*;
 use crate::rules::loss::LOST;
 
@@ -33,15 +33,29 @@ fn a_loss_may_come_late_only_at_the_end_of_a_replay_that_began_in_time() {
 fn a_body_must_not_sit_out_a_cut_even_if_its_process_is_listed_as_recovering() {
     let cut = || Sample::new().strike(Fault::Partition { from: vec![0], to: vec![1], one_way: false }, 20.6, 35.0);
     listed(cut(), 28.0..36.0).breaks(&[LossSeenInTime]);
-    let given_up = |span| {
+    let given_up = |span, until| {
         let mut sample = cut();
         let last = sample.scans(1)[20].cards.clone();
         sample.scans(1)[21..].iter_mut().for_each(|scan| scan.cards.clear());
-        sample.scans(1)[21..35].iter_mut().for_each(|scan| scan.cards = last.clone());
+        sample.scans(1)[21..until].iter_mut().for_each(|scan| scan.cards = last.clone());
         listed(sample, span)
     };
-    given_up(28.0..36.0).breaks(&[]);
-    given_up(0.0..0.0).breaks(&[LossSeenInTime]);
+    given_up(28.0..36.0, 35).breaks(&[]);
+    given_up(0.0..0.0, 35).breaks(&[LossSeenInTime]);
+    given_up(28.0..36.0, 50).breaks(&[LossSeenInTime]);
+}
+
+/// The process writes for the last time at 20 s, computes on n1 from scan 21 to scan 25, and is lost at 26 s.
+#[test]
+fn a_crash_elsewhere_does_not_excuse_the_loss_of_a_body_that_ran_through_it() {
+    let computing_in = |copy| {
+        let mut sample = Sample::ending(20.6, 26.0, LOST).strike(Fault::Crash { node: 2, wipe: false }, 20.6, 40.0);
+        sample.compute(1, copy, 21..25);
+        listed(sample, 0.0..0.0)
+    };
+    computing_in(30).breaks(&[NoFalseDeath]);
+    // A new body may be the replay of one that had just arrived on n2.
+    computing_in(31).breaks(&[]);
 }
 
 /// The host crashes at 20.6 s, and the process goes on on n2. The last card of the old body has the wrong mark.
@@ -61,6 +75,26 @@ fn only_the_unwritten_step_of_a_lost_body_may_be_taken_again_with_another_mark()
     let mut unharmed = listed(with_last_mark_undone(20, 19), 0.0..0.0);
     unharmed.0.run.blows.clear();
     assert!(unharmed.verdict().broken.contains_key(&OneHistory));
+}
+
+/// Its body on n1 stands still from scan 20 on. Another on n2 writes step 20 at 21 s. The first begins that step too, by `scan`.
+fn taken_twice(paused: Time, scan: usize) -> Sample {
+    let mut sample = Sample::new().strike(Fault::Pause(1), paused, 26.0);
+    sample.scans(2)[21..50].iter_mut().for_each(|scan| scan.cards.push(card(scan.from, 31)));
+    let old = sample.scans(1)[20].cards[0].clone();
+    let begun = Card { slots: vec![Slot { thread: 0, step: 20, mark: 1000, returned: 19 }], ..old.clone() };
+    sample.scans(1)[21..].iter_mut().for_each(|scan| scan.cards.clear());
+    for number in 20..28 {
+        sample.scans(1)[number].cards = vec![if number < scan { old.clone() } else { begun.clone() }];
+    }
+    listed(sample, 0.0..0.0)
+}
+
+#[test]
+fn a_step_may_be_undone_only_if_its_body_had_begun_it_and_been_struck_before_the_replay_wrote_it() {
+    taken_twice(20.6, 20).breaks(&[]);
+    taken_twice(22.6, 20).breaks(&[OneHistory]);
+    taken_twice(20.6, 27).breaks(&[OneHistory]);
 }
 
 #[test]

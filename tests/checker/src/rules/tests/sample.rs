@@ -95,6 +95,12 @@ impl Sample {
         self.measure_log();
     }
 
+    /// Ends another process than the first, by a signal from the overseer.
+    pub fn terminate(&mut self, token: Token, pid: u64, time: Time) {
+        self.insert(by_overseer(Kind::Sent, time - 0.01, token, 15));
+        self.insert(by_overseer(Kind::Waited, time, pid, 143));
+    }
+
     pub fn remove(&mut self, unwanted: impl Fn(&Entry) -> bool) {
         self.log().retain(|entry| !unwanted(entry));
         self.measure_log();
