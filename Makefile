@@ -3,6 +3,8 @@
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin:/usr/sbin:/sbin
 # Tests lose hundreds of processes, of which this terminal need not hear.
 export ROAM_QUIET = 1
+# Tests that this machine cannot run list themselves here.
+export ROAM_NOT_RUN = $(CURDIR)/target/not-run
 
 # A test keeps about two cores busy, and two tests can share the smallest machine.
 TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))
@@ -31,7 +33,9 @@ faulty:
 	cargo build --release --locked --features roam-cli/faults --target-dir target/faulty --config 'build.build-dir="target"'
 
 test: packages tools lint build faulty
+	@: >"$(ROAM_NOT_RUN)"
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) -E 'not test(matrix::further)' $(if $(ONLY),--no-tests pass $(ONLY))
+	@cat "$(ROAM_NOT_RUN)"
 	tests/cases/run --containing '$(ONLY)'
 
 # Every kind of fault at every fault point. `make test` has the crashes, pauses and cuts.

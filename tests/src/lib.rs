@@ -11,6 +11,7 @@
 
 mod job;
 mod lab;
+mod machine;
 mod node;
 mod programs;
 mod travel;
@@ -19,6 +20,7 @@ mod wait;
 pub use job::{Job, Launch, Outcome};
 pub use lab::{Lab, LabBuilder, faulty_binary, roam_binary};
 pub use libc::{SIGCONT, SIGHUP, SIGINT, SIGKILL, SIGPWR, SIGSTOP, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2};
+pub use machine::{machine_has, machine_has_fuse};
 pub use node::{Node, Process};
 pub use programs::program;
 pub use serde_json::Value;

@@ -64,8 +64,9 @@ fn a_deputy_in_a_user_namespace_gains_nothing_by_a_writer_thread() {
         for (1 .. 100) { chmod 04755, "out"; syswrite STDERR, "x" }"#;
     let lab = Lab::with_nodes(2);
     let home = lab.node(0);
-    if home.command_as(USER, &["unshare", "--user", "true"]).finish().code != 0 {
-        return println!("skipped: this machine's users cannot make namespaces");
+    let unshare = home.command_as(USER, &["unshare", "--user", "true"]).finish();
+    if !roam_tests::machine_has("user namespaces for ordinary users", unshare.code == 0) {
+        return;
     }
     home.install(&program("empower_deputy"));
     home.write("spinner.pl", SPINNER);

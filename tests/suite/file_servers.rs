@@ -9,8 +9,7 @@ const USER: u32 = 4242;
 
 /// Shows `export` at `mounted`. `None` if this machine has no FUSE.
 fn serve(home: Node) -> Option<Job> {
-    if !std::path::Path::new("/dev/fuse").exists() {
-        println!("skipped: this machine has no FUSE");
+    if !roam_tests::machine_has_fuse() {
         return None;
     }
     ["file_server", "needs_server", "hold_memory"].iter().for_each(|name| home.install(&program(name)));

@@ -122,8 +122,8 @@ fn what_a_host_knows_for_one_user_it_does_not_tell_another() {
 /// Each would keep the keeper waiting for that daemon, and with it the whole job.
 #[test]
 fn the_keeper_closes_no_file_of_a_fuse_daemons() {
-    if !std::path::Path::new("/dev/fuse").exists() {
-        return println!("skipped: this machine has no FUSE");
+    if !roam_tests::machine_has_fuse() {
+        return;
     }
     let lab = Lab::with_nodes(2);
     let home = lab.node(0);

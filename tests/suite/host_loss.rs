@@ -45,7 +45,7 @@ fn ends_every_guest_with_sigpwr(fault: impl FnOnce(&Lab), repair: impl FnOnce(&L
     let counted = count_in_order(&home);
     for (_, pid) in &guests {
         let is_the_loss = |event: &roam_tests::Value| event["kind"] == "lost" && event["pid"] == *pid;
-        wait_until("a record of the loss", PATIENCE, || home.events().iter().any(is_the_loss));
+        wait_until("a record of the loss", PROMISED, || home.events().iter().any(is_the_loss));
     }
 
     repair(&lab);
@@ -252,12 +252,12 @@ fn a_loss_is_sigpwr_however_long_a_disk_at_home_stalls() {
     job.send("\n");
     wait_until("the deputy to stall", PATIENCE, || home.shell(&format!("ps -o state= {pid}")).ok() == "D");
     host.shell(&format!("kill -KILL {}", host.body(pid).expect("a body on n1").pid)).ok();
-    wait_until("a record of the loss", PATIENCE, || home.events().iter().any(|event| event["kind"] == "lost"));
+    wait_until("a record of the loss", PROMISED, || home.events().iter().any(|event| event["kind"] == "lost"));
 
     // Twice as long as a move would wait for the deputy to stop.
     sleep(seconds(4));
     drop(disk);
-    assert_eq!(job.wait().signal(), Some(SIGPWR));
+    assert_eq!(job.wait_at_most(PROMISED).signal(), Some(SIGPWR));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Nodes whose CPUs differ. The lab's nodes only report fewer features, so these tests need a real CPU with AES and
 //! AVX that can make CPUID fault; on another they check that roam knows it cannot hide anything.
 
-use roam_tests::{Job, Lab, Node, PATIENCE, program, wait_for, wait_until};
+use roam_tests::{Job, Lab, Node, PATIENCE, machine_has, program, wait_for, wait_until};
 
 const WEAK: &str = "native,-aes,-fsgsbase,-avx512";
 const SHOWN_ALL: &str = "sse4_2=1 aes=1 at_start=1 fsgsbase=1";
@@ -11,7 +11,7 @@ const SHOWN_WEAK: &str = "sse4_2=1 aes=0 at_start=0 fsgsbase=0";
 fn can_hide_features(weak: Node) -> bool {
     let can = std::fs::read_to_string("/proc/cpuinfo").unwrap().contains(" cpuid_fault");
     assert_eq!(weak.log().contains("cannot make CPUID fault"), !can);
-    can
+    machine_has("CPUID faulting", can)
 }
 
 fn ask(job: &Job, question: &str) -> String {

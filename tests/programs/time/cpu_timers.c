@@ -15,6 +15,17 @@ static void check_fires_after_span(long start) {
     handled = 0;
 }
 
+// A move can double only a timer that runs out during it, so that takes many short ones.
+static void check_each_fires_once(void) {
+    for (long end = now(CLOCK_MONOTONIC) + 2 * SECOND, armed = 1; now(CLOCK_MONOTONIC) < end; armed++) {
+        OK(setitimer(ITIMER_PROF, &(struct itimerval){.it_value = timeval_of(MS)}, NULL));
+        while (handled < armed) compute();
+        compute();
+        EQ(handled, armed);
+    }
+    handled = 0;
+}
+
 int main(void) {
     handle(SIGVTALRM, count_signal, SA_RESTART);
     handle(SIGPROF, count_signal, SA_RESTART);
@@ -28,6 +39,7 @@ int main(void) {
         BETWEEN(ns_of_timeval(left.it_value), 1, SPAN + 20 * MS);
         check_fires_after_span(start);
     }
+    check_each_fires_once();
 
     timer_t timer;
     struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGPROF};

@@ -226,12 +226,16 @@ socket.create_connection((sys.argv[1], int(sys.argv[2]))).send(b'roam\\1\\2' + b
     };
     let state_seen = || other.nodes().into_iter().find(|row| row["name"] == "n0").expect("its row")["state"].take();
     let roam = |words: &[&str]| node.command(&[&["roam"], words].concat()).limit(seconds(15)).finish();
+    let (job, pid) = node.start_program("--on n1", "hold_memory 10");
 
     let _state = hang("/var/lib/roam");
     assert!(roam(&["drain"]).failure().contains("its disk does not answer"));
     roam(&["run", "true"]).ok();
     wait_until("the drain to be heard of", PATIENCE, || state_seen() == "draining");
+    job.assert_intact();
+    assert!(other.body(pid).is_some());
 
+    // What this does to jobs is for the cases `hung-identity` and `hung-identity-at-home` to say.
     let _identity = hang("/etc/roam");
     other.exec(&["python3", "-c", INVITED, &node.address(), "326"]).ok();
     // Each takes longer than the daemon trusts its copy of the charter.

@@ -26,13 +26,8 @@ fn assert_calls_are_served(caller: &Job) {
     wait_until("300 calls", seconds(20), || caller.stdout().contains("called"));
 }
 
-/// A job that has just arrived is promised much of its host's memory for some seconds, which is not what is tested.
-fn move_when_there_is_memory(home: Node, pid: i32) -> bool {
-    wait_until("memory on the host", PATIENCE, || {
-        home.mover(pid, "n1").finish();
-        let reason = home.events().last().map(|event| event["reason"].to_string());
-        home.place_of(pid).as_deref() == Some("n1") || !reason.unwrap_or_default().contains("too little memory")
-    });
+fn is_taken_by_host(home: Node, pid: i32) -> bool {
+    home.mover(pid, "n1").finish();
     home.place_of(pid).as_deref() == Some("n1")
 }
 
@@ -186,7 +181,7 @@ memory = mapped(f'/tmp/{os.getpid()}'); print('ready', os.getpid(), flush=True);
         lab.node(1).shell("mount -t tmpfs -o size=300M small /var/cache/roam").ok();
         let send = |uid, megabytes| {
             let job = home.command_as(uid, &["roam", "run", "python3", "-c", MAP, mode, megabytes]).spawn();
-            move_when_there_is_memory(home, job.ready()).then_some(job)
+            is_taken_by_host(home, job.ready()).then_some(job)
         };
         let hoard: Vec<_> = std::iter::from_fn(|| send(MALLORY, "30")).collect();
         assert!(hoard.len() >= 3, "only {} files were taken", hoard.len());
@@ -207,7 +202,7 @@ while True: pass";
     let (home, host) = (lab.node(0), lab.node(1));
     let start = |(uid, work)| {
         let job = home.command_as(uid, &["roam", "run", "python3", "-c", WORK, work]).spawn();
-        assert!(move_when_there_is_memory(home, job.ready()));
+        assert!(is_taken_by_host(home, job.ready()));
         job
     };
     let jobs: Vec<_> = [(ALICE, "spin")].into_iter().chain([(MALLORY, "call"); 10]).map(start).collect();

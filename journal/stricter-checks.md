@@ -1,0 +1,44 @@
+# Checks that excused too much
+
+**The problem.** A review found rules of [the checker](checker.md) that let pass more than [their promises](../docs/promises.md) do, and tests that could hardly fail.
+So "no promise was broken" said less than it seemed to. The figures in promises.md are from before these changes, and their records were not kept to be judged again.
+
+## Rules
+Each change has a unit test with a record that the old rule let pass, beside an innocent twin.
+
+| rule | let pass | now |
+|---|---|---|
+| `NoFalseDeath` | Under `--recover`, a crash of any other node excused a loss, since a copy that ran later might be a replay | A body that was there before the crash and ran after it shows that the crash did not strike the process |
+| `LossSeenInTime` | One listing as recovering excused a body that sat out a long pause or cut | It does not if the process still writes 10 s after the fault, and that body is still its only copy |
+| `LossSeenInTime` | A parent that was away, and had been struck or recovered, could be late without limit | It has 10 s from the end of its last trouble |
+| `OneHistory` | The last step of any body that was ever struck could be taken again with another reading | The body must have begun the step, and been struck, before another copy wrote it |
+| `TrueStatus` | Status 125 was accepted from any process that had written nothing | Only from a job's first process, just after a fault of its home or of a daemon or keeper there; for a pinned job, also while nodes are parted |
+| `SignalsArrive` | The time to a handler was only a figure | A handler must run within 10 s, or 10 s after the last fault in its way |
+| `NeverHangs` | A crash of home excused everything in that boot | A process that had stood still for the 30 s before it, with no fault, child or hold to wait for, hangs |
+| `NoIdleWaiting` | On a node of two cores, 2% of one core made both busy | Processes that rest between steps take as many cores as their CPU time needs |
+
+**Still weaker than the promise.** A move may keep a signal waiting for "not much over a second", and the limit here is 10 s. The scans cannot tell how long a guest waited for a core,
+and the short runs share their cores with other tests. [The outside check](outside-check.md) has cores of its own, and allows 3 s. On flooded links the time is still not judged.
+A crash of a third node at the very moment when a process vanishes from the scans still excuses its loss.
+
+## Showing that rules can fail
+- The planted bug `FrequentLosses`, with witnesses that cannot be replayed, must now be caught by `NoFalseDeath` (`tests/checker/tests/planted_bugs.rs`).
+- `tests/checker/tests/spoilt_records.rs` changes one entry at a time in the record of a real run, and requires `NoFalseDeath`, `TrueStatus`, `NeverHangs`, `SignalsArrive`, `NoSurprises` and
+  `HomesIdentity` to speak. Apart from the first, these still have no bug planted in roam itself.
+
+## Tests
+| test | change |
+|---|---|
+| `host_loss::a_loss_is_sigpwr_however_long_a_disk_at_home_stalls` | The loss must be on record within 10 s, and seen within 10 s of the thaw. Each wait had two minutes |
+| `security::daemon::a_disk_that_hangs_under_its_own_files_` | A job now runs away while the state folder hangs. When `/etc/roam` hung too, the job stood still: that bug has the case `hung-identity-at-home` |
+| `security::neighbours` | A move that is refused for lack of memory is no longer tried again |
+| `programs/threads/killing_threads.c` | The fatal signal also comes by `sigqueue` and by `tgkill` |
+| `programs/time/cpu_timers.c` | Timers of 1 ms follow each other for 2 s, and each must fire once. It had three timers in all. It was not tried against the old bug |
+
+`programs/processes/polled_children.c` had been given the other kinds of wait already.
+
+**Tests that the machine cannot run** used to pass in silence, since a passing test's output is hidden. Those that need FUSE, CPUID faulting or user namespaces now call `machine_has`,
+and `make test` prints a line with `NOT RUN` for each. They still count as passed, as the test runner has no way to skip a test that has begun.
+
+## Not done
+No test reaches a saturated home; only `make bench BENCH=budget` does.
