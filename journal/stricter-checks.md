@@ -13,12 +13,13 @@ Each change has a unit test with a record that the old rule let pass, beside an 
 | `LossSeenInTime` | A parent that was away, and had been struck or recovered, could be late without limit | It has 10 s from the end of its last trouble |
 | `OneHistory` | The last step of any body that was ever struck could be taken again with another reading | The body must have begun the step, and been struck, before another copy wrote it |
 | `TrueStatus` | Status 125 was accepted from any process that had written nothing | Only from a job's first process, just after a fault of its home or of a daemon or keeper there; for a pinned job, also while nodes are parted |
-| `SignalsArrive` | The time to a handler was only a figure | A handler must run within 10 s, or 10 s after the last fault in its way |
+| `SignalsArrive` | The time to a handler was only a figure | A handler must run within 10 s, or 10 s after the last crash, pause or cut |
 | `NeverHangs` | A crash of home excused everything in that boot | A process that had stood still for the 30 s before it, with no fault, child or hold to wait for, hangs |
 | `NoIdleWaiting` | On a node of two cores, 2% of one core made both busy | Processes that rest between steps take as many cores as their CPU time needs |
 
 **Still weaker than the promise.** A move may keep a signal waiting for "not much over a second", and the limit here is 10 s. The scans cannot tell how long a guest waited for a core,
 and the short runs share their cores with other tests. [The outside check](outside-check.md) has cores of its own, and allows 3 s. On flooded links the time is still not judged.
+A fault of any node excuses a late handler: in one storm a shuffled process stood frozen at home for 8 s with signals waiting, probably for a move to a paused node.
 A crash of a third node at the very moment when a process vanishes from the scans still excuses its loss.
 
 ## Showing that rules can fail

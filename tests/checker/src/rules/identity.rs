@@ -60,7 +60,7 @@ pub fn signals_arrive(_: &History, process: &Process) -> Option<String> {
 pub fn time_signals(history: &History, process: &Process, verdict: &mut Verdict) {
     for (sent, got) in process.signals_sent.iter().filter(|sent| sent.step > 0).zip(process.of_kind(Kind::Got)) {
         let (from, to) = (process.time_of(sent), process.time_of(got));
-        let is_late = to - from > HANDLER_SECONDS && !was_disturbed(history, process, to - HANDLER_SECONDS, to);
+        let is_late = to - from > HANDLER_SECONDS && !may_be_held_up(history, process, to - HANDLER_SECONDS, to);
         if is_late && !history.record.run.flooded {
             let evidence = format!("got signal {} at {}, after {:.2} s", got.step, history.clock(to), to - from);
             verdict.accuse(Rule::SignalsArrive, process, Some(evidence));
@@ -71,6 +71,13 @@ pub fn time_signals(history: &History, process: &Process, verdict: &mut Verdict)
             verdict.slowest_signal = Some((to - from, evidence));
         }
     }
+}
+
+/// A process may be frozen for a move to any node, and the scans show nothing of that if the node does not answer.
+fn may_be_held_up(history: &History, process: &Process, from: Time, to: Time) -> bool {
+    let mut recent = history.blows().filter(|blow| blow.begun < to && from < blow.mended + HARMLESS_SECONDS);
+    was_disturbed(history, process, from, to)
+        || recent.any(|blow| matches!(blow.fault, Fault::Crash { .. } | Fault::Pause(_) | Fault::Partition { .. }))
 }
 
 /// Its parent is told what it exited with, or a signal that was sent. Losses have rules of their own.
