@@ -36,10 +36,11 @@ A crash of a third node at the very moment when a process vanishes from the scan
 | `programs/threads/killing_threads.c` | The fatal signal also comes by `sigqueue` and by `tgkill` |
 | `programs/time/cpu_timers.c` | Timers of 1 ms follow each other for 2 s, and each must fire once. It had three timers in all. It was not tried against the old bug |
 
-`programs/processes/polled_children.c` had been given the other kinds of wait already.
+`programs/processes/polled_children.c` had been given the other kinds of wait already. `security::guests::a_guest_that_takes_all_memory_in_one_call_dies_alone` asserts a kill
+that promise 4 forbids for an honest guest; that belongs to the bug `populate-kills`, and is left to its fix.
 
 **Tests that the machine cannot run** used to pass in silence, since a passing test's output is hidden. Those that need FUSE, CPUID faulting or user namespaces now call `machine_has`,
 and `make test` prints a line with `NOT RUN` for each. They still count as passed, as the test runner has no way to skip a test that has begun.
 
 ## Not done
-No test reaches a saturated home; only `make bench BENCH=budget` does.
+No test in the lab reaches a saturated home. The policy has one in `crates/sched/tests/moves.rs`, and `make bench BENCH=budget` reaches it.
