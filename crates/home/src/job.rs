@@ -1,7 +1,7 @@
 //! What all the processes of a job share. Each part owns its state, and none of them knows of the others.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,6 +66,8 @@ pub struct Job {
     pub balancer: Balancer,
     pub reports: Reports,
     pub broadcast: Broadcast,
+    /// The deputy threads that are in the middle of a fork, whose children are no strays even if they die.
+    pub forking: RefCell<BTreeSet<Pid>>,
     pub turns: Rc<Turns>,
     reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, String>>>>,
     last_number: Cell<u64>,
@@ -109,6 +111,7 @@ impl Job {
             balancer: Balancer::new(&spec),
             reports: Reports::new(&spec).context("taking the job's file")?,
             broadcast: Broadcast::default(),
+            forking: RefCell::default(),
             turns: Turns::new(spec.slots),
             reservations: RefCell::default(),
             last_number: Cell::new(0),

@@ -369,6 +369,12 @@ impl Tracee {
         unsafe { self.get(libc::PTRACE_GETREGS, 0) }
     }
 
+    /// The same, as they lie in memory.
+    pub fn register_words(&self) -> io::Result<[u64; size_of::<Registers>() / 8]> {
+        // SAFETY: the array is as large as the kernel's `user_regs_struct`.
+        unsafe { self.get(libc::PTRACE_GETREGS, 0) }
+    }
+
     pub fn set_registers(&self, registers: Registers) -> io::Result<()> {
         // SAFETY: `Registers` is the kernel's `user_regs_struct`.
         unsafe { self.request(libc::PTRACE_SETREGS, 0, &raw const registers as usize) }

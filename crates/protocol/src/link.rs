@@ -182,6 +182,8 @@ pub enum Order {
         image: Epoch,
         key: ImageKey,
     },
+    /// Answered by `Pong` with the same number, which shows that all earlier orders have been obeyed.
+    Ping(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -229,6 +231,7 @@ pub enum News {
         child: Pid,
         is_refused: bool,
     },
+    Pong(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -287,6 +290,13 @@ pub enum Request {
     GoHome {
         reason: String,
         is_call: bool,
+    },
+    /// The thread's stack had no room for a handler's frame, for which Linux forces a SIGSEGV on it.
+    NoRoomForFrame {
+        /// The handler was that of SIGSEGV itself.
+        is_fatal: bool,
+        /// The mask from before that handler, unless a later one has begun.
+        mask: Option<u64>,
     },
 }
 

@@ -56,6 +56,17 @@ pub fn call_site(vdso: &[u8]) -> Option<u64> {
     vdso.windows(2).position(|bytes| bytes == b"\x0f\x05").map(|offset| offset as u64)
 }
 
+/// Whether a thread that was interrupted at this address at home would find other instructions there on a host.
+pub fn is_inside_jump(address: u64, vdso: u64, entries: &Entries) -> bool {
+    jump_at(address, vdso, entries).is_some_and(|entry| entry != address)
+}
+
+/// The entry point whose jump covers this address.
+fn jump_at(address: u64, vdso: u64, entries: &Entries) -> Option<u64> {
+    let mut starts = entries.iter().filter(|entry| **entry != 0).map(|entry| vdso.wrapping_add(*entry));
+    starts.find(|entry| address.wrapping_sub(*entry) < JUMP_LEN)
+}
+
 /// Takes a thread that is inside a stand-in back to the vDSO's entry point, which means the same on every node.
 /// One that has had its answer from the runner returns instead: that answer may be in a log, and a replay would use it.
 /// `read` gives the three words at an address of the thread's.
@@ -66,8 +77,7 @@ pub fn undo<E>(
     read: impl Fn(u64) -> Result<[u64; 3], E>,
 ) -> Result<Registers, E> {
     let rip = registers.rip;
-    let mut starts = entries.iter().filter(|entry| **entry != 0).map(|entry| vdso.wrapping_add(*entry));
-    if let Some(entry) = starts.find(|entry| rip.wrapping_sub(*entry) < JUMP_LEN) {
+    if let Some(entry) = jump_at(rip, vdso, entries) {
         return Ok(Registers { rip: entry, ..registers });
     }
     if !(code::clock_gettime()..code::functions_end()).contains(&rip) {

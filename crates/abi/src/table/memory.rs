@@ -35,7 +35,7 @@ const MBIND: Rule<Entry> = cases! {
         has!(5: MPOL_MF_STRICT, MPOL_MF_MOVE, MPOL_MF_MOVE_ALL) => PLACES,
         else BODY,
     },
-    else PLACES,
+    else pin("ties memory to some of the machine's NUMA nodes"),
 };
 
 const FUTEX: Rule<Entry> = cases! {

@@ -126,7 +126,6 @@ impl Process {
     }
 
     fn spawn(mut self) {
-        self.job.broadcast.pass_on_to(&self.record, &self.job.tracer);
         tokio::task::spawn_local(Box::pin(async move {
             while !self.threads.is_empty() || self.transit.is_some() {
                 self.job.reports.update_timeline(&self.record);
@@ -152,6 +151,8 @@ impl Process {
             self.on_status(tid, status).await
         } else if let Some(signal) = self.fatal_signal.take() {
             self.end_by_signal(signal).await
+        } else if let Some(tid) = self.next_attached() {
+            self.release(tid).await
         } else if let Some((tid, result)) = self.threads.finished_call() {
             self.on_result(tid, result).await
         } else if let Some(recall) = self.recall.take_if(|_| self.transit.is_none() && !self.record.is_recovering()) {

@@ -72,8 +72,12 @@ pub struct Thread {
     pub foreign_frame: Option<ForeignFrame>,
     /// It came home to make its next call.
     pub has_native_call: bool,
-    /// Stays parked until this vfork child is done with the memory.
+    /// Stays parked until this vfork child is done with the memory, or this leak check with its registers.
     pub lent_to: Option<Pid>,
+    /// It is a leak check that has attached to this thread, and has yet to wait for it.
+    pub attached: Option<Pid>,
+    /// It stays parked until that thread is.
+    pub is_attaching: bool,
     /// Signals that have ended a hold although it blocks them. Each does so once.
     woken_by: u64,
     /// Set in a deputy, except while its task sleeps and a link thread has the slots.
@@ -137,6 +141,16 @@ impl Threads {
         self.values().any(|thread| thread.group != process)
     }
 
+    /// Whether a deputy thread is dying, or has had its ID taken by another thread's exec, which then has lost its own.
+    pub fn has_ended(&self, tid: Pid) -> bool {
+        let is_execing = |thread: &Thread| {
+            let call = thread.slot.as_ref().and_then(|slot| slot.posted.as_ref());
+            call.is_some_and(|call| matches!(call.packet.nr() as i64, libc::SYS_execve | libc::SYS_execveat))
+        };
+        let takes_over = |thread: &Thread| thread.group == tid && is_execing(thread) && thread.tracee.is_dying();
+        self.get(&tid).is_none_or(|thread| thread.tracee.is_dying()) || self.values().any(takes_over)
+    }
+
     pub fn are_dying(&self) -> bool {
         self.values().all(|thread| thread.tracee.is_dying())
     }
@@ -161,6 +175,8 @@ impl Thread {
             foreign_frame: None,
             has_native_call: false,
             lent_to: None,
+            attached: None,
+            is_attaching: false,
             woken_by: 0,
             slot: None,
             used_away: Usage::default(),

@@ -1,13 +1,15 @@
 //! `roam kill`: one signal to all of a job's processes, and to the children whose forks it has crossed.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use roam_abi::cpu::signal_bit;
 use roam_os::procfs::Fields;
 use roam_os::tracer::Tracer;
+use roam_protocol::Pid;
 
-use super::{Processes, Record};
+use super::Processes;
 
 /// Several times as long as it takes to adopt the child of a parent that was killed in its fork.
 const CROSSING: Duration = Duration::from_secs(10);
@@ -20,22 +22,27 @@ pub struct Broadcast {
 impl Broadcast {
     pub fn send(&self, signal: i32, processes: &Processes, tracer: &Tracer) {
         self.latest.set(Some((signal, Instant::now())));
+        let mut pids = BTreeSet::new();
         for record in processes.all() {
-            tracer.signal_process(record.pid.0, signal);
+            pids.insert(record.pid);
+            pids.extend(&record.facts.borrow().vfork_children);
+        }
+        for Pid(pid) in pids {
+            tracer.signal_process(pid, signal);
             // As a shell does, since a stopped process would not end before somebody continued it.
             let asks_to_end = matches!(signal, libc::SIGHUP | libc::SIGINT | libc::SIGQUIT | libc::SIGTERM);
-            if asks_to_end && tracer.is_job_stopped(record.pid.0) {
-                tracer.signal_process(record.pid.0, libc::SIGCONT);
+            if asks_to_end && tracer.is_job_stopped(pid) {
+                tracer.signal_process(pid, libc::SIGCONT);
             }
         }
     }
 
     /// A child that was born before its parent took the signal gets it too. One that a handler starts does not.
-    pub fn pass_on_to(&self, newborn: &Record, tracer: &Tracer) {
+    pub fn pass_on_to(&self, newborn: Pid, parent: Option<Pid>, tracer: &Tracer) {
         let Some((signal, _)) = self.latest.get().filter(|(_, sent)| sent.elapsed() < CROSSING) else { return };
-        let parent = newborn.parent.and_then(|parent| Fields::of(parent.0, "status").ok());
+        let parent = parent.and_then(|parent| Fields::of(parent.0, "status").ok());
         if parent.is_none_or(|status| status.number("ShdPnd", 16) & signal_bit(signal) != 0) {
-            tracer.signal_process(newborn.pid.0, signal);
+            tracer.signal_process(newborn.0, signal);
         }
     }
 }

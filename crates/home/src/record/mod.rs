@@ -8,7 +8,7 @@ pub mod timeline;
 
 use crate::link::StoredPages;
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::rc::Rc;
 
 use roam_os::clock::{self, Cpu};
@@ -109,6 +109,8 @@ pub struct Facts {
     pub awaited_signals: u64,
     /// Those that the job has sent to one of its threads since then, with the details of a signal for the whole process.
     pub aimed_signals: u64,
+    /// The children that run in its memory. They have no record of their own until they exec.
+    pub vfork_children: BTreeSet<Pid>,
     /// The descriptors that its last body shared with no other process.
     pub unshared: Vec<i32>,
     /// All that it had used at its latest move.

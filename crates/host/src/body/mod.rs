@@ -206,6 +206,10 @@ impl Body {
                 self.handle.tell(News::Step(self.handle.epoch, Step::Ready { bytes: 0 }));
                 Ok(())
             }
+            Order::Ping(id) => {
+                self.handle.tell(News::Pong(id));
+                Ok(())
+            }
             Order::FullSpeed => {
                 self.full_speed_until = Instant::now() + roam_image::precopy::FULL_SPEED;
                 Ok(())

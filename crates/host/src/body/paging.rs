@@ -29,6 +29,8 @@ use crate::session::{OnDisk, Session};
 
 /// The body's task does about this much between two orders.
 const STEP_BYTES: u64 = 16 << 20;
+/// A mapping grows back by this much at a time, since the kernel refuses a single request for more than the machine has.
+const GROWTH_BYTES: u64 = 512 << 20;
 /// A mapping with less memory than this stays as it is.
 const LEAST_BYTES: u64 = 64 << 10;
 /// Stacks that grow by themselves, and memory that the program has locked, or that a fork or the kernel may wipe.
@@ -236,7 +238,10 @@ impl Body {
         let mut script = Script::default();
         for [start, len] in page_file.chunks[step.clone()].iter().rev().map(|chunk| span(&chunk.span)) {
             script.call(libc::SYS_munmap, &[start, len]);
-            script.call(libc::SYS_mremap, &[start - PAGE, PAGE, len + PAGE, 0]);
+            for end in (start..start + len).step_by(GROWTH_BYTES as usize) {
+                let growth = (start + len - end).min(GROWTH_BYTES);
+                script.call(libc::SYS_mremap, &[end - PAGE, PAGE, growth + PAGE, 0]);
+            }
         }
         session.runner.watchdog.hurry_script(script, &body).await?;
         page_file.load(&body, step.clone()).await.context("reading its memory from the disk")?;

@@ -2,12 +2,13 @@
 
 use super::log::Log;
 use anyhow::{Context, bail};
-use roam_abi::cpu::SignalInfo;
+use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::filter::{VSYSCALL_PAGE, watched_arguments};
 use roam_image::cpu_timers;
 use roam_image::interrupted::is_restart;
-use roam_os::tracee::{Status, gone};
+use roam_os::procfs::Fields;
+use roam_os::tracee::{Status, Tracee, gone};
 use roam_protocol::Pid;
 use roam_protocol::image::Wait;
 use roam_protocol::link::Request;
@@ -31,7 +32,11 @@ enum Cause {
 
 impl Body {
     pub(super) async fn on_stop(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
-        if status == Status::Seccomp && self.is_false_alarm(tid)? {
+        if status == Status::Seccomp && self.is_advising_patches(tid)? {
+            self.settle(tid, status)?;
+            self.remove_patches().await?;
+            return self.release_all().await;
+        } else if status == Status::Seccomp && self.is_false_alarm(tid)? {
             return Ok(self.tracee(tid)?.resume(0)?);
         }
         match self.settle(tid, status)? {
@@ -117,7 +122,7 @@ impl Body {
         Ok(())
     }
 
-    /// Turns any stop into a parked thread, but for one inside a vsyscall, after which another follows at once.
+    /// Turns any stop into a parked thread, but for one inside a vsyscall or past a breakpoint, after which another follows at once.
     fn settle(&mut self, tid: Pid, status: Status) -> anyhow::Result<Option<Cause>> {
         if status.is_final() {
             return Err(gone().into());
@@ -132,6 +137,9 @@ impl Body {
             return Ok(tracee.resume_to_trap(0).map(|()| None)?);
         } else if let State::SkippingVsyscall(entry) = self.thread(tid)?.state {
             (registers.rip, registers.rsp) = (entry, registers.rsp.wrapping_sub(8));
+        }
+        if status == Status::Trap && is_past_breakpoint(&tracee, &registers)? {
+            return Ok(tracee.resume(0).map(|()| None)?);
         }
         let mut cause = match status {
             Status::Signal(_) => self.heed(tid, tracee.signal_info()?).map(Cause::Fault),
@@ -223,4 +231,15 @@ impl Body {
         }
         Ok(())
     }
+}
+
+/// Whether the thread has yet to stop for a breakpoint that it has executed. Unlike a fault, that would not happen again.
+fn is_past_breakpoint(thread: &Tracee, registers: &Registers) -> std::io::Result<bool> {
+    // The last byte of `int3` or of `int 3`. Looking at that first is much cheaper.
+    let may_be = || thread.read(registers.rip.wrapping_sub(1), 1).is_ok_and(|byte| matches!(byte[..], [0xcc | 3]));
+    if registers.call().is_some() || !may_be() {
+        return Ok(false);
+    }
+    let status = Fields::of(thread.tid(), "status")?;
+    Ok(status.number("SigPnd", 16) & !status.number("SigBlk", 16) & signal_bit(libc::SIGTRAP) != 0)
 }

@@ -21,6 +21,7 @@ impl Body {
     /// Pushes a frame for each signal on a parked thread, so that the last one's handler runs first.
     pub(super) async fn deliver(&mut self, tid: Pid, signals: Vec<Signal>) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
+        let (mut has_failed, mut is_fatal, mut earlier_mask) = (false, false, None);
         for signal in signals {
             self.thread(tid)?.is_repeating = false;
             self.thread(tid)?.awaits_timer_signal &= !cpu_timers::SIGNALS.contains(&signal.info.signal());
@@ -32,26 +33,45 @@ impl Body {
             }
             let proxy = if signal.on_signal_stack { PROXY_SIGNAL_ON_SIGNAL_STACK } else { PROXY_SIGNAL };
             tracee.signal(proxy)?;
-            loop {
-                tracee.resume(0)?;
-                match tracee.stop().await? {
-                    Status::Signal(arrived) if arrived == proxy => break,
-                    Status::Signal(_) => drop(self.heed(tid, tracee.signal_info()?)),
-                    _ => {}
-                }
-            }
+            self.run_to_signal(tid, proxy).await?;
             tracee.resume_to_trap(proxy)?;
             tracee.stop().await?;
             let entered = tracee.registers()?;
-            // If there was no room for the frame, a SIGSEGV is on its way, as it would be natively.
-            if entered.rip == code::halt() {
-                tracee.write_words(entered.rsp + frame::RESTORER, &[signal.restorer])?;
-                tracee.write_words(entered.rsp + frame::OLD_MASK, &[signal.mask])?;
-                tracee.write_words(entered.rsp + frame::MASK, &[&[signal.mask], signal.info.0.as_slice()].concat())?;
-                tracee.set_registers(Registers { rip: signal.handler, rdi: signal.info.signal() as u64, ..entered })?;
+            let mask = earlier_mask.take().unwrap_or(signal.mask);
+            if entered.rip != code::halt() {
+                // The host's kernel has raised a SIGSEGV, but only home knows what that does.
+                self.run_to_signal(tid, libc::SIGSEGV).await?;
+                (has_failed, earlier_mask) = (true, Some(mask));
+                is_fatal |= signal.info.signal() == libc::SIGSEGV;
+                continue;
             }
+            // Another thread may have write-protected the stack since the kernel wrote to it.
+            let correct = |offset, words: &[u64]| {
+                let address = entered.rsp + offset;
+                tracee.write_words(address, words).or_else(|_| tracee.poke(address, &bytes_of(words)))
+            };
+            correct(frame::RESTORER, &[signal.restorer])?;
+            correct(frame::OLD_MASK, &[mask])?;
+            correct(frame::MASK, &[&[mask], signal.info.0.as_slice()].concat())?;
+            tracee.set_registers(Registers { rip: signal.handler, rdi: signal.info.signal() as u64, ..entered })?;
+        }
+        if has_failed {
+            self.ask(tid, Request::NoRoomForFrame { is_fatal, mask: earlier_mask }, Then::Nothing)?;
         }
         Ok(())
+    }
+
+    /// Has a parked thread stop for a signal that is pending for it.
+    async fn run_to_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
+        let tracee = self.tracee(tid)?;
+        loop {
+            tracee.resume(0)?;
+            match tracee.stop().await? {
+                Status::Signal(arrived) if arrived == signal => return Ok(()),
+                Status::Signal(_) => drop(self.heed(tid, tracee.signal_info()?)),
+                _ => {}
+            }
+        }
     }
 
     /// The deputy takes the old mask back first, and any signals that this lets through come with its answer.
@@ -65,6 +85,9 @@ impl Body {
             return self.refuse_here(tid, libc::SYS_rt_sigreturn as u64, "restores registers that its host lacks");
         }
         let resumes_at = tracee.read_words(tracee.registers()?.rsp.wrapping_add(frame::RSP - frame::CONTEXT)).ok();
+        if resumes_at.is_some_and(|[_, rip]| vdso::is_inside_jump(rip, self.vdso.code, &self.vdso.entries)) {
+            return self.refuse(tid, libc::SYS_rt_sigreturn as u64, "returns into a reading of home's clock");
+        }
         let thread = self.thread(tid)?;
         thread.is_repeating = resumes_at.is_some() && resumes_at == thread.withdrawn_at;
         let args = [libc::SIG_SETMASK as u64, 0, 0, 8, 0, 0];

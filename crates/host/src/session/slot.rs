@@ -64,10 +64,13 @@ impl Slot {
         self.orders.borrow_mut().pop_front()
     }
 
-    /// Returns when an order that advances or ends the body's move is waiting.
+    /// Returns when an order that advances or ends the body's move is waiting, or one whose answer home waits for.
     pub async fn next_step_of_move(&self) {
         let is_step = |(order, _): &(Order, _)| {
-            matches!(order, Order::SendPages { .. } | Order::Freeze { .. } | Order::Stay | Order::End(_))
+            matches!(
+                order,
+                Order::SendPages { .. } | Order::Freeze { .. } | Order::Stay | Order::End(_) | Order::Ping(_)
+            )
         };
         while !self.orders.borrow().iter().any(is_step) {
             self.wakeup.notified().await;

@@ -18,6 +18,7 @@ use roam_protocol::listing::EventKind;
 use roam_protocol::migrate::{Copies, Place};
 use roam_protocol::usage::Usage;
 
+use super::strays::await_orphan;
 use crate::job::Job;
 use crate::process::Process;
 use crate::process::kills::overdue_signal;
@@ -112,6 +113,8 @@ impl Process {
             let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
             pass_on(&tracee);
             if flags & THREAD == 0 {
+                self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
+                self.record.facts.borrow_mut().vfork_children.insert(child);
                 self.ignored.expect_death_of(&tracee, forker);
             } else {
                 self.ignored.note_thread();
@@ -124,6 +127,7 @@ impl Process {
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
         pass_on(&process.thread(child)?.tracee);
+        self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
         self.ignored.expect_death_of(&process.thread(child)?.tracee, forker);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
@@ -150,7 +154,14 @@ impl Process {
         if flags & THREAD == 0 {
             script.expose_first_call(mask | self.ignored.flood());
         }
-        let result = script.run(&tracee).await?.result(asked);
+        self.job.forking.borrow_mut().insert(tid);
+        let made = match script.run(&tracee).await {
+            // A child outlives a parent that is killed in its fork, and the parent's body can still give it its memory.
+            Err(error) if flags & THREAD == 0 && tracee.is_dying() => await_orphan(&self.job, tid).await.ok_or(error),
+            outcome => outcome.map(|results| results.result(asked)),
+        };
+        self.job.forking.borrow_mut().remove(&tid);
+        let result = made?;
         if result == -ERESTARTNOINTR {
             // From a trap, it runs until it takes the signal, or enters its wait because another thread has.
             tracee.resume_to_trap(0)?;
@@ -168,6 +179,7 @@ impl Process {
             if self.has_host_refused(&tracee, child).await
                 && let Some(unborn) = self.threads.remove(&child)
             {
+                self.record.facts.borrow_mut().vfork_children.remove(&child);
                 return Ok(self.undo_birth(&tracee, &unborn.tracee, flags).await?);
             }
             // The keeper does the waiting of a vfork, since a thread inside a real one could not be brought home.
@@ -257,11 +269,19 @@ impl Process {
 
     /// A vfork child has exec'd or died.
     pub async fn take_back_memory(&mut self, child: Pid) -> anyhow::Result<()> {
+        self.record.facts.borrow_mut().vfork_children.remove(&child);
         self.order(Order::End(child));
-        let lender = self.threads.iter_mut().find(|(_, thread)| thread.lent_to == Some(child));
-        let Some((&tid, thread)) = lender else { return Ok(()) };
-        thread.lent_to = None;
-        if thread.is_parked() { self.release(tid).await } else { Ok(()) }
+        // Its parent has ended before it.
+        if self.threads.is_empty() {
+            self.end_body().await;
+        }
+        for tid in self.threads.tids() {
+            let thread = self.thread(tid)?;
+            if thread.lent_to.take_if(|borrower| *borrower == child).is_some() && thread.is_parked() {
+                self.release(tid).await?;
+            }
+        }
+        Ok(())
     }
 }
 

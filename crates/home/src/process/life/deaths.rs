@@ -133,7 +133,7 @@ impl Process {
             std::future::pending::<()>().await;
         }
         if group == self.pid && self.own_exit(tid).is_none() {
-            self.end_body().await;
+            self.leave_body().await?;
         }
         Ok(tracee.resume(0)?)
     }
@@ -141,6 +141,9 @@ impl Process {
     pub async fn on_ended(&mut self, tid: Pid, cpu_ns: u64, code: u8) -> anyhow::Result<()> {
         if let Some(sequence) = self.own_exit(tid) {
             self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
+        }
+        if tid == self.pid {
+            self.leave_body().await?;
         }
         self.job.cpus.iter().for_each(|cpus| cpus.forget(tid));
         if self.threads.remove(&tid).is_none_or(|thread| thread.group != tid) {
@@ -150,7 +153,6 @@ impl Process {
         if tid != self.pid {
             return self.take_back_memory(tid).await;
         }
-        self.end_body().await;
         self.placing.ended(cpu_ns);
         self.job.reports.ended(&self.record, cpu_ns, code);
         let away = self.record.away() + self.record.children_away();
@@ -178,6 +180,19 @@ impl Process {
         self.record.facts.borrow_mut().recovering = None;
         let body = self.record.copies.borrow_mut().end();
         body.inspect(|body| self.record.add_used_away(body.used(None)))
+    }
+
+    /// The process is ending. If a vfork child still needs its memory, its body is only stopped, and ends with that child.
+    async fn leave_body(&mut self) -> io::Result<()> {
+        if !self.record.is_away() || self.record.is_recovering() || !self.threads.has_vfork_child(self.pid) {
+            self.end_body().await;
+            return Ok(());
+        }
+        self.recovery.rule_out("its parent has ended");
+        let own = self.threads.iter().filter(|(_, thread)| thread.group == self.pid);
+        own.map(|(tid, _)| *tid).collect::<Vec<_>>().into_iter().try_for_each(|tid| self.tell_stopped(tid, true))?;
+        self.await_obedience(|| false).await;
+        Ok(())
     }
 
     /// Destroys the live body, and waits a little for its final usage.

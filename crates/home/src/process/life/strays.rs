@@ -1,10 +1,10 @@
 //! Children whose birth is never reported, because the thread that made them was killed in the middle of its fork.
 //!
 //! Such a *stray* is traced and stopped, but belongs to no `Process`. One that the program made is adopted and let run. One
-//! that roam made, as a deputy or for a snapshot, has no program to run, and is killed.
+//! that roam made, as a deputy or for a snapshot, has no program to run, and is killed, unless its fork can still be finished.
 
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use roam_image::script;
 use roam_os::clock::monotonic_ns;
@@ -24,6 +24,22 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const RECENT_NS: u64 = 5_000_000_000;
 /// Each look walks all tracees.
 const LOOK_GAP: Duration = Duration::from_millis(10);
+/// A newborn stops before its first instruction, so this is only the time that it may take to get a core.
+const FIRST_STOP_PATIENCE: Duration = Duration::from_millis(300);
+
+/// The child, if any, that a deputy thread has made just as it was killed.
+pub async fn await_orphan(job: &Job, maker: Pid) -> Option<i64> {
+    let deadline = Instant::now() + FIRST_STOP_PATIENCE;
+    loop {
+        let is_last_look = Instant::now() >= deadline;
+        job.tracer.collect_all();
+        let orphan = job.tracer.strays().into_iter().find(|stray| script::maker_of(stray) == Some(maker.0));
+        if orphan.is_some() || is_last_look {
+            return orphan.map(|orphan| orphan.tid().into());
+        }
+        tokio::time::sleep(LOOK_GAP).await;
+    }
+}
 
 /// Roam's own strays are ended at once, since they hold the dead process's pipes and locks.
 pub async fn end_own_strays(job: Rc<Job>) {
@@ -81,7 +97,10 @@ fn parent_of(tid: i32) -> Option<i32> {
 
 fn settle(job: &Rc<Job>, stray: &Tracee) {
     let pid = Pid(stray.tid());
-    if script::maker_of(stray).is_some() {
+    if let Some(maker) = script::maker_of(stray) {
+        if job.forking.borrow().contains(&Pid(maker)) {
+            return;
+        }
         // A deputy's child would stop once more as it exits, and nobody would resume it.
         let _ = Frozen(job.tracer.claim(pid.0, &Wakeup::default())).0.set_options(tracer::OPTIONS);
         job.check_if_over();
@@ -92,6 +111,7 @@ fn settle(job: &Rc<Job>, stray: &Tracee) {
         }
         let mut process = Process::new(job, pid, None);
         process.threads.insert(pid, Thread::new(job.tracer.claim(pid.0, &process.record.wakeup), pid));
+        job.broadcast.pass_on_to(pid, None, &job.tracer);
         job.reports.count(|totals| totals.processes += 1);
         process.spawn();
     }

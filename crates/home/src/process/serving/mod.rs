@@ -23,6 +23,7 @@ use roam_faults::{Bug, point};
 use roam_image::memory::pages;
 use roam_image::script::is_error;
 use roam_os::maps::{self, Index};
+use roam_os::tracee::gone;
 use roam_protocol::link::{Call, Order, Outcome, Request, Signal};
 use roam_protocol::marshal::{MAX_SIZE, Packet};
 use roam_protocol::{Pid, ranges};
@@ -106,6 +107,7 @@ impl Process {
             slot.stop_awaiting_repeat();
             return match request {
                 Request::Fault(info) => self.on_fault(tid, info).await,
+                Request::NoRoomForFrame { is_fatal, mask } => self.force_segv(tid, is_fatal, mask).await,
                 Request::Clone { flags } => {
                     self.count(|tally| tally.add(libc::SYS_clone as u64));
                     self.clone_deputy(tid, sequence, flags).await
@@ -183,6 +185,14 @@ impl Process {
 
     /// Answers the call in hand. Its signals arrive with the answer, as they do natively.
     pub async fn finish(&mut self, tid: Pid, result: i64, signals: Vec<Signal>) -> anyhow::Result<()> {
+        match self.answer(tid, result, signals).await {
+            // A thread that an exec has ended has no memory to look at. The new program is not at fault.
+            Err(_) if self.threads.has_ended(tid) => Err(gone().into()),
+            outcome => outcome,
+        }
+    }
+
+    async fn answer(&mut self, tid: Pid, result: i64, signals: Vec<Signal>) -> anyhow::Result<()> {
         let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
         let PostedCall { sequence, packet, args, .. } = slot.posted.take().context("no call in hand")?;
         let _room = slot.room.take();

@@ -49,12 +49,22 @@ impl Process {
         self.note_signal(tid, signal, disposition);
         let is_delayed = self.delay_ctrl_c(tid, signal, disposition.action)?;
         let signal = if is_delayed { 0 } else { self.pass_to_recipient(tid, signal, disposition)? };
+        let is_stopping = signal != 0 && disposition.action == Action::Stop;
+        if is_stopping {
+            self.stop_body_first(tid).await?;
+        }
         let (registers, slot) = (tracee.registers()?, self.threads.slot(tid)?);
         let progress = slot.progress(&registers);
         if (code::access()..code::access_end()).contains(&registers.rip) && tracee.signal_info()?.is_fault() {
             return self.on_access_fault(tid);
         }
-        let Some(first) = deliver(&tracee, slot, signal).await? else {
+        let first = deliver(&tracee, slot, signal).await?;
+        // A SIGCONT may have come meanwhile, and an orphaned process group is not stopped from the terminal.
+        if is_stopping && !tracee.is_job_stopped() {
+            self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?;
+        }
+        let slot = self.threads.slot(tid)?;
+        let Some(first) = first else {
             tracee.set_registers(registers)?;
             self.thread(tid)?.park()?;
             return self.release(tid).await;
@@ -119,10 +129,7 @@ impl Process {
             self.pin(reason.clone());
             self.recall = Some(Recall { reason, native_call: None });
         } else if handled & signal_bit(signal) != 0 {
-            let mut script = Script::default();
-            let details = script.data(&info.0);
-            script.call(libc::SYS_rt_tgsigqueueinfo, &[group.0 as u64, tid.0 as u64, signal as u64, details]);
-            script.run(&tracee).await?;
+            raise(&tracee, group, info, Script::default()).await?;
             let signals = deliver_pending(&tracee, self.threads.slot(tid)?, Vec::new()).await?;
             self.send_signals(tid, signals)?;
         } else if !may_dump_core(tid)? {
@@ -131,6 +138,18 @@ impl Process {
             self.recall = Some(Recall { reason: CORE.to_owned(), native_call: None });
         }
         Ok(())
+    }
+
+    /// Does to a parked thread what Linux does when a handler's frame does not fit. It takes the signal once it is released.
+    pub async fn force_segv(&mut self, tid: Pid, is_fatal: bool, mask: Option<u64>) -> anyhow::Result<()> {
+        let (thread, segv, mut script) = (self.thread(tid)?, signal_bit(libc::SIGSEGV), Script::default());
+        let mask = mask.map_or_else(|| thread.tracee.mask(), Ok)?;
+        if is_fatal || (mask | Fields::of(tid.0, "status")?.number("SigIgn", 16)) & segv != 0 {
+            let default_action = script.room(4);
+            script.call(libc::SYS_rt_sigaction, &[libc::SIGSEGV as u64, default_action, 0, 8]);
+        }
+        raise(&thread.tracee, thread.group, SignalInfo::from_kernel(libc::SIGSEGV), script).await?;
+        Ok(thread.tracee.set_mask(mask & !segv)?)
     }
 
     /// Any call of the thread's that has not been answered is withdrawn by this, on both sides.
@@ -146,6 +165,13 @@ impl Process {
 
 pub fn may_dump_core(tid: Pid) -> io::Result<bool> {
     Ok(procfs::limits(tid.0, [libc::RLIMIT_CORE])?[0].soft != 0)
+}
+
+/// Runs the script, and has the thread queue a signal for itself. Nobody else may send one with the kernel's details.
+async fn raise(thread: &Tracee, group: Pid, info: SignalInfo, mut script: Script) -> io::Result<()> {
+    let args = [group.0 as u64, thread.tid() as u64, info.signal() as u64, script.data(&info.0)];
+    script.call(libc::SYS_rt_tgsigqueueinfo, &args);
+    script.run(thread).await.map(drop)
 }
 
 /// Takes a thread from a signal's stop to a trap. Returns the signal if a handler is to run.

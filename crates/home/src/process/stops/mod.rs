@@ -5,6 +5,7 @@ pub mod baseline;
 pub mod catching_up;
 mod cpus;
 pub mod filters;
+mod leak_checks;
 mod parking;
 pub mod recipients;
 pub mod views;
@@ -77,6 +78,7 @@ impl Process {
                 self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
                 self.thread(tid)?.note_entry();
                 self.catch_up_with_call(tid)?;
+                self.report_attached(tid)?;
                 self.proceed(tid, 0)
             }
             Status::Syscall => self.on_call_exit(tid).await,
@@ -182,7 +184,10 @@ impl Process {
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         }
-        if is_native {
+        if is_native && nr == libc::SYS_ptrace as u64 && Box::pin(self.answer_ptrace(tid, registers)).await? {
+            return Ok(());
+        } else if is_native {
+            self.stay_for_zero(tid, nr, &args).await?;
             self.collect_children(tid, nr, &args);
             self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;
@@ -197,6 +202,20 @@ impl Process {
             return self.shield_call(tid, registers);
         }
         self.proceed(tid, 0)
+    }
+
+    /// Keeps the process at home until the end of a wait that no move may interrupt.
+    async fn stay_for_zero(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
+        let thread = self.thread(tid)?;
+        if thread.slot.is_some() || ![libc::SYS_semop, libc::SYS_semtimedop].contains(&(nr as i64)) {
+            return Ok(());
+        }
+        thread.tracee.fault_in(args[1], size_of::<libc::sembuf>() as u64).await;
+        if waits::is_for_zero(nr, args, |address, len| thread.tracee.peek(address, len).ok()) {
+            (thread.has_native_call, thread.needs_exit_stop) = (true, true);
+            self.stop_precopy();
+        }
+        Ok(())
     }
 
     /// Lets a thread make the call that it is entering with nothing to wake it but what natively would. Whatever wants the
@@ -278,7 +297,8 @@ impl Process {
     /// Whether something waits for this thread to be parked.
     fn must_trap(&self, tid: Pid) -> bool {
         let is_recipient = self.passing.iter().any(|passing| passing.to == tid);
-        self.halting || self.lacks_filter(tid) || is_recipient || self.catch_up.keeps_parked(tid)
+        let is_lent = self.threads.get(&tid).is_some_and(|thread| thread.lent_to.is_some());
+        self.halting || self.lacks_filter(tid) || is_lent || is_recipient || self.catch_up.keeps_parked(tid)
     }
 
     /// Lets a thread go on from a stop at which it cannot be parked.

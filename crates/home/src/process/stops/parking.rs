@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use roam_os::tracee::Status;
-use roam_protocol::Pid;
-use roam_protocol::link::Order;
+use roam_protocol::link::{News, Order};
+use roam_protocol::{Pid, lease};
 use tokio::time::Instant;
 
 use crate::calls::slot::Review;
@@ -92,7 +92,8 @@ impl Process {
         self.tell_job_control(tid)?;
         self.thread(tid)?.kill = None;
         self.finish_passing(|passing| passing.to == tid)?;
-        if self.halting || self.thread(tid)?.lent_to.is_some() || self.catch_up.keeps_parked(tid) {
+        let thread = self.thread(tid)?;
+        if thread.lent_to.is_some() || thread.is_attaching || self.halting || self.catch_up.keeps_parked(tid) {
             return Ok(());
         }
         self.review_room(tid)?;
@@ -150,11 +151,43 @@ impl Process {
         let job_stopped = self.thread(tid)?.tracee.is_job_stopped();
         self.placing.set_job_stopped(job_stopped);
         let stopped = job_stopped || self.record.is_held_away() || self.ctrl_c.stops_body();
+        self.tell_stopped(tid, stopped)
+    }
+
+    pub fn tell_stopped(&mut self, tid: Pid, stopped: bool) -> io::Result<()> {
         let thread = self.thread(tid)?;
         if thread.slot.as_mut().is_some_and(|slot| std::mem::replace(&mut slot.told_stopped, stopped) != stopped) {
             self.order(Order::JobStopped { tid, stopped });
         }
         Ok(())
+    }
+
+    /// For a deputy thread that is about to stop its process. The parent hears of that at once, so the body has to stand
+    /// still by then.
+    pub async fn stop_body_first(&mut self, tid: Pid) -> io::Result<()> {
+        let (tracee, group) = (self.thread(tid)?.tracee.clone(), self.thread(tid)?.group);
+        // A parked thread delays the stop until its body's next call, which it must be let make.
+        let stopping = self.threads.iter().filter(|(_, thread)| thread.group == group && !thread.is_parked());
+        for tid in stopping.map(|(tid, _)| *tid).collect::<Vec<_>>() {
+            self.tell_stopped(tid, true)?;
+        }
+        self.await_obedience(|| tracee.has_final_status()).await;
+        Ok(())
+    }
+
+    /// Returns once the body has obeyed all its orders so far, or is gone, or `is_moot`. A host that does not answer within
+    /// the term of its lease has frozen it anyway.
+    pub async fn await_obedience(&self, is_moot: impl Fn() -> bool) {
+        let Some(body) = self.record.live().filter(|_| !self.record.is_recovering()) else { return };
+        let (id, deadline) = (self.job.next_number(), Instant::now() + Duration::from_nanos(lease::TERM_NS));
+        body.order(Order::Ping(id));
+        let is_answer = |mail: &Mail| match mail {
+            Mail::News(epoch, News::Pong(of)) => *epoch == body.epoch && *of == id,
+            Mail::News(epoch, News::Died(_)) => *epoch == body.epoch,
+            _ => false,
+        };
+        let is_over = || is_moot() || self.record.inbox.borrow().iter().any(is_answer);
+        while !is_over() && self.wait_for_wakeup(Some(deadline)).await {}
     }
 
     /// Puts a thread back inside the call that it was taken out of. Signals wait until it is in: one whose handler ran

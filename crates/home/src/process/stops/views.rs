@@ -24,6 +24,7 @@ use crate::trace::views::{self, ProcFile, Read, Unread};
 const LIFE_FOR_EACH_CALL: Duration = Duration::from_millis(5);
 /// These cost about as much as the move that earns them.
 const CALLS_FOR_EACH_MOVE: u64 = 100;
+const ARRIVAL_LOOK: Duration = Duration::from_millis(100);
 
 pub struct TraceBudget {
     since: Instant,
@@ -117,14 +118,17 @@ impl Process {
         let Some(record) = self.job.record(pid).filter(|_| pid != self.pid) else { return };
         let reason = "it has its memory read or written by another process".to_owned();
         record.facts.borrow_mut().needed_at_home = Some(reason.clone());
-        if !record.is_away() && !record.is_moving() {
+        // A pre-copy from home is given up at the end of its round, and until then the memory is here.
+        let is_here = || !record.is_away() && (!record.is_moving() || record.copies.borrow().is_in_round());
+        if is_here() {
             return;
         }
-        let (asker, arrived) = oneshot::channel();
+        let (asker, mut arrived) = oneshot::channel();
         record.post(Mail::Move(MoveOrder { to: Ok(None), reason, asker: Some(asker) }));
         // Two processes must not wait for each other. The one that was asked first goes on.
         if self.record.facts.borrow().needed_at_home.is_none() || self.deputy.is_none() {
-            let _ = arrived.await;
+            // It may get home for a reason of its own, and then wait for this process before it reads its mail.
+            while !is_here() && tokio::time::timeout(ARRIVAL_LOOK, &mut arrived).await.is_err() {}
         }
     }
 

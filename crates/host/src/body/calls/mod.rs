@@ -106,6 +106,10 @@ impl Body {
         if !native {
             return self.go_home(tid, "it makes 32-bit system calls".to_owned(), true);
         }
+        let tracee = self.tracee(tid)?;
+        if waits::is_for_zero(nr, &args, |address, len| tracee.read(address, len).ok()) {
+            return self.refuse(tid, nr, "waits for a zero that it could miss during a move");
+        }
         let is_repeat = std::mem::take(&mut self.thread(tid)?.is_repeating) && !self.log.is_replayed();
         let duty = match table::route(nr, &args) {
             Route::Deputy(_) if Bug::EarlyWrite.is_planted() && nr == libc::SYS_write as u64 => {

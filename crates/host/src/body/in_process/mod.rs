@@ -13,9 +13,13 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use roam_abi::cpu::Registers;
+use roam_abi::filter;
+use roam_image::memory::pages;
+use roam_image::script::Script;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
+use roam_stub::layout::{CODE, ZONE};
 
 use self::patches::Patches;
 pub(super) use self::table::{Answer, Call, Guard, Table};
@@ -33,6 +37,8 @@ pub(super) struct InProcess {
     table: Option<Table>,
     /// How many calls the runner has answered from each instruction that is not patched.
     calls: HashMap<u64, u32>,
+    /// The code in which the runner sees each `madvise`.
+    watched: Vec<Range<u64>>,
     /// An instruction that is to be patched at the body's next turn.
     hot_site: Option<u64>,
 }
@@ -96,10 +102,31 @@ impl Body {
             // The process may be at its limit of address space or of mappings.
             self.in_process.table = Table::map(&leader).await.ok();
         }
-        if self.in_process.table.is_some() && self.in_process.patches.add(&leader, &self.regions, site).is_err() {
+        if self.in_process.table.is_some() && self.add_patch(&leader, site).await.is_err() {
             self.remove_patches().await?;
         }
         self.release_all().await
+    }
+
+    /// An `madvise` could drop one page of a patch and leave the other, so from now on it stops if it begins in this library.
+    async fn add_patch(&mut self, leader: &Tracee, site: u64) -> std::io::Result<()> {
+        self.in_process.patches.add(leader, &self.regions, site)?;
+        let is_watched = self.in_process.watched.iter().chain([&ZONE]).any(|range| range.contains(&site));
+        let is_patched = self.in_process.patches.overlap(&(site..site + 1));
+        if let Some(code) = self.regions.at(site).filter(|_| is_patched && !is_watched) {
+            let (library, mut script) =
+                (code.range.start.saturating_sub(code.offset)..code.range.end, Script::default());
+            script.wear(&filter::watch(std::slice::from_ref(&library), CODE));
+            script.run(leader).await?;
+            self.in_process.watched.push(library);
+        }
+        Ok(())
+    }
+
+    /// Whether the call that a filter has stopped is an `madvise` on patched code.
+    pub(super) fn is_advising_patches(&mut self, tid: Pid) -> anyhow::Result<bool> {
+        let Registers { orig_rax: nr, rdi: start, rsi: len, .. } = self.tracee(tid)?.registers()?;
+        Ok(nr == libc::SYS_madvise as u64 && self.in_process.patches.overlap(&pages(start, len)))
     }
 
     /// Leaves all threads parked.
