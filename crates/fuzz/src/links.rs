@@ -128,6 +128,7 @@ pub fn relay(mut input: &[u8]) -> Option<()> {
     let file = File::from(memfd_create("template", MemfdFlags::CLOEXEC).expect("a file in memory"));
     let place = Place::pages(file.try_clone().expect("a duplicate"), &ranges);
     let blob = Blob::empty(FileId { hash: [0; 32], len: 7, audience: Audience::Everyone }, place).expect("a blob");
+    let blob = std::sync::Arc::new(blob);
     let _ = block_on(roam_net::relay::draw(input, &blob));
     let _ = (blob.append(offset, input), blob.piece(offset));
     let mut bytes = [0; 16];

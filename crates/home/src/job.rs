@@ -77,6 +77,7 @@ pub struct Job {
 impl Job {
     pub fn new(spec: KeeperSpec, daemon: LineSender<FromKeeper>) -> anyhow::Result<Rc<Self>> {
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
+        identity.read_files_in_background();
         let inotify = Arc::<Inotify>::default();
         let (files, cache) =
             (Rc::new(Files::new(inotify.clone())), Arc::new(CacheServer::new(inotify, spec.recovery.is_some())));

@@ -1,8 +1,8 @@
 //! The runner: one process for each job that has guests on this node. It traces their bodies in a sandbox, and answers
 //! or forwards their calls.
 //!
-//! Everything runs on one thread, since only the thread that seized a tracee may make requests of it. Each body has a
-//! task, and so does the link to the keeper. A module uses only those below it in this list:
+//! Everything but the waits for a disk runs on one thread, since only the thread that seized a tracee may make requests of it.
+//! Each body has a task, and so does the link to the keeper. A module uses only those below it in this list:
 //!
 //! | module | owns |
 //! |---|---|
@@ -44,7 +44,7 @@ const LINGER: Duration = Duration::from_secs(30);
 pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
     limits::confine_runner().context("limiting the runner's memory")?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    tokio::task::LocalSet::new().block_on(&runtime, async {
+    let outcome = tokio::task::LocalSet::new().block_on(&runtime, async {
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
         let runner = Rc::new(Runner::new(spec, daemon)?);
         let links = Rc::new(Links::new(runner.clone()));
@@ -76,5 +76,8 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
             outcome = runner.tracer.run() => outcome.context("waiting for guests"),
             () = serve => Ok(()),
         }
-    })
+    });
+    // A thread may be waiting for the disk.
+    runtime.shutdown_background();
+    outcome
 }

@@ -2,6 +2,7 @@
 //!
 //! A blob fills from its start, and what it has can be read while the rest is coming. That is how hosts feed each other.
 
+use std::borrow::Borrow;
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::File;
@@ -15,6 +16,7 @@ use roam_protocol::image::{Audience, FileId};
 use roam_protocol::link::FILE_PIECE_BYTES;
 use roam_protocol::ranges::Ranges;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
 pub struct Blob {
     pub id: FileId,
@@ -28,7 +30,8 @@ pub struct Blob {
 
 /// Where the bytes lie.
 pub struct Place {
-    file: File,
+    /// In whatever its owner closes it by.
+    file: Box<dyn Borrow<File> + Send + Sync>,
     /// Each with the offset in the blob at which it starts.
     ranges: Vec<(u64, Range<u64>)>,
     /// What is hashed before the bytes.
@@ -36,8 +39,8 @@ pub struct Place {
 }
 
 impl Place {
-    pub fn file(file: File, len: u64) -> Self {
-        Self { file, ranges: vec![(0, 0..len)], salt: Vec::new() }
+    pub fn file(file: impl Borrow<File> + Send + Sync + 'static, len: u64) -> Self {
+        Self { file: Box::new(file), ranges: vec![(0, 0..len)], salt: Vec::new() }
     }
 
     /// Parts of a process's `/proc/PID/mem`. The same bytes at other addresses have another name.
@@ -46,7 +49,11 @@ impl Place {
         let offsets = |next: &mut u64, range: &Range<u64>| {
             Some((std::mem::replace(next, *next + range.end - range.start), range.clone()))
         };
-        Self { file: memory, ranges: ranges.iter().scan(0, offsets).collect(), salt }
+        Self { file: Box::new(memory), ranges: ranges.iter().scan(0, offsets).collect(), salt }
+    }
+
+    fn open_file(&self) -> &File {
+        (*self.file).borrow()
     }
 
     fn len(&self) -> u64 {
@@ -73,7 +80,7 @@ impl Place {
         let mut bytes = vec![0; until.saturating_sub(offset).min(FILE_PIECE_BYTES) as usize];
         if !bytes.is_empty() {
             self.locate(offset, bytes.len())
-                .try_for_each(|(at, part)| self.file.read_exact_at(&mut bytes[part], at))?;
+                .try_for_each(|(at, part)| self.open_file().read_exact_at(&mut bytes[part], at))?;
         }
         Ok(bytes)
     }
@@ -110,7 +117,7 @@ impl Blob {
 
     /// The file in which the bytes lie.
     pub fn file(&self) -> &File {
-        &self.place.file
+        self.place.open_file()
     }
 
     pub fn filled(&self) -> u64 {
@@ -130,12 +137,16 @@ impl Blob {
         } else if bytes.len() as u64 > self.id.len - offset {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "more bytes came than were asked for"));
         }
-        self.place
-            .locate(offset, bytes.len())
-            .try_for_each(|(at, part)| self.place.file.write_all_at(&bytes[part], at))?;
+        self.place.locate(offset, bytes.len()).try_for_each(|(at, part)| self.file().write_all_at(&bytes[part], at))?;
         hasher.update(bytes);
         self.filled.send_modify(|filled| *filled = filled.map(|filled| filled + bytes.len() as u64));
         Ok(())
+    }
+
+    /// `append`, on a thread that may wait for a disk.
+    pub async fn store(self: &Arc<Self>, offset: u64, bytes: Vec<u8>) -> io::Result<()> {
+        let blob = self.clone();
+        spawn_blocking(move || blob.append(offset, &bytes)).await?
     }
 
     pub fn lags(&self) -> bool {
@@ -154,6 +165,12 @@ impl Blob {
     pub fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {
         let filled = self.filled.borrow().ok_or(io::ErrorKind::NotFound)?;
         self.place.read(offset, filled)
+    }
+
+    /// `piece`, on a thread that may wait for a disk.
+    pub async fn load(self: &Arc<Self>, offset: u64) -> io::Result<Vec<u8>> {
+        let blob = self.clone();
+        spawn_blocking(move || blob.piece(offset)).await?
     }
 
     /// Returns when `piece` has something to say.
@@ -205,7 +222,7 @@ mod tests {
         let (ranges, bytes) =
             (vec![10..5000, 5000..5001, 9000..700_000], (0..700_000).map(|at| at as u8).collect::<Vec<_>>());
         let source = place(&ranges);
-        source.file.write_all_at(&bytes, 0).unwrap();
+        source.open_file().write_all_at(&bytes, 0).unwrap();
         let source = Blob::of(source, Audience::Everyone).unwrap();
         for is_faithful in [true, false] {
             let copy = Blob::empty(source.id, place(&ranges)).unwrap();

@@ -3,6 +3,7 @@
 //! Each piece is its length, its bytes, and how much more the feeder has by then.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -24,10 +25,10 @@ const PACE_WINDOW: Duration = Duration::from_millis(500);
 const PACE_DIVISOR: u64 = 3;
 
 /// Leaves the feeding to another when this node lags, or when `gentle` is set, since its owner needs it.
-pub(crate) async fn feed(mut to: Stream, blob: &Blob, mut offset: u64, gentle: &AtomicBool) -> io::Result<()> {
+pub(crate) async fn feed(mut to: Stream, blob: &Arc<Blob>, mut offset: u64, gentle: &AtomicBool) -> io::Result<()> {
     while offset < blob.id.len && !gentle.load(Ordering::Relaxed) && !blob.lags() {
         let _ = tokio::time::timeout(SIGN_OF_LIFE, blob.wait_for(offset)).await;
-        let piece = blob.piece(offset)?;
+        let piece = blob.load(offset).await?;
         offset += piece.len() as u64;
         let send = async {
             to.write_u32_le(piece.len() as u32).await?;
@@ -41,7 +42,7 @@ pub(crate) async fn feed(mut to: Stream, blob: &Blob, mut offset: u64, gentle: &
     to.shutdown().await
 }
 
-pub async fn draw(mut from: impl AsyncReadExt + Unpin, blob: &Blob) -> io::Result<()> {
+pub async fn draw(mut from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::Result<()> {
     let (mut piece, mut fed, mut pace) = (Vec::new(), Instant::now(), None);
     while blob.filled() < blob.id.len {
         let receive = async {
@@ -51,7 +52,7 @@ pub async fn draw(mut from: impl AsyncReadExt + Unpin, blob: &Blob) -> io::Resul
         };
         tokio::time::timeout(SILENCE, receive).await??;
         if !piece.is_empty() {
-            blob.append(blob.filled(), &piece)?;
+            blob.store(blob.filled(), std::mem::take(&mut piece)).await?;
             fed = Instant::now();
         } else if fed.elapsed() > FAMINE {
             return Err(FAMISHED.into());

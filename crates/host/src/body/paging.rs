@@ -10,7 +10,6 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -26,6 +25,7 @@ use roam_protocol::ranges::{self, Ranges};
 use super::Body;
 use super::calls::Outstanding;
 use crate::session::{OnDisk, Session};
+use crate::transfer::{DiskFile, open_for_guests};
 
 /// The body's task does about this much between two orders.
 const STEP_BYTES: u64 = 16 << 20;
@@ -40,7 +40,7 @@ pub(super) struct PageFile {
     session: Rc<Session>,
     /// What it is counted under, among its user's files.
     name: String,
-    file: Arc<File>,
+    file: Arc<DiskFile>,
     /// All that can go, in the order in which it does. The first `on_disk` have gone.
     chunks: Vec<Chunk>,
     on_disk: usize,
@@ -59,7 +59,7 @@ struct Chunk {
 }
 
 impl PageFile {
-    fn new(session: &Rc<Session>, name: String, body: &Tracee, whole_bytes: u64) -> anyhow::Result<Self> {
+    async fn new(session: &Rc<Session>, name: String, body: &Tracee, whole_bytes: u64) -> anyhow::Result<Self> {
         let (pagemap, mut chunks, mut offset) = (body.task()?.pagemap()?, Vec::new(), 0);
         let can_go = |region: &Region| {
             region.inode == 0 && region.has_own_pages && !STAYING_FLAGS.iter().any(|flag| region.has_flag(flag))
@@ -74,7 +74,7 @@ impl PageFile {
                 offset = next_offset;
             }
         }
-        let file = Arc::new(session.files.create_page_file()?);
+        let file = Arc::new(session.files.create_page_file().await?);
         Ok(Self { session: session.clone(), name, file, chunks, on_disk: 0, whole_bytes })
     }
 
@@ -116,7 +116,7 @@ impl PageFile {
         let write = move || {
             copy(&memory, &file, parts)?;
             file.sync_data()?;
-            Ok::<_, io::Error>(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
+            Ok::<_, io::Error>(rustix::fs::fadvise(&**file, 0, None, rustix::fs::Advice::DontNeed)?)
         };
         Ok(tokio::task::spawn_blocking(write).await??)
     }
@@ -136,7 +136,7 @@ impl PageFile {
 
 impl Drop for PageFile {
     fn drop(&mut self) {
-        let _ = self.session.files.count_page_file(&self.name, 0);
+        self.session.files.shrink_page_file(&self.name, 0);
     }
 }
 
@@ -210,21 +210,25 @@ impl Body {
         let (session, name) = (&self.session, format!("pages-{}-{}", std::process::id(), self.handle.epoch.0));
         let page_file = match &mut self.page_file {
             Some(page_file) => page_file,
-            none => none.insert(PageFile::new(session, name, body, self.handle.bytes())?),
+            none => none.insert(PageFile::new(session, name, body, self.handle.bytes()).await?),
         };
         let step = page_file.on_disk..page_file.on_disk + step_len(page_file.chunks[page_file.on_disk..].iter());
         if step.is_empty() {
             return Ok(None);
         }
-        session.files.count_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.end]))?;
-        session.files.make_room_for_pages(bytes_of(&page_file.chunks[step.clone()]))?;
-        let last = &page_file.chunks[step.end - 1];
-        // An earlier attempt may have left pages there.
-        page_file.file.set_len(page_file.chunks[step.start].offset)?;
-        page_file.file.set_len(last.offset_of(last.span.end))?;
+        let [all_bytes, new_bytes] = [0..step.end, step.clone()].map(|chunks| bytes_of(&page_file.chunks[chunks]));
+        session.files.grow_page_file(&page_file.name, all_bytes, new_bytes).await?;
+        let (file, last) = (page_file.file.clone(), &page_file.chunks[step.end - 1]);
+        let (start, end) = (page_file.chunks[step.start].offset, last.offset_of(last.span.end));
+        let extend = move || {
+            // An earlier attempt may have left pages there.
+            file.set_len(start)?;
+            file.set_len(end)?;
+            open_for_guests(&file)
+        };
+        let read_only = tokio::task::spawn_blocking(extend).await??;
         page_file.save(body, step.clone()).await?;
-        let read_only = File::open(format!("/proc/self/fd/{}", page_file.file.as_raw_fd()))?;
-        Ok(Some((step, session.runner.watchdog.hurry(session.sandbox.pass_in(read_only)).await?)))
+        Ok(Some((step, session.runner.watchdog.hurry(session.sandbox.pass_in(&read_only)).await?)))
     }
 
     async fn page_in(&mut self) -> anyhow::Result<anyhow::Result<()>> {
@@ -246,7 +250,7 @@ impl Body {
         session.runner.watchdog.hurry_script(script, &body).await?;
         page_file.load(&body, step.clone()).await.context("reading its memory from the disk")?;
         page_file.on_disk = step.start;
-        let _ = session.files.count_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.start]));
+        session.files.shrink_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.start]));
         Ok(Ok(()))
     }
 }

@@ -10,6 +10,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::ops::Deref;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::rc::{Rc, Weak};
@@ -195,14 +196,14 @@ impl Sandbox {
     pub async fn open_file(
         &self,
         id: FileId,
-        open: impl Future<Output = anyhow::Result<File>>,
+        open: impl Future<Output = anyhow::Result<impl Deref<Target = File>>>,
     ) -> anyhow::Result<OpenFile> {
         let opened = OpenFile(self.open.borrow_mut().entry(id).or_default().clone());
         let pass_in = async || {
             let file = open.await?;
             let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
             self.names.borrow_mut().insert(last_name(&path.to_string_lossy()).to_owned(), id);
-            self.pass_in(file).await
+            self.pass_in(&file).await
         };
         opened.0.get_or_try_init(pass_in).await?;
         Ok(opened)
@@ -217,8 +218,8 @@ impl Sandbox {
                 (file.metadata()?.ino(), File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?);
             anyhow::Ok(StandIn {
                 inode,
-                read_only: self.pass_in(read_only).await?,
-                writable: self.pass_in(file).await?,
+                read_only: self.pass_in(&read_only).await?,
+                writable: self.pass_in(&file).await?,
             })
         };
         let stand_in = self.stand_in.get_or_try_init(make).await?;
@@ -236,7 +237,7 @@ impl Sandbox {
     }
 
     /// Returns its descriptor there, which stays open until a body closes it.
-    pub async fn pass_in(&self, file: File) -> anyhow::Result<i32> {
+    pub async fn pass_in(&self, file: &File) -> anyhow::Result<i32> {
         let (_turn, mut script) = (self.turn.lock().await, Script::default());
         if self.open.borrow().len() > MOST_FILES_OPEN {
             for (_, unused) in self.open.borrow_mut().extract_if(|_, opened| Rc::strong_count(opened) == 1) {

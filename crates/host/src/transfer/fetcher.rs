@@ -86,7 +86,9 @@ impl Fetcher {
                 asked += FILE_PIECE_BYTES;
             }
             match deliveries.recv().await.context(GONE)? {
-                Delivery::Piece { offset, bytes } => blob.append(offset, &bytes.map_err(|reason| anyhow!(reason))?)?,
+                Delivery::Piece { offset, bytes } => {
+                    blob.store(offset, bytes.map_err(|reason| anyhow!(reason))?.into_vec()).await?
+                }
                 Delivery::Source(_) => bail!("home named a source twice"),
             }
         }

@@ -4,26 +4,27 @@
 //! on the disk is taken on trust: such a file is used only after its hash has been checked. Any other copy never has a
 //! name, so the kernel frees it when the job's last use of it ends, however that happens.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use roam_abi::cpu::PAGE;
 use roam_net::blob::{Blob, Place};
 use roam_net::random_bytes;
+use roam_os::task::reopen;
 use roam_protocol::image::{Audience, FileId};
 use roam_protocol::local::RunnerSpec;
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 
+use super::disk::{self, DiskFile, DropLater};
 use super::fetcher::{Fetcher, is_relayed};
 use super::holdings::Holdings;
 
@@ -31,45 +32,48 @@ const LIMIT_BYTES: u64 = 8 << 30;
 /// Guests leave the owner this part of the disk, or this much if that is less.
 const RESERVE_DIVISOR: u64 = 10;
 const RESERVE_BYTES: u64 = 1 << 30;
-/// Smaller files are checked sooner than a thread is woken.
-const SMALL_BYTES: u64 = 256 << 10;
 /// Making room reads the whole folder, so it is done only once for so many bytes of small files.
 const BATCH_BYTES: u64 = 256 << 10;
 const MOST_KEPT_OPEN: u64 = 1024;
 
 pub struct MappedFiles {
-    folder: PathBuf,
     /// The latest files first, for the job's later processes and its other hosts.
     kept: RefCell<VecDeque<Arc<Blob>>>,
+    folder: DropLater<Arc<Mutex<Folder>>>,
+}
+
+/// All that needs the disk. It is used only on the disk's thread.
+struct Folder {
+    path: PathBuf,
     holdings: Holdings,
     /// What is left of `BATCH_BYTES`.
-    batch_bytes: Cell<u64>,
+    batch_bytes: u64,
 }
 
 impl MappedFiles {
     /// The administrator's folder may be open to all, so the files go in one below it.
     pub fn new(spec: &RunnerSpec) -> Self {
-        let (kept, batch_bytes) = Default::default();
-        Self { folder: spec.cache.join("files"), kept, holdings: Holdings::new(spec), batch_bytes }
+        let folder = Folder { path: spec.cache.join("files"), holdings: Holdings::new(spec), batch_bytes: 0 };
+        Self { kept: RefCell::default(), folder: DropLater::new(Arc::new(Mutex::new(folder))) }
     }
 
     /// Opens the file for reading, fetching it if need be. One caller at a time for each file.
-    pub async fn open(&self, fetcher: &Fetcher, id: FileId) -> anyhow::Result<File> {
+    pub async fn open(&self, fetcher: &Fetcher, id: FileId) -> anyhow::Result<DiskFile> {
         let blob = match self.take_kept(id) {
             Some(blob) => blob,
             None => {
                 // Counted first, so that fetches which run side by side do not count on the same share.
-                let is_new = self.holdings.add(id).context("counting its user's files")?;
+                let counted = self.in_folder(move |folder| folder.holdings.add(id)).await;
+                let is_new = counted.context("counting its user's files")?;
                 let obtained = self.obtain(fetcher, id).await;
                 if is_new && obtained.is_err() {
-                    self.holdings.remove(id)?;
+                    self.in_folder(move |folder| folder.holdings.remove(id)).await?;
                 }
                 obtained.context("fetching a file that it maps")?
             }
         };
-        let read_only = File::open(format!("/proc/self/fd/{}", blob.file().as_raw_fd()))?;
-        // It lasts as long as any descriptor or mapping of this, and tells all runners that removing the file frees nothing.
-        let _ = read_only.try_lock_shared();
+        let source = blob.clone();
+        let read_only = disk::run(move || open_for_guests(source.file())).await?;
         if is_relayed(&blob) || id.audience != Audience::Everyone {
             let mut kept = self.kept.borrow_mut();
             fetcher.offer(&blob);
@@ -82,27 +86,36 @@ impl MappedFiles {
     }
 
     /// A file without a name, for the memory of a body.
-    pub fn create_page_file(&self) -> anyhow::Result<File> {
+    pub async fn create_page_file(&self) -> anyhow::Result<DiskFile> {
         const IN_MEMORY: [i64; 2] = [libc::TMPFS_MAGIC, 0x8584_58f6];
-        self.make_folder()?;
-        let is_disk = !IN_MEMORY.contains(&rustix::fs::statfs(&self.folder)?.f_type);
-        ensure!(is_disk, "{} is itself in memory", self.folder.display());
-        Ok(self.create_private()?)
+        let create = |folder: &mut Folder| {
+            folder.make()?;
+            let is_disk = !IN_MEMORY.contains(&rustix::fs::statfs(&folder.path)?.f_type);
+            ensure!(is_disk, "{} is itself in memory", folder.path.display());
+            Ok(DiskFile::new(folder.create_private()?))
+        };
+        self.in_folder(create).await
     }
 
-    /// Such a file counts against its user's share of the disk, with the size that was last given under its name.
-    pub fn count_page_file(&self, name: &str, bytes: u64) -> io::Result<()> {
-        self.holdings.set(name, bytes)
+    /// Counts such a file against its user's share of the disk with `all_bytes`, of which `new_bytes` are about to be written.
+    pub async fn grow_page_file(&self, name: &str, all_bytes: u64, new_bytes: u64) -> anyhow::Result<()> {
+        let name = name.to_owned();
+        let grow = move |folder: &mut Folder| {
+            folder.holdings.set(&name, all_bytes)?;
+            make_room(&folder.path, new_bytes, folder.holdings.users_bytes()?)
+        };
+        self.in_folder(grow).await
     }
 
-    /// For bytes that have been counted, and are about to be written.
-    pub fn make_room_for_pages(&self, bytes: u64) -> anyhow::Result<()> {
-        make_room(&self.folder, bytes, self.holdings.users_bytes()?)
+    /// If this fails, the file counts as it did until the link ends.
+    pub fn shrink_page_file(&self, name: &str, bytes: u64) {
+        let (folder, name) = (self.folder.clone(), name.to_owned());
+        disk::post(move || drop(folder.lock().expect("never poisoned").holdings.set(&name, bytes)));
     }
 
-    fn create_private(&self) -> io::Result<File> {
-        let file = tempfile::tempfile_in(&self.folder)?;
-        file.set_permissions(Permissions::from_mode(0o600)).map(|()| file)
+    async fn in_folder<T: Send + 'static>(&self, work: impl FnOnce(&mut Folder) -> T + Send + 'static) -> T {
+        let folder = self.folder.clone();
+        disk::run(move || work(&mut folder.lock().expect("never poisoned"))).await
     }
 
     fn take_kept(&self, id: FileId) -> Option<Arc<Blob>> {
@@ -111,55 +124,82 @@ impl MappedFiles {
     }
 
     async fn obtain(&self, fetcher: &Fetcher, id: FileId) -> anyhow::Result<Arc<Blob>> {
-        self.make_folder()?;
+        let path = self.in_folder(move |folder| folder.make().map(|()| folder.path.join(id.to_string()))).await?;
         if id.audience != Audience::Everyone {
-            return self.fetch(fetcher, id, || self.create_private()).await;
+            return self.fetch(fetcher, id, Folder::create_private).await;
         }
-        let path = self.folder.join(id.to_string());
         if let Ok(blob) = check(&path, id).await {
             return Ok(Arc::new(blob));
         }
         // The hash is only a home's claim, which other fetches may share. So each has a new file that no other can write.
         let partial = path.with_extension(u128::from_le_bytes(random_bytes()).to_string());
-        let create = || File::options().read(true).write(true).create_new(true).mode(0o600).open(&partial);
-        let blob = self.fetch(fetcher, id, create).await.inspect_err(|_| drop(fs::remove_file(&partial)))?;
-        fs::rename(&partial, &path)?;
-        // Only the file that was written has been checked, and the name may lead to another by now.
-        let is_same = identity(fs::metadata(&path)?) == identity(blob.file().metadata()?);
-        Ok(if is_same { blob } else { Arc::new(check(&path, id).await?) })
+        let new = partial.clone();
+        let create = move |_: &Folder| File::options().read(true).write(true).create_new(true).mode(0o600).open(new);
+        let (fetched, name) = (self.fetch(fetcher, id, create).await, path.clone());
+        let publish = move || {
+            let blob = fetched.inspect_err(|_| drop(fs::remove_file(&partial)))?;
+            fs::rename(&partial, &name)?;
+            // Only the file that was written has been checked, and the name may lead to another by now.
+            anyhow::Ok((identity(fs::metadata(&name)?) == identity(blob.file().metadata()?)).then_some(blob))
+        };
+        match disk::run(publish).await? {
+            Some(blob) => Ok(blob),
+            None => Ok(Arc::new(check(&path, id).await?)),
+        }
     }
 
     async fn fetch(
         &self,
         fetcher: &Fetcher,
         id: FileId,
-        create: impl FnOnce() -> io::Result<File>,
+        create: impl FnOnce(&Folder) -> io::Result<File> + Send + 'static,
     ) -> anyhow::Result<Arc<Blob>> {
-        if let Some(left) = self.batch_bytes.take().checked_sub(id.len.max(PAGE)) {
-            self.batch_bytes.set(left);
-        } else {
-            make_room(&self.folder, id.len, self.holdings.users_bytes()?)?;
-            self.batch_bytes.set(BATCH_BYTES);
-        }
-        let file = create()?;
-        // Taken at once, so that fetches which run side by side do not count on the same room.
-        match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, id.len.max(1)) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => file.set_len(id.len)?,
-            Err(error) => return Err(error.into()),
-        }
+        let file = self.in_folder(move |folder| folder.allocate(id.len, create)).await?;
         let blob = Arc::new(Blob::empty(id, Place::file(file, id.len))?);
         fetcher.fill(&blob).await?;
         Ok(blob)
     }
+}
 
+impl Folder {
     /// The names in it would tell the host's users what others run.
-    fn make_folder(&self) -> anyhow::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
-        let status = fs::symlink_metadata(&self.folder)?;
+    fn make(&self) -> anyhow::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        let status = fs::symlink_metadata(&self.path)?;
         let is_closed = status.uid() == rustix::process::geteuid().as_raw() && status.mode() & 0o077 == 0;
-        ensure!(is_closed, "{} is open to others than root; remove it", self.folder.display());
+        ensure!(is_closed, "{} is open to others than root; remove it", self.path.display());
         Ok(())
     }
+
+    fn create_private(&self) -> io::Result<File> {
+        let file = tempfile::tempfile_in(&self.path)?;
+        file.set_permissions(Permissions::from_mode(0o600)).map(|()| file)
+    }
+
+    fn allocate(&mut self, len: u64, create: impl FnOnce(&Self) -> io::Result<File>) -> anyhow::Result<DiskFile> {
+        if let Some(left) = std::mem::take(&mut self.batch_bytes).checked_sub(len.max(PAGE)) {
+            self.batch_bytes = left;
+        } else {
+            make_room(&self.path, len, self.holdings.users_bytes()?)?;
+            self.batch_bytes = BATCH_BYTES;
+        }
+        let file = create(self)?;
+        // Taken at once, so that fetches which run side by side do not count on the same room.
+        match rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, len.max(1)) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => file.set_len(len)?,
+            Err(error) => return Err(error.into()),
+        }
+        Ok(DiskFile::new(file))
+    }
+}
+
+/// A read-only descriptor of the same file. This can wait for the disk.
+pub fn open_for_guests(file: &File) -> io::Result<DiskFile> {
+    // `mmap` would note the access while it holds the lock on the body's mappings, which the runner's own thread needs.
+    let read_only = reopen(file, OFlags::RDONLY | OFlags::NOATIME).or_else(|_| reopen(file, OFlags::RDONLY))?;
+    // It lasts as long as any descriptor or mapping of this, and tells all runners that removing the file frees nothing.
+    let _ = read_only.try_lock_shared();
+    Ok(DiskFile::new(read_only))
 }
 
 fn identity(status: fs::Metadata) -> (u64, u64) {
@@ -168,14 +208,13 @@ fn identity(status: fs::Metadata) -> (u64, u64) {
 
 async fn check(path: &Path, id: FileId) -> io::Result<Blob> {
     let path = path.to_owned();
-    let open = move || open_if_intact(&path, id);
-    if id.len <= SMALL_BYTES { open() } else { tokio::task::spawn_blocking(open).await? }
+    tokio::task::spawn_blocking(move || open_if_intact(&path, id)).await?
 }
 
 fn open_if_intact(path: &Path, id: FileId) -> io::Result<Blob> {
     let file = File::open(path)?;
     let len = file.metadata()?.len();
-    let blob = Blob::of(Place::file(file, len), Audience::Everyone)?;
+    let blob = Blob::of(Place::file(DiskFile::new(file), len), Audience::Everyone)?;
     if blob.id != id {
         return Err(io::ErrorKind::InvalidData.into());
     }

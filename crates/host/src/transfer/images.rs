@@ -4,7 +4,6 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::fs::File;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -17,7 +16,7 @@ use roam_protocol::replay::{ImageKey, SealedPages};
 use roam_protocol::{Epoch, Peer, ranges};
 use tokio::task::spawn_blocking;
 
-use super::MappedFiles;
+use super::{DiskFile, MappedFiles};
 use crate::runner::Runner;
 
 pub struct Images {
@@ -54,7 +53,7 @@ impl Images {
 
     /// The pages must not change meanwhile.
     pub async fn save(&self, image: Epoch, pages: Arc<Memory>, key: ImageKey) -> anyhow::Result<FileId> {
-        let (file, _share) = self.create(ranges::bytes(&pages.ranges))?;
+        let (file, _share) = self.create(ranges::bytes(&pages.ranges)).await?;
         let write = move || {
             let len = sealed_pages::write(&pages, &key, &file)?;
             Blob::of(Place::file(file, len), Audience::Job(random_bytes()))
@@ -79,18 +78,17 @@ impl Images {
     }
 
     async fn fetch(&self, id: FileId, from: Peer) -> anyhow::Result<Kept> {
-        let ((file, _share), node) = (self.create(id.len)?, from.node.clone());
+        let ((file, _share), node) = (self.create(id.len).await?, from.node.clone());
         let blob = Arc::new(Blob::empty(id, Place::file(file, id.len))?);
         self.runner.transport.draw(from, blob.clone()).await.with_context(|| format!("fetching from {node}"))?;
         ensure!(blob.is_true(), "the copy on {node} is damaged");
         Ok(Kept { blob, _share })
     }
 
-    fn create(&self, bytes: u64) -> anyhow::Result<(File, Share)> {
+    async fn create(&self, bytes: u64) -> anyhow::Result<(DiskFile, Share)> {
         let name = format!("image-{}", u128::from_le_bytes(random_bytes()));
-        let (file, share) = (self.files.create_page_file()?, Share { files: self.files.clone(), name });
-        self.files.count_page_file(&share.name, bytes)?;
-        self.files.make_room_for_pages(bytes).map(|()| (file, share))
+        let (file, share) = (self.files.create_page_file().await?, Share { files: self.files.clone(), name });
+        self.files.grow_page_file(&share.name, bytes, bytes).await.map(|()| (file, share))
     }
 
     fn keep(&self, image: Epoch, kept: Kept) -> anyhow::Result<FileId> {
@@ -103,6 +101,6 @@ impl Images {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        let _ = self.files.count_page_file(&self.name, 0);
+        self.files.shrink_page_file(&self.name, 0);
     }
 }

@@ -50,6 +50,11 @@ impl Receipt {
         }
     }
 
+    /// The address and length of each piece that `unpack` would write.
+    pub fn places(&self, outputs: &Outputs) -> Vec<(u64, u64)> {
+        outputs.0.spans.iter().filter_map(|span| Some((self.address(*span)?, span.len.into()))).collect()
+    }
+
     fn address(&self, span: Span) -> Option<u64> {
         let after = self.targets.partition_point(|target| target.span.offset <= span.offset);
         let target = self.targets[..after].last()?;

@@ -291,6 +291,17 @@ impl Body {
             && self.is_own_thread(tid);
         self.end_effect(call.effect, &outcome, is_sure);
         let tracee = self.tracee(tid)?;
+        // The buffers may be on the disk, for which only this body should wait.
+        if let (
+            Then::Learn(receipt, _) | Then::Unpack(receipt) | Then::Times(receipt, ..),
+            Outcome::Done { outputs, .. },
+        ) = (&call.then, &outcome)
+            && self.page_file.is_some()
+        {
+            for (address, len) in receipt.places(outputs) {
+                tracee.fault_in(address, len).await;
+            }
+        }
         let memory = Window { thread: &tracee, regions: Some(&self.regions) };
         let result = match (call.then, outcome) {
             (Then::Learn(receipt, cacheable), Outcome::Done { result, outputs }) => {
