@@ -199,7 +199,7 @@ pub fn views(mut input: &[u8]) -> Option<()> {
         State:\tt (tracing stop)\nVmSize:\t 8 kB\nVmHWM:\t 4 kB\nVmPeak:\t 9 kB\n7 (a) t 1 7 7 0 -1 0 1 2 0 0 3 1 5 0 20 0 1 0 9 4096 1\n";
     let (view, is_reading, sample): (View, bool, ProcSample) = take(&mut input)?;
     let (own, thread) = (Counts::Told(sample.process), Counts::Added { away: sample.thread, at_least: sample.process });
-    let amendment = Amendment { own, thread, children_away: sample.thread, is_reading, is_job_stopped: false };
+    let amendment = Amendment { own, thread, children_away: sample.thread, is_reading, ..Amendment::default() };
     for sample in [Some(&sample), Some(&ProcSample { text: input.to_vec(), ..sample }), None] {
         view.compose(HOME.to_vec(), sample, &amendment, &ZONE);
         view.compose([input, b"\n", HOME].concat(), sample, &amendment, &ZONE);

@@ -11,7 +11,6 @@ use roam_net::identity::Identity;
 use roam_net::local::LineSender;
 use roam_net::pages::PageTransport;
 use roam_os::confine::Relays;
-use roam_os::procfs;
 use roam_os::task::Task;
 use roam_os::tracer::Tracer;
 use roam_protocol::image::FileId;
@@ -32,6 +31,7 @@ use crate::link::{self, Host, Links, Stamper};
 use crate::record::{Broadcast, Processes, Record};
 use crate::recovery::Store;
 use crate::report::{Reports, unix_seconds};
+use crate::trace::servers::Servers;
 use crate::turns::Turns;
 
 /// The daemon gives up on a silent node well before this; it only matters if the daemon itself is gone.
@@ -48,6 +48,7 @@ pub struct Job {
     pub last_fatal_signal: Cell<Option<(i32, u64)>>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
     pub shares_descriptors: Cell<bool>,
+    pub servers: Servers,
     pub cpus: Option<ShownCpus>,
     pub mailboxes: Mailboxes,
     pub duplicates: Duplicates,
@@ -97,6 +98,7 @@ impl Job {
             has_subreaper: Cell::new(false),
             last_fatal_signal: Cell::new(None),
             shares_descriptors: Cell::new(false),
+            servers: Servers::default(),
             cpus: spec.options.cpus.map(ShownCpus::new),
             mailboxes: Mailboxes::default(),
             duplicates: Duplicates::default(),
@@ -198,7 +200,7 @@ impl Job {
 
     /// With what it takes to run the process again. To be called while it is still listed on its host.
     pub fn announce_loss(&self, record: &Record, reason: String) {
-        let arguments: Vec<_> = procfs::arguments(record.pid.0).iter().map(|argument| quoted(argument)).collect();
+        let arguments: Vec<_> = record.arguments().iter().map(|argument| quoted(argument)).collect();
         let directory = Task::of(record.pid.0).and_then(|task| task.read_link("cwd")).ok();
         let loss = Event {
             command: Some(arguments.join(" ")),

@@ -96,6 +96,7 @@ async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
     tokio::task::spawn_local(placement::balance(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
     tokio::task::spawn_local(process::end_own_strays(job.clone()));
+    tokio::task::spawn_local(process::find_stuck_threads(job.clone()));
     tokio::task::spawn_local(report_progress(job.clone()));
     tokio::task::spawn_local(tell_of_changed_files(job.clone()));
     tokio::select! {

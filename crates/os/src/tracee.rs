@@ -188,6 +188,11 @@ impl Tracee {
         self.0.stopped.get().then(|| self.event_tid().is_ok())
     }
 
+    /// Whether it has reported a stop, and has not been resumed since.
+    pub fn is_stopped(&self) -> bool {
+        self.0.stopped.get()
+    }
+
     /// Whether job control had its process stopped, as of its last trap.
     pub fn is_job_stopped(&self) -> bool {
         self.0.job_stopped.get()

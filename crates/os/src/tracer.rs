@@ -91,6 +91,11 @@ impl Tracer {
         self.tracees.borrow().values().filter(|tracee| !tracee.is_claimed()).cloned().collect()
     }
 
+    /// Those that are in no stop, as far as is known.
+    pub fn running(&self) -> Vec<Tracee> {
+        self.tracees.borrow().values().filter(|tracee| !tracee.is_stopped()).cloned().collect()
+    }
+
     /// Returns when a stray has stopped, or any tracee has died.
     pub async fn birth_or_death(&self) {
         self.birth_or_death.notified().await;

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use roam_net::local::{Incoming, LineReceiver};
 use roam_os::clock::now_ns;
-use roam_os::procfs;
 use roam_protocol::listing::{MoveRow, ProcessRow, ProcessState};
 use roam_protocol::local::{Answer, Destination, FromKeeper, Question, ToKeeper};
 use roam_protocol::timeline::Doing;
@@ -118,7 +117,7 @@ fn row(job: &Job, record: &Record) -> ProcessRow {
         pid: record.pid,
         job: job.spec.job,
         user: job.spec.user.clone(),
-        command: procfs::command_line(record.pid.0),
+        command: record.arguments().join(" "),
         node: job.node_of(record),
         state,
         cpu_seconds: record.cpu_ns() as f64 / 1e9,

@@ -37,6 +37,7 @@ use self::cpu_limit::CpuWatch;
 use self::ignored_signals::IgnoredSignals;
 pub use self::life::births::seize_root;
 use self::life::deaths::FatalSignal;
+pub use self::life::hangs::find_stuck_threads;
 pub use self::life::strays::{adopt_strays, end_own_strays};
 use self::moving::deputy::Deputy;
 use self::moving::urgency::Urgency;
@@ -89,6 +90,8 @@ struct Process {
     ctrl_c: CtrlC,
     passing: Vec<Passing>,
     filters: AddedFilters,
+    /// See `await_mappings`.
+    next_mappings_look: Instant,
 }
 
 impl Process {
@@ -122,6 +125,7 @@ impl Process {
             ctrl_c: CtrlC::default(),
             passing: Vec::new(),
             filters: AddedFilters::default(),
+            next_mappings_look: Instant::now(),
         }
     }
 
@@ -166,6 +170,10 @@ impl Process {
                 Mail::Replay(to) => Box::pin(self.begin_replay(to)).await,
                 Mail::Stored(epoch, stored) => {
                     self.on_stored(epoch, stored);
+                    Ok(())
+                }
+                Mail::Stuck(victim, signal) => {
+                    self.on_stuck(victim, signal);
                     Ok(())
                 }
                 Mail::Limited => self.handle_limits(),

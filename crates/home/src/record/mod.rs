@@ -1,5 +1,6 @@
 //! The part of a process that the rest of the keeper can see and write to: where it is, what it has used, and its inbox.
 
+mod arguments;
 mod broadcast;
 mod children;
 mod sample;
@@ -10,6 +11,7 @@ use crate::link::StoredPages;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::rc::Rc;
+use std::sync::mpsc;
 
 use roam_os::clock::{self, Cpu};
 use roam_os::procfs::{self, Stat};
@@ -20,7 +22,7 @@ use roam_protocol::migrate::{Copies, Place};
 use roam_protocol::timeline::Doing;
 use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Pid};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 
 pub use self::broadcast::Broadcast;
 use self::children::Children;
@@ -31,6 +33,7 @@ use crate::calls::direct::Loan;
 use crate::calls::tally::Tally;
 use crate::fscache::Reading;
 use crate::link::{RemoteBody, ReservedHost};
+use crate::trace::spare::Spare;
 
 pub struct Record {
     pub pid: Pid,
@@ -50,7 +53,11 @@ pub struct Record {
     pub tally: Cell<Tally>,
     pub reading: RefCell<Reading>,
     pub timeline: RefCell<ProcessTimeline>,
+    /// Only while it is a deputy. Locked while the thread comes or goes, which another process's task may ask for.
+    pub spare: Mutex<Option<Spare>>,
     sampler: Sampler,
+    /// A read of its arguments that has not ended.
+    slow_arguments: Cell<Option<mpsc::Receiver<Vec<String>>>>,
 }
 
 /// Why a runnable process is kept from running.
@@ -73,6 +80,8 @@ pub enum Mail {
     Room(Pid),
     /// Nobody has reported the birth of this child of its own.
     Stray(Pid),
+    /// It, or this vfork child of its own, waits in the kernel although it has this fatal signal.
+    Stuck(Pid, i32),
     /// The search for a host on which to replay it has ended.
     Replay(ReservedHost),
     /// The copies of this later image have been made.
@@ -111,6 +120,8 @@ pub struct Facts {
     pub aimed_signals: u64,
     /// The children that run in its memory. They have no record of their own until they exec.
     pub vfork_children: BTreeSet<Pid>,
+    /// Its threads have been listed since its last exec, so it must have no spare one.
+    pub lists_threads: bool,
     /// The descriptors that its last body shared with no other process.
     pub unshared: Vec<i32>,
     /// All that it had used at its latest move.
@@ -121,6 +132,7 @@ pub struct Facts {
 
 impl Facts {
     pub fn forget_program(&mut self) {
+        self.lists_threads = false;
         (self.why, self.pinned, self.needed_at_home, self.recalls, self.last_recall) = Default::default();
         (self.awaited_signals, self.aimed_signals) = (0, 0);
     }
@@ -135,6 +147,7 @@ impl Record {
     fn new(pid: Pid, parent: Option<Pid>) -> Self {
         let (wakeup, inbox, hold, facts, used_away, children, tally, reading, timeline, sampler) = Default::default();
         let (copies, peak_bytes) = (Copies::new(Place::Home).into(), Cell::new(0));
+        let (spare, slow_arguments) = Default::default();
         Self {
             pid,
             parent,
@@ -149,7 +162,9 @@ impl Record {
             tally,
             reading,
             timeline,
+            spare,
             sampler,
+            slow_arguments,
         }
     }
 
@@ -158,6 +173,12 @@ impl Record {
         self.live().inspect(|body| body.host.direct.close(body.epoch));
         self.inbox.borrow_mut().push_back(mail);
         self.wakeup.notify_one();
+    }
+
+    pub async fn dismiss_spare(&self) -> std::io::Result<()> {
+        let mut place = self.spare.lock().await;
+        let Some(spare) = place.take() else { return Ok(()) };
+        spare.dismiss().await
     }
 
     /// The body that lives, unless it is at home.

@@ -7,6 +7,8 @@ pub mod fuse;
 pub mod interrupted;
 pub mod obstacles;
 pub mod privileges;
+pub mod servers;
+pub mod spare;
 mod terminal;
 pub mod transfer;
 pub mod views;

@@ -77,6 +77,12 @@ impl ProcFile {
     }
 }
 
+/// The process whose folder `task` this descriptor is of.
+pub fn threads_listed_by(reader: Pid, descriptor: i32) -> Option<Pid> {
+    let path = Task::of(reader.0).ok()?.read_link(&format!("fd/{descriptor}")).ok()?;
+    process_of(Pid(path.to_str()?.strip_prefix("/proc/")?.strip_suffix("/task")?.parse().ok()?))
+}
+
 pub fn process_of(tid: Pid) -> Option<Pid> {
     Some(Pid(Fields::of(tid.0, "status").ok()?.number("Tgid", 10) as i32))
 }

@@ -10,6 +10,7 @@ const TICK_NS: u64 = 10_000_000;
 /// Fields of `stat`, by their numbers in proc(5).
 const STATE: usize = 3;
 const FAULTS_AND_TIMES: usize = 10;
+const THREADS: usize = 20;
 const VIRTUAL_SIZE: usize = 23;
 const RESIDENT: usize = 24;
 
@@ -20,6 +21,8 @@ pub struct Amendment {
     pub own: Counts,
     pub thread: Counts,
     pub children_away: Usage,
+    /// Those of a deputy that are not the program's.
+    pub spare_threads: u64,
     /// The thread is the one that reads the file.
     pub is_reading: bool,
     pub is_job_stopped: bool,
@@ -61,6 +64,7 @@ impl Amendment {
         };
         amend(STATE, &|word| self.state(word, sample.map(|_| of_body(STATE))).unwrap_or(word)[..1].to_owned());
 
+        amend(THREADS, &|word| number(word).saturating_sub(self.spare_threads).to_string());
         let children = Counts::Added { away: self.children_away, at_least: Usage::default() };
         let [minor, major]: [Counter; 2] = [|usage| usage.minor_faults, |usage| usage.major_faults];
         let [user, system]: [Counter; 2] = [|usage| usage.user_ns / TICK_NS, |usage| usage.system_ns / TICK_NS];
@@ -95,6 +99,7 @@ impl Amendment {
             let kib = |kib: u64| format!("{kib:8} kB");
             let value = match key {
                 "State" => self.state(value, of_body(key))?.to_owned(),
+                "Threads" => number(value).saturating_sub(self.spare_threads).to_string(),
                 "TracerPid" => "0".to_owned(),
                 "voluntary_ctxt_switches" => self.thread.amend(number(value), |usage| usage.waits).to_string(),
                 "nonvoluntary_ctxt_switches" => self.thread.amend(number(value), |usage| usage.preemptions).to_string(),

@@ -251,6 +251,7 @@ impl Process {
         self.threads.insert(self.pid, Thread::new(tracee, self.pid));
         self.thread(self.pid)?.used_away = used_away;
         (self.deputy, self.recall, self.views) = Default::default();
+        self.record.spare.lock().await.take();
         self.stop_precopy();
         self.sharing = Default::default();
         self.ignored.forget_program();

@@ -17,9 +17,13 @@ use crate::process::Process;
 use crate::process::moving::deputy;
 use crate::process::thread::State;
 use crate::record::Mail;
+use crate::trace::disposition::{Action, Disposition};
+use crate::trace::servers;
 
 /// How long the parent of a dead process waits for its body's last account of CPU time.
 const LAST_WORD_PATIENCE: Duration = Duration::from_secs(1);
+/// A file server that is merely slow gets this long to let a process end by its true signal.
+const SERVER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The process, or the vfork child with this PID, must die of this signal whatever it had planned for it.
 pub struct FatalSignal(pub Pid, pub i32);
@@ -61,13 +65,14 @@ impl Process {
         }
     }
 
-    /// Returns when the victim has ended. A thread that waits for a disk cannot be stopped, so that may take any time.
+    /// Returns when the victim has ended. A wait that no signal ends, as for a frozen disk, may take any time.
     pub async fn end_by_signal(&mut self, FatalSignal(victim, signal): FatalSignal) -> anyhow::Result<()> {
         point("killing", self.pid).await;
         self.threads.values().for_each(|thread| thread.tracee.set_shielded(false));
+        let began = Instant::now();
         // An exec may kill the thread that is dealt the signal. The new program is then dealt it in the next round.
         loop {
-            let _ = self.halt().await;
+            let _ = self.halt_briefly().await;
             let mut groups: Vec<_> = self.threads.values().map(|thread| thread.group).collect();
             groups.retain(|group| victim == self.pid || victim == *group);
             groups.sort();
@@ -76,16 +81,17 @@ impl Process {
                 return self.release_all().await;
             }
             for group in groups {
-                // One stopped thread is enough.
-                let Some(thread) = self.threads.values().find(|thread| thread.group == group && thread.is_parked())
-                else {
+                let Some(taker) = self.take_parked_thread(group).await else {
+                    if began.elapsed() >= SERVER_PATIENCE {
+                        self.end_wait_for_server(group);
+                    }
                     continue;
                 };
-                if let Err(error) = self.deliver_fatal_signal(&thread.tracee, signal).await
-                    && !thread.tracee.is_dying()
+                if let Err(error) = self.deliver_fatal_signal(&taker, signal).await
+                    && !taker.is_dying()
                 {
                     tracing::error!(pid = %group, "signal {signal} could not be dealt: {error}");
-                    kill(thread);
+                    let _ = taker.signal_process(libc::SIGKILL);
                 }
                 // These threads will stop only to die.
                 self.threads.values_mut().filter(|thread| thread.group == group).for_each(|thread| {
@@ -95,17 +101,25 @@ impl Process {
         }
     }
 
-    async fn deliver_fatal_signal(&self, tracee: &Tracee, signal: i32) -> io::Result<()> {
-        if self.deputy.is_some() {
-            let mut script = Script::default();
-            let default_action = script.room(4);
-            script.call(libc::SYS_rt_sigaction, &[signal as u64, default_action, 0, 8]);
-            script.run(tracee).await?;
-        } else {
-            // An exec that crossed the fatal signal has taken the stub away. The new program will never need its stack.
-            let (site, stack) = (deputy::call_site(tracee).map_err(io::Error::other)?, tracee.registers()?.rsp);
-            tracee.write_words(stack, &[0; 4])?;
-            script::call_at(tracee, site, libc::SYS_rt_sigaction, [signal as u64, stack, 0, 8, 0, 0]).await?;
+    /// One stopped thread is enough to take a fatal signal, which then ends the waits of the others.
+    async fn take_parked_thread(&self, group: Pid) -> Option<Tracee> {
+        match self.threads.values().find(|thread| thread.group == group && thread.is_parked()) {
+            Some(thread) => Some(thread.tracee.clone()),
+            None if group == self.pid => self.record.spare.lock().await.take()?.park().await.ok(),
+            None => None,
+        }
+    }
+
+    /// With no thread to take the signal, only SIGKILL can end the wait. That changes the status, so it is sent only where it helps.
+    fn end_wait_for_server(&self, group: Pid) {
+        let threads = self.threads.values().filter(|thread| thread.group == group);
+        threads.filter(|thread| servers::is_in_killable_wait(&thread.tracee)).for_each(kill);
+    }
+
+    /// Touches the process's memory only if the signal's action has to be changed.
+    pub async fn deliver_fatal_signal(&self, tracee: &Tracee, signal: i32) -> io::Result<()> {
+        if Disposition::of(tracee, signal)?.action != Action::Terminate {
+            self.restore_default_action(tracee, signal).await?;
         }
         tracee.set_mask(!signal_bit(signal))?;
         tracee.signal(signal)?;
@@ -116,6 +130,21 @@ impl Process {
                 Ok(_) => {}
                 Err(_) => break,
             }
+        }
+        Ok(())
+    }
+
+    async fn restore_default_action(&self, tracee: &Tracee, signal: i32) -> io::Result<()> {
+        if self.deputy.is_some() {
+            let mut script = Script::default();
+            let default_action = script.room(4);
+            script.call(libc::SYS_rt_sigaction, &[signal as u64, default_action, 0, 8]);
+            script.run(tracee).await?;
+        } else {
+            // An exec that crossed the fatal signal has taken the stub away. The new program will never need its stack.
+            let (site, stack) = (deputy::call_site(tracee).map_err(io::Error::other)?, tracee.registers()?.rsp);
+            tracee.write_words(stack, &[0; 4])?;
+            script::call_at(tracee, site, libc::SYS_rt_sigaction, [signal as u64, stack, 0, 8, 0, 0]).await?;
         }
         Ok(())
     }

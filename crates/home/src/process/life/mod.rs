@@ -3,4 +3,5 @@
 pub mod births;
 pub mod deaths;
 mod failed_births;
+pub mod hangs;
 pub mod strays;

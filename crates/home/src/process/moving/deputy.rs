@@ -159,6 +159,7 @@ impl Process {
 
     /// Takes the stub away again.
     pub async fn detach(&mut self) -> anyhow::Result<()> {
+        self.record.dismiss_spare().await?;
         self.threads.values_mut().for_each(|thread| thread.slot = None);
         if let Some(Deputy { site, cpu_timers, .. }) = self.deputy.take() {
             let mut script = Script::default();
@@ -183,7 +184,8 @@ impl Process {
         }
         self.ignored.note_move(&mut self.threads, self.pid);
         self.deputy.as_mut().context("no deputy")?.cpu_timers = None;
-        self.empty(image).await
+        self.empty(image).await?;
+        self.make_spare(&self.any_thread()?).await
     }
 
     /// For a thread or a process that a deputy has just made, with the mask that its parent really has.
@@ -198,6 +200,9 @@ impl Process {
         }
         self.give_slot(tid, &mut script)?;
         start_serving(&tracee, self.threads.slot(tid)?, script).await?;
+        if tid == self.pid {
+            self.make_spare(&tracee).await?;
+        }
         tracee.set_mask(mask)?;
         Box::pin(self.release(tid)).await
     }

@@ -11,19 +11,20 @@ use anyhow::{bail, ensure};
 use roam_abi::cpu::signal_bit;
 use roam_image::precopy::FULL_SPEED;
 use roam_os::procfs::Fields;
-use roam_protocol::link::Order;
+use roam_protocol::link::{News, Order};
 use tokio::time::Instant;
 
 use super::transit::Mode;
 use crate::process::Process;
 use crate::process::life::deaths::FatalSignal;
 use crate::process::serving::signals::may_dump_core;
+use crate::record::Mail;
 use crate::trace::disposition::Action;
 
 /// A freeze that is shorter than this is never given up. A loss is known after 7 s, and has to be seen after 10.
 const SHORT_FREEZE: Duration = Duration::from_secs(1);
 /// Nothing tells the tracer of a signal for a stopped thread, so it looks this often.
-const SIGNAL_POLL: Duration = Duration::from_millis(250);
+pub const SIGNAL_POLL: Duration = Duration::from_millis(250);
 pub const REASON: &str = "it has to attend to a signal or a lost child first";
 
 #[derive(Default)]
@@ -99,6 +100,18 @@ impl Process {
             self.urgency.has_ended_a_move = self.urgency.until().is_some();
             ensure!(!self.urgency.has_ended_a_move, REASON);
         }
+        Ok(Instant::now() + SIGNAL_POLL)
+    }
+
+    /// The same while the keeper reads a file that the process maps, be it for a move or for a call of its body's.
+    pub fn check_wait_for_file(&mut self, since: Instant) -> anyhow::Result<Instant> {
+        if let Some((frozen, mode)) = self.transit.as_ref().and_then(|it| Some((it.frozen_since()?, it.mode))) {
+            return self.check_freeze(frozen, mode);
+        }
+        let is_needed = self.threads.values().any(|thread| thread.tracee.has_status())
+            || self.record.facts.borrow().has_lost_child
+            || self.record.inbox.borrow().iter().any(|mail| matches!(mail, Mail::News(_, News::Died(_))));
+        ensure!(!is_needed || since.elapsed() < SHORT_FREEZE, REASON);
         Ok(Instant::now() + SIGNAL_POLL)
     }
 

@@ -1,20 +1,31 @@
 //! A body maps copies of home's files. When one of those files is written to, the process comes home to see it.
 
 use std::ops::Range;
+use std::pin::pin;
 
 use anyhow::Context;
 use roam_protocol::image::FileId;
 use roam_protocol::link::Order;
 use roam_protocol::ranges::Ranges;
+use tokio::time::{Instant, timeout_at};
 
 use crate::files::mapped::Mapped;
 use crate::process::Process;
 use crate::process::moving::Recall;
+use crate::process::moving::urgency::SIGNAL_POLL;
 
 impl Process {
     /// Names a file that the body is to map at `parts`, and watches it from before it is read.
     pub async fn copy_of(&mut self, file: &Mapped, parts: Ranges) -> anyhow::Result<FileId> {
-        let source = self.job.files.identify(file).await?;
+        let (files, since) = (self.job.files.clone(), Instant::now());
+        let (mut identify, mut next_look) = (pin!(files.identify(file)), since + SIGNAL_POLL);
+        // The reading goes on if this gives up, so the file is ready for the next try.
+        let source = loop {
+            match timeout_at(next_look, &mut identify).await {
+                Ok(source) => break source?,
+                Err(_) => next_look = self.check_wait_for_file(since)?,
+            }
+        };
         let copies = &mut self.deputy.as_mut().context("no deputy")?.copies;
         parts.into_iter().for_each(|part| copies.add(part, source.clone()));
         self.pin_for_replay(&source);

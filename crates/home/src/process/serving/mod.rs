@@ -41,6 +41,10 @@ impl Process {
             point("exec-asked", self.pid).await;
         }
         let (tid, is_held) = (call.tid, self.record.is_held_here());
+        // Its spare thread would keep the old descriptors open.
+        if matches!(&call.request, Request::Packet(packet) if unshares_descriptors(packet)) {
+            self.record.dismiss_spare().await?;
+        }
         let call = self.consider_access(call);
         let copies_view = match &call.request {
             Request::Packet(packet) => self.check_copy(tid, packet.nr(), packet.args()),
@@ -281,4 +285,8 @@ impl Process {
             self.recall = Some(Recall { reason: obstacle.to_string(), native_call: None });
         }
     }
+}
+
+fn unshares_descriptors(packet: &Packet) -> bool {
+    packet.nr() == libc::SYS_close_range as u64 && packet.args()[2] as u32 & libc::CLOSE_RANGE_UNSHARE != 0
 }

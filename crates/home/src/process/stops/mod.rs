@@ -32,6 +32,11 @@ use crate::trace::interrupted::{Entry, Interrupted};
 impl Process {
     pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
+        if let Some(signal) = Box::pin(self.await_mappings(tid, status)).await {
+            let tracee = self.thread(tid)?.tracee.clone();
+            tracee.set_registers(tracee.registers()?.outside_call())?;
+            return Ok(Box::pin(self.deliver_fatal_signal(&tracee, signal)).await?);
+        }
         // A stop comes before a death, a move, and all else that is out of the ordinary.
         self.close_duplicates(Affected::All);
         self.ignored.note_stop(&mut self.threads, tid);

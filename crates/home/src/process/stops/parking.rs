@@ -21,12 +21,19 @@ use crate::process::thread::State;
 const HALT_PATIENCE: Duration = Duration::from_secs(2);
 /// That time is counted in spells, so that a pause of home itself uses up only one.
 const HALT_SPELLS: u32 = 10;
+const BRIEF_SPELLS: u32 = 2;
 
 impl Process {
     /// Parks every thread. They stay so until `release_all`.
     pub async fn halt(&mut self) -> anyhow::Result<()> {
         self.begin_halt();
-        self.await_halt(false).await
+        self.await_halt(false, HALT_SPELLS).await
+    }
+
+    /// The same for a death, which needs only one thread parked and so should not wait long for the others.
+    pub async fn halt_briefly(&mut self) -> anyhow::Result<()> {
+        self.begin_halt();
+        self.await_halt(false, BRIEF_SPELLS).await
     }
 
     fn begin_halt(&mut self) {
@@ -34,7 +41,7 @@ impl Process {
         self.threads.interrupt(|thread| !thread.is_parked());
     }
 
-    async fn await_halt(&mut self, is_for_move: bool) -> anyhow::Result<()> {
+    async fn await_halt(&mut self, is_for_move: bool, most_spells: u32) -> anyhow::Result<()> {
         let (mut deadline, mut spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, 0);
         loop {
             if let Some((tid, status)) = self.threads.next_status() {
@@ -49,7 +56,7 @@ impl Process {
                 bail!("it is in the middle of a vfork");
             } else if !self.wait_for_wakeup(Some(deadline)).await {
                 (deadline, spells) = (Instant::now() + HALT_PATIENCE / HALT_SPELLS, spells + 1);
-                ensure!(spells < HALT_SPELLS, "it is in a call that cannot be interrupted");
+                ensure!(spells < most_spells, "it is in a call that cannot be interrupted");
             }
         }
     }
@@ -58,13 +65,13 @@ impl Process {
     /// and `raise` would return too soon.
     pub async fn halt_for_move(&mut self) -> anyhow::Result<()> {
         self.begin_halt();
-        self.await_halt(true).await?;
+        self.await_halt(true, HALT_SPELLS).await?;
         for _ in 0..MOST_AT_ONCE {
             let Some(thread) = self.threads.values_mut().find(|thread| thread.is_due_a_signal()) else { break };
             // No other thread can take the signal, so this one stops for it before its next instruction.
             thread.state = State::Running;
             thread.tracee.resume(0)?;
-            self.await_halt(true).await?;
+            self.await_halt(true, HALT_SPELLS).await?;
             if self.recall.is_some() {
                 break;
             }

@@ -69,7 +69,7 @@ impl Process {
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => match ProcFile::behind(tid, result as i32) {
                 Some(ProcFile { view: Some(_), .. }) => self.views.is_reader = true,
                 Some(ProcFile { pid, .. }) => self.force_home(pid).await,
-                None => {}
+                None => self.hide_spare(tid, result as i32).await,
             },
             libc::SYS_prlimit64 if args[0] as i32 != 0 && args[2] != 0 => {
                 let target = views::process_of(Pid(args[0] as i32)).and_then(|pid| self.job.record(pid));
@@ -83,6 +83,15 @@ impl Process {
             _ => {}
         }
         Ok(result)
+    }
+
+    /// If the descriptor is of the folder that lists a deputy's threads, its spare one must go before that is read.
+    async fn hide_spare(&self, tid: Pid, descriptor: i32) {
+        let listed = self.job.servers.are_mounted().then(|| views::threads_listed_by(tid, descriptor)).flatten();
+        let Some(record) = listed.and_then(|pid| self.job.record(pid)) else { return };
+        record.facts.borrow_mut().lists_threads = true;
+        // It fails only if that process is ending, which must not fail this call.
+        let _ = record.dismiss_spare().await;
     }
 
     /// Says why a deputy may not make this call, if it would copy a view without reading it.
@@ -175,6 +184,7 @@ impl Process {
         // Others are shown the counters of its last report until its replay is over.
         let is_behind = subject.is_recovering() && !self.threads.contains_key(&file.tid) && view.has_counters();
         let sample = if view == View::Io || is_behind { None } else { self.look(subject, file.tid, view).await? };
+        let has_spare = subject.spare.lock().await.is_some();
         let facts = subject.facts.borrow();
         let (away, at_least) = facts.threads_at_move.get(&file.tid).copied().unwrap_or_default();
         let away = self.threads.get(&file.tid).map_or(away, |thread| thread.used_away);
@@ -191,6 +201,7 @@ impl Process {
             own: if file.is_of_thread || is_vfork_child { thread } else { process },
             thread,
             children_away: if has_children { subject.children_away() } else { Usage::default() },
+            spare_threads: u64::from(!is_vfork_child && has_spare),
             is_reading: file.tid == reader,
             is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
         };

@@ -1,0 +1,128 @@
+//! Keeps a hung file server from delaying a fatal signal, or any process but the one that waits for it. See `trace::servers`.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use roam_abi::cpu::signal_bit;
+use roam_os::procfs::{CoreTimes, Fields, Stat};
+use roam_os::tracee::{Status, Tracee};
+use roam_protocol::Pid;
+use tokio::time::{Instant, sleep};
+
+use super::deaths::FatalSignal;
+use crate::job::Job;
+use crate::process::Process;
+use crate::process::kills::overdue_signal;
+use crate::record::Mail;
+use crate::trace::disposition::{Action, Disposition};
+use crate::trace::servers;
+use crate::trace::spare::Spare;
+
+/// Nothing tells the tracer of a signal for a thread that waits in the kernel, so it looks.
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// Looking at so many threads takes a millisecond or two, and is followed by a rest.
+const THREADS_AT_ONCE: usize = 64;
+const REST: Duration = Duration::from_millis(20);
+
+/// The calls that can hold the lock on a process's mappings while they wait for a server, or that queue up behind those.
+const MAPPING_CALLS: [i64; 9] = [
+    libc::SYS_brk,
+    libc::SYS_madvise,
+    libc::SYS_mlock,
+    libc::SYS_mlock2,
+    libc::SYS_mlockall,
+    libc::SYS_mmap,
+    libc::SYS_mprotect,
+    libc::SYS_mremap,
+    libc::SYS_munmap,
+];
+/// The looks for those calls take about one part in so many of the time.
+const LOOK_DIVISOR: u32 = 10;
+const FIRST_POLL: Duration = Duration::from_millis(1);
+const LONGEST_POLL: Duration = Duration::from_millis(250);
+
+/// Tells each process of a fatal signal that it has left untaken for two looks in a row.
+pub async fn find_stuck_threads(job: Rc<Job>) {
+    let mut earlier = Vec::new();
+    loop {
+        sleep(LOOK_GAP).await;
+        let (threads, mut stuck) = (if job.servers.are_mounted() { job.tracer.running() } else { vec![] }, vec![]);
+        for threads in threads.chunks(THREADS_AT_ONCE) {
+            stuck.extend(threads.iter().filter_map(stuck_with_signal));
+            sleep(REST).await;
+        }
+        for &(pid, parent, signal) in stuck.iter().filter(|found| earlier.contains(*found)) {
+            // A vfork child is looked after with its parent.
+            let Some(record) = job.record(pid).or_else(|| job.record(parent)) else { continue };
+            if !record.inbox.borrow().iter().any(|mail| matches!(mail, Mail::Stuck(..))) {
+                record.post(Mail::Stuck(pid, signal));
+            }
+        }
+        earlier = stuck;
+    }
+}
+
+/// The thread's process, the parent of that, and a signal that natively would have ended it.
+fn stuck_with_signal(thread: &Tracee) -> Option<(Pid, Pid, i32)> {
+    let status = Fields::of(thread.tid(), "status").ok()?;
+    // The first process of a PID namespace survives what it has no handler for.
+    (status.all("State").next() == Some("D") && status.words("NStgid").last() != Some("1")).then_some(())?;
+    let due = (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !status.number("SigBlk", 16);
+    let is_fatal = |signal: &i32| due & signal_bit(*signal) != 0 && Action::of(&status, *signal) == Action::Terminate;
+    let [pid, parent] = ["Tgid", "PPid"].map(|key| Pid(status.number(key, 10) as i32));
+    Some((pid, parent, (1..=64).find(is_fatal).filter(|_| due & signal_bit(libc::SIGKILL) == 0)?))
+}
+
+impl Process {
+    pub fn on_stuck(&mut self, victim: Pid, signal: i32) {
+        // The end of a process would be that of its vfork child too, for which it may well be waiting.
+        if victim != self.pid || !self.threads.has_vfork_child(self.pid) {
+            self.fatal_signal.get_or_insert(FatalSignal(victim, signal));
+        }
+    }
+
+    /// For a new deputy, whose thread `maker` is parked.
+    pub async fn make_spare(&self, maker: &Tracee) -> anyhow::Result<()> {
+        let mut spare = self.record.spare.lock().await;
+        if self.job.servers.are_mounted() && !self.record.facts.borrow().lists_threads {
+            *spare = Spare::make(&self.job.tracer, maker).await?;
+        }
+        Ok(())
+    }
+
+    /// Before the keeper reads the memory of a process at home, for a thread that has stopped. If another thread waits for a
+    /// server inside `munmap`, that read would wait too, and with it the whole job. So only this process waits, until the other
+    /// thread has moved on. Returns a fatal signal that has come meanwhile.
+    pub async fn await_mappings(&mut self, tid: Pid, status: Status) -> Option<i32> {
+        let (began, mut poll) = (Instant::now(), FIRST_POLL);
+        let is_exposed = self.threads.len() > 1 && self.deputy.is_none() && !status.is_final();
+        (is_exposed && began >= self.next_mappings_look && self.job.servers.are_mounted()).then_some(())?;
+        let threads = self.threads.values().map(|thread| &thread.tracee).filter(|thread| !thread.is_stopped());
+        let mut holders: Vec<_> = threads
+            .filter(|thread| servers::blocked_call(thread).is_some_and(|nr| MAPPING_CALLS.contains(&nr)))
+            .filter_map(|thread| Some((thread.clone(), asleep_at_ns(thread)?)))
+            .collect();
+        self.next_mappings_look = began + began.elapsed() * LOOK_DIVISOR;
+        while !holders.is_empty() {
+            if let Status::Signal(signal) = status
+                && Disposition::of(&self.threads[&tid].tracee, signal).ok()?.action == Action::Terminate
+            {
+                return Some(signal);
+            }
+            let awaited_signals = self.record.facts.borrow().awaited_signals;
+            if let Some(signal) = overdue_signal(&self.job, &self.threads, tid, awaited_signals) {
+                return Some(signal);
+            }
+            sleep(poll).await;
+            poll = LONGEST_POLL.min(poll * 2);
+            holders.retain(|(thread, since_ns)| asleep_at_ns(thread) == Some(*since_ns));
+        }
+        None
+    }
+}
+
+/// The CPU time of a thread that sleeps.
+fn asleep_at_ns(thread: &Tracee) -> Option<u64> {
+    matches!(Stat::of_thread(thread.tid()).ok()?.state, 'S' | 'D').then_some(())?;
+    Some(CoreTimes::of(thread.tid()).ok()?.running_ns)
+}

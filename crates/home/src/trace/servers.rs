@@ -1,0 +1,78 @@
+//! File servers, whose hangs a fatal signal ends natively but not in a traced process.
+//!
+//! The kernel turns a fatal signal into the SIGKILL that ends such a wait only if the process is not traced, or once one of
+//! its threads has taken the signal. Guarding against that has its costs, so a job pays them only while a server is mounted.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use roam_os::procfs::{self, Mount};
+use roam_os::tracee::Tracee;
+
+const KINDS: [&str; 14] = [
+    "9p", "afs", "beegfs", "ceph", "cifs", "fuse", "fuseblk", "gpfs", "lustre", "nfs", "nfs4", "smb3", "virtiofs",
+    "coda",
+];
+const FRESH: Duration = Duration::from_secs(1);
+
+/// The beginnings of the names of the kernel's functions that wait for a server, and that SIGKILL ends.
+const SERVER_WAITS: [&str; 11] = [
+    "__fuse_",
+    "afs_wait",
+    "autofs_wait",
+    "ceph_mdsc_wait",
+    "fuse_",
+    "nfs",
+    "p9_client_",
+    "request_wait_answer",
+    "rpc_",
+    "wait_for_free_credits",
+    "wait_for_response",
+];
+/// SIGKILL ends the wait for a page that is being read, but not for one that is being written.
+const PAGE_WAITS: [&str; 2] = ["folio_wait_bit", "wait_on_page_bit"];
+const READING_CALLS: [i64; 9] = [
+    // A page fault.
+    -1,
+    libc::SYS_execve,
+    libc::SYS_read,
+    libc::SYS_readv,
+    libc::SYS_pread64,
+    libc::SYS_preadv,
+    libc::SYS_preadv2,
+    libc::SYS_sendfile,
+    libc::SYS_copy_file_range,
+];
+
+/// The answer of the latest look at home's mounts, and when that was.
+#[derive(Default)]
+pub struct Servers(Cell<Option<(bool, Instant)>>);
+
+impl Servers {
+    pub fn are_mounted(&self) -> bool {
+        if let Some((are_mounted, _)) = self.0.get().filter(|(_, looked)| looked.elapsed() < FRESH) {
+            return are_mounted;
+        }
+        let is_served = |mount: Mount| mount.kind.split('.').next().is_some_and(|kind| KINDS.contains(&kind));
+        let are_mounted = procfs::mounts(std::process::id() as i32).is_ok_and(|mut mounts| mounts.any(is_served));
+        self.0.set(Some((are_mounted, Instant::now())));
+        are_mounted
+    }
+}
+
+/// Whether SIGKILL would end the wait that the thread is in. Linux does not say, so this goes by where it waits.
+pub fn is_in_killable_wait(thread: &Tracee) -> bool {
+    let Some(place) = own_text(thread, "wchan") else { return false };
+    let is_among = |names: &[&str]| names.iter().any(|name| place.starts_with(name));
+    is_among(&SERVER_WAITS)
+        || is_among(&PAGE_WAITS) && blocked_call(thread).is_some_and(|nr| READING_CALLS.contains(&nr))
+}
+
+/// The number of the call in which the thread sleeps or is stopped, and `None` if it runs.
+pub fn blocked_call(thread: &Tracee) -> Option<i64> {
+    own_text(thread, "syscall")?.split(' ').next()?.parse().ok()
+}
+
+fn own_text(thread: &Tracee, name: &str) -> Option<String> {
+    String::from_utf8(thread.task().ok()?.read_as_itself(name, 4096).ok()?).ok()
+}
