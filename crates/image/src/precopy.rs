@@ -95,9 +95,16 @@ impl Precopy {
     }
 
     /// Readies `pages` to be sent while the process runs, which it must not have done since the image was taken.
-    /// Writing up to `slack_bytes` meanwhile never slows it down.
-    pub fn start_round(&mut self, image: &Image, pages: &Memory, slack_bytes: u64) -> io::Result<Memory> {
-        let (private, anonymous, mut guarded) = (memory::private(image), anonymous(&image.mappings), Ranges::new());
+    /// Writing up to `slack_bytes` meanwhile never slows it down. `covered` has no pages of its own, and cannot be read.
+    pub fn start_round(
+        &mut self,
+        image: &Image,
+        pages: &Memory,
+        slack_bytes: u64,
+        covered: &[Range<u64>],
+    ) -> io::Result<Memory> {
+        let private = ranges::subtract(&memory::private(image), covered);
+        let (anonymous, mut guarded) = (anonymous(&image.mappings), Ranges::new());
         for mapping in &private {
             let is_anonymous = anonymous.binary_search_by_key(&mapping.start, |range| range.start).is_ok();
             match self.guards.guard(&self.pagemap, mapping.clone(), is_anonymous) {

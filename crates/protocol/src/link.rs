@@ -136,6 +136,8 @@ pub enum Order {
     Precopy {
         epoch: Epoch,
         slack_bytes: u64,
+        /// Where it maps files that have changed. It must not run unless it can be kept from those.
+        stale: crate::ranges::Ranges,
     },
     /// The move is given up while the body runs.
     Stay,

@@ -91,6 +91,9 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
             _ if GATE_CALLS.contains(&nr) => ALLOW,
             _ if [__NR_clone3, __NR_seccomp, __NR_userfaultfd].contains(&nr) => TRACE,
             _ if is_logged && [__NR_timer_create, __NR_timer_settime].contains(&nr) => TRACE,
+            _ if nr == __NR_madvise => {
+                Decision::when(is!(2: MADV_GUARD_INSTALL, MADV_GUARD_REMOVE), ALLOW, guest.clone())
+            }
             _ if nr == __NR_prctl => Decision::when(
                 is!(0: PR_SET_MM, PR_GET_TID_ADDRESS, PR_SET_NAME, PR_SET_TSC, PR_SET_THP_DISABLE),
                 ALLOW,

@@ -37,6 +37,12 @@ impl MappedCopies {
         self.0.iter().map(|(_, source)| source)
     }
 
+    /// Where it maps files that have changed.
+    pub fn stale(&self) -> Ranges {
+        let stale = self.0.iter().filter(|(_, source)| source.has_changed());
+        stale.fold(Ranges::new(), |all, (range, _)| ranges::union(&all, std::slice::from_ref(range)))
+    }
+
     /// Whether a page of one may have to be read from a file server.
     pub fn need_a_server(&self) -> bool {
         self.sources().any(|source| !source.file().server.is_local())

@@ -30,6 +30,7 @@ use std::time::Duration;
 use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Tracee;
 use roam_protocol::link::{News, Order};
+use roam_protocol::ranges::Ranges;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::time::Instant;
 
@@ -70,6 +71,8 @@ struct Process {
     /// The I/O of the move under way.
     transit: Option<Box<Transit>>,
     recall: Option<Recall>,
+    /// The stale copies from which its body is kept during the return that is under way.
+    covered: Ranges,
     recovery: Recovery,
     fatal_signal: Option<FatalSignal>,
     placing: Placing,
@@ -108,6 +111,7 @@ impl Process {
             halting: false,
             transit: None,
             recall: None,
+            covered: Ranges::new(),
             recovery: Recovery::default(),
             fatal_signal: None,
             family: Member::default(),

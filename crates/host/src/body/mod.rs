@@ -65,6 +65,8 @@ struct Body {
     phase: Phase,
     log: Log,
     departure: Option<Box<Departure>>,
+    /// Where it maps files that have changed, while it runs on its way home.
+    covered: Vec<Range<u64>>,
     /// While some of its memory is on the disk.
     page_file: Option<PageFile>,
     /// Until then a pre-copy does not slow it down.
@@ -106,6 +108,7 @@ impl Body {
             in_process: InProcess::default(),
             phase: Phase::Arriving,
             departure: None,
+            covered: Vec::new(),
             page_file: None,
             full_speed_until: Instant::now(),
             is_suspended: false,
@@ -197,7 +200,7 @@ impl Body {
             Order::Freeze { epoch, whole } => {
                 self.session.clone().runner.watchdog.hurry(self.freeze(epoch, whole)).await
             }
-            Order::Precopy { epoch, slack_bytes } => self.start_round(epoch, slack_bytes).await,
+            Order::Precopy { epoch, slack_bytes, stale } => self.start_round(epoch, slack_bytes, stale).await,
             Order::Stay => {
                 self.stay();
                 Ok(())

@@ -15,6 +15,7 @@ use roam_stub::{code, vdso};
 
 use super::Body;
 use super::calls::{Then, futex};
+use super::moves::stale;
 use crate::sandbox::{PROXY_SIGNAL, PROXY_SIGNAL_ON_SIGNAL_STACK};
 
 impl Body {
@@ -108,7 +109,9 @@ impl Body {
     pub(super) fn on_fault(&mut self, tid: Pid, info: SignalInfo) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
         let registers = tracee.registers()?;
-        if info.signal() == libc::SIGSEGV && info.code() == libc::SI_KERNEL {
+        if self.is_covered(info.address()) {
+            return self.go_home(tid, stale::REASON.to_owned(), false);
+        } else if info.signal() == libc::SIGSEGV && info.code() == libc::SI_KERNEL {
             let mut code = [0; 3];
             tracee.read_some(registers.rip, &mut code);
             let (len, rcx) = match code {

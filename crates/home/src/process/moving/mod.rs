@@ -27,6 +27,7 @@ pub use self::transit::{Recall, Transit};
 use crate::hosts;
 use crate::link::{RemoteBody, ReservedHost};
 use crate::process::Process;
+use crate::process::serving::mapped_files::STALE;
 use crate::process::thread::Thread;
 use crate::record::{Hold, Mail, MoveOrder};
 use crate::trace::interrupted::Interrupted;
@@ -83,7 +84,11 @@ impl Process {
         }
         self.record.hold.update(|hold| hold.filter(|hold| *hold == Hold::ForRoom));
         // A thread that needs home for a call waits at that call, and meanwhile the process can take its signals.
-        let is_long = recall.native_call.is_some() && self.record.resident_bytes() > SHORT_RETURN_BYTES;
+        // One that maps a file that has changed runs until it needs that file.
+        let is_stale = recall.reason == STALE;
+        let is_long = (recall.native_call.is_some() || is_stale) && self.record.resident_bytes() > SHORT_RETURN_BYTES;
+        self.covered =
+            self.deputy.as_ref().filter(|_| is_long && is_stale).map(|it| it.copies.stale()).unwrap_or_default();
         self.begin_move(None, Cause::Recall(recall), if is_long { Mode::Running } else { Mode::Recalled }).await
     }
 
@@ -157,6 +162,7 @@ impl Process {
 
     /// Tells everybody how a move has gone, and lets the process go on.
     async fn conclude(&mut self, cause: Cause, outcome: anyhow::Result<MoveRow>) -> anyhow::Result<()> {
+        self.covered.clear();
         let is_recall = matches!(cause, Cause::Recall(_));
         let is_hopeless = is_recall && outcome.as_ref().is_err_and(|failure| self.is_return_hopeless(failure));
         let outcome = outcome.map_err(|refusal| format!("{refusal:#}"));

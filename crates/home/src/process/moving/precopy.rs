@@ -33,7 +33,7 @@ impl Process {
     pub async fn begin_round(&mut self) -> NextEvent {
         let (epoch, slack_bytes) = (self.transit().epoch, self.transit().rounds.slack_bytes());
         if let Some(body) = self.record.live() {
-            body.order(Order::Precopy { epoch, slack_bytes });
+            body.order(Order::Precopy { epoch, slack_bytes, stale: self.covered.clone() });
             return Ok(None);
         }
         if self.transit().precopy.is_none() && !self.job.shares_descriptors.get() {
@@ -43,7 +43,7 @@ impl Process {
         let Some((precopy, pages)) = transit.precopy.as_mut().zip(transit.pages.as_mut()) else {
             return Ok(Some(Event::RoundBegun(false)));
         };
-        *pages = precopy.start_round(&image, pages, slack_bytes)?;
+        *pages = precopy.start_round(&image, pages, slack_bytes, &[])?;
         Ok(Some(Event::RoundBegun(true)))
     }
 

@@ -299,7 +299,9 @@ impl Process {
         }
         let undone = match self.record.is_away() {
             // The return that comes next will freeze it again, and it may not run before.
-            true if self.recall.is_some() || !is_frozen => self.clear_room(Order::Stay).await,
+            true if self.recall.is_some() || !is_frozen || !self.covered.is_empty() => {
+                self.clear_room(Order::Stay).await
+            }
             true => self.clear_room(Order::Run).await,
             false if self.transit().is_attached => self.detach().await,
             false => Ok(()),

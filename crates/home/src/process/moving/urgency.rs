@@ -92,7 +92,7 @@ impl Process {
         let noticed = self.check_for_fatal_signal()?;
         self.handle_lost_child();
         // One that cannot go on where it is would gain nothing.
-        if mode != Mode::Recalled {
+        if mode != Mode::Recalled && self.covered.is_empty() {
             if noticed & !self.urgency.signals != 0 {
                 self.urgency.signals |= noticed;
                 self.hurry();

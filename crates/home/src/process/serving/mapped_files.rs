@@ -6,13 +6,15 @@ use std::pin::pin;
 use anyhow::Context;
 use roam_protocol::image::FileId;
 use roam_protocol::link::Order;
-use roam_protocol::ranges::Ranges;
+use roam_protocol::ranges::{self, Ranges};
 use tokio::time::{Instant, timeout_at};
 
 use crate::files::mapped::Mapped;
 use crate::process::Process;
 use crate::process::moving::Recall;
 use crate::process::moving::urgency::SIGNAL_POLL;
+
+pub const STALE: &str = "it maps a file that has changed";
 
 impl Process {
     /// Names a file that the body is to map at `parts`, and watches it from before it is read.
@@ -45,13 +47,10 @@ impl Process {
 
     pub fn recall_if_copies_are_stale(&mut self) {
         let deputy = self.deputy.as_ref().filter(|_| self.record.is_away());
-        if deputy.is_some_and(|deputy| deputy.copies.sources().any(|source| source.has_changed())) {
+        if deputy.is_some_and(|deputy| !ranges::subtract(&deputy.copies.stale(), &self.covered).is_empty()) {
             self.order(Order::Pause);
             self.recovery.rule_out("a file that it maps has changed");
-            self.recall.get_or_insert_with(|| Recall {
-                reason: "it maps a file that has changed".to_owned(),
-                native_call: None,
-            });
+            self.recall.get_or_insert_with(|| Recall { reason: STALE.to_owned(), native_call: None });
         }
     }
 }

@@ -8,7 +8,7 @@ mod direct;
 pub mod forks;
 mod fscache;
 mod large_reads;
-mod mapped_files;
+pub mod mapped_files;
 mod repeats;
 mod shared_memory;
 pub mod signals;

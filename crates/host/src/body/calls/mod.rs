@@ -33,6 +33,7 @@ use self::mappings::FileMapping;
 use self::reads::Verdict;
 use self::repeats::Cacheable;
 use super::Body;
+use super::moves::stale;
 use super::shared_memory::{AWKWARD, Pending};
 use super::thread::{State, Unfinished};
 use crate::session::{BodyHandle, Meter};
@@ -109,6 +110,9 @@ impl Body {
         let tracee = self.tracee(tid)?;
         if waits::is_for_zero(nr, &args, |address, len| tracee.read(address, len).ok()) {
             return self.refuse(tid, nr, "waits for a zero that it could miss during a move");
+        }
+        if args.iter().any(|arg| self.is_covered(*arg)) {
+            return self.go_home(tid, stale::REASON.to_owned(), true);
         }
         let is_repeat = std::mem::take(&mut self.thread(tid)?.is_repeating) && !self.log.is_replayed();
         let duty = match table::route(nr, &args) {

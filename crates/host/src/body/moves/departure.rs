@@ -14,6 +14,7 @@ use roam_net::pages::Memory;
 use roam_os::maps::Region;
 use roam_protocol::image::{Backing, Image, Mapping, ThreadImage};
 use roam_protocol::link::{News, Step, Transfer};
+use roam_protocol::ranges::Ranges;
 use roam_protocol::{Epoch, Peer, ranges};
 use tokio::task::JoinSet;
 
@@ -47,6 +48,7 @@ impl Body {
         for tid in self.tids() {
             self.withdraw(tid).await?;
         }
+        self.uncover_stale().await?;
         self.remove_patches().await?;
         self.return_descriptors();
         self.send_log(Vec::new());
@@ -94,19 +96,19 @@ impl Body {
     }
 
     /// Lets the frozen body go on while its pages are sent, if that can be done.
-    pub async fn start_round(&mut self, epoch: Epoch, slack_bytes: u64) -> anyhow::Result<()> {
+    pub async fn start_round(&mut self, epoch: Epoch, slack_bytes: u64, stale: Ranges) -> anyhow::Result<()> {
         point("thawing", self.pid).await;
         let is_frozen = matches!(self.phase, Phase::Frozen);
         let mut departure = self.departure.take().filter(|_| is_frozen).context("home thawed a running body")?;
         let (leader, runner) = (self.tracee(self.pid)?, self.session.runner.clone());
-        if self.page_file.is_some() {
+        if self.page_file.is_some() || !self.cover_stale(stale).await? {
             // It will not run in any case.
             departure.precopy = None;
         } else if departure.precopy.is_none() {
             departure.precopy = runner.watchdog.hurry(Precopy::begin(&leader)).await.ok();
         }
         let Departure { image, pages, precopy, .. } = &mut *departure;
-        let step = match precopy.as_mut().map(|precopy| precopy.start_round(image, pages, slack_bytes)) {
+        let step = match precopy.as_mut().map(|precopy| precopy.start_round(image, pages, slack_bytes, &self.covered)) {
             Some(Ok(running)) => {
                 (*pages, self.phase) = (self.offer(running), Phase::Running);
                 Step::Precopying(true)

@@ -2,6 +2,7 @@
 
 mod arrival;
 mod departure;
+pub mod stale;
 
 pub use self::arrival::build;
 pub(super) use self::departure::Departure;

@@ -98,7 +98,7 @@ impl Body {
     /// Packs a call. A plain buffer in shared memory is left where it is, since that is where the deputy has it too.
     pub(super) fn pack(&self, nr: u64, args: &[u64; 6], window: Window) -> Result<(Packet, Receipt), &'static str> {
         let shape = table::shape(nr, args).unwrap_or_default();
-        if self.watched.is_empty() {
+        if self.watched.is_empty() && self.covered.is_empty() {
             return marshal::pack(nr, args, shape, &window);
         }
         let in_place = |(&arg, &address): (&Arg, &u64)| {
@@ -199,7 +199,7 @@ fn stated(len: Len, args: &[u64; 6]) -> Option<u64> {
     }
 }
 
-/// Notices when marshalling runs into a stand-in, which it would take for a bad pointer.
+/// Notices when marshalling runs into a stand-in or a covered file, which it would take for a bad pointer.
 struct Wary<'a> {
     body: &'a Body,
     window: Window<'a>,
@@ -208,7 +208,9 @@ struct Wary<'a> {
 
 impl Wary<'_> {
     fn note(&self, address: u64, len: u64) {
-        self.has_met_shared.update(|met| met || self.body.touches_shared(address..address.saturating_add(len)));
+        let range = address..address.saturating_add(len);
+        self.has_met_shared
+            .update(|met| met || self.body.touches_covered(range.clone()) || self.body.touches_shared(range));
     }
 }
 
