@@ -7,9 +7,9 @@ When a host's disk stalled for 7 s while a file was to be put in its cache, home
 The runner did its file operations on the thread that renews the lease.
 
 ## Fix
-Everything that a runner does with the cache's folder, and with the lists of what each user holds, now runs in order on one thread (`host/src/transfer/disk.rs`). Contents are
+Everything that a runner does with the cache's folder, and with the lists of what each user holds, now runs in order on one thread (`os/src/disk.rs`). Contents are
 read and written on the runtime's blocking threads, also for relays, so that they hold up no pages. These were less obvious:
-- The last close of a file without a name frees its blocks, and waits for a frozen file system. So the cache's files are closed on the disk's thread too.
+- The last close of a file without a name frees its blocks, which can wait for the disk. So the cache's files are closed on the disk's thread too.
 - `mmap` notes a file's time of access while it holds the lock on the body's mappings. So guests get their descriptors with `O_NOATIME`.
 - A reply for a guest that is on the disk reads its buffers back. They are now faulted in on another thread first.
 - A log that is a file is written by a short-lived thread, for which the writer waits 50 ms at most. Up to 1 MB of lines wait for a stalled disk, and further ones are dropped and counted.

@@ -6,6 +6,7 @@ pub mod clock;
 pub mod confine;
 pub mod cpu;
 pub mod credentials;
+pub mod disk;
 pub mod huge;
 pub mod inherit;
 pub mod maps;

@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use roam_os::credentials::as_stranger;
+use roam_os::disk::HeldFile;
 use roam_protocol::image::Audience;
 use rustix::fs::{Access, Stat, access, fstat, getxattr, stat};
 use rustix::io::Errno;
@@ -39,7 +39,7 @@ impl Audiences {
 
 /// Whether every user may read the file, and every folder on the way to it. `path` has no symbolic links, but may be
 /// one of another mount namespace, or one that the file no longer has.
-fn is_public(path: &Path, file: &OwnedFd) -> io::Result<bool> {
+fn is_public(path: &Path, file: &HeldFile) -> io::Result<bool> {
     let identity = |status: Stat| (status.st_dev, status.st_ino);
     let mut is_public = identity(stat(path)?) == identity(fstat(file)?);
     is_public &= is_open_to_all(path, Access::READ_OK)?;

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use roam_os::credentials::on_own_account;
+use roam_os::disk::HeldFile;
 use roam_os::task::path_of;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use tokio::io::unix::AsyncFd;
@@ -71,7 +72,7 @@ impl Inotify {
     pub async fn add(
         self: &Arc<Self>,
         client: Client,
-        (file, server): (&Arc<OwnedFd>, &Arc<FileServer>),
+        (file, server): (&Arc<HeldFile>, &Arc<FileServer>),
         events: WatchFlags,
     ) -> io::Result<i32> {
         let _adding = self.state.lock().adding.clone();

@@ -2,11 +2,11 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use roam_os::disk::HeldFile;
 use roam_os::maps::Region;
 use roam_os::task::{cached_status, path_of, reopen};
 use roam_os::tracee::Tracee;
@@ -20,7 +20,7 @@ pub const SETTLED_S: i64 = 2;
 #[derive(Clone)]
 pub struct Mapped {
     /// Open with `O_PATH`, which gives no rights to it. Closing that asks no server.
-    pub place: Arc<OwnedFd>,
+    pub place: Arc<HeldFile>,
     pub server: Arc<FileServer>,
 }
 
@@ -39,7 +39,7 @@ impl Mapped {
     pub fn behind(servers: &FileServers, thread: &Tracee, region: &Region) -> io::Result<Self> {
         let place = thread.task()?.mapped_file(&region.range)?;
         let server = servers.of(device_of(&cached_status(&place, "")?));
-        Ok(Self { place: Arc::new(place), server })
+        Ok(Self { place: Arc::new(File::from(place).into()), server })
     }
 
     pub fn name(&self) -> PathBuf {
@@ -92,7 +92,7 @@ impl Mapped {
 }
 
 impl Version {
-    fn of(file: &OwnedFd, how: AtFlags) -> io::Result<Self> {
+    fn of(file: &File, how: AtFlags) -> io::Result<Self> {
         let status = statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
         Ok(Self {
             device: device_of(&status),

@@ -57,11 +57,12 @@ pub struct Watch {
 
 /// A watched file with its descriptors, which all of its users share. As a mapping does, they keep a deleted file on its disk.
 pub struct Held {
-    pub file: Mapped,
     pub watch: Rc<Watch>,
     /// To look for writers. It is of a local file system.
     guarded: OnceCell<File>,
     canary: OnceCell<Canary>,
+    /// Dropped last, since only this can leave the freeing of a deleted file to another thread.
+    pub file: Mapped,
 }
 
 impl Held {

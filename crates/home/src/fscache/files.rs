@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{bail, ensure};
+use roam_os::disk::HeldFile;
 use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::fscache::{BLOCK_BYTES, CachedFile, Grant, MOST_BLOCKS};
 use rustix::fs::{OFlags, fcntl_getfl, fstat, tell};
@@ -79,7 +80,7 @@ fn unmarked_until_s(atime: Atime, file: impl AsFd) -> anyhow::Result<u64> {
     }
 }
 
-pub async fn read_blocks(file: Option<Arc<File>>, blocks: Range<u64>) -> Option<Vec<u8>> {
+pub async fn read_blocks(file: Option<Arc<HeldFile>>, blocks: Range<u64>) -> Option<Vec<u8>> {
     let (file, start) = (file?, blocks.start.checked_mul(BLOCK_BYTES)?);
     let wanted = blocks.end.checked_sub(blocks.start)?.min(MOST_BLOCKS) * BLOCK_BYTES;
     let len = wanted.min(file.metadata().ok()?.len().checked_sub(start)?);

@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use roam_os::disk::HeldFile;
 use roam_protocol::fscache::CacheLease;
 use rustix::process::{Resource, getrlimit};
 
@@ -27,7 +27,7 @@ pub struct KeptFiles {
 }
 
 struct Kept {
-    file: Arc<File>,
+    file: Arc<HeldFile>,
     /// The number of its latest grant.
     granted: AtomicU64,
     readers: FilePin,
@@ -38,7 +38,7 @@ pub type FilePin = Arc<()>;
 
 impl KeptFiles {
     /// A file that cannot be kept must not be granted. Its reads then go home, and their bytes into the log.
-    pub fn keep(&mut self, lease: CacheLease, file: Arc<File>) -> anyhow::Result<()> {
+    pub fn keep(&mut self, lease: CacheLease, file: Arc<HeldFile>) -> anyhow::Result<()> {
         let most = getrlimit(Resource::Nofile).current.map_or(MOST_FILES, |files| MOST_FILES.min(files / 4));
         let inode = file.metadata().map(|status| (status.dev(), status.ino()))?;
         ensure!(self.by_lease.len() < MOST_LEASES);
@@ -79,7 +79,7 @@ impl KeptFiles {
         self.by_lease.get(&lease).map(|kept| kept.readers.clone())
     }
 
-    pub fn get(&self, lease: CacheLease) -> Option<Arc<File>> {
+    pub fn get(&self, lease: CacheLease) -> Option<Arc<HeldFile>> {
         self.by_lease.get(&lease).map(|kept| kept.file.clone())
     }
 }

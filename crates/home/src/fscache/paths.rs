@@ -11,7 +11,7 @@ use roam_os::procfs::{self, Fields};
 use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::fscache::{CacheLease, Grant, LONGEST_PATH, LookupContext};
-use rustix::fs::{FileType, Mode, OFlags, fstat, openat, readlinkat};
+use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, fstat, fstatfs, openat2, readlinkat};
 use rustix::io::Errno;
 
 use super::mounts::Inode;
@@ -46,8 +46,15 @@ impl Place {
         Ok(Self { inode: Inode::of(&file)?, file })
     }
 
+    /// Fails rather than wait for a disk. A host asks for a lease only after the same call has been made, and again if it gets none.
     fn look_up(&self, name: &[u8]) -> Result<OwnedFd, Errno> {
-        openat(&self.file, name, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let open = |how| openat2(&self.file, name, flags, Mode::empty(), how);
+        match open(ResolveFlags::CACHED) {
+            // It has no disk, and so does not remember the names that it lacks.
+            Err(Errno::AGAIN) if fstatfs(&self.file)?.f_type == libc::TMPFS_MAGIC => open(ResolveFlags::empty()),
+            found => found,
+        }
     }
 
     fn copy(&self) -> anyhow::Result<Self> {

@@ -4,13 +4,13 @@
 //! open for writing, and that is checked again whenever anybody opens it. One that has had a writer is left alone for a while.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
+use roam_os::disk::HeldFile;
 use roam_os::procfs::Stat;
 use roam_os::task::{Task, reopen};
 use roam_os::writers::may_have_writers;
@@ -75,7 +75,7 @@ pub struct Watcher {
 struct Watched {
     leases: HashMap<Aspect, CacheLease>,
     /// Set if its status is leased. A plain file is open for reading.
-    held: Option<(Arc<File>, Status)>,
+    held: Option<(Arc<HeldFile>, Status)>,
 }
 
 impl Watcher {
@@ -129,11 +129,11 @@ impl Watcher {
         Ok(lease)
     }
 
-    pub fn lent_to(&self, host: &Arc<CacheClient>, lease: CacheLease) -> Option<Arc<File>> {
+    pub fn lent_to(&self, host: &Arc<CacheClient>, lease: CacheLease) -> Option<Arc<HeldFile>> {
         self.contents(lease).filter(|_| self.leases.is_held_by(lease, host))
     }
 
-    pub fn contents(&self, lease: CacheLease) -> Option<Arc<File>> {
+    pub fn contents(&self, lease: CacheLease) -> Option<Arc<HeldFile>> {
         Some(self.watched.get(&self.lent.get(&lease)?.0)?.held.as_ref()?.0.clone())
     }
 
@@ -268,7 +268,7 @@ impl Watcher {
 }
 
 /// The keeper's own descriptor: a duplicate of the program's would keep its locks alive.
-fn hold(file: &OwnedFd, inode: &Inode, written: &mut Written) -> anyhow::Result<(Arc<File>, Status)> {
+fn hold(file: &OwnedFd, inode: &Inode, written: &mut Written) -> anyhow::Result<(Arc<HeldFile>, Status)> {
     let how = if inode.is_file() { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
     let file = reopen(file, how)?;
     if inode.is_file() && may_have_writers(&file) {
@@ -276,5 +276,5 @@ fn hold(file: &OwnedFd, inode: &Inode, written: &mut Written) -> anyhow::Result<
         bail!("it may have a writer");
     }
     let status = status_of(&file)?;
-    Ok((Arc::new(file), status))
+    Ok((Arc::new(file.into()), status))
 }

@@ -18,6 +18,7 @@ use anyhow::{Context, ensure};
 use roam_abi::cpu::PAGE;
 use roam_image::memory::{self, span};
 use roam_image::script::{self, Script};
+use roam_os::disk::DiskFile;
 use roam_os::maps::{self, Region};
 use roam_os::tracee::Tracee;
 use roam_protocol::ranges::{self, Ranges};
@@ -25,7 +26,7 @@ use roam_protocol::ranges::{self, Ranges};
 use super::Body;
 use super::calls::Outstanding;
 use crate::session::{OnDisk, Session};
-use crate::transfer::{DiskFile, open_for_guests};
+use crate::transfer::open_for_guests;
 
 /// The body's task does about this much between two orders.
 const STEP_BYTES: u64 = 16 << 20;

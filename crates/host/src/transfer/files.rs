@@ -17,6 +17,7 @@ use anyhow::{Context, ensure};
 use roam_abi::cpu::PAGE;
 use roam_net::blob::{Blob, Place};
 use roam_net::random_bytes;
+use roam_os::disk::{self, DiskFile, DropLater};
 use roam_os::task::reopen;
 use roam_protocol::image::{Audience, FileId};
 use roam_protocol::local::RunnerSpec;
@@ -24,7 +25,6 @@ use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 
-use super::disk::{self, DiskFile, DropLater};
 use super::fetcher::{Fetcher, is_relayed};
 use super::holdings::Holdings;
 

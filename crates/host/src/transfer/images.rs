@@ -11,12 +11,13 @@ use anyhow::{Context, ensure};
 use roam_net::blob::{Blob, Place};
 use roam_net::pages::Memory;
 use roam_net::{random_bytes, sealed_pages};
+use roam_os::disk::DiskFile;
 use roam_protocol::image::{Audience, FileId};
 use roam_protocol::replay::{ImageKey, SealedPages};
 use roam_protocol::{Epoch, Peer, ranges};
 use tokio::task::spawn_blocking;
 
-use super::{DiskFile, MappedFiles};
+use super::MappedFiles;
 use crate::runner::Runner;
 
 pub struct Images {

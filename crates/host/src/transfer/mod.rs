@@ -1,14 +1,12 @@
 //! Bytes that a body needs from other nodes, and that are named by their hash: the files that it maps, and the memory that
 //! it shares with its family.
 
-mod disk;
 mod fetcher;
 mod files;
 mod holdings;
 mod images;
 mod templates;
 
-pub use self::disk::DiskFile;
 pub use self::fetcher::Fetcher;
 pub use self::files::{MappedFiles, open_for_guests};
 pub use self::images::Images;

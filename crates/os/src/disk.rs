@@ -1,4 +1,4 @@
-//! The thread on which a runner waits for its host's disk. Its own thread renews the lease, and so must never do that.
+//! The thread on which a runner or a keeper waits for a local disk, which the threads that keep leases and deadlines must never do.
 //!
 //! Short pieces of work run here in the order in which they were asked for. Reading and writing contents takes long even on a
 //! sound disk, and is left to the runtime's blocking threads.
@@ -6,8 +6,10 @@
 use std::borrow::Borrow;
 use std::fs::File;
 use std::ops::Deref;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{LazyLock, mpsc};
 
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use tokio::sync::oneshot;
 
 type Work = Box<dyn FnOnce() + Send>;
@@ -24,6 +26,10 @@ pub struct DropLater<T: Send + 'static>(Option<T>);
 
 pub type DiskFile = DropLater<File>;
 
+/// A file of the job's that a keeper holds open. It is closed on that thread if it has been deleted, and otherwise at once, so
+/// that whoever deletes it next also frees it.
+pub struct HeldFile(Option<File>);
+
 pub fn post(work: impl FnOnce() + Send + 'static) {
     QUEUE.send(Box::new(work)).expect("the thread never ends");
 }
@@ -32,7 +38,7 @@ pub fn post(work: impl FnOnce() + Send + 'static) {
 pub async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (done, outcome) = oneshot::channel();
     post(move || drop(done.send(work())));
-    outcome.await.expect("a panic ends the runner")
+    outcome.await.expect("a panic ends the process")
 }
 
 impl<T: Send> DropLater<T> {
@@ -59,5 +65,34 @@ impl<T: Send> Drop for DropLater<T> {
     fn drop(&mut self) {
         let value = self.0.take();
         post(move || drop(value));
+    }
+}
+
+impl From<File> for HeldFile {
+    fn from(file: File) -> Self {
+        Self(Some(file))
+    }
+}
+
+impl Deref for HeldFile {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        self.0.as_ref().expect("there until the drop")
+    }
+}
+
+impl AsFd for HeldFile {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        (**self).as_fd()
+    }
+}
+
+impl Drop for HeldFile {
+    fn drop(&mut self) {
+        let status = statx(&*self, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::NLINK);
+        if status.is_ok_and(|status| status.stx_nlink == 0) {
+            drop(self.0.take().map(DropLater::new));
+        }
     }
 }
