@@ -11,6 +11,7 @@ use roam_protocol::placement::Vacancy;
 
 use super::claims::Sites;
 use super::core_limit::CoreLimit;
+use super::kinds::Kinds;
 use super::process::{Process, State};
 use super::site::Site;
 use super::spell::Spell;
@@ -55,6 +56,15 @@ pub(super) struct Review<'a> {
     pub orders: &'a mut Vec<Order>,
 }
 
+/// What a process has, has allocated, or has been said by its user to need.
+pub(super) fn bytes_to_try(process: &Process, kinds: &Kinds) -> u64 {
+    let meter = &process.meter;
+    // One that was stopped as it grew would not get far in the little room that is enough for others.
+    let was_growing = meter.is_paused() || process.has_outgrown_host || process.held_for() == Some(Reason::Memory);
+    let room_bytes = meter.pledge.bytes().max(if was_growing { meter.own_bytes() / 4 } else { 0 });
+    meter.resident_bytes().saturating_add(room_bytes.max(ROOM_TO_RUN_BYTES)).max(kinds.stated_bytes)
+}
+
 impl Overdue {
     pub fn is_review_due(&self, now: Duration) -> bool {
         now >= self.next_review
@@ -76,7 +86,8 @@ impl Overdue {
         review.bring_starved_home();
         let tried = self.judge_trials(&mut review);
         let mut lacking = review.lacking();
-        self.least_bytes = lacking.iter().map(|birth| review.bytes_to_try(&review.table.processes[birth])).min();
+        self.least_bytes =
+            lacking.iter().map(|birth| bytes_to_try(&review.table.processes[birth], &review.table.kinds)).min();
         self.has_idle_core = review.sites.values().any(|site| site.idle_cores() > 0)
             || review.vacancies.iter().any(|vacancy| vacancy.spare_cores > 0);
         self.lack.note(now, !lacking.is_empty());
@@ -120,7 +131,9 @@ impl Overdue {
     fn claim_for_trials(&self, review: &mut Review, candidates: &[Birth], quota: impl Fn(&Destination) -> u32) {
         let now = review.now;
         let processes = candidates.iter().map(|birth| &review.table.processes[birth]);
-        let sizes = processes.filter(|process| review.may_leave(process)).map(|process| review.bytes_to_try(process));
+        let sizes = processes
+            .filter(|process| review.may_leave(process))
+            .map(|process| bytes_to_try(process, &review.table.kinds));
         let (count, bytes) = sizes.fold((0_u32, u64::MAX), |(count, least), bytes| (count + 1, least.min(bytes)));
         let mut wanted = count.saturating_sub(review.sites.values().map(|site| site.cores_coming(now)).sum());
         review.vacancies.retain(|vacancy| {
@@ -172,15 +185,6 @@ impl Review<'_> {
         });
     }
 
-    /// What it has, has allocated, or has been said by its user to need.
-    fn bytes_to_try(&self, process: &Process) -> u64 {
-        let meter = &process.meter;
-        // One that was stopped as it grew would not get far in the little room that is enough for others.
-        let was_growing = meter.is_paused() || process.has_outgrown_host || process.held_for() == Some(Reason::Memory);
-        let room_bytes = meter.pledge.bytes().max(if was_growing { meter.own_bytes() / 4 } else { 0 });
-        meter.resident_bytes().saturating_add(room_bytes.max(ROOM_TO_RUN_BYTES)).max(self.table.kinds.stated_bytes)
-    }
-
     fn may_leave(&self, process: &Process) -> bool {
         let site = &self.sites[&process.place];
         self.now >= process.stays_until
@@ -194,7 +198,7 @@ impl Review<'_> {
             true => (process.held_for().is_some(), process.meter.resident_bytes()),
             false => (self.may_leave(process) && self.can_receive(process, place), 0),
         };
-        let has_memory = site.unused_bytes().saturating_add(bytes_there) >= self.bytes_to_try(process);
+        let has_memory = site.unused_bytes().saturating_add(bytes_there) >= bytes_to_try(process, &self.table.kinds);
         can_get_there && has_memory && site.idle_cores() > 0
     }
 
@@ -214,7 +218,8 @@ impl Review<'_> {
         for birth in starved {
             let (process, site) = (&self.table.processes[&birth], &self.sites[&home]);
             let has_time = site.usage.load < (self.home_slots + HOME_SLACK) as f32;
-            let has_memory = site.pressure().is_none() && site.spare_bytes(true) >= self.bytes_to_try(process);
+            let has_memory =
+                site.pressure().is_none() && site.spare_bytes(true) >= bytes_to_try(process, &self.table.kinds);
             if has_time && has_memory && now >= process.stays_until && self.can_receive(process, &home) {
                 self.start(birth, &home);
             }

@@ -4,8 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use roam_protocol::Pid;
-use roam_protocol::placement::Shortfall;
+use roam_protocol::placement::{Shortfall, Vacancy};
 
+use super::overdue::bytes_to_try;
 use super::{Scheduler, queue};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,9 +58,11 @@ impl Scheduler {
             return stays.then(|| "it mostly reads and writes, which home would have to do for it anyway".to_owned());
         }
         let is_slower_away = !is_held && process.is_home() && queue::is_better_at_home(now, process, site);
-        let is_out_of_memory = self.outlook.shortfall == Some(Shortfall::Memory)
-            || process.held_for() == Some(Reason::Memory)
-            || process.meter.is_paused();
+        let bytes = bytes_to_try(process, &self.table.kinds);
+        let fits = |vacancy: &Vacancy| vacancy.spare_cores > 0 && vacancy.free_bytes >= bytes;
+        let is_short = process.held_for() == Some(Reason::Memory) || process.meter.is_paused();
+        let is_out_of_memory =
+            self.outlook.shortfall == Some(Shortfall::Memory) || (is_short && !self.outlook.vacancies.iter().any(fits));
         let obstacle = match () {
             () if process.needs_home => "it must be at home for a call, and home has no memory for it yet",
             () if self.mode != super::Mode::Automatic && is_oversubscribed && !is_out_of_memory => "its user pinned it",
@@ -86,9 +89,10 @@ impl Scheduler {
             }
             () if is_slower_away => "its calls would probably make it slower elsewhere; it is tried there after 20 s",
             () if self.overdue.sees_idle_core() && process.likely_growth_bytes(&self.table.kinds) > 0 => {
-                "it is expected to grow as its siblings did; it is tried on an idle node after 20 s, if it fits as it is"
+                "it is expected to grow as its siblings did; it is tried on an idle core after 20 s, if it fits as it is"
             }
-            () if !process.may_move(now) || self.overdue.sees_idle_core() => "a move is not yet worth its cost",
+            () if !process.may_move(now) => "a move is not yet worth its cost",
+            () if self.overdue.sees_idle_core() => "no idle core seems to suit it; it is tried on one after 20 s",
             () => "no reachable node has an idle core",
         };
         Some(match process.meter.disk_bytes().div_ceil(1 << 20) {
