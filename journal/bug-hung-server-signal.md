@@ -14,7 +14,7 @@ A process at home cannot be given a spare thread, which it would see, and a trac
 That changes its status, and so is done only where `wchan` shows a wait that SIGKILL ends.
 
 ## Test
-`tests/cases/hung-server-signal`.
+`tests/cases/hung-server-signal`. `tests/cases/hung-server-status` shows the status that is still wrong.
 
 ## Cost
 While a server is mounted, a read of `/proc/TID/status` a second for each thread, and no more than 3,000 a second. The signal acts 1 to 5 s late. A FUSE server that has read a request and takes
