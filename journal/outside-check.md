@@ -5,64 +5,63 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
-## Wider clients
-The clients lacked most requests behind the worst known bugs, so runs marked *wider* add them, and one fault.
+## At a00c126
+Each run had seven cores of its own, nothing was left out, and none was repeated. In all: 16 runs, 387 faults, 3,523 processes, 2,331 moves seen. The last column names rows of the list.
 
-| added | after |
-|---|---|
-| a System V segment attached where changed pages were just freed | `attach-in-return` |
-| a result written over an input that is mapped privately | `rewritten-input`, `truncated-map` |
-| scratch files that are mapped and removed, with a count of those that the keeper holds | `deleted-scratch` |
-| new private mappings of a file that is written through a shared one | `stale-mapping` |
-| writes and reads of 8 to 31 MB under a timer of 50 ms | `write-under-timer`, `big-reads` |
-| SIGTERM from outside, and only then the input with which a second thread would exit | `killed-but-succeeds` |
-| SIGUSR2 and SIGCHLD for a process with an idle second thread | `main-thread-signal`, `child-signal-thread` |
-| SIGTERM for a group while it forks; SIGWINCH during a thread's blocked write | `fork-after-kill`, `resized-window` |
-| sampling until an alarm; a large reservation, and then a lower limit | `replay-skips-work`, `replay-later-limit` |
-| a firewall at home that resets its links to one host | `replay-after-reset` |
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 2000 small | 23 | 126 | 238 | 10 | 0 | 31% | nothing |
+| 2000 small `--recover` | 23 | 137 | 261 | 1 | 25 | 42% | nothing |
+| 2001 large | 17 | 105 | 45 | 18 | 0 | 51% | nothing |
+| 2001 large `--recover` | 21 | 60 | 41 | 1 | 6 | 42% | R3 |
+| 2002 brisk | 88 | 295 | 398 | 110 | 0 | 49% | nothing |
+| 2002 brisk `--recover` | 87 | 196 | 482 | 25 | 65 | 51% | nothing |
+| 2003 tight | 12 | 74 | 20 | 23 | 0 | 38% | P4, P13 |
+| 2003 tight `--recover` | 12 | 45 | 25 | 3 | 8 | 32% | B17, P4, P6, P13 |
+| 2004 mixed | 22 | 258 | 102 | 25 | 0 | 49% | nothing |
+| 2004 mixed `--recover` | 20 | 179 | 122 | 2 | 12 | 55% | V1 |
+| 2005 calm | 2 | 53 | 28 | 3 | 0 | 81% | nothing |
+| 2005 calm `--recover` | 2 | 43 | 29 | 0 | 3 | 83% | nothing |
+| 2006 crowd | 23 | 767 | 238 | 78 | 0 | 52% | nothing |
+| 2006 crowd `--recover` | 21 | 744 | 242 | 1 | 29 | 49% | B17, A2, P4 |
+| 2007 packed | 7 | 250 | 32 | 4 | 0 | 56% | R3 |
+| 2007 packed `--recover` | 7 | 191 | 28 | 0 | 2 | 58% | nothing |
 
-They do not try FUSE, Python's pools or the holes in security, which only their cases check. The new clients were not run without roam.
+`commands`: 29 of 32 held. U5, U7 and M4 broke (7 to 9).
 
-## Runs
-Fixes were landing meanwhile, so the runs are of four commits, in this order. Each had seven cores of its own, and none was repeated.
-In all: 15 runs, 387 faults, 3,805 processes, 3,090 moves seen and 389,347 numbered lines. **Not run, for lack of time:** 1001 with `--recover`; 1004; 1005 with `--recover`; 1006 with `--recover`.
+## Wider clients, at 8d70a82
+The clients lack many requests behind the known bugs, so two further runs added them, and one fault: a firewall that resets a node's links to another.
+The requests are segments attached where pages were just freed; private mappings of files that are rewritten, shortened and regrown, or written through a shared mapping; writes and reads of 8 to 31 MB under a timer;
+breakpoints; CPU times in `/proc` and `SIGCHLD`; deadlines on a CPU clock; signals for a process with an idle thread, and for that thread's ID; input that follows a SIGTERM; sampling until an alarm; a limit after a large reservation; and `mbind`.
+They were run once without roam. One check failed there, on the ticks in a `SIGCHLD`, and was loosened from 15 to 3 of 40. The two runs went side by side, on three and four cores, and are not counted in the list.
 
-| commit | seed | faults | processes | moves | lost | recovered | cores busy | broken |
-|---|---|---|---|---|---|---|---|---|
-| 7722aae | 1000 small | 20 | 312 | 269 | 21 | 0 | 50% | nothing |
-| 7722aae | 1002 brisk `--recover` | 84 | 257 | 394 | 39 | 109 | 54% | nothing |
-| 7722aae | 1003 tight | 12 | 80 | 24 | 15 | 0 | 39% | nothing |
-| 7722aae | 1007 packed | 7 | 319 | 29 | 5 | 0 | 57% | nothing |
-| 7722aae | 1008 small, wider | 22 | 235 | 179 | 34 | 0 | 35% | B6 (2), P3 (3), P1 (4) |
-| 7722aae | 1004 mixed `--recover` | 23 | 145 | 96 | 2 | 5 | 43% | B11, B17: (1) |
-| e45068c | 1001 large | 21 | 95 | 45 | 12 | 0 | 32% | nothing |
-| e45068c | 1006 crowd | 25 | 854 | 630 | 83 | 0 | 50% | B11, P14: (1); P4, A2: (5) |
-| e45068c | 1005 calm | 2 | 50 | 41 | 2 | 0 | 82% | nothing |
-| 53d31f9 | 1016 small, wider | 24 | 269 | 257 | 7 | 0 | 40% | P4, A2: (5) |
-| 53d31f9 | 1000 small `--recover` | 22 | 242 | 411 | 0 | 24 | 49% | P4, A2: (5); B1 (6); B9, V4: (7); R3 (8) |
-| 53d31f9 | 1002 brisk | 86 | 294 | 327 | 121 | 0 | 54% | R3 (8) |
-| 5606b7a | 1024 small `--recover`, wider | 19 | 301 | 337 | 8 | 20 | 49% | P3 (9) |
-| 5606b7a | 1003 tight `--recover` | 13 | 60 | 17 | 0 | 5 | 39% | nothing |
-| 5606b7a | 1007 packed `--recover` | 7 | 292 | 34 | 0 | 6 | 58% | nothing |
-
-`commands` at e45068c: 27 of 32 held. U5, U7, M4 and P17 broke (10 to 13). U4 could not be built twice, for lack of Open MPI's headers and then its libraries; it then failed without roam, for a wrong `TMPDIR` of the check's own; with that mended it held at 5606b7a.
-A first try of the wider clients did not compile, and ran nothing.
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 2008 small | 22 | 123 | 358 | 8 | 0 | 88% | B6, R3, C4 |
+| 2008 small `--recover` | 24 | 154 | 383 | 3 | 12 | 77% | B6, B11, R3, V1, V3, C4, C5 |
 
 ## Each breach
-The bugs are told from the records, by their likeness to a case. All but (9) were known at dc0dbba; these seeds were not run on that commit.
+The known bugs are told from the records, by their likeness to a case. Whether a case is still open is in [the index](bugs.md).
 
-| | what the record shows | bug | since then |
+| | run | what the record shows | bug |
 |---|---|---|---|
-| 1 | a process that writes under a timer of 23 ms never ends; once in each of two runs | `write-under-timer` | mended, and not seen from 53d31f9 on |
-| 2 | SIGUSR2 went to the idle second thread, 4 times | `main-thread-signal` | mended, and not seen from 53d31f9 on |
-| 3 | a process that had been sent SIGTERM exited normally | `killed-but-succeeds` | mended, but see (9) |
-| 4 | after a reset at home, two bodies computed 1.3 and 3.7 s after their parent had seen SIGPWR | the cause of `replay-after-reset`, without `--recover`: `loss-after-reset` | mended in 8d8cd72 |
-| 5 | 7 processes in three runs were given up while their live host's disk stalled for 7.6 s or more | `host-disk-stall` | open |
-| 6 | a body woke from its host's pause, and computed after its replay had begun | known, without a case | mended in 3fd657a |
-| 7 | a CPU clock went back by 6 ms across a recovery | `replay-cpu-clock` | open at 5606b7a |
-| 8 | `wait4` gave 0.25 of 0.90 s, and 1.29 of 2.21 s, for processes that ended at home after time away | probably `exit-in-move-time`; the records do not show whether a move was under way | open at 5606b7a |
-| 9 | **new:** a process that had been held was sent SIGTERM, and was let catch up first. Its second thread read what was written after `kill` had returned, and exited with 77 | `held-outruns-kill`, which came with the fix of [signal-kills-held](bug-signal-kills-held.md). That case fails 3 of 3 at 5606b7a, where 8 of its 12 workers exit with 0. At dc0dbba it fails 2 of 2 with 3 workers, as many as have cores, which fits (3). Catching up watches one thread only, and the look at an exit does not count a signal that was put aside | open at 5606b7a |
-| 10 | a `sleep` outlived `roam kill` | `kill-misses-child` | open at 5606b7a |
-| 11 | a command on record lost its arguments after the 1,036th | `lost-command` | open at 5606b7a |
-| 12 | three settings ended the daemon at a reload | `reload-stops-node` | open at 5606b7a |
-| 13 | after 40 s, two users made 328 and 194 steps in 6 s | unequal shares: known as rare, without a case | open |
+| 1 | 2003, with and without `--recover` | a guest was killed on its host in a `MAP_POPULATE`, once in each | `populate-kills` |
+| 2 | 2006 `--recover` | two guests were given up while their live host's disk stalled for 9 s | `host-disk-stall` |
+| 3 | 2001 `--recover` | `wait4` gave 1.67 of 1.79 s for a process that ended during a move | `exit-in-move-time` |
+| 4 | 2007 | `wait4` gave 0.86 of 1.15 s for a process that ended at home, 2.3 s after it had come back | perhaps the same, but no move is on record then |
+| 5 | 2004 `--recover` | a fork was not recovered, since home no longer had the memory that it shares with its family | **new:** `twin-snapshots`, which fails with the same reason. By reading, `BlobRegistry` keeps one weak pointer for each hash, so a later snapshot of the same bytes hides an earlier one |
+| 6 | 2003 `--recover` | a replay on home itself was lost to home's pause of 8.3 s, and had to begin again | **new**, without a case |
+| 7 | `commands` | a `sleep` outlived `roam kill` | `kill-misses-child` |
+| 8 | `commands` | a command on record lost its arguments after the 1,036th | `lost-command` |
+| 9 | `commands` | three settings ended the daemon at a reload | `reload-stops-node` |
+| 10 | both wider runs | a `SIGCHLD` told of no CPU time, 6 times; a CPU deadline was late, 23 times; a signal for a second thread ran on the first, 51 times | `sigchld-cpu-time`, `cpu-deadline-late`, `aimed-from-outside` |
+| 11 | wider, `--recover` | changed pages outlived another process's shortening of their file, twice; a thread wrote after SIGTERM, once | `partly-regrown-map`, `killed-but-writes` |
+| 12 | wider, `--recover` | a process that maps a file privately, and changes it through a shared mapping, was still listed as recovering after 128 s. Each replay failed since the file had changed, and was begun again | **new**, without a case. The retries came with 8d70a82 |
+| 13 | wider, `--recover` | two processes were not recovered, since a file that they map had changed | no bug: recovery.md lists this, and the judge did not know that the new clients do it |
+
+[A stricter test](stricter-checks.md) found one more: `hung-identity-at-home`.
+
+## The earlier check
+It had 15 runs of seeds from 1000 to 1024, at 7722aae, e45068c, 53d31f9 and 5606b7a, while fixes were landing: 387 faults, 3,805 processes and 3,090 moves seen. Three had wider clients, and four of the 16 planned runs were left out for lack of time.
+It saw `write-under-timer`, `main-thread-signal`, `killed-but-succeeds`, `loss-after-reset`, a body beside its replay, and `held-outruns-kill`, which was new. All of those have been mended.
+It also saw `host-disk-stall`, `replay-cpu-clock`, probably `exit-in-move-time`, the same three breaches in `commands`, and once unequal shares: after 40 s, two users made 328 and 194 steps in 6 s.
