@@ -11,8 +11,11 @@ A node's own job is granted a reservation of no bytes in any case.
 
 An image that was skipped or not stored also used to wait a whole period for its next try. It now waits a twentieth of that, and twice as long after each further failure.
 
+The case still failed in one run of three after that. It compares two recoveries from a host that boots again at once. Home saw such a loss immediately if a reply of its own was on its way, which the new kernel
+answered with a reset, and otherwise after 7 s. Under `--recover` home now sends something to a host that has been silent for a second, so it always gets that reset.
+
 ## Test
 `tests/cases/no-later-images`, `crates/sched/tests/own_jobs.rs`, and the test of `Schedule` in `later_images.rs`.
 
 ## Cost
-While images cannot be stored, a process is frozen for four more tries at first.
+While images cannot be stored, a process is frozen for four more tries at first. After a cut of a few seconds under `--recover`, a renewal may have to wait for the retransmission of that probe.

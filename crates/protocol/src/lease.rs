@@ -16,6 +16,8 @@ pub const LOST_AFTER_NS: u64 = 7 * SECOND_NS;
 /// No process is kept frozen for a move to a host that has been silent for this long. It may be a parent that has a
 /// loss to see, within the same ten seconds.
 pub const DOUBTED_AFTER_NS: u64 = 2 * SECOND_NS;
+/// A host that has booted again says so only when something is sent to it on its old link.
+const PROBED_AFTER_NS: u64 = SECOND_NS;
 /// How long frozen bodies keep their memory for a home that may only be paused.
 pub const ABANDON_AFTER_NS: u64 = 600 * SECOND_NS;
 
@@ -74,6 +76,11 @@ impl SilenceTimer {
     /// As of the last `is_lost`.
     pub fn is_doubted(&self) -> bool {
         self.silence_ns >= DOUBTED_AFTER_NS
+    }
+
+    /// Likewise.
+    pub fn is_probe_due(&self) -> bool {
+        self.silence_ns >= PROBED_AFTER_NS
     }
 }
 

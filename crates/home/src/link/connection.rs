@@ -138,6 +138,11 @@ impl Connection {
             } else if self.silence.lock().is_doubted() {
                 self.pass_on(Incoming::Doubt);
             }
+            // Or the start of a replay would depend on whether a reply happened to be on its way. This grants no lease.
+            if self.shared.is_logged && self.silence.lock().is_probe_due() {
+                let token = self.round_trips.lock().token();
+                self.host.outbox.send_urgently(ToHost::Renewed { asked_ns: None, token });
+            }
         }
     }
 
