@@ -14,3 +14,7 @@ A body's arguments are said to end where they begin. The runner remembers the tr
 
 ## Cost
 `ps` on a host shows only a guest's name, in brackets, to root as well.
+
+## Attacks
+Another user read every `cmdline` and `environ` on the host without a pause, while guests arrived, forked, exec'd and set long titles, under `--on`, `--shuffle` and `--recover`. He saw nothing, and the titles were right at home.
+By reading, a replay arrives by the same code. The look for a new title had relied on the end of the arguments, and now always takes in the environment, up to a page.

@@ -21,3 +21,7 @@ Each fetch still writes to a new file that no other can open ([why](bug-poisoned
 
 ## Cost
 A few changes of thread for each file that is opened, one for each piece that is fetched or relayed, and a new thread for each line of a log that is a file. A move to a host whose disk has stalled still waits for it.
+
+## Attacks
+`stalled-log` fails on the code before this fix. The rest was only read: each fetch still has a file of its own, a piece is written and hashed under one lock and only if it is the next,
+so a write that outlives its fetch cannot reach a file that has been checked; and counting, making room and allocating keep their order on the one thread.

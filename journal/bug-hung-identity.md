@@ -14,3 +14,6 @@ Runners and keepers do the same, with `Identity::read_files_in_background`.
 
 ## Cost
 A change of thread four times a second.
+
+## Attacks
+The same stall at home is [mended too](bug-hung-identity-at-home.md).

@@ -17,3 +17,6 @@ Trying the lock itself from another thread would not do: it is free for readers 
 
 ## Cost
 While a server is mounted, the looks take up to a tenth of the time of a threaded process that stops often. A wait that begins between a look and the read is missed.
+
+## Attacks
+The wait froze threads that natively run, and could deadlock with a userfaultfd ([mended](bug-waiting-mapper.md)).

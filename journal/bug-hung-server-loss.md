@@ -18,4 +18,9 @@ The job's processes do not find it counted in `stat` or `status`. A deputy witho
 `tests/cases/hung-server-loss`. `tests/cases/spare-thread` checks that the program does not notice the thread.
 
 ## Cost
-Only while a server is mounted: a thread for each deputy, which takes a few stops to make and to end, and counts against `RLIMIT_NPROC`. It shows from outside the job, and in the count of links of `/proc/PID/task`.
+Only while a server is mounted: a thread for each deputy, which takes a few stops to make and to end, and counts against `RLIMIT_NPROC`. It shows from outside the job.
+
+## Attacks
+Forty of the small programs ran beside a FUSE mount, away and under both kinds of shuffle. So did 70 stops of a group that forks and execs, `setuid`, and `unshare`. None of these noticed the spare thread.
+A limit on processes did ([mended](bug-spare-at-limit.md)), and so did a count of links and a group's priority ([mended](bug-spare-counted.md)). A loss on a stalled local disk had become SIGKILL ([mended](bug-hung-disk-loss.md)).
+`spare-thread` also passes on the code before this fix, as it should: it guards against the fix's side effects.

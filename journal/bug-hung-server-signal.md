@@ -19,3 +19,7 @@ That changes its status, and so is done only where `wchan` shows a wait that SIG
 ## Cost
 While a server is mounted, a read of `/proc/TID/status` a second for each thread, and no more than 3,000 a second. The signal acts 1 to 5 s late. A FUSE server that has read a request and takes
 over 4 s to answer or abandon it also makes the status that of SIGKILL.
+
+## Attacks
+A server that was only slow gave the status of SIGKILL, where it had been right before ([mended](bug-slow-server-status.md)). No way was found to mend `hung-server-status`: the kernel fixes the status as SIGKILL is sent,
+and lets go of a thread that is not stopped only when its tracer's thread ends, which traces the whole job. A hung local disk with no server mounted is shown by `tests/cases/hung-disk-signal`.

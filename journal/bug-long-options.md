@@ -15,3 +15,6 @@ The limit of 64 kB holds only for users other than root, and the command says so
 
 ## Cost
 None that can be measured.
+
+## Attacks
+`--hosts`, `--on` and `--confine` with 20,000 to 100,000 quotation marks each gave an error at once, and a command of 100,000 arguments ran.

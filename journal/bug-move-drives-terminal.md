@@ -14,3 +14,6 @@ Every refusal of the daemon's loses them where the command reads it (`cli/src/cl
 
 ## Cost
 None.
+
+## Attacks
+Only read: refusals, tables, events, `roam why`, `roam top` and word of a loss all pass through `printable`, which also removes the C1 controls.

@@ -15,3 +15,6 @@ The daemon runs it once more before it gives way, and says which port it holds, 
 
 ## Cost
 `roam daemon --check` now fails on a node that is in no cluster, as the daemon would.
+
+## Attacks
+Wrong values of `metrics`, `state` and `cache` were survived. One of `guests_cgroup` was not ([mended](bug-reload-wrong-cgroup.md)).

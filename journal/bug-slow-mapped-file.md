@@ -15,3 +15,6 @@ A guest that waits in `mmap` for the same reason is covered too: after a second,
 
 ## Cost
 A move or a stay away can be given up for a signal.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

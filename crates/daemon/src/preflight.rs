@@ -7,6 +7,7 @@ use std::{env, fs, process};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use roam_net::identity::Identity;
+use roam_os::cgroup::Cgroup;
 use rustix::net::SocketAddrUnix;
 
 use crate::{Settings, trouble};
@@ -43,7 +44,12 @@ pub fn check(settings: &Settings) -> Result<()> {
     let address = if is_new { wanted } else { SocketAddr::new(wanted.ip(), 0) };
     let refusal = |transport, error| anyhow!(trouble::listening(transport, address, "port", &error));
     TcpListener::bind(address).map_err(|error| refusal("TCP", error))?;
-    UdpSocket::bind(address).map(drop).map_err(|error| refusal("UDP", error))
+    UdpSocket::bind(address).map_err(|error| refusal("UDP", error))?;
+    // The path may start from the daemon's cgroup, which only its own child is in. The successor would make it in a moment.
+    if held_port.is_some() {
+        Cgroup::own()?.child(settings.guests_cgroup()).create().context("`guests_cgroup`")?;
+    }
+    Ok(())
 }
 
 /// Root passes every test of permissions, even in `/proc`, so this has to make something.

@@ -64,6 +64,8 @@ pub enum Duty {
     Unmap,
     Remap,
     Sync,
+    /// `madvise` that reads pages in, which would fail where a file that has changed is covered.
+    Populate,
     /// `shmat` and `shmdt`.
     Attach,
     Detach,

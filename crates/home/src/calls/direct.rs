@@ -34,7 +34,7 @@ use super::slot::{PostedCall, Slot};
 use super::tally::Tally;
 use crate::files::watches::Changes;
 use crate::recovery::Log;
-use crate::trace::{privileges, transfer, views};
+use crate::trace::{privileges, spare, transfer, views};
 
 /// A doorbell costs more than all the rest of a call. So when a batch brings this many calls, their results are looked for
 /// a moment later instead. Calls that come singly are never delayed.
@@ -333,6 +333,7 @@ impl Loan {
         let affected = Affected::by(packet);
         let is_special = match packet.nr() as i64 {
             _ if table::changes_mappings(packet.nr()) => true,
+            _ if spare::shows_own(packet) || spare::shows_any(packet) => true,
             libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
             _ => affected == Affected::All || affected != Affected::None && self.is_writing(),
         };

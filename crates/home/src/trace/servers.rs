@@ -44,32 +44,53 @@ const READING_CALLS: [i64; 9] = [
     libc::SYS_copy_file_range,
 ];
 
-/// The answer of the latest look at home's mounts, and when that was.
+/// The calls that can hold the lock on a process's mappings while they wait for a server, or that queue up behind those.
+const MAPPING_CALLS: [i64; 4] = [libc::SYS_brk, libc::SYS_mprotect, libc::SYS_mremap, libc::SYS_munmap];
+/// These can too, but they give the lock up while they wait for a page to be read.
+const POPULATING_CALLS: [i64; 5] =
+    [libc::SYS_madvise, libc::SYS_mlock, libc::SYS_mlock2, libc::SYS_mlockall, libc::SYS_mmap];
+/// So does every call that waits for the reader of a userfaultfd, which is often another thread of the process.
+const USERFAULT_WAITS: [&str; 2] = ["handle_userfault", "userfaultfd_"];
+
 #[derive(Default)]
-pub struct Servers(Cell<Option<(bool, Instant)>>);
+pub struct Servers {
+    /// The answer of the latest look at home's mounts, and when that was.
+    last_look: Cell<Option<(bool, Instant)>>,
+    /// The job has met a limit on its processes, or would notice spare threads in another way.
+    pub forgoes_spares: Cell<bool>,
+}
 
 impl Servers {
     pub fn are_mounted(&self) -> bool {
-        if let Some((are_mounted, _)) = self.0.get().filter(|(_, looked)| looked.elapsed() < FRESH) {
+        if let Some((are_mounted, _)) = self.last_look.get().filter(|(_, looked)| looked.elapsed() < FRESH) {
             return are_mounted;
         }
         let is_served = |mount: Mount| mount.kind.split('.').next().is_some_and(|kind| KINDS.contains(&kind));
         let are_mounted = procfs::mounts(std::process::id() as i32).is_ok_and(|mut mounts| mounts.any(is_served));
-        self.0.set(Some((are_mounted, Instant::now())));
+        self.last_look.set(Some((are_mounted, Instant::now())));
         are_mounted
     }
 }
 
 /// Whether SIGKILL would end the wait that the thread is in. Linux does not say, so this goes by where it waits.
 pub fn is_in_killable_wait(thread: &Tracee) -> bool {
-    let Some(place) = own_text(thread, "wchan") else { return false };
-    let is_among = |names: &[&str]| names.iter().any(|name| place.starts_with(name));
-    is_among(&SERVER_WAITS)
-        || is_among(&PAGE_WAITS) && blocked_call(thread).is_some_and(|nr| READING_CALLS.contains(&nr))
+    waits_in(thread, &SERVER_WAITS)
+        || waits_in(thread, &PAGE_WAITS) && blocked_call(thread).is_some_and(|nr| READING_CALLS.contains(&nr))
+}
+
+/// Whether the thread sleeps where it may hold the lock on its process's mappings, or wait for it.
+pub fn may_hold_mappings(thread: &Tracee) -> bool {
+    let Some(nr) = blocked_call(thread) else { return false };
+    (MAPPING_CALLS.contains(&nr) || POPULATING_CALLS.contains(&nr) && !waits_in(thread, &PAGE_WAITS))
+        && !waits_in(thread, &USERFAULT_WAITS)
+}
+
+fn waits_in(thread: &Tracee, names: &[&str]) -> bool {
+    own_text(thread, "wchan").is_some_and(|place| names.iter().any(|name| place.starts_with(name)))
 }
 
 /// The number of the call in which the thread sleeps or is stopped, and `None` if it runs.
-pub fn blocked_call(thread: &Tracee) -> Option<i64> {
+fn blocked_call(thread: &Tracee) -> Option<i64> {
     own_text(thread, "syscall")?.split(' ').next()?.parse().ok()
 }
 

@@ -8,6 +8,7 @@ use roam_abi::cpu::Registers;
 use roam_image::script::Script;
 use roam_os::tracee::{Status, Tracee, Wakeup, gone};
 use roam_os::tracer::{self, Tracer};
+use roam_protocol::marshal::Packet;
 use roam_stub::code;
 use tokio::task::JoinHandle;
 
@@ -56,6 +57,32 @@ impl Spare {
             thread.resume(signal_of(status))?;
         }
         Ok(())
+    }
+}
+
+/// Whether the process would notice its own spare thread by this call.
+pub fn shows_own(packet: &Packet) -> bool {
+    match packet.nr() as i64 {
+        // The thread would keep the old descriptors open.
+        libc::SYS_close_range => packet.args()[2] as u32 & libc::CLOSE_RANGE_UNSHARE != 0,
+        // The folder of threads has a link for each, by which sandboxes count them.
+        libc::SYS_stat | libc::SYS_lstat | libc::SYS_newfstatat | libc::SYS_statx => {
+            let path = packet.inputs().split(|byte| *byte == 0).next().unwrap_or_default();
+            let mut names = path.rsplit(|byte| *byte == b'/').filter(|name| !name.is_empty());
+            names.next() == Some(b"task")
+                && names.next().is_some_and(|name| name == b"self" || name.iter().all(u8::is_ascii_digit))
+        }
+        _ => false,
+    }
+}
+
+/// Whether the call asks for the best priority in a group of processes. A spare thread keeps the one that it was born with.
+pub fn shows_any(packet: &Packet) -> bool {
+    const IOPRIO_WHO_PROCESS: u32 = 1;
+    match packet.nr() as i64 {
+        libc::SYS_getpriority => packet.args()[0] as u32 != libc::PRIO_PROCESS,
+        libc::SYS_ioprio_get => packet.args()[0] as u32 != IOPRIO_WHO_PROCESS,
+        _ => false,
     }
 }
 

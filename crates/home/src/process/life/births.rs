@@ -1,6 +1,7 @@
 //! New threads, new processes and new programs, made natively at home or for a body.
 
 use crate::hosts;
+use std::io;
 use std::rc::Rc;
 
 use anyhow::Context;
@@ -142,26 +143,13 @@ impl Process {
     pub async fn clone_deputy(&mut self, tid: Pid, sequence: u64, flags: u64) -> anyhow::Result<()> {
         point("fork-asked", self.pid).await;
         self.send_delayed_ctrl_c()?;
-        let (tracee, mut script) = (self.thread(tid)?.tracee.clone(), Script::default());
-        let asked = if flags & CLEAR_SIGHAND == 0 {
-            script.attempt(libc::SYS_clone, &[flags & DEPUTY_FLAGS])
-        } else {
-            let args = script.data(&[flags & DEPUTY_FLAGS & !EXIT_SIGNAL, 0, 0, 0, flags & EXIT_SIGNAL, 0, 0, 0]);
-            script.attempt(libc::SYS_clone3, &[args, 64])
-        };
-        // A signal to the group must end the parent before the fork, or reach the child too. The kernel sees to that, unless it is blocked.
-        let mask = tracee.mask()?;
-        if flags & THREAD == 0 {
-            script.expose_first_call(mask | self.ignored.flood());
+        let tracee = self.thread(tid)?.tracee.clone();
+        let (mask, mut result) = (tracee.mask()?, self.try_clone(&tracee, flags).await?);
+        // Spare threads count against the limits on processes.
+        if result == -i64::from(libc::EAGAIN) && self.job.servers.are_mounted() {
+            self.dismiss_all_spares().await;
+            result = self.try_clone(&tracee, flags).await?;
         }
-        self.job.forking.borrow_mut().insert(tid);
-        let made = match script.run(&tracee).await {
-            // A child outlives a parent that is killed in its fork, and the parent's body can still give it its memory.
-            Err(error) if flags & THREAD == 0 && tracee.is_dying() => await_orphan(&self.job, tid).await.ok_or(error),
-            outcome => outcome.map(|results| results.result(asked)),
-        };
-        self.job.forking.borrow_mut().remove(&tid);
-        let result = made?;
         if result == -ERESTARTNOINTR {
             // From a trap, it runs until it takes the signal, or enters its wait because another thread has.
             tracee.resume_to_trap(0)?;
@@ -205,6 +193,29 @@ impl Process {
         }
         process.spawn();
         Ok(())
+    }
+
+    /// Returns the result of the deputy's call.
+    async fn try_clone(&self, tracee: &Tracee, flags: u64) -> io::Result<i64> {
+        let (tid, mut script) = (Pid(tracee.tid()), Script::default());
+        let asked = if flags & CLEAR_SIGHAND == 0 {
+            script.attempt(libc::SYS_clone, &[flags & DEPUTY_FLAGS])
+        } else {
+            let args = script.data(&[flags & DEPUTY_FLAGS & !EXIT_SIGNAL, 0, 0, 0, flags & EXIT_SIGNAL, 0, 0, 0]);
+            script.attempt(libc::SYS_clone3, &[args, 64])
+        };
+        // A signal to the group must end the parent before the fork, or reach the child too. The kernel sees to that, unless it is blocked.
+        if flags & THREAD == 0 {
+            script.expose_first_call(tracee.mask()? | self.ignored.flood());
+        }
+        self.job.forking.borrow_mut().insert(tid);
+        let made = match script.run(tracee).await {
+            // A child outlives a parent that is killed in its fork, and the parent's body can still give it its memory.
+            Err(error) if flags & THREAD == 0 && tracee.is_dying() => await_orphan(&self.job, tid).await.ok_or(error),
+            outcome => outcome.map(|results| results.result(asked)),
+        };
+        self.job.forking.borrow_mut().remove(&tid);
+        made
     }
 
     pub async fn on_exec(&mut self, tid: Pid) -> anyhow::Result<()> {

@@ -1,6 +1,7 @@
 //! The end of threads and processes, and of their bodies.
 
 use crate::link::RemoteBody;
+use std::collections::HashMap;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use roam_abi::cpu::signal_bit;
 use roam_faults::{Bug, point};
 use roam_image::script::{self, Script};
+use roam_os::procfs::CoreTimes;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
@@ -22,7 +24,7 @@ use crate::trace::servers;
 
 /// How long the parent of a dead process waits for its body's last account of CPU time.
 const LAST_WORD_PATIENCE: Duration = Duration::from_secs(1);
-/// A file server that is merely slow gets this long to let a process end by its true signal.
+/// A file server that is merely slow gets this long for each answer, so that a process ends by its true signal.
 const SERVER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The process, or the vfork child with this PID, must die of this signal whatever it had planned for it.
@@ -69,7 +71,7 @@ impl Process {
     pub async fn end_by_signal(&mut self, FatalSignal(victim, signal): FatalSignal) -> anyhow::Result<()> {
         point("killing", self.pid).await;
         self.threads.values().for_each(|thread| thread.tracee.set_shielded(false));
-        let began = Instant::now();
+        let mut last_runs = HashMap::new();
         // An exec may kill the thread that is dealt the signal. The new program is then dealt it in the next round.
         loop {
             let _ = self.halt_briefly().await;
@@ -82,8 +84,9 @@ impl Process {
             }
             for group in groups {
                 let Some(taker) = self.take_parked_thread(group).await else {
-                    if began.elapsed() >= SERVER_PATIENCE {
-                        self.end_wait_for_server(group);
+                    // Without a server it waits for a local disk, and has had no spare thread by which to end rightly.
+                    if self.job.servers.are_mounted() {
+                        self.end_wait_for_server(group, &mut last_runs);
                     }
                     continue;
                 };
@@ -111,9 +114,17 @@ impl Process {
     }
 
     /// With no thread to take the signal, only SIGKILL can end the wait. That changes the status, so it is sent only where it helps.
-    fn end_wait_for_server(&self, group: Pid) {
-        let threads = self.threads.values().filter(|thread| thread.group == group);
-        threads.filter(|thread| servers::is_in_killable_wait(&thread.tracee)).for_each(kill);
+    /// A thread that still runs now and then is being answered, so its call will end. `last_runs` has each one's CPU time, and since when.
+    fn end_wait_for_server(&self, group: Pid, last_runs: &mut HashMap<Pid, (u64, Instant)>) {
+        for (tid, thread) in self.threads.iter().filter(|(_, thread)| thread.group == group) {
+            let latest = (CoreTimes::of(tid.0).map_or(0, |times| times.running_ns), Instant::now());
+            let last_run = last_runs.entry(*tid).or_insert(latest);
+            if last_run.0 != latest.0 {
+                *last_run = latest;
+            } else if last_run.1.elapsed() >= SERVER_PATIENCE && servers::is_in_killable_wait(&thread.tracee) {
+                kill(thread);
+            }
+        }
     }
 
     /// Touches the process's memory only if the signal's action has to be changed.

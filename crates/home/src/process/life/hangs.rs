@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use roam_abi::cpu::signal_bit;
-use roam_os::procfs::{CoreTimes, Fields, Stat};
+use roam_os::procfs::{self, CoreTimes, Fields, Stat};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use tokio::time::{Instant, sleep};
@@ -24,19 +24,10 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 const THREADS_AT_ONCE: usize = 64;
 const REST: Duration = Duration::from_millis(20);
 
-/// The calls that can hold the lock on a process's mappings while they wait for a server, or that queue up behind those.
-const MAPPING_CALLS: [i64; 9] = [
-    libc::SYS_brk,
-    libc::SYS_madvise,
-    libc::SYS_mlock,
-    libc::SYS_mlock2,
-    libc::SYS_mlockall,
-    libc::SYS_mmap,
-    libc::SYS_mprotect,
-    libc::SYS_mremap,
-    libc::SYS_munmap,
-];
-/// The looks for those calls take about one part in so many of the time.
+/// Under a lower limit on processes than this, spare threads could cost a process at home a fork, which the keeper would not see.
+const ROOMY_LIMIT: u64 = 4096;
+
+/// The looks for threads that hold up mappings take about one part in so many of the time.
 const LOOK_DIVISOR: u32 = 10;
 const FIRST_POLL: Duration = Duration::from_millis(1);
 const LONGEST_POLL: Duration = Duration::from_millis(250);
@@ -83,11 +74,25 @@ impl Process {
 
     /// For a new deputy, whose thread `maker` is parked.
     pub async fn make_spare(&self, maker: &Tracee) -> anyhow::Result<()> {
+        if !self.job.servers.are_mounted() {
+            return Ok(());
+        }
+        let [processes] = procfs::limits(maker.live_tid()?, [libc::RLIMIT_NPROC])?;
         let mut spare = self.record.spare.lock().await;
-        if self.job.servers.are_mounted() && !self.record.facts.borrow().lists_threads {
+        let is_unseen = processes.soft >= ROOMY_LIMIT && !self.job.servers.forgoes_spares.get();
+        if is_unseen && !self.record.facts.borrow().lists_threads {
             *spare = Spare::make(&self.job.tracer, maker).await?;
         }
         Ok(())
+    }
+
+    /// The job does without them from now on, since it would notice them.
+    pub async fn dismiss_all_spares(&self) {
+        self.job.servers.forgoes_spares.set(true);
+        for record in self.job.processes.all() {
+            // It fails only if that process is ending, and its spare thread with it.
+            let _ = record.dismiss_spare().await;
+        }
     }
 
     /// Before the keeper reads the memory of a process at home, for a thread that has stopped. If another thread waits for a
@@ -99,7 +104,7 @@ impl Process {
         (is_exposed && began >= self.next_mappings_look && self.job.servers.are_mounted()).then_some(())?;
         let threads = self.threads.values().map(|thread| &thread.tracee).filter(|thread| !thread.is_stopped());
         let mut holders: Vec<_> = threads
-            .filter(|thread| servers::blocked_call(thread).is_some_and(|nr| MAPPING_CALLS.contains(&nr)))
+            .filter(|thread| servers::may_hold_mappings(thread))
             .filter_map(|thread| Some((thread.clone(), asleep_at_ns(thread)?)))
             .collect();
         self.next_mappings_look = began + began.elapsed() * LOOK_DIVISOR;

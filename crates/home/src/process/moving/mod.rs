@@ -87,8 +87,8 @@ impl Process {
         // One that maps a file that has changed runs until it needs that file.
         let is_stale = recall.reason == STALE;
         let is_long = (recall.native_call.is_some() || is_stale) && self.record.resident_bytes() > SHORT_RETURN_BYTES;
-        self.covered =
-            self.deputy.as_ref().filter(|_| is_long && is_stale).map(|it| it.copies.stale()).unwrap_or_default();
+        // A file may have changed although the process comes home for a call.
+        self.covered = self.deputy.as_ref().filter(|_| is_long).map(|it| it.copies.stale()).unwrap_or_default();
         self.begin_move(None, Cause::Recall(recall), if is_long { Mode::Running } else { Mode::Recalled }).await
     }
 

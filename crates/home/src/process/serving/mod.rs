@@ -34,6 +34,7 @@ use crate::process::moving::Recall;
 use crate::process::moving::deputy;
 use crate::trace::obstacles;
 use crate::trace::privileges;
+use crate::trace::spare;
 
 impl Process {
     pub async fn on_call(&mut self, call: Call) -> anyhow::Result<()> {
@@ -41,9 +42,10 @@ impl Process {
             point("exec-asked", self.pid).await;
         }
         let (tid, is_held) = (call.tid, self.record.is_held_here());
-        // Its spare thread would keep the old descriptors open.
-        if matches!(&call.request, Request::Packet(packet) if unshares_descriptors(packet)) {
-            self.record.dismiss_spare().await?;
+        match &call.request {
+            Request::Packet(packet) if spare::shows_own(packet) => self.record.dismiss_spare().await?,
+            Request::Packet(packet) if spare::shows_any(packet) => self.dismiss_all_spares().await,
+            _ => {}
         }
         let call = self.consider_access(call);
         let copies_view = match &call.request {
@@ -285,8 +287,4 @@ impl Process {
             self.recall = Some(Recall { reason: obstacle.to_string(), native_call: None });
         }
     }
-}
-
-fn unshares_descriptors(packet: &Packet) -> bool {
-    packet.nr() == libc::SYS_close_range as u64 && packet.args()[2] as u32 & libc::CLOSE_RANGE_UNSHARE != 0
 }

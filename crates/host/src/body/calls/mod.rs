@@ -146,6 +146,11 @@ impl Body {
             Duty::Attach => self.on_attach(tid, args).await,
             Duty::Detach => self.on_detach(tid, args),
             Duty::Sync => self.on_sync(tid, args),
+            Duty::Populate => match args[0]..args[0].saturating_add(args[1]) {
+                range if self.touches_covered(range.clone()) => self.go_home(tid, stale::REASON.to_owned(), true),
+                range if self.touches_shared(range.clone()) => self.refuse(tid, nr, AWKWARD),
+                _ => self.allow(tid),
+            },
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
             // They survive an exec, and the deputy does not have them.

@@ -162,7 +162,7 @@ impl Body {
 
     /// Whether the thread has been stopped by `filter::watch` for a call that it may just as well make here.
     pub(super) fn is_false_alarm(&mut self, tid: Pid) -> anyhow::Result<bool> {
-        use libc::{MADV_DOFORK, MADV_DONTFORK, MADV_POPULATE_READ, MADV_POPULATE_WRITE};
+        use libc::{MADV_DOFORK, MADV_DONTFORK, MADV_POPULATE_WRITE};
         let tracee = self.tracee(tid)?;
         let registers = tracee.registers()?;
         let (nr, args) = (registers.orig_rax, registers.args());
@@ -172,8 +172,7 @@ impl Body {
         let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address));
         Ok(!match nr as i64 {
             libc::SYS_madvise => {
-                is_given_shared
-                    && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK | MADV_POPULATE_READ | MADV_POPULATE_WRITE)
+                is_given_shared && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK | MADV_POPULATE_WRITE)
             }
             libc::SYS_sigaltstack => is_given_shared || tracee.read_words(args[0]).is_ok_and(|[at]| self.is_shared(at)),
             _ => is_given_shared,

@@ -1,0 +1,16 @@
+# A loss during a read from a stalled disk was SIGKILL
+
+## How it showed
+A lost process whose deputy was reading from a stalled local disk ended with status 137, where SIGPWR is promised.
+
+## Cause
+With no file server mounted a deputy has no spare thread, but the [last resort for a hung server](bug-hung-server-signal.md) was used all the same.
+
+## Fix
+It is used only while a server is mounted. Otherwise the loss is seen when the disk answers.
+
+## Test
+`tests/cases/hung-disk-loss`.
+
+## Cost
+That delay, which a fatal signal has too (`tests/cases/hung-disk-signal`). Ending it would take a spare thread for every deputy on every machine, and would still give a process at home the wrong status.
