@@ -44,3 +44,11 @@ and `make test` prints a line with `NOT RUN` for each. They still count as passe
 
 ## Not done
 No test in the lab reaches a saturated home. The policy has one in `crates/sched/tests/moves.rs`, and `make bench BENCH=budget` reaches it.
+
+## A second reading
+Someone who did not write these changes read them all. Each rule accuses wherever it did before, and each test asserts all that it did, within the same time or less.
+- **One test can now stop early.** In `one_users_files_leave_room_for_anothers_on_a_hosts_disk` a refusal for memory would end the hoard as one for the disk does. It still has to take three files, and the next user's larger job would meet the same refusal and fail the test.
+- **Chance.** The new limits are the promised 10 s or more, and wait for conditions. `spoilt_records` has a fixed seed, and needs one handled signal and one wait in 8 s. A job is refused only for a host that home's daemon does not know,
+  which `TrueStatus` allows for. The runs of `make test` have nodes of one core, on which `NoIdleWaiting` is unchanged. The two tests in `neighbours` that no longer repeat a move were only read.
+- **One test did fail by chance.** `killing_threads` could send its `tgkill` while the first thread was still in `pthread_create`, which blocks all signals. On busy cores it failed 449 times in 1,852 without roam.
+  It now waits for both threads, and asserts the same. It then passed 1,680 times without roam, and 655 times at home, away and shuffled.

@@ -26,8 +26,13 @@ static void sleep_beside(void *(*body)(void *), long argument) {
 
 static void check_sender(void (*send)(pid_t)) {
     OK(pipe(to_child)), OK(pipe(to_parent));
-    pid_t child = IN_CHILD(sleep_beside(exit_when_told, 0));
-    expect(to_parent[0], "ready");
+    pid_t child = IN_CHILD({
+        start_thread(exit_when_told, 0);
+        // The C library blocks all signals in a thread while that starts another, which may be ready first.
+        put(to_parent[1], "ready");
+        for (;;) pause();
+    });
+    for (int thread = 0; thread < 2; thread++) expect(to_parent[0], "ready");
     send(child);
     put(to_child[1], "exit");
     EQ(status_of(child), SIGTERM);
