@@ -80,3 +80,8 @@ runner sees it coming, and nobody leaves while holding one.
 - **The deputy's protection** lags behind an `mprotect` in the body. The stand-in's file offset records it, so that the
   kernel keeps track through splits and forks, and an access that the deputy could not make goes home.
 - **`shmat`, `shmdt` and `mremap`** are rare, and are made at home. The process leaves again at once.
+
+## A test that depended on the speed of an access
+`a_heavy_user_goes_home_with_its_reason_and_is_not_bounced` failed twice on a loaded machine. Its program has 0.65 s of work, and `--shuffle 50` puts it at home for a third of its stays.
+At about 1 ms an access it finished in those stays, after 4,084 and 4,236 accesses away. Less what it had earned, that is under the 4,000 that send a process home, so roam had done right.
+The program now takes turns until the test has seen it come home, and then as many as before. The limits and the checks are unchanged.

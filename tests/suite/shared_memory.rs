@@ -1,12 +1,16 @@
 //! Shared memory stays at home: light users compute away all the same, and heavy users come home and stay.
 
-use roam_tests::{Lab, Node, PATIENCE, Travel, program, seconds, wait_until};
+use roam_tests::{Job, Lab, Node, PATIENCE, Travel, Value, program, seconds, wait_until};
 
 /// Runs `contend` under roam against a rival that roam knows nothing of, which checks that no turn was lost.
 fn contend(home: &Node, options: &str, turns: u64, steps: u64) -> Travel {
+    against_rival(home, turns, || home.run(options, &format!("contend {turns} {steps}")))
+}
+
+fn against_rival(home: &Node, turns: u64, start: impl FnOnce() -> Job) -> Travel {
     let rival = home.spawn("rm -f arena; exec ./contend rival");
     rival.ready();
-    home.run(options, &format!("contend {turns} {steps}")).wait_at_most(seconds(300)).ok();
+    start().wait_at_most(seconds(300)).ok();
     rival.close_input();
     assert_eq!(rival.wait().ok().lines().last(), Some(turns.to_string().as_str()));
     home.last_travel()
@@ -25,12 +29,21 @@ fn a_semaphore_and_a_counter_stay_exact_against_a_native_rival() {
 
 #[test]
 fn a_heavy_user_goes_home_with_its_reason_and_is_not_bounced() {
+    const TURNS: u64 = 50_000_000;
+    const REASON: &str = "it uses shared memory too often";
     let lab = Lab::with_nodes(3);
     let home = lab.node(0);
     home.install(&program("contend"));
     for options in ["--on n1", "--shuffle 50"] {
-        let travel = contend(&home, options, 50_000_000, 0);
-        travel.assert_was_away(&["it uses shared memory too often"]);
+        // The turns count only from its first return. Where accesses are slow, a shuffle's stays at home could see them all done before.
+        let travel = against_rival(&home, TURNS, || {
+            let (job, pid) = home.start_program(options, &format!("contend {TURNS} 0 -"));
+            let is_return = |event: &Value| event["pid"] == pid && event["reason"].to_string().contains(REASON);
+            wait_until("it to come home", PATIENCE, || home.events().iter().any(is_return));
+            home.shell(&format!("kill -USR1 {pid}")).ok();
+            job
+        });
+        travel.assert_was_away(&[REASON]);
         assert_eq!(travel.reasons_for_home.len(), 1, "{travel:?}");
         // Its stays last 0.5, 4, 32 and 256 seconds, and it makes some 4,000 accesses before the first and 1,000 before the others.
         assert!(travel.calls_forwarded < 12_000, "{travel:?}");

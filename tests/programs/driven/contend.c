@@ -1,13 +1,14 @@
 // Contends for a semaphore and a counter in the file `arena`.
 //   contend rival          makes the file, takes turns until its input ends, and checks the totals
 //   contend TURNS STEPS    takes so many turns, and computes so many steps after each
+//   contend TURNS STEPS -  the same, after as many turns as it has time for before a SIGUSR1
 #include "check.h"
 #include <semaphore.h>
 
 typedef struct {
     sem_t lock;
     volatile long guarded;
-    long turns_of_others;
+    long turns_of_others, early_turns_of_others;
     // Neighbours in one word, so that a change to one could undo a change to the other.
     atomic_int counter;
     volatile int rivals_own;
@@ -28,9 +29,18 @@ static void be_rival(Arena *arena) {
     for (struct timespec gap = {0, 50000}; OK(ppoll(&(struct pollfd){0, POLLIN, 0}, 1, &gap, NULL)) == 0;)
         for (int i = 0; i < 100; i++, turns++, arena->rivals_own++) take_turn(arena);
     EQ(arena->rivals_own, turns);
+    turns += arena->early_turns_of_others;
     EQ(arena->guarded, turns + arena->turns_of_others);
     EQ(arena->counter, turns + arena->turns_of_others);
     printf("%ld\n", arena->turns_of_others);
+}
+
+static void take_turns_until_signal(Arena *arena) {
+    long turns = 0;
+    handle(SIGUSR1, count_signal, 0);
+    dprintf(1, "ready %d\n", getpid());
+    for (; !handled; turns++) take_turn(arena);
+    arena->early_turns_of_others = turns;
 }
 
 int main(int count, char **words) {
@@ -38,6 +48,7 @@ int main(int count, char **words) {
     OK(ftruncate(fd, PAGE));
     Arena *arena = OK(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, fd, 0));
     if (count == 2) return be_rival(arena), 0;
+    if (count == 4) take_turns_until_signal(arena);
     long turns = atol(words[1]), steps = atol(words[2]);
     for (long turn = 0; turn < turns; turn++) {
         take_turn(arena);
