@@ -16,3 +16,8 @@ A confined job is still ended by the leak check, whose child asks to be untraced
 
 ## Cost
 None. The check comes home for its `clone`, as it did before.
+
+## Attacks
+Leak checks ran 15 times in a row, at home and shuffled, beside threads that start and end, call `system`, sleep or take a timer's signals; and one ran after the first thread had exited.
+All ended as natively, and no sleep or read was cut short. By reading, the keeper answers only for threads in the caller's own memory, and writes only to the caller. So no other process can be reached.
+The case `asan-finds-leaks` fails without the fix.

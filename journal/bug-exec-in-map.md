@@ -14,3 +14,6 @@ Any failure to answer a call counts as that thread's death if it is dying, or if
 
 ## Cost
 None.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

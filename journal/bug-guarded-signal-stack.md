@@ -14,3 +14,6 @@ The write is then forced. Natively the frame would have been whole before the pr
 
 ## Cost
 None.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

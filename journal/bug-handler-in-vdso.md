@@ -14,3 +14,6 @@ A return to such an address is made at home, from where the process can leave ag
 
 ## Cost
 One return home, in that rare event.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

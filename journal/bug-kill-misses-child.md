@@ -14,3 +14,6 @@ A record lists its vfork children, and they are signalled with it. A signal that
 
 ## Cost
 None.
+
+## Attacks
+`roam kill` reached a child of `posix_spawn` that was waiting to open a FIFO after its parent had been killed. It ended before its exec, once it unblocked its signals.

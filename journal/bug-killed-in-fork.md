@@ -15,3 +15,7 @@ is only stopped, and ends when that child execs or exits. Such an orphan cannot 
 
 ## Cost
 The death of a parent that is killed in a fork which made no child is reported 0.3 s later.
+
+## Attacks
+A threaded parent was killed while its child of `posix_spawn` waited to open a FIFO. The child ran its command, also after a drain and after `roam move`, which is refused.
+When its host crashed it was lost with a reason, and the rest of the job was recovered. Until its exec `roam ps` lists it under its dead parent's PID.

@@ -14,3 +14,6 @@ A thread that is interrupted with such a SIGTRAP pending is let stop for it, and
 
 ## Cost
 One byte of code is read when a thread is parked outside a call.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

@@ -14,3 +14,6 @@ A wait for zero is made at home, and the process is not moved until it is over. 
 
 ## Cost
 A process that uses this rare operation without `IPC_NOWAIT` comes home for it.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

@@ -15,3 +15,6 @@ once the memory is at home for any other reason.
 
 ## Cost
 None.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

@@ -14,3 +14,6 @@ An `mbind` that names nodes pins the process to home. One that names none, as Op
 
 ## Cost
 Such a process stays at home until its next exec.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

@@ -16,3 +16,8 @@ with the default action if that signal is blocked, is ignored or is the one that
 
 ## Cost
 A new request in the protocol.
+
+## Attacks
+A failed frame was crossed by a timer's signal, and by moves. Both withdrew the request, so the SIGSEGV never came and the signal stayed blocked.
+That is mended: see [crossed-failed-frame](bug-crossed-failed-frame.md).
+The case `frame-without-room` fails without the fix.

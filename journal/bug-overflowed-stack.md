@@ -14,3 +14,6 @@ The same.
 
 ## Cost
 None of its own.
+
+## Attacks
+See [overflow-hangs](bug-overflow-hangs.md).

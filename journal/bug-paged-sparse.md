@@ -14,3 +14,6 @@ It grows back in steps of 512 MB.
 
 ## Cost
 One call for each step.
+
+## Attacks
+Only read, and its case run again. Nothing was found.

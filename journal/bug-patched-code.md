@@ -14,3 +14,8 @@ Only the C library is patched, which programs do not copy. A filter then shows t
 
 ## Cost
 Frequent calls of static programs, and those made outside the C library, go to the runner again: 24 to 76 µs each instead of under one.
+
+## Attacks
+A second reader checked the change to `hot_calls`. A program that is linked in that way finds its own call patched away, and one that is not does not. So the test is as strict as before.
+An `madvise` that begins below the C library is still not seen, which was only read. It does harm only if it ends inside that library's code, between two parts of a patch.
+The case `dropped-library` fails without the fix.

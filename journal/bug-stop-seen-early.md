@@ -15,3 +15,7 @@ then stops nothing, they go on. A SIGSTOP that meets the deputy in the middle of
 
 ## Cost
 A stop takes a round trip longer, and up to the lease's 5 s if the host is silent. The protocol has a new order and its answer.
+
+## Attacks
+A process with four threads and 64 MB was stopped about 600 times by SIGSTOP and SIGTSTP, mixed with handled signals and early SIGCONTs: away, shuffled and with `--recover`.
+Every thread always went on, and no stop took more than 50 ms. A process that was stopped in a short cut, or in one that led to its recovery, went on after SIGCONT. A stop during a replay was only read.

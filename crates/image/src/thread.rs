@@ -32,6 +32,7 @@ pub async fn capture(thread: &Tracee, tid: Pid, mut script: Script) -> io::Resul
         rseq: thread.rseq()?,
         wait: None,
         awaits_timer_signal: false,
+        failed_frame: None,
         usage: Default::default(),
     };
     Ok((image, results))

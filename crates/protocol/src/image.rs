@@ -182,7 +182,17 @@ pub struct ThreadImage {
     pub wait: Option<Wait>,
     /// Home has a CPU timer's signal, which the thread must take before its next instruction.
     pub awaits_timer_signal: bool,
+    pub failed_frame: Option<FailedFrame>,
     pub usage: Usage,
+}
+
+/// A thread's stack had no room for a handler's frame. Linux forces a SIGSEGV on it before its next instruction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FailedFrame {
+    /// The handler was that of SIGSEGV itself.
+    pub is_fatal: bool,
+    /// The mask from before that handler, unless a later one has begun.
+    pub mask: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use crate::access::Access;
 use crate::clock::Stamp;
 use crate::cpu::Cpu;
 use crate::fscache::{FromCache, Grant, ToCache};
-use crate::image::{FileId, Image, Limits, Rights};
+use crate::image::{FailedFrame, FileId, Image, Limits, Rights};
 use crate::marshal::{Outputs, Packet};
 use crate::replay::{Entries, ImageKey, Progress, ReplayPlan};
 use crate::usage::Usage;
@@ -293,13 +293,7 @@ pub enum Request {
         reason: String,
         is_call: bool,
     },
-    /// The thread's stack had no room for a handler's frame, for which Linux forces a SIGSEGV on it.
-    NoRoomForFrame {
-        /// The handler was that of SIGSEGV itself.
-        is_fatal: bool,
-        /// The mask from before that handler, unless a later one has begun.
-        mask: Option<u64>,
-    },
+    NoRoomForFrame(FailedFrame),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -215,6 +215,8 @@ impl Body {
         let thread = self.thread(tid)?;
         if !may_run || thread.is_held() || !thread.is_parked() {
             return Ok(());
+        } else if let Some(failed) = thread.failed_frame {
+            return self.ask(tid, Request::NoRoomForFrame(failed), Then::Nothing);
         } else if thread.awaits_timer_signal && thread.unfinished.is_none() {
             return self.ask(tid, Request::TakeSignals, Then::TakeSignals);
         }

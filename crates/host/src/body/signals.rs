@@ -9,6 +9,7 @@ use roam_image::vectors::{self, ForeignFrame};
 use roam_image::{cpu_timers, script};
 use roam_os::tracee::Status;
 use roam_protocol::Pid;
+use roam_protocol::image::FailedFrame;
 use roam_protocol::link::{Request, Signal};
 use roam_protocol::marshal::Packet;
 use roam_stub::{code, vdso};
@@ -22,7 +23,7 @@ impl Body {
     /// Pushes a frame for each signal on a parked thread, so that the last one's handler runs first.
     pub(super) async fn deliver(&mut self, tid: Pid, signals: Vec<Signal>) -> anyhow::Result<()> {
         let tracee = self.tracee(tid)?;
-        let (mut has_failed, mut is_fatal, mut earlier_mask) = (false, false, None);
+        let mut failed = self.thread(tid)?.failed_frame;
         for signal in signals {
             self.thread(tid)?.is_repeating = false;
             self.thread(tid)?.awaits_timer_signal &= !cpu_timers::SIGNALS.contains(&signal.info.signal());
@@ -38,14 +39,16 @@ impl Body {
             tracee.resume_to_trap(proxy)?;
             tracee.stop().await?;
             let entered = tracee.registers()?;
-            let mask = earlier_mask.take().unwrap_or(signal.mask);
+            let mask = failed.as_mut().and_then(|failed| failed.mask.take()).unwrap_or(signal.mask);
+            let is_segv = signal.info.signal() == libc::SIGSEGV;
             if entered.rip != code::halt() {
                 // The host's kernel has raised a SIGSEGV, but only home knows what that does.
                 self.run_to_signal(tid, libc::SIGSEGV).await?;
-                (has_failed, earlier_mask) = (true, Some(mask));
-                is_fatal |= signal.info.signal() == libc::SIGSEGV;
+                let is_fatal = is_segv || failed.is_some_and(|earlier| earlier.is_fatal);
+                failed = Some(FailedFrame { is_fatal, mask: Some(mask) });
                 continue;
             }
+            failed.take_if(|_| is_segv);
             // Another thread may have write-protected the stack since the kernel wrote to it.
             let correct = |offset, words: &[u64]| {
                 let address = entered.rsp + offset;
@@ -56,10 +59,8 @@ impl Body {
             correct(frame::MASK, &[&[mask], signal.info.0.as_slice()].concat())?;
             tracee.set_registers(Registers { rip: signal.handler, rdi: signal.info.signal() as u64, ..entered })?;
         }
-        if has_failed {
-            self.ask(tid, Request::NoRoomForFrame { is_fatal, mask: earlier_mask }, Then::Nothing)?;
-        }
-        Ok(())
+        self.thread(tid)?.failed_frame = failed;
+        failed.map_or(Ok(()), |failed| self.ask(tid, Request::NoRoomForFrame(failed), Then::Nothing))
     }
 
     /// Has a parked thread stop for a signal that is pending for it.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::image::Wait;
+use roam_protocol::image::{FailedFrame, Wait};
 use roam_protocol::sequence::SequenceCounter;
 use roam_protocol::usage::Usage;
 
@@ -39,6 +39,8 @@ pub(super) struct Thread {
     pub job_stopped: bool,
     /// A CPU timer has expired, and the thread asks home for its signals before it goes on.
     pub awaits_timer_signal: bool,
+    /// Kept until its SIGSEGV has come, since a signal or a freeze may withdraw the request for that.
+    pub failed_frame: Option<FailedFrame>,
     /// The thread stays parked until this child is done with the memory.
     pub vfork_child: Option<Pid>,
     /// Registered only in the program's belief: see `thread::suspend_rseq`.
@@ -84,6 +86,7 @@ impl Thread {
             scopes: Scopes::default(),
             job_stopped: false,
             awaits_timer_signal: false,
+            failed_frame: None,
             vfork_child: None,
             rseq: None,
             stop_timer: None,

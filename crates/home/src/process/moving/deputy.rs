@@ -262,6 +262,9 @@ impl Process {
     /// The return is committed: the deputy becomes the process again.
     pub async fn become_process(&mut self, image: &Image) -> anyhow::Result<()> {
         for captured in &image.threads {
+            if let Some(failed) = captured.failed_frame {
+                self.force_segv(captured.tid, failed).await?;
+            }
             let (is_leader, mut script) = (captured.tid == self.pid, Script::default());
             let thread = self.thread(captured.tid)?;
             if is_leader {

@@ -113,7 +113,7 @@ impl Process {
             slot.stop_awaiting_repeat();
             return match request {
                 Request::Fault(info) => self.on_fault(tid, info).await,
-                Request::NoRoomForFrame { is_fatal, mask } => self.force_segv(tid, is_fatal, mask).await,
+                Request::NoRoomForFrame(failed) => self.force_segv(tid, failed).await,
                 Request::Clone { flags } => {
                     self.count(|tally| tally.add(libc::SYS_clone as u64));
                     self.clone_deputy(tid, sequence, flags).await

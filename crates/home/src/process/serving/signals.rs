@@ -13,6 +13,7 @@ use roam_image::script::Script;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
+use roam_protocol::image::FailedFrame;
 use roam_protocol::link::{Order, Request, Signal};
 use roam_stub::code;
 
@@ -141,7 +142,7 @@ impl Process {
     }
 
     /// Does to a parked thread what Linux does when a handler's frame does not fit. It takes the signal once it is released.
-    pub async fn force_segv(&mut self, tid: Pid, is_fatal: bool, mask: Option<u64>) -> anyhow::Result<()> {
+    pub async fn force_segv(&mut self, tid: Pid, FailedFrame { is_fatal, mask }: FailedFrame) -> anyhow::Result<()> {
         let (thread, segv, mut script) = (self.thread(tid)?, signal_bit(libc::SIGSEGV), Script::default());
         let mask = mask.map_or_else(|| thread.tracee.mask(), Ok)?;
         if is_fatal || (mask | Fields::of(tid.0, "status")?.number("SigIgn", 16)) & segv != 0 {

@@ -192,6 +192,7 @@ impl Body {
                 wait: own.wait().or(own.sleep().map(Sleep::as_wait)),
                 usage: own.usage(),
                 awaits_timer_signal: own.awaits_timer_signal,
+                failed_frame: own.failed_frame,
                 ..captured
             });
         }
