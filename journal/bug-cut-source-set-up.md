@@ -1,16 +1,22 @@
-# `matrix::cut::source` failed while it was setting up
+# The fault matrix failed while it was setting up
 
 ## How it showed
-With five labs on six cores it failed in 3 of 28 runs, because a relay could not reach the source's runner within 10 s.
+With five labs on six cores, `matrix::cut::source` failed in 3 of 28 runs, because a relay could not reach the source's runner within 10 s.
+Later `matrix::crash::source` and `matrix::crash::destination` failed in one run of all tests on 20 cores, with "the move missed feeding". Both moves had succeeded, after 3.2 and 4.9 s frozen.
 
 ## Cause
-Probably that the daemon had no priority over its fifty runners. It has since been given ten times a runner's weight.
+The first was probably that the daemon had no priority over its fifty runners. It has since been given ten times a runner's weight, and 17 of 17 runs passed.
+
+The second is the test's. Before it strikes, it holds a family at the point at which the source begins to feed the destination. Each of its nodes has one core and fifty jobs, and other labs use the same cores.
+A destination gives a feeder up that is silent for 3 s, and fetches from home, as it should. The test took that for a failure, although no fault had been struck and no promise broken.
+It is not a new slowness: on three cores of their own, the commits before and after the latest fixes took 43 and 45 s.
 
 ## Fix
-Nothing further. With that weight, and again five labs on six cores, 17 of 17 runs passed. At the old rate, that would happen by chance once in seven times.
+If that one move succeeds without the source, and was frozen for those 3 s, its family must still end with the right result, and a new family takes its place. The fault therefore always strikes a family at that point.
+A move that misses its point sooner, or misses any other point, fails the test as before. The load, the limits and all that is judged after the fault are unchanged.
 
 ## Test
-`matrix::cut::source`.
+`matrix::`. The new path was tried by stopping the source's daemon for 4 s at that step.
 
 ## Cost
 None.

@@ -2,7 +2,7 @@
 //!
 //! No move of theirs can be committed to a node after it has been struck for good, so none of them may ever be lost.
 
-use roam_tests::{Job, Lab, PATIENCE, wait_until};
+use roam_tests::{Job, Lab, Outcome, PATIENCE, Value, wait_until};
 
 use crate::Hold;
 use crate::cases::{DESTINATION, HOME, SOURCE};
@@ -20,9 +20,14 @@ pub const POINTS: [(&str, usize); 6] = [
 
 /// A busy machine can keep the destination itself silent for too long.
 const SILENT: &str = "n2 does not answer";
+/// Or the source. After this long the destination rightly gives its feeder up, and fetches from home.
+const FEEDER_PATIENCE_MS: f64 = 3000.0;
 
 pub struct Kin<'lab> {
     point: &'static str,
+    held: usize,
+    /// Its size names it at a host's points, and is none that a library has.
+    megabytes: i32,
     job: Job,
     /// The first child's, whose body keeps the template on the source, and the second's.
     holds: [Hold<'lab>; 2],
@@ -32,8 +37,11 @@ pub struct Kin<'lab> {
 
 impl<'lab> Kin<'lab> {
     pub fn start(lab: &'lab Lab, index: usize) -> Self {
-        // Its size names it at a host's points, and is none that a library has.
-        let (home, (point, held), megabytes) = (lab.node(HOME), POINTS[index], 4 + index as i32);
+        Self::of_size(lab, POINTS[index], 4 + index as i32)
+    }
+
+    fn of_size(lab: &'lab Lab, (point, held): (&'static str, usize), megabytes: i32) -> Self {
+        let home = lab.node(HOME);
         let (job, _) = home.start_program("", &format!("family {megabytes}"));
         let [first, second] = [(); 2].map(|()| {
             job.send("fork\n");
@@ -43,22 +51,35 @@ impl<'lab> Kin<'lab> {
         let movers = vec![home.mover(first, &lab.node(SOURCE).name()).spawn()];
         mapped.wait();
         let hold = Hold::arm(lab.node(held), point, if held == HOME { second } else { megabytes });
-        Self { point, job, holds: [mapped, hold], second, movers }
+        Self { point, held, megabytes, job, holds: [mapped, hold], second, movers }
     }
 
-    pub fn set_off(&mut self, lab: &Lab) {
-        let ask = || lab.node(HOME).mover(self.second, &lab.node(DESTINATION).name()).spawn();
-        let mut mover = ask();
+    pub fn set_off(&mut self, lab: &'lab Lab) {
+        let ask = |pid| lab.node(HOME).mover(pid, &lab.node(DESTINATION).name()).spawn();
+        let mut mover = ask(self.second);
         wait_until(&format!("the family to reach {}", self.point), PATIENCE, || {
             let (has_ended, is_held) = (!mover.is_running(), self.holds[1].is_reached());
             if has_ended && !is_held {
                 let outcome = mover.wait();
-                assert!(outcome.stderr.contains(SILENT), "the move missed {}: {outcome:?}", self.point);
-                mover = ask();
+                if self.held == SOURCE && gave_feeder_up(&outcome) {
+                    self.begin_again(lab);
+                } else {
+                    assert!(outcome.stderr.contains(SILENT), "the move missed {}: {outcome:?}", self.point);
+                }
+                mover = ask(self.second);
             }
             is_held
         });
         self.movers.push(mover);
+    }
+
+    /// The fault must strike a family that is at its point. This one has gone past it, and has to be unharmed.
+    fn begin_again(&mut self, lab: &'lab Lab) {
+        self.holds[0].release();
+        self.wait_for_moves();
+        self.job.close_input();
+        assert!(self.job.wait().ok().ends_with("passed"), "the family that missed {} failed", self.point);
+        *self = Self::of_size(lab, (self.point, self.held), self.megabytes + POINTS.len() as i32);
     }
 
     pub fn release(&self) {
@@ -79,4 +100,9 @@ impl<'lab> Kin<'lab> {
         }
         (moved.code != 0 && !may_fail).then(|| format!("the relay at {} cost more than time: {moved:?}", self.point))
     }
+}
+
+fn gave_feeder_up(moved: &Outcome) -> bool {
+    let frozen_ms = moved.stdout.parse::<Value>().ok().and_then(|report| report["frozen_ms"].as_f64());
+    moved.code == 0 && frozen_ms.is_some_and(|ms| ms >= FEEDER_PATIENCE_MS)
 }
