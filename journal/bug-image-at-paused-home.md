@@ -14,3 +14,6 @@ Home's own runner has no such timer, and does not give up on a silent home: it i
 
 ## Cost
 None.
+
+## Attacks
+A [replay on home itself](bug-replay-at-paused-home.md) outlasts a pause of 9 s too.

@@ -19,3 +19,7 @@ answered with a reset, and otherwise after 7 s. Under `--recover` home now sends
 
 ## Cost
 While images cannot be stored, a process is frozen for four more tries at first. After a cut of a few seconds under `--recover`, a renewal may have to wait for the retransmission of that probe.
+
+## Attacks
+Sixteen processes on eight hosts were cut off from home, with the cap on retransmissions lifted as on Linux before 6.15. The probe made no difference that could be measured: cuts of 3.2 s lost none with it or without,
+and cuts of 3.5 s lost one with it and three without. Cuts of 4 s lost nearly all even before it. With the cap, by reading, the probe is sent again within a second of a cut's end, as a renewal is.

@@ -14,3 +14,6 @@ A drain keeps out only the jobs of other homes. For the same reason, a replay at
 
 ## Cost
 None.
+
+## Attacks
+A second reader only read the fix, and found nothing.

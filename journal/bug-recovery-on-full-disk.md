@@ -14,3 +14,6 @@ A replay reads the end of the log from memory. Up to 16 MB of a job's logs that 
 
 ## Cost
 Up to 16 MB more in a keeper whose disk is full.
+
+## Attacks
+A second reader only read the fix, and found nothing.

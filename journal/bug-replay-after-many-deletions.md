@@ -15,3 +15,6 @@ The rest goes to those that were lent last, since the news of their reads may be
 
 ## Cost
 Protocol: a piece of a log has a list of files.
+
+## Attacks
+A second reader only read the fix, and found nothing.

@@ -14,3 +14,7 @@ Its request yields to the owner: a host that is sending its guests away refuses 
 
 ## Cost
 Protocol: a request for a reservation has a new field, and can name several nodes to avoid.
+
+## Attacks
+Twenty short replays ran while each host was drained and opened again in turn, six times over. All gave the right answer, and printed nothing twice.
+Whether one was ended just as it finished is not known. By reading, that is no worse than a loss at that moment.

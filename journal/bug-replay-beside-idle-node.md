@@ -15,3 +15,7 @@ The new body is built when the old one is known to be gone, so the two never run
 
 ## Cost
 What the first replay had computed is computed again.
+
+## Attacks
+Twenty short replays ran while each host was drained and opened again in turn, six times over. All gave the right answer, and printed nothing twice.
+Whether one was ended just as it finished is not known. By reading, that is no worse than a loss at that moment.

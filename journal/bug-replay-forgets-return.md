@@ -14,3 +14,6 @@ The process keeps the waiting return until it moves, and puts it to the schedule
 
 ## Cost
 None.
+
+## Attacks
+A second reader only read the fix, and found nothing.

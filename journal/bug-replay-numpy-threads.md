@@ -17,3 +17,6 @@ A program that shows such a reading to anybody would differ where it used not to
 
 ## Cost
 Protocol: a replay's plan and the news of its failure have new fields. A threaded process that reads the counter and cannot be recovered may be replayed twice as often before its SIGPWR.
+
+## Attacks
+Threads that time their work by the counter got repeated readings too, and [printed wrong answers](bug-replay-timed-threads.md).

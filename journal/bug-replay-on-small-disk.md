@@ -14,3 +14,6 @@ The body asked to go home for that `mmap`, which the log did not have. So it was
 
 ## Cost
 None.
+
+## Attacks
+A second reader only read the fix, and found nothing.

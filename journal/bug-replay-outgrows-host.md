@@ -14,3 +14,6 @@ Home notes the largest size that is reported after each image, and reserves that
 
 ## Cost
 None.
+
+## Attacks
+A second reader only read the fix, and found nothing.

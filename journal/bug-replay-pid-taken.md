@@ -15,3 +15,6 @@ After three nodes home is asked first. Home's trouble may pass too, so it is tri
 
 ## Cost
 A replay that no node can make ends by SIGPWR after half a minute or more, instead of at once.
+
+## Attacks
+The retries [had no bound while home was full, and missed a store through a mapping](bug-replay-of-stored-file.md).

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use roam_protocol::cpu::Class;
 use roam_protocol::listing::NodeState;
-use roam_protocol::local::{Advice, Destination, KeeperSpec, Reservation, Wish};
+use roam_protocol::local::{Advice, Destination, KeeperSpec, NoRoom, Reservation, Wish};
 use roam_protocol::placement::{Claim, Grant, Refusal};
 use roam_protocol::{JobKey, NodeId, Peer};
 
@@ -41,7 +41,27 @@ impl Daemon {
     }
 
     /// Gets room for one process, however busy the node's cores are.
-    pub async fn reserve(self: &Rc<Self>, job: &KeeperSpec, wish: Wish) -> Result<Reservation, String> {
+    pub async fn reserve(self: &Rc<Self>, job: &KeeperSpec, wish: Wish) -> Result<Reservation, NoRoom> {
+        let reservation = self.ask_for_room(job, wish.clone()).await;
+        reservation.map_err(|reason| NoRoom { reason, is_hopeless: self.is_hopeless(job, &wish) })
+    }
+
+    /// A node that has not reported yet may be large enough.
+    fn is_hopeless(&self, job: &KeeperSpec, wish: &Wish) -> bool {
+        let peer_reports = &self.placing.node.borrow().peer_reports;
+        let is_unfit = |node| {
+            let report = peer_reports.get(node);
+            report.is_some_and(|report| report.most_memory_bytes < wish.memory_bytes || !peer_reports.may_fit(report))
+        };
+        let members = self.gossip.members.borrow();
+        let mut others = members.up().map(|member| &member.node);
+        match &wish.node {
+            Some(node) => is_unfit(node) || node == self.node() && self.cannot_host.is_some(),
+            None => others.all(|node| wish.avoid.contains(node) || !job.may_use(node) || is_unfit(node)),
+        }
+    }
+
+    async fn ask_for_room(self: &Rc<Self>, job: &KeeperSpec, wish: Wish) -> Result<Reservation, String> {
         let Wish { node, avoid, memory_bytes, yields_to_owner } = wish;
         let key = job.key;
         let hosts = match node {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use roam_net::identity::Identity;
 use roam_net::local::LineSender;
 use roam_net::pages::PageTransport;
@@ -15,7 +15,7 @@ use roam_os::task::Task;
 use roam_os::tracer::Tracer;
 use roam_protocol::image::FileId;
 use roam_protocol::listing::{Event, EventKind, JobRow, quoted};
-use roam_protocol::local::{FromKeeper, KeeperSpec, Reservation, Wish};
+use roam_protocol::local::{FromKeeper, KeeperSpec, NoRoom, Reservation, Wish};
 use roam_protocol::relay::Relay;
 use roam_protocol::{Epoch, NodeId, Peer, Pid};
 use tokio::sync::{Notify, oneshot};
@@ -70,7 +70,7 @@ pub struct Job {
     /// The deputy threads that are in the middle of a fork, whose children are no strays even if they die.
     pub forking: RefCell<BTreeSet<Pid>>,
     pub turns: Rc<Turns>,
-    reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, String>>>>,
+    reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, NoRoom>>>>,
     last_number: Cell<u64>,
     emptied: Notify,
 }
@@ -185,10 +185,10 @@ impl Job {
         let answer = tokio::time::timeout(DAEMON_PATIENCE, receiver).await;
         self.reservations.borrow_mut().remove(&id);
         let answer = answer.ok().and_then(Result::ok).context("this node's daemon did not answer; is it running?")?;
-        answer.map_err(|reason| anyhow!(reason))
+        Ok(answer?)
     }
 
-    pub fn reserved(&self, id: u64, reservation: Result<Reservation, String>) {
+    pub fn reserved(&self, id: u64, reservation: Result<Reservation, NoRoom>) {
         if let Some(sender) = self.reservations.borrow_mut().remove(&id) {
             let _ = sender.send(reservation);
         }

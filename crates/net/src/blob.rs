@@ -179,21 +179,24 @@ impl Blob {
     }
 }
 
-/// The blobs that others may ask for, each for as long as its owner keeps it.
+/// The blobs that others may ask for, each for as long as its owner keeps it. Several may have the same bytes.
 #[derive(Default)]
-pub struct BlobRegistry(RefCell<HashMap<FileId, Weak<Blob>>>);
+pub struct BlobRegistry(RefCell<HashMap<FileId, Vec<Weak<Blob>>>>);
 
 impl BlobRegistry {
     pub fn put(&self, blob: &Arc<Blob>) {
         let mut blobs = self.0.borrow_mut();
         if blobs.len() == blobs.capacity() {
-            blobs.retain(|_, blob| blob.strong_count() > 0);
+            blobs.retain(|_, twins| twins.iter().any(|twin| twin.strong_count() > 0));
         }
-        blobs.insert(blob.id, Arc::downgrade(blob));
+        let (twins, new) = (blobs.entry(blob.id).or_default(), Arc::downgrade(blob));
+        twins.retain(|twin| twin.strong_count() > 0 && !twin.ptr_eq(&new));
+        twins.push(new);
     }
 
+    /// The latest that is still kept.
     pub fn get(&self, id: FileId) -> Option<Arc<Blob>> {
-        self.0.borrow().get(&id)?.upgrade()
+        self.0.borrow().get(&id)?.iter().rev().find_map(Weak::upgrade)
     }
 }
 
@@ -215,6 +218,16 @@ mod tests {
             [Audience::Job([1; 16]), Audience::Job([2; 16]), Audience::Everyone].map(finds),
             [true, false, false]
         );
+    }
+
+    #[test]
+    fn a_blob_is_found_after_its_twin_has_gone() {
+        let registry = BlobRegistry::default();
+        let [blob, twin] = [(); 2].map(|()| Arc::new(Blob::of(place(&vec![]), Audience::Everyone).unwrap()));
+        registry.put(&blob);
+        registry.put(&twin);
+        drop(twin);
+        assert!(registry.get(blob.id).is_some());
     }
 
     #[test]

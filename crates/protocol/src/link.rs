@@ -16,6 +16,8 @@ use crate::views::{ProcSample, View};
 use crate::{Epoch, NodeId, Peer, Pid};
 
 pub const FILE_PIECE_BYTES: u64 = 256 << 10;
+/// Part of the reason for a failed step, if what home sent as a file did not have the file's hash.
+pub const FILE_HAS_CHANGED: &str = "it has changed at home since it was named";
 /// A call that carries more than this, either way, waits for room in its job's budget at home.
 pub const LARGE_CALL_BYTES: u64 = 2 << 20;
 

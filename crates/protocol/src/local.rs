@@ -209,6 +209,15 @@ pub struct Wish {
     pub yields_to_owner: bool,
 }
 
+/// Why a wish was refused.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{reason}")]
+pub struct NoRoom {
+    pub reason: String,
+    /// None of the nodes that it allows, and that are up, could ever meet it.
+    pub is_hopeless: bool,
+}
+
 /// Room that a host has set aside for one process. It lapses unless a body claims it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
@@ -247,7 +256,7 @@ pub enum FromKeeper {
 pub enum ToKeeper {
     Reserved {
         id: u64,
-        reservation: Result<Reservation, String>,
+        reservation: Result<Reservation, NoRoom>,
     },
     Ask {
         id: u64,

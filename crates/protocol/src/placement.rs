@@ -27,6 +27,8 @@ pub struct Report {
     /// The cores that jobs hold beyond their fair shares. A job that lacks its share would be granted these too.
     pub borrowed_cores: u32,
     pub free_memory_bytes: u64,
+    /// What that would be without guests, when its other programs have had their least.
+    pub most_memory_bytes: u64,
     /// One for each researcher who has jobs whose home this is.
     pub demands: Vec<Demand>,
 }

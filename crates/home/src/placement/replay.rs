@@ -1,10 +1,12 @@
-//! Where a replay is made: on a host that is open to guests, or else at home. It waits for as long as neither has room.
+//! Where a replay is made: on a host that is open to guests, or else at home. It waits for room that can come.
 
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use anyhow::bail;
 use roam_protocol::listing::EventKind;
-use roam_protocol::local::Wish;
+use roam_protocol::local::{NoRoom, Wish};
 use roam_protocol::{NodeId, Pid};
 use tokio::time::{Instant, sleep};
 
@@ -14,11 +16,13 @@ use crate::link::ReservedHost;
 
 /// After so many nodes have failed one replay, home is asked before the rest.
 const MOST_HOSTS: u32 = 3;
-/// Home is the last resort. With the pauses between them, so many failures there take half a minute.
-const MOST_FAILURES_AT_HOME: u32 = 7;
+/// A node that has lacked something so many times is not asked again. With the pauses between them, that takes half a minute.
+const MOST_TROUBLES: u32 = 7;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// Between two looks for room, and before a node that has failed is tried again.
-const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
+const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(8));
+/// When no node that is up could ever take the replay, the lost one has this long to come back.
+const HOPELESS_WAIT: Duration = Duration::from_secs(20);
 /// The node that is wanted may have yet to free the memory of the last try.
 const WANTED_TRIES: u32 = 4;
 
@@ -28,12 +32,12 @@ pub struct Search {
     /// They have lost the process or failed its replay, so they are asked only when no other has had room for a while.
     avoid: Vec<NodeId>,
     failures: u32,
-    failures_at_home: u32,
+    troubles: HashMap<NodeId, u32>,
 }
 
 impl Search {
     pub fn after_loss_of(host: NodeId) -> Self {
-        Self { avoid: vec![host], failures: 0, failures_at_home: 0 }
+        Self { avoid: vec![host], failures: 0, troubles: HashMap::new() }
     }
 
     /// The replay could not go on there.
@@ -44,10 +48,11 @@ impl Search {
         }
     }
 
-    /// Returns whether that was the last to be tried.
-    pub fn add_failure_at_home(&mut self) -> bool {
-        self.failures_at_home += 1;
-        self.failures_at_home >= MOST_FAILURES_AT_HOME
+    /// The node lacked something that the replay needs. Returns whether that was its last try.
+    pub fn add_trouble(&mut self, node: &NodeId) -> bool {
+        let troubles = self.troubles.entry(node.clone()).or_default();
+        *troubles += 1;
+        *troubles >= MOST_TROUBLES
     }
 
     pub fn has_tried_enough_hosts(&self) -> bool {
@@ -55,21 +60,29 @@ impl Search {
     }
 
     /// Waits like a process that is held for memory: it has lost nothing, and its user is told and can end it.
-    pub async fn run(self, job: &Rc<Job>, pid: Pid, wanted: Option<NodeId>, memory_bytes: u64) -> ReservedHost {
+    pub async fn run(
+        self,
+        job: &Rc<Job>,
+        pid: Pid,
+        wanted: Option<NodeId>,
+        memory_bytes: u64,
+    ) -> anyhow::Result<ReservedHost> {
         let ask = async |node, avoid: &[NodeId]| {
             hosts::reserve_as(job, Wish { node, avoid: avoid.to_vec(), memory_bytes, yields_to_owner: true }).await
         };
         for _ in (0..WANTED_TRIES).filter(|_| wanted.is_some()) {
             match ask(wanted.clone(), &[]).await {
-                Ok(host) => return host,
+                Ok(host) => return Ok(host),
                 Err(_) => sleep(FIRST_PAUSE).await,
             }
         }
         let forgiven = Instant::now() + (FIRST_PAUSE * 2u32.saturating_pow(self.failures)).min(LONGEST_PAUSES.1);
-        let (mut pause, mut is_announced) = (FIRST_PAUSE, false);
+        let spent = self.troubles.iter().filter(|(_, troubles)| **troubles >= MOST_TROUBLES);
+        let spent: Vec<_> = spent.map(|(node, _)| node.clone()).collect();
+        let (mut pause, mut is_announced, mut last_hope) = (FIRST_PAUSE, false, forgiven);
         loop {
             let is_forgiven = Instant::now() >= forgiven;
-            let avoid = if is_forgiven { &[] } else { &self.avoid[..] };
+            let avoid = if is_forgiven { &spent } else { &self.avoid };
             let mut places = vec![None];
             if !avoid.contains(job.home()) {
                 let is_first = is_forgiven || self.has_tried_enough_hosts();
@@ -78,12 +91,18 @@ impl Search {
             let mut refusals = Vec::new();
             for place in places {
                 match ask(place, avoid).await {
-                    Ok(host) => return host,
-                    Err(refusal) => refusals.push(format!("{refusal:#}")),
+                    Ok(host) => return Ok(host),
+                    Err(refusal) => refusals.push(refusal),
                 }
             }
-            if is_forgiven && !std::mem::replace(&mut is_announced, true) {
-                let reason = format!("its replay waits for room: at home, {}", refusals.join("; "));
+            if !refusals.iter().all(|refusal| refusal.downcast_ref().is_some_and(|it: &NoRoom| it.is_hopeless)) {
+                last_hope = Instant::now().max(forgiven);
+            }
+            let refusals = Vec::from_iter(refusals.iter().map(|refusal| format!("{refusal:#}"))).join("; ");
+            if last_hope.elapsed() >= HOPELESS_WAIT {
+                bail!("no node that is left could ever take it: at home, {refusals}");
+            } else if is_forgiven && !std::mem::replace(&mut is_announced, true) {
+                let reason = format!("its replay waits for room: at home, {refusals}");
                 job.announce(EventKind::Held, pid, Some(job.home().clone()), None, reason);
             }
             sleep(pause).await;

@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow, ensure};
 use roam_faults::{Bug, point};
 use roam_net::pages::Memory;
 use roam_protocol::image::{Image, Limits};
-use roam_protocol::link::{News, Order, Plan, Step};
+use roam_protocol::link::{FILE_HAS_CHANGED, News, Order, Plan, Step};
 use roam_protocol::listing::EventKind;
 use roam_protocol::replay::{Manner, ReplayPlan};
 use roam_protocol::{NodeId, Pid};
@@ -221,8 +221,13 @@ impl Process {
     fn try_elsewhere(&mut self, trouble: String) {
         let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return };
         let host = self.job.node_of(&self.record);
-        // No waiting brings back a file's old bytes.
-        if host == *self.job.home() && (attempt.search.add_failure_at_home() || start.files.has_any_changed()) {
+        let (is_home, was_last_try) = (host == *self.job.home(), attempt.search.add_trouble(&host));
+        // No waiting brings back a file's old bytes, though a host may have a copy. No watch sees stores through a mapping.
+        let is_file_lost = match trouble.contains(FILE_HAS_CHANGED) {
+            true => is_home || attempt.search.has_tried_enough_hosts(),
+            false => is_home && start.files.has_any_changed(),
+        };
+        if is_file_lost || is_home && was_last_try {
             return self.fail_recovery(&anyhow!(trouble));
         }
         tracing::info!(pid = %self.pid, "its replay begins again: {trouble}");
@@ -243,11 +248,11 @@ impl Process {
         }
     }
 
-    pub async fn begin_replay(&mut self, to: ReservedHost) -> anyhow::Result<()> {
+    pub async fn begin_replay(&mut self, to: anyhow::Result<ReservedHost>) -> anyhow::Result<()> {
         if !matches!(self.recovery.attempt, Some(Attempt { stage: Stage::Searching { .. }, .. })) {
             return Ok(());
         }
-        match self.build_again(&to) {
+        match to.and_then(|to| self.build_again(&to)) {
             Ok(()) => self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?,
             Err(why) => self.fail_recovery(&why),
         }

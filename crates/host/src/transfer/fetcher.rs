@@ -12,7 +12,7 @@ use roam_net::blob::Blob;
 use roam_net::channel::Outbox;
 use roam_net::relay;
 use roam_protocol::image::FileId;
-use roam_protocol::link::{Delivery, FILE_PIECE_BYTES, Holding, ToHome};
+use roam_protocol::link::{Delivery, FILE_HAS_CHANGED, FILE_PIECE_BYTES, Holding, ToHome};
 use tokio::sync::mpsc;
 
 use crate::runner::Runner;
@@ -96,7 +96,7 @@ impl Fetcher {
             self.trusts_relays.set(false);
             bail!("another host passed on a wrong copy");
         }
-        ensure!(blob.is_true(), "it has changed at home since it was named");
+        ensure!(blob.is_true(), FILE_HAS_CHANGED);
         blob_point("fetched", blob.id.len).await;
         Ok(())
     }

@@ -41,6 +41,8 @@ pub(super) struct Capacity {
     limits: Limits,
     available_bytes: u64,
     guest_bytes: u64,
+    /// The most that the node's other programs have ever left.
+    most_unowned_bytes: u64,
     /// Those who have guests here.
     users: u64,
     other_load: f32,
@@ -55,12 +57,24 @@ pub(super) struct Capacity {
 impl Capacity {
     pub fn new(limits: Limits) -> Capacity {
         let (guest_bytes, users, other_load, cores_taken, swamped_for, period, growth) = Default::default();
-        let available_bytes = limits.total_bytes;
-        Capacity { limits, available_bytes, guest_bytes, users, other_load, cores_taken, swamped_for, period, growth }
+        let (available_bytes, most_unowned_bytes) = (limits.total_bytes, 0);
+        Capacity {
+            limits,
+            available_bytes,
+            guest_bytes,
+            most_unowned_bytes,
+            users,
+            other_load,
+            cores_taken,
+            swamped_for,
+            period,
+            growth,
+        }
     }
 
     pub fn set_memory(&mut self, available_bytes: u64, guest_bytes: u64) {
         (self.available_bytes, self.guest_bytes) = (available_bytes, guest_bytes);
+        self.most_unowned_bytes = self.most_unowned_bytes.max(available_bytes.saturating_add(guest_bytes));
     }
 
     pub fn set_users(&mut self, users: u64) {
@@ -122,9 +136,18 @@ impl Capacity {
     pub fn guest_bytes(&self, promised_bytes: u64) -> u64 {
         let unreserved = self.available_bytes.saturating_sub(self.limits.reserve_bytes);
         let headroom = self.limits.guest_bytes().saturating_sub(self.guest_bytes).min(unreserved);
+        headroom.saturating_sub(self.ungranted_bytes(self.users)).saturating_sub(promised_bytes)
+    }
+
+    /// The most that a guest can hope for by waiting.
+    pub fn most_guest_bytes(&self) -> u64 {
+        let unreserved = self.most_unowned_bytes.saturating_sub(self.limits.reserve_bytes);
+        self.limits.guest_bytes().min(unreserved).saturating_sub(self.ungranted_bytes(0))
+    }
+
+    fn ungranted_bytes(&self, users: u64) -> u64 {
         let most_bytes = self.limits.guest_bytes();
-        let ungranted_bytes = (self.users * ROOM_PER_USER_BYTES).clamp(most_bytes / 10, most_bytes / 2);
-        headroom.saturating_sub(ungranted_bytes).saturating_sub(promised_bytes)
+        (users * ROOM_PER_USER_BYTES).clamp(most_bytes / 10, most_bytes / 2)
     }
 
     /// What the node's own jobs may yet be granted: as a rule, and if they cannot go on otherwise.

@@ -327,6 +327,10 @@ impl Ledger {
         self.capacity.guest_bytes(self.promised_bytes())
     }
 
+    pub(super) fn most_memory_bytes(&self) -> u64 {
+        self.capacity.most_guest_bytes()
+    }
+
     /// What one of the node's own jobs could be granted now.
     pub fn free_home_bytes(&self) -> u64 {
         self.capacity.home_bytes(self.promised_bytes()).0

@@ -237,6 +237,7 @@ fn describe(ledger: &Ledger, node: NodeId, version: u64, cpu: u32) -> Report {
         spare_cores: ledger.spare_cores(),
         borrowed_cores: ledger.borrowed_cores(),
         free_memory_bytes: coarse(ledger.free_memory_bytes()),
+        most_memory_bytes: coarse(ledger.most_memory_bytes()),
         demands: Vec::new(),
     }
 }
