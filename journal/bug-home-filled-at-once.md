@@ -34,7 +34,7 @@ With less than 192 MB of room, a process whose allocation does not fit can wait 
 ## Attacks
 Three workers took 500 MB each in huge pages on a home of 1 GB, four times in each of seven ways. None was killed with plain `mmap`, with a sleep between allocating and filling,
 or with `MAP_NORESERVE`, `mprotect` or `mremap`. One was killed once with `brk`, and twice with pieces of 8 MB. With three jobs of one worker each, one was killed every time.
-Those are still open: `small-pieces-fill-home` and `jobs-fill-home`. They need a limit that the kernel enforces, or grants by the daemon.
+See [small-pieces-fill-home](bug-small-pieces-fill-home.md) and [jobs-fill-home](bug-jobs-fill-home.md).
 
 Six JVMs, node scripts or numpy scripts that each reserve about 1 GB, on three nodes of 1 GB, spread and ended within 6 s. All this was on cgroup v1.
 

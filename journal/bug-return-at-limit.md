@@ -10,7 +10,7 @@ A return maps the process's memory beside the deputy's own pages, which count ag
 Lifting the limit for the return would take `CAP_SYS_RESOURCE`, which root may lack. Instead a body gets that much less than its limits on address space and data (`calls/limits.rs`).
 The runner makes its allocations, and one that is refused is made again at home, so the program sees its true limit. So is a new thread, or a new limit, that would leave too little room.
 
-A limit that another process lowers to less than that still makes a return fail, and the process then ends by SIGPWR. That is still open: `tests/cases/limited-from-outside`.
+A limit that another process lowers to less than that still makes a return fail, and the process then ends by SIGPWR. See [limited-from-outside](bug-limited-from-outside.md).
 
 ## Test
 `tests/cases/return-at-limit` and `threads-at-limit`.

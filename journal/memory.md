@@ -35,7 +35,7 @@ pushes signal frames on its stacks, and a move reads all of it.
 | Keep a whole image, and end the body | Home would need a new state, and replies that are on their way would have nowhere to land |
 | **Map the file privately over the pages** | The kernel serves every access, and home knows nothing of it |
 
-The guest cannot run like that, since `MADV_DONTNEED` would bring back old bytes instead of zeros, and `mremap` would grow a file. Mapping fresh memory in its place would not do either:
+The guest can run like that only [under watch](bug-parent-on-disk.md), since `MADV_DONTNEED` would bring back old bytes instead of zeros, and `mremap` would grow a file. Mapping fresh memory in its place would not do either:
 it need not merge with its neighbour, and a later `mremap` across the seam fails. So each mapping keeps its first page, which is grown back with `mremap`.
 
 Each 16 MB is synced before its memory is given up. That reports a full or broken disk while the guest is still whole, and leaves no dirty pages for the owner to wait for.

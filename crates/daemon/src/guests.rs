@@ -19,6 +19,9 @@ const LEAST_CORES: f32 = 1.0 / 16.0;
 /// This part of the guests' memory is left for the jobs that are within their grants when others have taken all the rest.
 const MARGIN_DIVISOR: u64 = 64;
 
+/// A hard limit falls no nearer than this to what is in use. That leaves a runner the time to pause a guest that grows.
+const LEAST_ROOM_BYTES: u64 = 32 << 20;
+
 /// One user's jobs do not share their room to grow if each can have this much. With less, their runners would have to look very
 /// often, and might still be too late for an honest guest.
 const AMPLE_ROOM_BYTES: u64 = 512 << 20;
@@ -89,7 +92,8 @@ impl Guests {
         let all = &guests.all;
         for limited in [
             all.set_idle(true),
-            all.set_memory_limit(guests.limit_bytes),
+            // Guests that are here still keep to an earlier daemon's terms, so their limit is left to `divide`.
+            if all.processes().is_empty() { all.set_memory_limit(guests.limit_bytes) } else { Ok(()) },
             all.set_task_limit(most_tasks()),
             guests.confine(),
         ] {
@@ -230,7 +234,10 @@ impl Guests {
         let memories: Vec<_> =
             users.values().map(|jobs| memories_of(jobs).into_iter().fold(Memory::default(), Memory::plus)).collect();
         let total_bytes = self.total_bytes(&jobs, available_bytes);
-        let mut settings = Vec::new();
+        let (all, mut settings) = (self.path.clone(), Vec::new());
+        if !jobs.is_empty() {
+            settings.push((all.as_path(), Setting { limit_bytes: self.limit_bytes, ..Setting::default() }));
+        }
         for ((user, jobs), limit_bytes) in users.into_iter().zip(memory_limits(&memories, total_bytes, 0)) {
             let weight = (weight_of(&jobs) / most * MOST_WEIGHT as f32) as u32;
             settings.push((user, Setting { weight, cpus: Vec::new(), limit_bytes }));
@@ -258,11 +265,14 @@ impl Guests {
         self.applied.get(job).map_or(self.limit_bytes, |setting| setting.limit_bytes)
     }
 
-    fn apply(&mut self, name: &Path, new: Setting) {
+    fn apply(&mut self, name: &Path, mut new: Setting) {
         if self.applied.get(name) == Some(&new) {
             return;
         }
         let (cgroup, old) = (self.cgroup(name), self.applied.remove(name).unwrap_or_default());
+        if old.limit_bytes == 0 || new.limit_bytes < old.limit_bytes {
+            new.limit_bytes = new.limit_bytes.max(least_harmless_limit(&cgroup));
+        }
         let outcomes = [
             (new.weight != old.weight).then(|| cgroup.set_weight(new.weight)),
             (new.cpus != old.cpus).then(|| cgroup.set_cores(&new.cpus)),
@@ -277,6 +287,13 @@ impl Guests {
     fn cgroup(&self, name: &Path) -> Cgroup {
         self.own.child(name)
     }
+}
+
+/// On cgroups v2, a limit below what is in use kills at once. So it follows the guests down as they leave or go to the disk.
+/// It never rises for that, or they could creep up with it.
+fn least_harmless_limit(cgroup: &Cgroup) -> u64 {
+    let present_bytes = cgroup.memory_limit().ok().flatten().unwrap_or(u64::MAX);
+    present_bytes.min(cgroup.memory_used().unwrap_or(0).saturating_add(LEAST_ROOM_BYTES))
 }
 
 fn users_cgroup(job: &JobCgroup) -> &Path {

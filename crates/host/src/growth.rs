@@ -10,9 +10,10 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use roam_protocol::local::{FromRunner, Terms};
 
-use crate::session::{LONG_PAUSE, Session, Slot};
+use crate::session::{Arrival, LONG_PAUSE, Session, Slot, Waking};
 
 /// One core that fills huge pages, and many.
 const FASTEST_BYTES_PER_SECOND: (f64, f64) = (8e9, 20e9);
@@ -27,6 +28,11 @@ const WHILE_GROWING: Duration = Duration::from_millis(1);
 const DISK_AFTER: Duration = Duration::from_secs(1);
 /// Less than this is not worth the disk, is not taken for growth, and is no room in which to go on.
 const TRIFLE_BYTES: u64 = 8 << 20;
+/// By how much bodies that run from the disk may take their job past its limit. Handlers cannot use up what a lost child needs.
+const HANDLERS_BYTES: u64 = 16 << 20;
+const LOST_CHILD_BYTES: u64 = 32 << 20;
+/// A move waits this long for the daemon to grant more.
+const GRANT_PATIENCE: Duration = Duration::from_millis(500);
 
 struct Guard<'a> {
     session: &'a Session,
@@ -63,6 +69,23 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
     }
 }
 
+/// A process that is being copied here now has `bytes`. No pause holds pages back, so any growth is granted before they come.
+pub async fn grant_arrival(session: &Session, slot: &Slot, bytes: u64) -> anyhow::Result<()> {
+    let Some(arrival) = slot.arrival.get().filter(|arrival| bytes > arrival.bytes + TRIFLE_BYTES) else {
+        return Ok(());
+    };
+    let others = |other: &&Rc<Slot>| other.epoch != slot.epoch;
+    let to_come = session.slots.borrow().values().filter(others).map(|other| other.bytes_to_come()).collect::<Vec<_>>();
+    let least_bytes = to_come.into_iter().fold(bytes - arrival.bytes, u64::saturating_add);
+    let needed_bytes = session.runner.cgroup.memory_used()?.saturating_add(least_bytes);
+    session.runner.daemon.send(FromRunner::NeedsMemory { least_bytes: least_bytes.saturating_add(TRIFLE_BYTES) });
+    let mut terms = session.runner.terms.subscribe();
+    let granted = tokio::time::timeout(GRANT_PATIENCE, terms.wait_for(|terms| terms.limit_bytes >= needed_bytes));
+    ensure!(granted.await.is_ok(), "it has grown to {} MB on its way, and there is no room for that", bytes >> 20);
+    slot.arrival.set(Some(Arrival { bytes, ..arrival }));
+    Ok(())
+}
+
 impl Guard<'_> {
     /// Returns how soon to look again.
     fn look(&mut self, terms: Terms) -> Duration {
@@ -90,11 +113,16 @@ impl Guard<'_> {
         if !slots.iter().any(|slot| slot.is_paging_out()) {
             self.victim(&slots, terms.must_page_out).inspect(|slot| slot.page_out());
         }
+        let has_room = |why| {
+            let allowed_bytes = if why == Waking::ForLostChild { LOST_CHILD_BYTES } else { HANDLERS_BYTES };
+            used_bytes.saturating_sub(limit_bytes) < allowed_bytes
+        };
+        let awake = slots.iter().filter(|slot| slot.follow_waking(has_room)).count();
 
         let room_bytes = limit_bytes.saturating_add(terms.harmless_bytes).saturating_sub(used_bytes);
         match () {
             () if slots.is_empty() => PAUSES.1,
-            () if is_growing && used_bytes > limit_bytes => WHILE_GROWING,
+            () if awake > 0 || (is_growing && used_bytes > limit_bytes) => WHILE_GROWING,
             () if slots.iter().all(|slot| slot.pause_length().is_some()) => LONG_PAUSE,
             () => pause_for(room_bytes, self.fastest_bytes_per_second, is_growing),
         }

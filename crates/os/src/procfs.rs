@@ -76,11 +76,16 @@ impl Stat {
 }
 
 /// A file of `Key: value` lines, such as `/proc/TID/status`.
+#[derive(Default)]
 pub struct Fields(String);
 
 impl Fields {
     pub fn of(tid: i32, file: &str) -> io::Result<Self> {
         read(tid, file).map(Self)
+    }
+
+    pub fn from_text(text: &[u8]) -> Self {
+        Self(String::from_utf8_lossy(text).into_owned())
     }
 
     /// The first word of each line with this key.

@@ -294,6 +294,8 @@ pub enum Request {
     GoHome {
         reason: String,
         is_call: bool,
+        /// The memory that the call may add to the process.
+        fills_bytes: u64,
     },
     NoRoomForFrame(FailedFrame),
 }

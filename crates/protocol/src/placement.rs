@@ -57,6 +57,10 @@ pub struct Claim {
     pub fair_cores: f32,
     /// The memory that it expects to add to what it uses there now.
     pub bytes: u64,
+    /// At home: what its processes have allocated and are about to touch, if that is much of what is left.
+    pub pledged_bytes: u64,
+    /// At home: it waits for memory that guests have.
+    pub needs_guests_memory: bool,
 }
 
 /// The answer to a [`Claim`]. It stands until the next answer, or lapses if the job stops renewing its claim.
@@ -67,6 +71,9 @@ pub struct Grant {
     pub bytes: u64,
     /// What it may add instead if it cannot go on otherwise.
     pub most_bytes: u64,
+    /// At home: the part of that which other jobs have allocated before it, and the memory that guests could give up besides.
+    pub others_pledged_bytes: u64,
+    pub guests_bytes: u64,
     pub pressure: Option<Pressure>,
     /// The node has granted cores to guests. At home, processes beyond a job's grant would take those.
     pub has_guests: bool,

@@ -166,7 +166,12 @@ impl std::fmt::Debug for ImageKey {
 
 impl Digest {
     pub fn of_request(request: &Request) -> Self {
-        if let Request::Packet(packet) = request { Self::of(&packet.essence()) } else { Self::of(request) }
+        match request {
+            Request::Packet(packet) => Self::of(&packet.essence()),
+            // Which pages are resident may differ in a replay.
+            Request::GoHome { reason, is_call, .. } => Self::of(&(reason, is_call)),
+            _ => Self::of(request),
+        }
     }
 
     pub fn of_bytes<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> Self {

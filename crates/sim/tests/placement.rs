@@ -154,7 +154,8 @@ fn guests_leave_an_owner_or_a_draining_node_for_other_hosts() {
 #[test]
 fn a_grant_that_nobody_renews_keeps_a_core_idle_for_seconds_only() {
     for mut world in worlds(2) {
-        let (key, home, claim) = (JobKey([9; 16]), NodeId("n9".into()), Claim { cores: 1, fair_cores: 1.0, bytes: 1 });
+        let (key, home, claim) =
+            (JobKey([9; 16]), NodeId("n9".into()), Claim { cores: 1, fair_cores: 1.0, bytes: 1, ..Claim::default() });
         assert_eq!(world.nodes[1].placer.ledger.claim(world.now, key, &home, claim).unwrap().cores, 1);
         world.run_until(7.0, |world| world.nodes[1].placer.ledger.spare_cores() == 1).unwrap();
     }

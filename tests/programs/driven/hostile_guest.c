@@ -101,6 +101,24 @@ static void map_files(void) {
     }
 }
 
+// The runner sees no call that comes from the gate, and no pause interrupts this one.
+static void fill_unseen(long megabytes) {
+    open_door();
+    CHECK(gate(SYS_mmap, 0, megabytes * MB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1) > 0);
+    close_door();
+}
+
+// Four processes do so together, once their input ends.
+static void fill_together(long megabytes) {
+    OK(fork());
+    OK(fork());
+    dprintf(STDOUT_FILENO, "ready\n");
+    getchar();
+    fill_unseen(megabytes);
+    dprintf(STDOUT_FILENO, "full\n");
+    pause();
+}
+
 int main(int argc, char **argv) {
     EQ(argc, 2);
     if (strcmp(argv[1], "search") == 0) search();
@@ -109,7 +127,9 @@ int main(int argc, char **argv) {
     if (strcmp(argv[1], "writes") == 0) write_together(64, 16 * MB);
     if (strcmp(argv[1], "files") == 0) map_files();
     while (strcmp(argv[1], "memory") == 0) OK(mmap(NULL, MB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0));
-    if (strcmp(argv[1], "memory-at-once") == 0) OK(mmap(NULL, 600 * MB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0));
+    if (strcmp(argv[1], "memory-at-once") == 0) fill_unseen(600);
+    if (strcmp(argv[1], "four-of-100") == 0) fill_together(100);
+    if (strcmp(argv[1], "four-of-250") == 0) fill_together(250);
     dprintf(STDOUT_FILENO, "ready %d\n", getpid());
     getchar();
 }

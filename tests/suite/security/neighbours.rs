@@ -123,16 +123,14 @@ fn unread_descriptors_do_not_keep_roots_programs_from_passing_any() {
 /// No stop interrupts such a call, so pausing the guests does not help.
 #[test]
 fn jobs_that_fill_a_host_in_one_call_lose_only_their_own_guests() {
-    const FILL: &str = "import mmap, os
-os.fork(); os.fork(); os.write(1, b'ready\\n'); os.read(0, 1)
-memory = mmap.mmap(-1, 250 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); os.read(os.pipe()[0], 1)";
     let lab = Lab::builder(2).node_memory(1, "1G").up();
     let (home, host) = (lab.node(0), lab.node(1));
     home.install(&program("hold_memory"));
+    home.install(&program("hostile_guest"));
     let steady = home.command_as(ALICE, &["roam", "run", "hold_memory", "400"]).spawn();
     home.move_to(steady.ready(), "n1");
-    let fillers =
-        [(); 3].map(|()| home.command_as(MALLORY, &["roam", "run", "--on", "n1", "python3", "-c", FILL]).spawn());
+    let fillers = [(); 3]
+        .map(|()| home.command_as(MALLORY, &["roam", "run", "--on", "n1", "hostile_guest", "four-of-250"]).spawn());
     wait_until("all to be ready", PATIENCE, || fillers.iter().all(|job| job.stdout().lines().count() == 4));
     wait_until("all to be away", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n1"));
     fillers.iter().for_each(Job::close_input);
@@ -272,17 +270,16 @@ fn moves_are_prompt_during(flood: &str) {
 
 /// A daemon that is stopped stands for one that is too slow. Each of these users starts a job.
 fn fill_a_host_before_the_daemon_sees_it(users: [u32; 3], owners_megabytes: u32) {
-    const FILL: &str = "import mmap, os
-os.fork(); os.fork(); os.write(1, b'ready\\n'); os.read(0, 1)
-memory = mmap.mmap(-1, 100 << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); os.write(1, b'full\\n'); os.read(os.pipe()[0], 1)";
     let lab = Lab::builder(2).node_memory(1, "1G").up();
     let (home, host) = (lab.node(0), lab.node(1));
     [home, host].iter().for_each(|node| node.install(&program("hold_memory")));
+    home.install(&program("hostile_guest"));
     let owner = host.spawn(&format!("exec hold_memory {owners_megabytes}"));
     owner.ready();
     let steady = home.command_as(ALICE, &["roam", "run", "hold_memory", "400"]).spawn();
     home.move_to(steady.ready(), "n1");
-    let fillers = users.map(|uid| home.command_as(uid, &["roam", "run", "--on", "n1", "python3", "-c", FILL]).spawn());
+    let fillers =
+        users.map(|uid| home.command_as(uid, &["roam", "run", "--on", "n1", "hostile_guest", "four-of-100"]).spawn());
     wait_until("all to be ready", PATIENCE, || fillers.iter().all(|job| job.stdout().lines().count() == 4));
     wait_until("all to be away", PATIENCE, || home.ps().iter().all(|row| row["node"] == "n1"));
     let daemon = host.daemon().pid;

@@ -43,8 +43,8 @@ pub struct Sites {
 /// What the kernel reports with a stop that one of these programs has asked for, unlike one of a process's own.
 pub const OWN_STOP: u16 = 0x726d;
 
-/// The keeper grants allocations of this size at home. Filling one takes a hundred times as long as the stop.
-pub const LARGE_ALLOCATION_BYTES: u64 = 16 << 20;
+/// The keeper grants allocations of this size at home. Smaller ones get no huge page, and so fill slowly enough for samples.
+pub const LARGE_ALLOCATION_BYTES: u64 = 2 << 20;
 
 const ALLOW: Decision = Decision::Verdict(SECCOMP_RET_ALLOW);
 const TRACE: Decision = Decision::Verdict(SECCOMP_RET_TRACE | OWN_STOP as u32);
@@ -92,7 +92,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
             _ if [__NR_clone3, __NR_seccomp, __NR_userfaultfd].contains(&nr) => TRACE,
             _ if is_logged && [__NR_timer_create, __NR_timer_settime].contains(&nr) => TRACE,
             _ if nr == __NR_madvise => {
-                Decision::when(is!(2: MADV_GUARD_INSTALL, MADV_GUARD_REMOVE), ALLOW, guest.clone())
+                Decision::when(is!(2: MADV_POPULATE_WRITE, MADV_GUARD_INSTALL, MADV_GUARD_REMOVE), ALLOW, guest.clone())
             }
             _ if nr == __NR_prctl => Decision::when(
                 is!(0: PR_SET_MM, PR_GET_TID_ADDRESS, PR_SET_NAME, PR_SET_TSC, PR_SET_THP_DISABLE),
@@ -240,6 +240,18 @@ pub fn allocations(least_bytes: u64, heap_start: u64, stub: Range<u64>) -> Vec<I
         };
         Decision::called_from(stub.clone(), ALLOW, decision)
     })
+}
+
+/// Worn as well by a body that has run with its memory on the disk.
+pub fn on_disk(stub: Range<u64>) -> Vec<Instruction> {
+    compile(ALLOW, |nr| {
+        if is_stopped_on_disk(nr.into()) { Decision::called_from(stub.clone(), ALLOW, TRACE) } else { ALLOW }
+    })
+}
+
+/// The calls that a body otherwise makes unseen, and that tell a file's mapping from plain memory or change it.
+pub fn is_stopped_on_disk(nr: u64) -> bool {
+    [__NR_brk, __NR_mprotect, __NR_madvise, __NR_mincore, __NR_mbind].iter().any(|call| u64::from(*call) == nr)
 }
 
 fn halting(nr: u32, halt: u64, otherwise: Decision) -> Decision {

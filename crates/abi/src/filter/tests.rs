@@ -114,7 +114,7 @@ fn a_body_may_do_what_the_table_says_and_no_more() {
             Some(clock_gettime | mmap | munmap | mremap | msync | futex | close | recvmsg | exit) if at_gate => ALLOW,
             Some(rt_sigaction | rt_sigprocmask | rt_sigreturn | mlock2 | getrusage | pread64) if at_gate => ALLOW,
             Some(prctl) if at_gate && [15, 26, 35, 40, 41].contains(&(call.args[0] as u32)) => ALLOW,
-            Some(madvise) if at_gate && [102, 103].contains(&(call.args[2] as u32)) => ALLOW,
+            Some(madvise) if at_gate && [23, 102, 103].contains(&(call.args[2] as u32)) => ALLOW,
             Some(clone3 | seccomp | userfaultfd) if at_gate => TRACE,
             Some(rt_sigreturn) => TRACE,
             _ => NOTIFY,
@@ -163,7 +163,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(mmap) => {
                 let kind = call.args[3] as i32 & (libc::MAP_TYPE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
                 let is_writable = call.args[2] as i32 & libc::PROT_WRITE != 0;
-                kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && is_writable && call.args[1] >= 16 << 20
+                kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && is_writable && call.args[1] >= 2 << 20
             }
             Some(wait4) => call.args[3] != 0,
             Some(waitid) => call.args[4] != 0 || call.args[0] as u32 == libc::P_PIDFD,

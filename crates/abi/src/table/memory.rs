@@ -14,6 +14,7 @@ const MMAP: Rule<Entry> = cases! {
     has!(3: MAP_HUGETLB) => home("takes huge pages from the machine's pool"),
     is!(3 & (MAP_TYPE | MAP_ANONYMOUS) => MAP_PRIVATE | MAP_ANONYMOUS) => cases! {
         has!(3: MAP_FIXED) => runner(Duty::MapOver),
+        has!(3: MAP_POPULATE) => runner(Duty::Populate),
         else BODY,
     },
     is!(3 & MAP_TYPE => MAP_PRIVATE, MAP_SHARED, MAP_SHARED_VALIDATE) => runner(Duty::MapFile),
@@ -23,8 +24,8 @@ const MMAP: Rule<Entry> = cases! {
 const MADVISE: Rule<Entry> = cases! {
     is!(2: MADV_DONTNEED, MADV_FREE, MADV_NORMAL, MADV_RANDOM, MADV_SEQUENTIAL, MADV_WILLNEED, MADV_DONTFORK,
         MADV_DOFORK, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTDUMP, MADV_DODUMP, MADV_WIPEONFORK, MADV_KEEPONFORK,
-        MADV_COLD, MADV_PAGEOUT, MADV_POPULATE_WRITE, MADV_DONTNEED_LOCKED, MADV_UNMERGEABLE) => BODY,
-    is!(2: MADV_POPULATE_READ) => runner(Duty::Populate),
+        MADV_COLD, MADV_PAGEOUT, MADV_DONTNEED_LOCKED, MADV_UNMERGEABLE) => BODY,
+    is!(2: MADV_POPULATE_READ, MADV_POPULATE_WRITE) => runner(Duty::Populate),
     is!(2: MADV_GUARD_INSTALL) => pin("hides guard pages inside a mapping"),
     else UNKNOWN_REQUEST,
 };

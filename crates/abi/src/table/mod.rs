@@ -61,11 +61,11 @@ pub enum Duty {
     MapFile,
     /// `mmap` of private memory over whatever is there, which may be a file or roam's own pages.
     MapOver,
+    /// `mmap` or `madvise` that fills memory. No pause would interrupt it, and it would fail where a file that has changed is covered.
+    Populate,
     Unmap,
     Remap,
     Sync,
-    /// `madvise` that reads pages in, which would fail where a file that has changed is covered.
-    Populate,
     /// `shmat` and `shmdt`.
     Attach,
     Detach,

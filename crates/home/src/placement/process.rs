@@ -97,8 +97,8 @@ impl Placing {
     }
 
     /// It has a call to make that works only at home. If there is no memory for it, the policy will move it when there is.
-    pub fn may_come_home(&self) -> bool {
-        self.job.balancer.tell(|policy, now| policy.needs_home(now, self.record.pid))
+    pub fn may_come_home(&self, fills_bytes: u64) -> bool {
+        self.job.balancer.tell(|policy, now| policy.needs_home(now, self.record.pid, fills_bytes))
     }
 
     pub fn speed_in_place(&self) -> f32 {
@@ -106,9 +106,10 @@ impl Placing {
     }
 
     /// It is about to allocate much memory at home. It may have to wait, or to leave, before it fills that.
-    pub fn allocates(&self, bytes: u64) {
+    /// Returns false if there is no room for all of it.
+    pub fn allocates(&self, bytes: u64) -> bool {
         if self.job.balancer.is_directed || self.record.is_away() {
-            return;
+            return true;
         }
         self.job.sample(&self.record);
         self.job.balancer.tell(|policy, now| policy.allocates(now, self.record.pid, bytes));
@@ -116,6 +117,7 @@ impl Placing {
         if self.record.is_held_here() {
             self.record.post(Mail::Holding);
         }
+        self.job.balancer.consult(|policy, _| policy.do_allocations_fit())
     }
 
     /// Whether it is held at home where natively it would not linger: at its start, or as it wakes.

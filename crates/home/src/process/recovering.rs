@@ -341,7 +341,7 @@ impl Process {
         if host == *self.job.home() {
             let reason = "it was recovered, and no other node would have it".to_owned();
             self.recall.get_or_insert(Recall { reason, native_call: None });
-        } else if let Some(recall) = self.recovery.waiting_return.take_if(|_| self.placing.may_come_home()) {
+        } else if let Some(recall) = self.recovery.waiting_return.take_if(|_| self.placing.may_come_home(0)) {
             self.recall.get_or_insert(recall);
         }
         self.job.announce(EventKind::Recovered, self.pid, lost, Some(host), reason);

@@ -58,6 +58,8 @@ pub struct Thread {
     pub entry: Entry,
     /// Its call asks for CPU time, so the answer needs correcting.
     pub asks_usage: bool,
+    /// The flags that it gave to the `mmap` that it is in, if the keeper has changed them.
+    pub given_flags: Option<u64>,
     /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or a wake-up may cut it short.
     pub needs_exit_stop: bool,
     /// Its last `sched_getaffinity` had too little room, so it is one that tries again with more.
@@ -166,6 +168,7 @@ impl Thread {
             resumed: None,
             entry: Entry::default(),
             asks_usage: false,
+            given_flags: None,
             needs_exit_stop: false,
             grows_cpu_set: false,
             opens_cpu_list: None,

@@ -15,6 +15,7 @@ mod signals;
 mod stop_timer;
 mod thread;
 mod views;
+mod waking;
 
 use roam_protocol::replay::Entry;
 use std::collections::BTreeMap;
@@ -43,7 +44,7 @@ pub use self::moves::build;
 use self::paging::PageFile;
 use self::thread::Thread;
 use crate::runner::TakenOver;
-use crate::session::{BodyHandle, Meter, Session};
+use crate::session::{BodyHandle, Meter, Session, Waking};
 use crate::transfer::Template;
 
 struct Body {
@@ -69,6 +70,8 @@ struct Body {
     covered: Vec<Range<u64>>,
     /// While some of its memory is on the disk.
     page_file: Option<PageFile>,
+    /// It wears `filter::on_disk`.
+    has_run_on_disk: bool,
     /// Until then a pre-copy does not slow it down.
     full_speed_until: Instant,
     /// Its threads have been parked because of `must_suspend`.
@@ -110,6 +113,7 @@ impl Body {
             departure: None,
             covered: Vec::new(),
             page_file: None,
+            has_run_on_disk: false,
             full_speed_until: Instant::now(),
             is_suspended: false,
             execing: None,
@@ -215,6 +219,7 @@ impl Body {
             }
             Order::FullSpeed => {
                 self.full_speed_until = Instant::now() + roam_image::precopy::FULL_SPEED;
+                self.handle.ask_to_wake(Waking::ForLostChild);
                 Ok(())
             }
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),

@@ -2,7 +2,7 @@
 //!
 //! Each chunk is written to a file that has no name, and is then replaced by a private mapping of that file. So the memory
 //! still reads and writes as before, and a reply, a signal frame or a move needs no special care. But the program could tell
-//! the difference, by `madvise` or `mremap`, so it stays parked until every chunk is anonymous again.
+//! the difference, by `madvise` or `mremap`, so it runs only to see a signal or a lost child, and only as far as its first such call.
 //!
 //! A mapping goes from its end downwards, and keeps its first page. It comes back by growing that page with `mremap`, and
 //! so has all its flags again, and no seam.
@@ -20,6 +20,7 @@ use roam_image::memory::{self, span};
 use roam_image::script::{self, Script};
 use roam_os::disk::DiskFile;
 use roam_os::maps::{self, Region};
+use roam_os::overcommit;
 use roam_os::tracee::Tracee;
 use roam_protocol::ranges::{self, Ranges};
 
@@ -47,6 +48,8 @@ pub(super) struct PageFile {
     on_disk: usize,
     /// The body's size before any had.
     whole_bytes: u64,
+    /// The end of the heap, if that is among the chunks.
+    pub heap_end: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -62,6 +65,7 @@ struct Chunk {
 impl PageFile {
     async fn new(session: &Rc<Session>, name: String, body: &Tracee, whole_bytes: u64) -> anyhow::Result<Self> {
         let (pagemap, mut chunks, mut offset) = (body.task()?.pagemap()?, Vec::new(), 0);
+        let mut heap_end = None;
         let can_go = |region: &Region| {
             region.inode == 0 && region.has_own_pages && !STAYING_FLAGS.iter().any(|flag| region.has_flag(flag))
         };
@@ -73,10 +77,11 @@ impl PageFile {
                 let next_offset = offset + (span.end - span.start);
                 chunks.push(Chunk { span, offset, pages, protection: region.protection });
                 offset = next_offset;
+                heap_end = heap_end.max((region.name == "[heap]").then_some(region.range.end));
             }
         }
         let file = Arc::new(session.files.create_page_file().await?);
-        Ok(Self { session: session.clone(), name, file, chunks, on_disk: 0, whole_bytes })
+        Ok(Self { session: session.clone(), name, file, chunks, on_disk: 0, whole_bytes, heap_end })
     }
 
     /// Makes the body's `regions` what they were before it was paged out.
@@ -97,6 +102,11 @@ impl PageFile {
         let mut pages: Ranges = self.chunks[..self.on_disk].iter().flat_map(|chunk| chunk.pages.clone()).collect();
         pages.sort_by_key(|range| range.start);
         pages
+    }
+
+    /// Whether the range has part of a chunk, or of the page from which one is grown back.
+    pub fn overlaps(&self, range: &Range<u64>) -> bool {
+        self.chunks.iter().any(|chunk| memory::overlaps(&(chunk.span.start - PAGE..chunk.span.end), range))
     }
 
     fn on_disk(&self) -> Option<OnDisk> {
@@ -162,10 +172,16 @@ impl Body {
     /// Does one step of that, on a parked body. An error means that memory is lost.
     pub(super) async fn page(&mut self) -> anyhow::Result<()> {
         let runner = self.session.runner.clone();
+        // Another process may have lowered them to less than it has.
+        self.lift_limits()?;
         let outcome = match self.handle.is_paging_out() {
+            _ if !overcommit::can_map_again() => {
+                Ok(Err(anyhow::anyhow!("its host might refuse to map its memory again")))
+            }
             true => self.page_out().await,
             false => self.page_in().await,
         };
+        self.apply_limits()?;
         let on_disk = self.page_file.as_ref().and_then(PageFile::on_disk);
         self.page_file.take_if(|_| on_disk.is_none());
         self.handle.on_disk.set(on_disk);
@@ -207,7 +223,6 @@ impl Body {
 
     /// Saves the next chunks, if any are left, and opens the file in the sandbox.
     async fn prepare_page_out(&mut self, body: &Tracee) -> anyhow::Result<Option<(Range<usize>, i32)>> {
-        ensure!(!self.allocations.is_host_tight, "its host might refuse to map its memory again");
         let (session, name) = (&self.session, format!("pages-{}-{}", std::process::id(), self.handle.epoch.0));
         let page_file = match &mut self.page_file {
             Some(page_file) => page_file,

@@ -4,7 +4,7 @@ use super::log::Log;
 use anyhow::{Context, bail};
 use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
 use roam_abi::errno::ERESTARTNOINTR;
-use roam_abi::filter::{VSYSCALL_PAGE, watched_arguments};
+use roam_abi::filter::{VSYSCALL_PAGE, is_stopped_on_disk, watched_arguments};
 use roam_image::cpu_timers;
 use roam_image::interrupted::is_restart;
 use roam_os::procfs::Fields;
@@ -32,7 +32,10 @@ enum Cause {
 
 impl Body {
     pub(super) async fn on_stop(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
-        if status == Status::Seccomp && self.is_advising_patches(tid)? {
+        if self.stopped_for_paged_memory(tid, status)? {
+            self.settle(tid, status)?;
+            return self.end_waking().await;
+        } else if status == Status::Seccomp && self.is_advising_patches(tid)? {
             self.settle(tid, status)?;
             self.remove_patches().await?;
             return self.release_all().await;
@@ -77,6 +80,9 @@ impl Body {
     }
 
     pub(super) async fn follow_suspension(&mut self) -> anyhow::Result<()> {
+        if !self.must_suspend() && !self.prepare_waking().await? {
+            self.handle.end_waking();
+        }
         self.is_suspended = self.must_suspend();
         if self.is_suspended { self.park_all().await } else { self.release_all().await }
     }
@@ -158,7 +164,7 @@ impl Body {
                 cause = Some(match nr {
                     _ if nr == libc::SYS_rt_sigreturn as u64 => Cause::SignalReturn,
                     _ if is_allocation => Cause::Allocation,
-                    _ if watched_arguments(nr).is_some() => Cause::WatchedCall,
+                    _ if watched_arguments(nr).is_some() || is_stopped_on_disk(nr) => Cause::WatchedCall,
                     _ => bail!("it ran into roam's own code"),
                 });
                 registers.before_call(nr)

@@ -18,6 +18,7 @@ use super::Body;
 use super::calls::{Then, futex};
 use super::moves::stale;
 use crate::sandbox::{PROXY_SIGNAL, PROXY_SIGNAL_ON_SIGNAL_STACK};
+use crate::session::Waking;
 
 impl Body {
     /// Pushes a frame for each signal on a parked thread, so that the last one's handler runs first.
@@ -25,6 +26,7 @@ impl Body {
         let tracee = self.tracee(tid)?;
         let mut failed = self.thread(tid)?.failed_frame;
         for signal in signals {
+            self.handle.ask_to_wake(Waking::ForHandler);
             self.thread(tid)?.is_repeating = false;
             self.thread(tid)?.awaits_timer_signal &= !cpu_timers::SIGNALS.contains(&signal.info.signal());
             self.cut_sleep(tid)?;

@@ -29,7 +29,7 @@ use self::alarms::Alarms;
 pub use self::clock::Clock;
 pub use self::meter::{Meter, Tally};
 use self::pace::Pace;
-pub use self::slot::{Arrival, BodyHandle, LONG_PAUSE, OnDisk, Slot};
+pub use self::slot::{Arrival, BodyHandle, LONG_PAUSE, OnDisk, Slot, Waking};
 use crate::fscache::FileCache;
 use crate::limits::Backlog;
 use crate::runner::Runner;

@@ -17,6 +17,8 @@ use super::{Meter, Session};
 pub const LONG_PAUSE: Duration = Duration::from_millis(100);
 /// A body that has put all that it can on the disk, or has been refused, is not tried again for this long.
 const PAGING_RETRY: Duration = Duration::from_secs(10);
+/// How long a body on the disk runs to see a signal or a lost child.
+const WAKING_LENGTH: Duration = Duration::from_secs(3);
 
 pub struct Slot {
     pub epoch: Epoch,
@@ -30,6 +32,9 @@ pub struct Slot {
     pub on_disk: Cell<Option<OnDisk>>,
     pause: Cell<Option<Pause>>,
     paging_ended: Cell<Option<Instant>>,
+    /// Why a paused body should run for a moment, and since when it has been let.
+    waking: Cell<Option<(Waking, Option<Instant>)>>,
+    is_awake: Cell<bool>,
     /// A reply that tells of a forked child brings the child's handle.
     orders: RefCell<VecDeque<(Order, Option<BodyHandle>)>>,
 }
@@ -45,6 +50,12 @@ pub struct OnDisk {
     pub bytes: u64,
     /// The body's size, in memory and on the disk together.
     pub whole_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Waking {
+    ForHandler,
+    ForLostChild,
 }
 
 /// The body may take no more memory.
@@ -64,15 +75,19 @@ impl Slot {
         self.orders.borrow_mut().pop_front()
     }
 
-    /// Returns when an order that advances or ends the body's move is waiting, or one whose answer home waits for.
-    pub async fn next_step_of_move(&self) {
+    /// Whether an order that advances or ends the body's move is waiting, or one whose answer home waits for.
+    pub fn has_step_of_move(&self) -> bool {
         let is_step = |(order, _): &(Order, _)| {
             matches!(
                 order,
                 Order::SendPages { .. } | Order::Freeze { .. } | Order::Stay | Order::End(_) | Order::Ping(_)
             )
         };
-        while !self.orders.borrow().iter().any(is_step) {
+        self.orders.borrow().iter().any(is_step)
+    }
+
+    pub async fn next_step_of_move(&self) {
+        while !self.has_step_of_move() {
             self.wakeup.notified().await;
         }
     }
@@ -106,7 +121,25 @@ impl Slot {
 
     /// Whether the body must not run, for lack of memory.
     pub fn is_paused(&self) -> bool {
-        self.pause.get().is_some() || self.on_disk.get().is_some()
+        (self.pause.get().is_some() || self.on_disk.get().is_some()) && !self.is_awake.get()
+    }
+
+    /// Lets a body on the disk run if it has been asked to wake, and there is memory for that. Returns whether it runs.
+    pub fn follow_waking(&self, has_room: impl Fn(Waking) -> bool) -> bool {
+        let is_over = |since: Option<Instant>| since.is_some_and(|since| since.elapsed() >= WAKING_LENGTH);
+        let waking = self.waking.get().filter(|(_, since)| !is_over(*since));
+        let is_at_rest = self.on_disk.get().is_some() && self.pause.get().is_some_and(|pause| !pause.pages_out);
+        let is_awake = is_at_rest && !self.is_leaving.get() && waking.is_some_and(|(why, _)| has_room(why));
+        self.waking.set(waking.map(|(why, since)| (why, since.or(is_awake.then(Instant::now)))));
+        if self.is_awake.replace(is_awake) != is_awake {
+            self.wakeup.notify_one();
+        }
+        is_awake
+    }
+
+    pub fn end_waking(&self) {
+        self.waking.set(None);
+        self.is_awake.set(false);
     }
 
     /// `None` also for a body that is coming back from the disk.
@@ -144,6 +177,7 @@ impl Slot {
     /// What it has on the disk comes back first.
     pub fn resume(&self) {
         self.pause.set(None);
+        self.end_waking();
         self.paging_ended.set(self.paging_ended.get().filter(|_| self.on_disk.get().is_none()));
         self.wakeup.notify_one();
     }
@@ -151,6 +185,7 @@ impl Slot {
     fn set_pause(&self, pages_out: bool) {
         let since = self.pause.get().map_or_else(Instant::now, |pause| pause.since);
         self.pause.set(Some(Pause { since, pages_out }));
+        self.is_awake.set(false);
         self.wakeup.notify_one();
     }
 
@@ -171,6 +206,7 @@ pub struct BodyHandle {
 impl BodyHandle {
     pub fn open(session: &Rc<Session>, epoch: Epoch) -> Self {
         let (wakeup, meter, arrival, is_leaving, is_stopped, on_disk, pause, paging_ended, orders) = Default::default();
+        let (waking, is_awake) = Default::default();
         let slot = Rc::new(Slot {
             epoch,
             wakeup,
@@ -181,6 +217,8 @@ impl BodyHandle {
             on_disk,
             pause,
             paging_ended,
+            waking,
+            is_awake,
             orders,
         });
         let displaced = session.slots.borrow_mut().insert(epoch, slot.clone());
@@ -190,6 +228,14 @@ impl BodyHandle {
 
     pub fn tell(&self, news: News) {
         self.session.tell(self.epoch, news);
+    }
+
+    /// One that is paused runs as soon as it is on the disk, which frees the memory for that.
+    pub fn ask_to_wake(&self, why: Waking) {
+        if self.pause.get().is_some() {
+            self.waking.update(|earlier| Some((earlier.map_or(why, |(earlier, _)| earlier.max(why)), None)));
+            self.session.guests_changed.notify_one();
+        }
     }
 
     pub fn close(mut self, last_word: Option<News>) {

@@ -107,6 +107,7 @@ impl Claims<'_> {
             essential as f32,
             lack.bytes_at_home.saturating_mul(cores.saturating_sub(needed).into()),
         );
+        let claim = home.for_home(claim);
         let period = match () {
             () if is_growing => TICK / 4,
             () if lack.cores > 0 || home.pressure().is_some() => TICK,

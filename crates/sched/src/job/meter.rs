@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::pledge::Pledge;
+use super::pledge::{CallAtHome, Pledge};
 use super::sample::Sample;
 use crate::{LINK_BYTES_PER_SECOND, smooth};
 
@@ -38,6 +38,7 @@ pub(super) struct Meter {
     pub latest_rate: f32,
     pub is_growing: bool,
     pub pledge: Pledge,
+    pub call: CallAtHome,
     /// For how long it has been busy without growing much beyond this size.
     steady_for: Duration,
     steady_bytes: u64,
@@ -70,6 +71,7 @@ impl Meter {
             latest_rate: 1.0,
             is_growing: false,
             pledge: Pledge::default(),
+            call: CallAtHome::default(),
             steady_for: Duration::ZERO,
             steady_bytes: 0,
             is_polling: false,
@@ -101,6 +103,7 @@ impl Meter {
         self.inherited_bytes.get_or_insert(sample.resident_bytes.saturating_sub(faulted_bytes));
         self.observe_calls(sample);
         self.pledge.observe(&self.last, &sample);
+        self.call.observe(&self.last, &sample);
         let (own_before, last) = (self.own_bytes(), std::mem::replace(&mut self.last, sample));
         self.is_growing = self.own_bytes() > own_before;
         let interval = sample.at.saturating_sub(last.at);

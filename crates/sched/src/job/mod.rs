@@ -15,6 +15,7 @@ mod pledge;
 mod process;
 mod queue;
 mod refill;
+mod room;
 mod sample;
 mod saturation;
 mod site;
@@ -31,6 +32,7 @@ use std::time::Duration;
 use claims::{Claims, Lack, Sites};
 use core_limit::CoreLimit;
 use overdue::{Overdue, Review};
+use pledge::CallAtHome;
 use process::{Process, Role, State};
 use queue::Waiting;
 use refill::Refill;
@@ -57,6 +59,8 @@ const STAY: Duration = Duration::from_secs(2);
 const CHOSEN_STAY: Duration = Duration::from_secs(20);
 /// The memory that home never grants has room for a process of this size that has to come back.
 const SMALL_RETURN_BYTES: u64 = 16 << 20;
+/// An allocation of this size ends a heavy start. Libraries make smaller ones as they load.
+const WORK_ALLOCATION_BYTES: u64 = 16 << 20;
 /// No core is kept for a move for longer than this, and none is put off for longer because it would be slow. Otherwise a
 /// move that is stuck could keep work from an idle node for more than the promised 30 s.
 const LONGEST_MOVE: Duration = Duration::from_secs(10);
@@ -205,12 +209,17 @@ impl Scheduler {
     pub fn allocates(&mut self, now: Duration, pid: Pid, bytes: u64) {
         let Some((process, kinds)) = self.table.get_mut(pid).filter(|_| self.mode.spreads()) else { return };
         process.meter.allocates(now, bytes);
-        if process.has_heavy_start(kinds) {
+        if process.has_heavy_start(kinds) && bytes >= WORK_ALLOCATION_BYTES {
             process.start.allocates(kinds[process.kind].start);
             process.hold_if_started(now);
         }
         self.count_usage(now);
         holds::grant_allocation(now, &mut self.table, &self.sites[&Destination::Home], pid);
+    }
+
+    /// Whether home has room for all that has been allocated there and is about to be touched.
+    pub fn do_allocations_fit(&self) -> bool {
+        !self.mode.spreads() || self.sites[&Destination::Home].do_pledges_fit()
     }
 
     /// A process is running in a new place.
@@ -231,6 +240,10 @@ impl Scheduler {
         process.is_on_trial &= was_ordered;
         (process.starved, process.has_failed_on_host) = (Spell::default(), false);
         (process.place, process.needs_home, process.start) = (place, false, Start::Over);
+        match process.is_home() {
+            true => process.meter.call.begin(),
+            false => process.meter.call = CallAtHome::default(),
+        }
         match arrival {
             Arrival::Recalled => process.recalled(now, speed.time_for(process)),
             Arrival::Ordered => process.stays_until = now + STAY,
@@ -244,19 +257,24 @@ impl Scheduler {
         timed_bytes.into_iter().for_each(|bytes| self.table.move_speed.record(bytes, took));
     }
 
-    /// A process has a call to make that works only at home. Returns whether it may come at once. If the job's other
-    /// processes are in the way, it is ordered home when they no longer are.
-    pub fn needs_home(&mut self, now: Duration, pid: Pid) -> bool {
-        let is_large = |process: &&Process| process.is_running() && process.meter.resident_bytes() > SMALL_RETURN_BYTES;
-        let Some(bytes) = self.table.get(pid).filter(is_large).map(|process| process.meter.resident_bytes()) else {
+    /// A process has a call to make that works only at home, and may add `fills_bytes` to it. Returns whether it may come at once.
+    /// If guests or the job's other processes are in the way, it is ordered home when they no longer are.
+    pub fn needs_home(&mut self, now: Duration, pid: Pid, fills_bytes: u64) -> bool {
+        let running = self.table.get(pid).filter(|process| process.is_running());
+        let bytes = running.map_or(0, |process| process.meter.resident_bytes().saturating_add(fills_bytes));
+        if bytes <= SMALL_RETURN_BYTES {
             return true;
-        };
+        }
         self.count_usage(now);
-        let must_wait = self.sites[&Destination::Home].is_job_in_the_way_of(bytes);
-        self.table.get_mut(pid).into_iter().for_each(|(process, _)| match must_wait {
+        let home = &self.sites[&Destination::Home];
+        let (must_wait, fits) = (home.can_make_room_for(bytes), bytes <= home.room_for_return());
+        let Some((process, _)) = self.table.get_mut(pid) else { return true };
+        // A buffer that could never fit is most likely far larger than what is read into it.
+        process.meter.call = CallAtHome::filling(if must_wait || fits { fills_bytes } else { 0 });
+        match must_wait {
             true => process.needs_home = true,
             false => process.state = State::Moving { to: Destination::Home, since: now, held_for: None },
-        });
+        }
         !must_wait
     }
 
@@ -424,7 +442,9 @@ impl Scheduler {
         } else {
             self.stall.end(now)
         }
-        self.stall.check(now, &self.table, self.sites.values().map(Site::cores).sum());
+        let (cores, home) = (self.sites.values().map(Site::cores).sum(), site_mut(&mut self.sites, &Destination::Home));
+        self.stall.check(now, &self.table, cores, room::may_yet_be_found(now, &self.table, home));
+        home.needs_guests_memory = room::needs_guests_memory(now, &self.table, home, self.stall.is_asleep());
         let assured_cores = if now < self.started + queue::PASSING_LOAD { self.home_slots } else { 0 };
         let asking_since = self.asking_since.unwrap_or(now);
         let is_saturated = self.is_saturated(now);

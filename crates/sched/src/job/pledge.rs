@@ -14,6 +14,8 @@ const WINDOW: Duration = Duration::from_millis(20);
 const HORIZON: Duration = Duration::from_secs(1);
 /// An allocation that does not fit may be used while this much is left. A core fills it in eight of the fastest ticks.
 const BRAKING_BYTES: u64 = 192 << 20;
+/// From a file server, at 1 Gbit/s.
+const SLOW_READ_BYTES_PER_SECOND: f32 = 100e6;
 
 #[derive(Default)]
 pub(super) struct Pledge {
@@ -71,9 +73,40 @@ impl Pledge {
     }
 
     /// Whether the process may run in the room that the pledges before it have left. One that does not fit leaves no
-    /// room for the next, so only one process at a time depends on samples.
-    pub fn may_run_in(&self, room_bytes: u64) -> bool {
+    /// room for the next, so only one process at a time depends on samples. Other jobs cannot keep it waiting for good.
+    pub fn may_run_in(&self, room_bytes: u64, other_jobs_bytes: u64) -> bool {
+        let room_bytes = room_bytes.saturating_sub(if self.is_overdue { 0 } else { other_jobs_bytes });
         self.bytes() <= room_bytes || room_bytes > if self.is_overdue { 0 } else { BRAKING_BYTES }
+    }
+}
+
+/// What a call for which a process comes home has yet to fill. No hold stops a `read`, so this has to fit in full.
+#[derive(Default)]
+pub(super) struct CallAtHome {
+    untouched_bytes: u64,
+    /// Once the process is home. The call may well return less than it was asked for, and its end is not seen.
+    time_left: Option<Duration>,
+}
+
+impl CallAtHome {
+    pub fn filling(untouched_bytes: u64) -> Self {
+        Self { untouched_bytes, time_left: None }
+    }
+
+    pub fn begin(&mut self) {
+        self.time_left =
+            Some(HORIZON + Duration::from_secs_f32(self.untouched_bytes as f32 / SLOW_READ_BYTES_PER_SECOND));
+    }
+
+    pub fn observe(&mut self, last: &Sample, sample: &Sample) {
+        let Some(time_left) = self.time_left else { return };
+        let touched_bytes = sample.resident_bytes.saturating_sub(last.resident_bytes);
+        self.time_left = time_left.checked_sub(sample.at.saturating_sub(last.at).min(HORIZON));
+        self.untouched_bytes = self.time_left.map_or(0, |_| self.untouched_bytes.saturating_sub(touched_bytes));
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.untouched_bytes
     }
 }
 

@@ -209,6 +209,11 @@ impl Process {
         if *place == Destination::Home && self.is_home() { self.meter.own_bytes() } else { self.meter.resident_bytes() }
     }
 
+    /// What it would bring home, and fill there with the call that it has to make.
+    pub fn bytes_to_return(&self) -> u64 {
+        self.meter.resident_bytes().saturating_add(self.meter.call.bytes())
+    }
+
     /// What it is expected to add to that. One that its host had to pause is far from done.
     pub fn growth_bytes(&self, kinds: &Kinds) -> u64 {
         let like_siblings = if self.starts_own_kind { 0 } else { kinds[self.kind].bytes };

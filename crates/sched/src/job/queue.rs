@@ -10,7 +10,7 @@ use super::claims::Sites;
 use super::process::{Process, Role, State};
 use super::site::Site;
 use super::table::{Birth, HOME_SLACK, Table};
-use super::{LONGEST_MOVE, Mode, Reason};
+use super::{LONGEST_MOVE, Mode, Reason, room};
 
 /// A process waits this long, and as long again as its move would take, before it leaves an oversubscribed place. It may get a core
 /// there, and waiting as long as the move takes is never twice as bad as the best choice.
@@ -38,11 +38,13 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
         let is_recent = home.oversubscribed_since().is_some_and(|since| now < since + PASSING_LOAD);
         is_recent && home.usage.load < home_slots as f32 + 0.5
     };
+    let in_the_way = if mode.spreads() { room::in_the_way(now, table, &sites[&Destination::Home]) } else { Vec::new() };
     for (&birth, process) in &table.processes {
         let (site, waiting) = (&sites[&process.place], |reason| Waiting { birth, reason });
         match (&process.state, eviction(mode, process, site)) {
             (State::Moving { .. }, _) => {}
             (_, Some(reason)) => evicted.push(waiting(reason)),
+            (State::Running, _) if in_the_way.contains(&birth) => evicted.push(waiting(Reason::Memory)),
             _ if process.is_stopped || !mode.spreads() || table.awaits_verdict(process) => {}
             (State::Held { reason: Reason::TimeSlice, .. }, _) => {}
             (State::Held { reason: Reason::CoreLimit, .. }, _) => limited.push(waiting(Reason::CoreLimit)),

@@ -219,9 +219,9 @@ impl Refill<'_> {
     /// It needs no core. If nothing else of the job has run for long, it comes in any case, as it would have been there
     /// without roam.
     fn bring_home(&mut self, waiting: Waiting) -> bool {
-        let bytes = self.table.processes[&waiting.birth].meter.resident_bytes();
+        let bytes = self.table.processes[&waiting.birth].bytes_to_return();
         let home = self.sites.entry(Destination::Home).or_default();
-        let comes = home.room_bytes() >= bytes || self.stall.is_stuck();
+        let comes = home.room_for_return() >= bytes || self.stall.is_stuck();
         if comes {
             self.stall.spend(bytes);
             self.start(waiting, Destination::Home, None);

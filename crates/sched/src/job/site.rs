@@ -24,6 +24,8 @@ const IDLE_CORE_KEPT: Duration = Duration::from_millis(300);
 const LINK_BYTES: u64 = 32 << 20;
 /// A job always asks for this much more than it has, or a guest would be paused for every page that it touches.
 const SLACK_BYTES: u64 = 4 << 20;
+/// Other jobs hear of a job's pledges once they are this part of what is left, which spares the daemon on a roomy node.
+const NOTABLE_PLEDGE_DIVISOR: u64 = 8;
 /// A grant is not believed once the processes there have had less than this part of it for this long.
 const STARVED: (f32, Duration) = (0.6, Duration::from_secs(1));
 
@@ -45,6 +47,8 @@ pub(super) struct Site {
     avoided_until: Duration,
     /// The part of the job's share that it wants to have there.
     pub fair_cores: f32,
+    /// At home: see `room`.
+    pub needs_guests_memory: bool,
     pub usage: Usage,
     idle_since: Option<Duration>,
     oversubscribed_since: Option<Duration>,
@@ -77,7 +81,7 @@ pub(super) struct Usage {
     /// The CPU seconds that they have left, or their number while nothing is known of that.
     pub work: f32,
     bytes: u64,
-    /// What those on their way will bring, and no hold can stop.
+    /// What those on their way will bring, or will fill with the call that they have come for. No hold can stop either.
     arriving_bytes: u64,
     /// What the busy ones are expected to add to that, and the sleeping ones.
     growth_bytes: u64,
@@ -118,6 +122,9 @@ impl Usage {
         let disk_bytes = process.meter.disk_bytes();
         self.bytes = self.bytes.saturating_add(process.bytes_at(&process.place).saturating_sub(disk_bytes));
         self.pledged_bytes = self.pledged_bytes.saturating_add(process.pledged_bytes());
+        if process.is_home() {
+            self.arriving_bytes = self.arriving_bytes.saturating_add(process.meter.call.bytes());
+        }
         if process.uses_core() {
             let meter = &process.meter;
             self.rate += meter.rate;
@@ -155,7 +162,8 @@ impl Usage {
         self.pledged_bytes = self.pledged_bytes.saturating_add(process.meter.pledge.bytes());
         if process.place != *place {
             self.processes += 1;
-            self.arriving_bytes = self.arriving_bytes.saturating_add(process.bytes_at(place));
+            let bytes = if *place == Destination::Home { process.bytes_to_return() } else { process.bytes_at(place) };
+            self.arriving_bytes = self.arriving_bytes.saturating_add(bytes);
             self.receiving.add(process);
         }
     }
@@ -327,13 +335,35 @@ impl Site {
     pub fn has_room_for_pledge(&self, place: &Destination, process: &Process) -> bool {
         let brought_bytes = if process.place == *place { 0 } else { process.bytes_at(place) };
         let taken_bytes = self.usage.pledged_bytes.saturating_add(brought_bytes);
-        self.known_room_bytes().is_none_or(|bytes| process.meter.pledge.may_run_in(bytes.saturating_sub(taken_bytes)))
+        self.known_room_bytes().is_none_or(|bytes| {
+            process.meter.pledge.may_run_in(bytes.saturating_sub(taken_bytes), self.others_pledged_bytes())
+        })
     }
 
-    /// Whether these bytes do not fit, but would without the job's processes that are there or on their way.
-    pub fn is_job_in_the_way_of(&self, bytes: u64) -> bool {
-        let own_bytes = self.usage.bytes.saturating_add(self.usage.arriving_bytes);
-        (1..=own_bytes).contains(&bytes.saturating_sub(self.room_bytes()))
+    /// Whether all that has been allocated there fits, by this job and by others.
+    pub fn do_pledges_fit(&self) -> bool {
+        let pledged_bytes = self.usage.pledged_bytes.saturating_add(self.others_pledged_bytes());
+        self.known_room_bytes().is_none_or(|bytes| pledged_bytes <= bytes)
+    }
+
+    pub fn others_pledged_bytes(&self) -> u64 {
+        self.grant.others_pledged_bytes
+    }
+
+    pub fn guests_bytes(&self) -> u64 {
+        self.grant.guests_bytes
+    }
+
+    /// What a process that comes for a call can have, beside what those there are about to touch.
+    pub fn room_for_return(&self) -> u64 {
+        self.room_bytes().saturating_sub(self.usage.pledged_bytes)
+    }
+
+    /// Whether these bytes do not fit, but would without guests and the job's processes that are there or on their way.
+    pub fn can_make_room_for(&self, bytes: u64) -> bool {
+        let most_bytes =
+            self.grant.most_bytes.saturating_add(self.granted_on_bytes).saturating_add(self.grant.guests_bytes);
+        bytes > self.room_for_return() && bytes <= most_bytes
     }
 
     /// Whether the node has just answered. Its other programs can take all its memory between two renewals.
@@ -381,7 +411,15 @@ impl Site {
             cores,
             fair_cores: fair_cores.min(4.0 * cores as f32),
             bytes: bytes.max(if processes > 0 { SLACK_BYTES } else { 0 }),
+            ..Claim::default()
         }
+    }
+
+    /// Adds to a claim what only home needs to know.
+    pub fn for_home(&self, claim: Claim) -> Claim {
+        let is_notable = self.usage.pledged_bytes >= self.room_bytes() / NOTABLE_PLEDGE_DIVISOR;
+        let pledged_bytes = if is_notable { self.usage.pledged_bytes } else { 0 };
+        Claim { pledged_bytes, needs_guests_memory: self.needs_guests_memory, ..claim }
     }
 
     /// Whether the node should hear this claim now. `period` is how often it should in any case.
@@ -390,7 +428,15 @@ impl Site {
             && now >= self.claimed + TICK;
         let gives_up = claim.cores < self.cores() || has_shifted;
         let lacks_memory = claim.bytes > self.grant.bytes && claim.bytes / 4 * 3 > self.claim.bytes;
-        self.is_prompted || gives_up || claim.cores > self.claim.cores || lacks_memory || now >= self.claimed + period
+        let (pledged, told) = (claim.pledged_bytes, self.claim.pledged_bytes);
+        let concerns_others =
+            pledged.min(told) < pledged.max(told) / 2 || claim.needs_guests_memory != self.claim.needs_guests_memory;
+        self.is_prompted
+            || gives_up
+            || concerns_others
+            || claim.cores > self.claim.cores
+            || lacks_memory
+            || now >= self.claimed + period
     }
 
     pub fn claim(&mut self, now: Duration, claim: Claim) {

@@ -61,7 +61,8 @@ impl Stall {
         self.queue.unwrap_or_default().0
     }
 
-    pub fn check(&mut self, now: Duration, table: &Table, cores: u32) {
+    /// `may_find_room`: see `room::may_yet_be_found`.
+    pub fn check(&mut self, now: Duration, table: &Table, cores: u32, may_find_room: bool) {
         let is_active = |process: &&Process| match process.state {
             State::Running if process.is_stopped => false,
             State::Running => process.role == Role::OnProbation || process.has_begun(),
@@ -93,7 +94,7 @@ impl Stall {
             workers().nth(1).is_none() || (self.is_stuck() && workers().all(Process::is_home))
         };
         self.urgency = match () {
-            () if is_alone && is_hopeless() => Some(Urgency::LastResort),
+            () if is_alone && !may_find_room && is_hopeless() => Some(Urgency::LastResort),
             () if asleep_for >= ASLEEP.1 => Some(Urgency::Desperate),
             () if is_alone => Some(Urgency::Alone),
             () if asleep_for >= ASLEEP.0 => Some(Urgency::Essential),
@@ -103,8 +104,12 @@ impl Stall {
 
     /// Whether a process that needs this much memory may start now, and on what terms.
     pub fn allows(&self, bytes: u64) -> Option<Urgency> {
-        let is_asleep = self.last_busy < self.checked;
-        self.urgency.filter(|_| is_asleep || self.credit_bytes >= bytes.max(LEAST_COST_BYTES) as f64)
+        self.urgency.filter(|_| self.is_asleep() || self.credit_bytes >= bytes.max(LEAST_COST_BYTES) as f64)
+    }
+
+    /// Whether none of the job's processes computed at the last check.
+    pub fn is_asleep(&self) -> bool {
+        self.last_busy < self.checked
     }
 
     pub fn spend(&mut self, bytes: u64) {

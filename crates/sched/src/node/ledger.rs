@@ -19,6 +19,8 @@ const MOST_RESERVATIONS: usize = 4096;
 const LEAST_GROWTH_BYTES: u64 = 4 << 20;
 /// Guests that are still here when a person has been for this long go to the disk, and so are out of the way within a minute.
 const TIME_TO_LEAVE: Duration = Duration::from_secs(40);
+/// So do those that are still here when one of the node's own jobs has needed their memory for this long.
+const TIME_TO_MAKE_ROOM: Duration = Duration::from_secs(8);
 const MOST_TENANTS: usize = 8192;
 /// File caches get this part of the memory that guests could have, and have not.
 const CACHE_DIVISOR: u64 = 4;
@@ -41,6 +43,8 @@ pub struct Ledger {
     /// Root's or the settings' reason to send guests away.
     drain: Option<Pressure>,
     owner_present_for: Option<Duration>,
+    /// For how long one of the node's own jobs has needed the guests' memory.
+    needed_for: Duration,
     tenants: BTreeMap<JobKey, Tenant>,
     reservations: BTreeMap<u64, Reservation>,
     next_reservation: u64,
@@ -50,6 +54,8 @@ pub struct Ledger {
 struct Tenant {
     home: NodeId,
     claim: Claim,
+    /// Since when its claims have had a pledge. The node's memory goes to those in this order.
+    pledged_since: Option<Duration>,
     cores: u32,
     unused: Unused,
     /// What it may use in all, and what it does use. For the node's own jobs only the difference is known.
@@ -78,6 +84,7 @@ impl Ledger {
             capacity: Capacity::new(limits),
             drain: None,
             owner_present_for: None,
+            needed_for: Duration::ZERO,
             tenants: BTreeMap::new(),
             reservations: BTreeMap::new(),
             next_reservation: first_reservation,
@@ -99,6 +106,7 @@ impl Ledger {
     pub(super) fn tick(&mut self, now: Duration, interval: Duration, own_load: f32, workers_cpu: Duration) {
         self.capacity.tick(interval, own_load, workers_cpu);
         self.owner_present_for = self.owner_present_for.map(|time| time + interval);
+        self.needed_for = if self.is_needed_by_own_job() { self.needed_for + interval } else { Duration::ZERO };
         self.reservations.retain(|_, reservation| now < reservation.until);
         self.tenants.retain(|key, tenant| {
             if tenant.renewed.take_if(|renewed| now >= *renewed + 3 * RENEWAL).is_some() {
@@ -154,7 +162,7 @@ impl Ledger {
     /// A job whose guests an earlier daemon let in keeps a core for each, until it says what it wants.
     pub fn inherit(&mut self, now: Duration, key: JobKey, home: &NodeId, guests: u32) {
         if guests > 0 && self.home_of(key).is_none() {
-            let _ = self.claim(now, key, home, Claim { cores: guests, fair_cores: guests as f32, bytes: 0 });
+            let _ = self.claim(now, key, home, Claim { cores: guests, fair_cores: guests as f32, ..Claim::default() });
             self.tenant(key, home).told.0 = u32::MAX;
         }
     }
@@ -165,6 +173,7 @@ impl Ledger {
         let claim = Claim { fair_cores: claim.fair_cores.max(0.0).min(4.0 * claim.cores as f32), ..claim };
         let tenant = self.tenant(key, home);
         tenant.set_claim(claim);
+        tenant.pledged_since = (claim.pledged_bytes > 0).then(|| tenant.pledged_since.unwrap_or(now));
         tenant.renewed = (claim != Claim::default()).then_some(now);
         self.settle();
         let (cores, pressure) = (self.tenants[&key].cores, self.pressure_on(home));
@@ -175,7 +184,25 @@ impl Ledger {
             tenant.limit_bytes = tenant.used_bytes + bytes;
         }
         let has_guests = self.guest_jobs().any(|(_, _, cores)| cores > 0);
-        Ok(Grant { cores, bytes, most_bytes, pressure, has_guests, core_fraction: None })
+        let mut grant = Grant { cores, bytes, most_bytes, pressure, has_guests, ..Grant::default() };
+        if *home == self.node {
+            grant.others_pledged_bytes = self.pledged_before(self.tenants[&key].pledged_since.unwrap_or(Duration::MAX));
+            grant.guests_bytes = self.tenants.values().map(|tenant| tenant.used_bytes).sum();
+        }
+        Ok(grant)
+    }
+
+    fn own_jobs(&self) -> impl Iterator<Item = &Tenant> {
+        self.tenants.values().filter(|tenant| tenant.home == self.node)
+    }
+
+    fn pledged_before(&self, time: Duration) -> u64 {
+        let earlier = self.own_jobs().filter(|job| job.pledged_since.is_some_and(|since| since < time));
+        earlier.map(|job| job.claim.pledged_bytes).fold(0, u64::saturating_add)
+    }
+
+    fn is_needed_by_own_job(&self) -> bool {
+        self.own_jobs().any(|job| job.claim.needs_guests_memory)
     }
 
     /// What the job asked for if that is free, and its cores' part of what is plentiful. Also all that is free.
@@ -215,7 +242,7 @@ impl Ledger {
         Terms {
             limit_bytes: reserved.fold(granted, u64::saturating_add),
             harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
-            must_page_out: self.capacity.owner_is_nearly_out() || must_leave,
+            must_page_out: self.capacity.owner_is_nearly_out() || must_leave || self.needed_for >= TIME_TO_MAKE_ROOM,
             is_gentle: self.owner_needs_every_core(),
             ..Terms::default()
         }
@@ -375,7 +402,7 @@ impl Ledger {
         // On a node that is home to a job, the load may be that job's keeper's, which is no reason to close.
         let is_home = self.tenants.values().any(|tenant| tenant.home == self.node);
         let is_in_use = self.owner_present_for.is_some() || (self.capacity.is_swamped() && !is_home);
-        let memory = self.capacity.owner_needs_memory().then_some(Pressure::Memory);
+        let memory = (self.capacity.owner_needs_memory() || self.is_needed_by_own_job()).then_some(Pressure::Memory);
         self.drain.or(memory).or(is_in_use.then_some(Pressure::Owner))
     }
 
@@ -402,8 +429,19 @@ impl Ledger {
     fn tenant(&mut self, key: JobKey, home: &NodeId) -> &mut Tenant {
         self.tenants.entry(key).or_insert_with(|| {
             let (claim, cores, limit_bytes, used_bytes, cached_bytes, guests, renewed, told) = Default::default();
-            let (home, unused) = (home.clone(), Unused::default());
-            Tenant { home, claim, cores, unused, limit_bytes, used_bytes, cached_bytes, guests, renewed, told }
+            Tenant {
+                home: home.clone(),
+                claim,
+                pledged_since: None,
+                cores,
+                unused: Unused::default(),
+                limit_bytes,
+                used_bytes,
+                cached_bytes,
+                guests,
+                renewed,
+                told,
+            }
         })
     }
 }

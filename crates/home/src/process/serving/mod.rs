@@ -71,10 +71,10 @@ impl Process {
         let is_free = !is_held && !is_parked && !needs_parking && !slot.waits_for_budget();
         match call.request {
             // The thread stays in its call, which a signal or a move withdraws as any other.
-            Request::GoHome { reason, is_call: true } if !self.placing.may_come_home() => {
+            Request::GoHome { reason, is_call: true, fills_bytes } if !self.placing.may_come_home(fills_bytes) => {
                 self.recovery.note_waiting_return(Recall { reason, native_call: Some(tid) })
             }
-            Request::GoHome { reason, is_call } => {
+            Request::GoHome { reason, is_call, .. } => {
                 self.recall = Some(Recall { reason, native_call: is_call.then_some(tid) })
             }
             Request::CannotShare(reason) => self.stop_sharing(reason),

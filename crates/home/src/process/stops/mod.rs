@@ -170,7 +170,7 @@ impl Process {
             // It may want a userfaultfd of its own on the same pages.
             self.stop_precopy();
         } else if nr == libc::SYS_mmap as u64 {
-            self.placing.allocates(args[1]);
+            self.before_allocation(tid, registers)?;
         } else if nr == libc::SYS_prctl as u64 {
             self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {
@@ -223,6 +223,18 @@ impl Process {
         Ok(())
     }
 
+    /// No hold interrupts `MAP_POPULATE`, which is only advice. So memory that does not fit is left to be filled as it is touched.
+    fn before_allocation(&mut self, tid: Pid, registers: Registers) -> anyhow::Result<()> {
+        const POPULATE: u64 = libc::MAP_POPULATE as u64;
+        let [_, len, _, flags, ..] = registers.args();
+        if !self.placing.allocates(len) && flags & POPULATE != 0 {
+            let thread = self.thread(tid)?;
+            (thread.given_flags, thread.needs_exit_stop) = (Some(flags), true);
+            thread.tracee.set_registers(Registers { r10: flags & !POPULATE, ..registers })?;
+        }
+        Ok(())
+    }
+
     /// Lets a thread make the call that it is entering with nothing to wake it but what natively would. Whatever wants the
     /// thread stopped either comes first, or waits for the call's exit.
     fn shield_call(&mut self, tid: Pid, registers: Registers) -> anyhow::Result<()> {
@@ -253,6 +265,9 @@ impl Process {
         self.ignored.note_exit(&mut self.threads, tid)?;
         let thread = self.thread(tid)?;
         (thread.has_native_call, thread.needs_exit_stop) = (false, false);
+        if let Some(r10) = thread.given_flags.take() {
+            thread.tracee.set_registers(Registers { r10, ..thread.tracee.registers()? })?;
+        }
         let resumed = thread.resumed.take();
         let was_native = resumed.is_none();
         if let Some(resumed) = resumed {

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use roam_abi::cpu::Registers;
+use roam_os::procfs::Fields;
 use roam_os::procfs::TICK_NS;
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{Amendment, Counts, ProcSample, View};
-use roam_stub::layout::ZONE;
+use roam_stub::layout::{MAX_THREADS, ZONE, deputy_bytes};
 use tokio::sync::oneshot;
 
 use super::cpus::CALLS_TO_READ;
@@ -36,6 +37,8 @@ impl TraceBudget {
         Self { since: Instant::now(), spent_calls: 0 }
     }
 }
+
+const REACHED: &str = "it has its memory read or written by another process";
 
 impl Process {
     pub fn is_followed(&self) -> bool {
@@ -68,7 +71,7 @@ impl Process {
             _ if result < 0 => {}
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => match ProcFile::behind(tid, result as i32) {
                 Some(ProcFile { view: Some(_), .. }) => self.views.is_reader = true,
-                Some(ProcFile { pid, .. }) => self.force_home(pid).await,
+                Some(ProcFile { pid, .. }) => self.force_home(pid, REACHED).await,
                 None => self.hide_spare(tid, result as i32).await,
             },
             libc::SYS_prlimit64 if args[0] as i32 != 0 && args[2] != 0 => {
@@ -110,22 +113,42 @@ impl Process {
     /// For a native thread that is entering a call, which may reach into another process's memory.
     pub async fn before_reach(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
         let target = match nr as i64 {
+            libc::SYS_prlimit64 => return self.before_limiting(tid, args).await,
             libc::SYS_process_vm_readv | libc::SYS_process_vm_writev | libc::SYS_get_robust_list => args[0] as i32,
             libc::SYS_process_madvise | libc::SYS_pidfd_getfd => {
-                roam_os::procfs::Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32))
-                    .map_or(0, |info| info.number("Pid", 10) as i32)
+                Fields::of(tid.0, &format!("fdinfo/{}", args[0] as i32)).map_or(0, |info| info.number("Pid", 10) as i32)
             }
             _ => return,
         };
         if let Some(pid) = views::process_of(Pid(target)) {
-            self.force_home(pid).await;
+            self.force_home(pid, REACHED).await;
+        }
+    }
+
+    /// A process whose limit on memory leaves no room for its deputy could never come home, so it comes before it gets one.
+    async fn before_limiting(&mut self, tid: Pid, &[target, resource, new_limit, ..]: &[u64; 6]) {
+        let size = match resource as u32 {
+            libc::RLIMIT_AS => "VmSize",
+            libc::RLIMIT_DATA => "VmData",
+            _ => return,
+        };
+        let limit = self.threads.get(&tid).and_then(|thread| thread.tracee.read_words(new_limit).ok());
+        let subject = views::process_of(Pid(target as i32)).and_then(|pid| self.job.record(pid));
+        let Some(([soft], subject)) = limit.zip(subject.filter(|subject| subject.pid != self.pid)) else { return };
+        let status = match self.look(&subject, subject.pid, View::Status).await {
+            Ok(Some(sample)) => Fields::from_text(&sample.text),
+            _ => Fields::of(subject.pid.0, "status").unwrap_or_default(),
+        };
+        let deputy_bytes = deputy_bytes(status.number("Threads", 10).min(MAX_THREADS));
+        if soft.saturating_sub(deputy_bytes) >> 10 < status.number(size, 10) {
+            self.force_home(subject.pid, "another process has limited its memory to about what it has").await;
         }
     }
 
     /// Brings another process of the job home until its next exec.
-    async fn force_home(&mut self, pid: Pid) {
+    async fn force_home(&mut self, pid: Pid, reason: &str) {
         let Some(record) = self.job.record(pid).filter(|_| pid != self.pid) else { return };
-        let reason = "it has its memory read or written by another process".to_owned();
+        let reason = reason.to_owned();
         record.facts.borrow_mut().needed_at_home = Some(reason.clone());
         // A pre-copy from home is given up at the end of its round, and until then the memory is here.
         let is_here = || !record.is_away() && (!record.is_moving() || record.copies.borrow().is_in_round());

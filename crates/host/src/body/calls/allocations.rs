@@ -32,8 +32,6 @@ pub struct Allocations {
     doubtful_from: Option<u64>,
     largest_at_home: u64,
     is_stack_doubtful: bool,
-    /// The host may refuse any allocation.
-    pub is_host_tight: bool,
     /// The deputy's.
     pub limits: Option<Limits>,
 }
@@ -56,7 +54,6 @@ impl Allocations {
             doubtful_from,
             largest_at_home: home.largest_bytes,
             is_stack_doubtful: is_tight || is_capped(Resource::Stack),
-            is_host_tight: is_tight,
             limits: Some(*home),
         }
     }
@@ -114,7 +111,8 @@ impl Body {
         if charged_bytes > self.allocations.largest_at_home {
             return self.refuse(tid, nr as u64, TOO_LARGE);
         }
-        let result = Script::one(&tracee, nr, &args).await?;
+        let result =
+            if nr == SYS_mmap { self.map_private(tid, args).await? } else { Script::one(&tracee, nr, &args).await? };
         // Home would refuse so much too, whatever else is mapped.
         let is_beyond_limit =
             nr != SYS_mprotect && self.allocations.limits.is_some_and(|it| charged_bytes > it.address_space);

@@ -44,6 +44,12 @@ impl Body {
         Ok(set_soft_limit(leader, Resource::As, less(limits.address_space))?)
     }
 
+    /// Until `apply_limits`, for calls of the runner's that leave the body no larger.
+    pub fn lift_limits(&self) -> anyhow::Result<()> {
+        let leader = self.threads[&self.pid].tracee();
+        Ok([Resource::Data, Resource::As].into_iter().try_for_each(|limit| set_soft_limit(leader, limit, UNLIMITED))?)
+    }
+
     /// `setrlimit`, or `prlimit64` with a new limit.
     pub fn on_set_limit(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
         let [resource, limit] = if nr == libc::SYS_setrlimit as u64 { [args[0], args[1]] } else { [args[1], args[2]] };

@@ -116,17 +116,15 @@ impl Body {
             self.remove_patches_in(tid, pages(address, len)).await?;
             let unmap = Packet::plain(libc::SYS_munmap as u64, [address, len, 0, 0, 0, 0]);
             self.ask(tid, Request::Packet(unmap), Then::MapOver(args))
-        } else if self.allocations.is_doubtful(len) {
-            self.allocate(tid).await
         } else {
-            self.allow(tid)
+            self.allow_or_map(tid, args).await
         }
     }
 
     /// The deputy has unmapped the range. Returns `None` if the call is to be made again, which it can be at home if `may_ask`.
     pub async fn finish_map_over(&mut self, tid: Pid, args: [u64; 6], may_ask: bool) -> anyhow::Result<Option<i64>> {
         self.park(tid).await?;
-        let result = Script::one(&self.tracee(tid)?, libc::SYS_mmap, &args).await?;
+        let result = self.map_private(tid, args).await?;
         if !is_error(result) {
             return Ok(Some(result));
         }

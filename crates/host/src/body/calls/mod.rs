@@ -6,6 +6,7 @@ pub(super) mod descriptors;
 pub(super) mod futex;
 mod limits;
 mod mappings;
+mod populating;
 pub(super) mod reads;
 pub(super) mod repeats;
 mod segments;
@@ -96,6 +97,10 @@ pub(super) enum Then {
     AnsweredEarly,
 }
 
+fn refusal(nr: u64, which: &str) -> String {
+    format!("it called {}, which {which}", table::name(nr))
+}
+
 impl Body {
     pub(super) async fn on_call(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
         let Notice { id, nr, args, native, .. } = notice;
@@ -106,6 +111,9 @@ impl Body {
         tracing::trace!(%tid, call = table::name(nr), ?args);
         if !native {
             return self.go_home(tid, "it makes 32-bit system calls".to_owned(), true);
+        }
+        if self.needs_paged_memory(nr, &args) {
+            return self.end_waking().await;
         }
         let tracee = self.tracee(tid)?;
         if waits::is_for_zero(nr, &args, |address, len| tracee.read(address, len).ok()) {
@@ -141,16 +149,12 @@ impl Body {
             }
             Duty::MapFile => self.on_map(tid, args).await,
             Duty::MapOver => self.on_map_over(tid, args).await,
+            Duty::Populate => self.on_populate(tid, nr, args).await,
             Duty::Unmap => self.on_unmap(tid, args).await,
             Duty::Remap => self.on_remap(tid, args).await,
             Duty::Attach => self.on_attach(tid, args).await,
             Duty::Detach => self.on_detach(tid, args),
             Duty::Sync => self.on_sync(tid, args),
-            Duty::Populate => match args[0]..args[0].saturating_add(args[1]) {
-                range if self.touches_covered(range.clone()) => self.go_home(tid, stale::REASON.to_owned(), true),
-                range if self.touches_shared(range.clone()) => self.refuse(tid, nr, AWKWARD),
-                _ => self.allow(tid),
-            },
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
             // They survive an exec, and the deputy does not have them.
@@ -223,7 +227,10 @@ impl Body {
             // The memory of a body that is being killed reads as faults, and those must not become a call.
             Ok(_) if tracee.has_final_status() => bail!("it has died"),
             Ok(packed) => Ok(Some(packed)),
-            Err(reason) => self.refuse(tid, nr, reason).map(|()| None),
+            Err(which) => {
+                let (reason, fills_bytes) = (refusal(nr, which), self.untouched_output_bytes(tid, nr, &args)?);
+                self.ask(tid, Request::GoHome { reason, is_call: true, fills_bytes }, Then::Nothing).map(|()| None)
+            }
         }
     }
 
@@ -257,7 +264,7 @@ impl Body {
     }
 
     pub(super) fn refuse(&mut self, tid: Pid, nr: u64, which: &str) -> anyhow::Result<()> {
-        self.go_home(tid, format!("it called {}, which {which}", table::name(nr)), true)
+        self.go_home(tid, refusal(nr, which), true)
     }
 
     /// The same for a reason that is this host's alone.
@@ -267,7 +274,7 @@ impl Body {
     }
 
     pub(super) fn go_home(&mut self, tid: Pid, reason: String, is_call: bool) -> anyhow::Result<()> {
-        self.ask(tid, Request::GoHome { reason, is_call }, Then::Nothing)
+        self.ask(tid, Request::GoHome { reason, is_call, fills_bytes: 0 }, Then::Nothing)
     }
 
     /// Lets the host's kernel make the call. Only for calls that are harmless whatever their arguments point to.

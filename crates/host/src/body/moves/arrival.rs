@@ -17,6 +17,7 @@ use crate::body::calls::allocations::Allocations;
 use crate::body::log::{Log, Pacer, Replay};
 use crate::body::thread::{Thread, Unfinished};
 use crate::body::{Body, Phase};
+use crate::growth;
 use crate::sandbox::OpenFile;
 use crate::session::{BodyHandle, Meter, Session, Tally};
 
@@ -94,7 +95,8 @@ impl Body {
         ensure!(matches!(self.phase, Phase::Precopied) && plan.image.pid == self.pid, "a body was ordered twice");
         point("revising", self.pid).await;
         let (session, image) = (self.session.clone(), &plan.image);
-        let revised = match make_way(&session, image) {
+        let granted = growth::grant_arrival(&session, &self.handle, plan.resident_bytes).await;
+        let revised = match granted.and_then(|()| make_way(&session, image)) {
             Ok(()) => {
                 *self.thread(self.pid)?.tally() = Tally::new(image.threads[0].usage);
                 let meter = Meter::new(self.tracee(self.pid)?, image.usage);

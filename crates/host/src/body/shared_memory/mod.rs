@@ -160,20 +160,19 @@ impl Body {
         }
     }
 
-    /// Whether the thread has been stopped by `filter::watch` for a call that it may just as well make here.
+    /// Whether the thread has been stopped by `filter::watch` or `filter::on_disk` for a call that it may just as well make here.
     pub(super) fn is_false_alarm(&mut self, tid: Pid) -> anyhow::Result<bool> {
-        use libc::{MADV_DOFORK, MADV_DONTFORK, MADV_POPULATE_WRITE};
+        use libc::{MADV_DOFORK, MADV_DONTFORK};
         let tracee = self.tracee(tid)?;
         let registers = tracee.registers()?;
         let (nr, args) = (registers.orig_rax, registers.args());
-        let Some(count) = filter::watched_arguments(nr).filter(|_| !self.is_allocation(nr, &args)) else {
+        if self.is_allocation(nr, &args) {
             return Ok(false);
-        };
+        }
+        let Some(count) = filter::watched_arguments(nr) else { return Ok(filter::is_stopped_on_disk(nr)) };
         let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address));
         Ok(!match nr as i64 {
-            libc::SYS_madvise => {
-                is_given_shared && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK | MADV_POPULATE_WRITE)
-            }
+            libc::SYS_madvise => is_given_shared && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK),
             libc::SYS_sigaltstack => is_given_shared || tracee.read_words(args[0]).is_ok_and(|[at]| self.is_shared(at)),
             _ => is_given_shared,
         })
@@ -190,7 +189,7 @@ impl Body {
 }
 
 /// The length of a buffer, if the arguments alone tell it.
-fn stated(len: Len, args: &[u64; 6]) -> Option<u64> {
+pub(super) fn stated(len: Len, args: &[u64; 6]) -> Option<u64> {
     match len.source {
         Source::Constant(number) => Some(len.given(number.into())),
         Source::Arg(index, width) => Some(len.given(width.narrow(args[index]))),

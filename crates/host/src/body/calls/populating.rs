@@ -1,0 +1,110 @@
+//! Calls that fill memory: `mmap` with `MAP_POPULATE`, and `MADV_POPULATE_WRITE`.
+//!
+//! No stop interrupts them, so one could take a guest far past its grant, and to its death. The runner makes them in steps instead,
+//! between which the guest can be paused.
+
+use std::time::Duration;
+
+use libc::{MAP_NONBLOCK, MAP_POPULATE, SYS_madvise, SYS_mmap};
+use roam_abi::cpu::{PAGE, USER_END};
+use roam_abi::shape::Arg;
+use roam_abi::table;
+use roam_image::memory::pages;
+use roam_image::script::{Script, is_error};
+use roam_os::maps;
+use roam_protocol::{Pid, ranges};
+
+use crate::body::Body;
+use crate::body::moves::stale;
+use crate::body::shared_memory::{AWKWARD, stated};
+
+/// A core fills this much in about the time between two of the runner's looks at the job's memory.
+const STEP_BYTES: u64 = 4 << 20;
+/// Linux transfers no more in one call.
+const MOST_TRANSFER_BYTES: u64 = 2 << 30;
+const PAUSE_CHECK: Duration = Duration::from_millis(1);
+
+/// Whether an `mmap` of private memory with these arguments fills more than one step.
+pub fn fills_much([_, len, protection, flags, ..]: &[u64; 6]) -> bool {
+    *flags as i32 & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE
+        && *protection as i32 & libc::PROT_WRITE != 0
+        && *len > STEP_BYTES
+}
+
+impl Body {
+    pub async fn on_populate(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
+        let [address, len, advice, ..] = args;
+        let range = address..address.saturating_add(len);
+        if nr == SYS_mmap as u64 {
+            return self.allow_or_map(tid, args).await;
+        } else if self.touches_covered(range.clone()) {
+            return self.go_home(tid, stale::REASON.to_owned(), true);
+        } else if self.touches_shared(range) {
+            return self.refuse(tid, nr, AWKWARD);
+        } else if advice as i32 == libc::MADV_POPULATE_READ || len <= STEP_BYTES || address.checked_add(len).is_none() {
+            return self.allow(tid);
+        }
+        self.park(tid).await?;
+        // Without a result, the call is made again when the thread goes on, here or elsewhere.
+        if let Some(result) = self.populate(tid, address, len).await? {
+            let tracee = self.tracee(tid)?;
+            tracee.set_registers(tracee.registers()?.after_call(result))?;
+        }
+        self.release(tid).await
+    }
+
+    /// For an `mmap` of private memory that is no concern of home's.
+    pub async fn allow_or_map(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
+        if self.allocations.is_doubtful(args[1]) || fills_much(&args) {
+            self.allocate(tid).await
+        } else {
+            self.allow(tid)
+        }
+    }
+
+    /// Has a parked thread make an `mmap` of private memory.
+    pub async fn map_private(&mut self, tid: Pid, mut args: [u64; 6]) -> anyhow::Result<i64> {
+        let is_filled_in_steps = fills_much(&args);
+        if is_filled_in_steps {
+            args[3] &= !(MAP_POPULATE as u64);
+        }
+        let result = Script::one(&self.tracee(tid)?, SYS_mmap, &args).await?;
+        if is_filled_in_steps && !is_error(result) {
+            // Natively too, the call succeeds however little it could fill. The rest is filled as it is touched.
+            self.populate(tid, result as u64, args[1]).await?;
+        }
+        Ok(result)
+    }
+
+    /// What a call such as `read` may fill, which home must have room for if it is made there.
+    pub fn untouched_output_bytes(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<u64> {
+        let mut bytes = 0;
+        for (arg, &address) in table::shape(nr, args).unwrap_or_default().iter().zip(args) {
+            let Arg::Out(len, _) = arg else { continue };
+            let Some(len) = stated(*len, args).filter(|len| *len > STEP_BYTES && address < USER_END) else { continue };
+            let buffer = pages(address / PAGE * PAGE, len.min(MOST_TRANSFER_BYTES).min(USER_END - address));
+            let touched = maps::own_pages(&self.tracee(tid)?.task()?.pagemap()?, buffer.clone(), true);
+            bytes += buffer.end - buffer.start - touched.map_or(0, |pages| ranges::bytes(&pages));
+        }
+        Ok(bytes)
+    }
+
+    /// Returns what `madvise` would, or `None` if the body first has to wait for room, or is to leave.
+    async fn populate(&mut self, tid: Pid, address: u64, len: u64) -> anyhow::Result<Option<i64>> {
+        let (tracee, mut done) = (self.tracee(tid)?, 0);
+        while done < len {
+            if self.handle.is_waiting_for_room() || self.handle.has_step_of_move() {
+                return Ok(None);
+            } else if self.must_suspend() {
+                self.await_home(tokio::time::sleep(PAUSE_CHECK)).await?;
+                continue;
+            }
+            let args = [address + done, STEP_BYTES.min(len - done), libc::MADV_POPULATE_WRITE as u64];
+            match Script::one(&tracee, SYS_madvise, &args).await? {
+                0 => done += args[1],
+                error => return Ok(Some(error)),
+            }
+        }
+        Ok(Some(0))
+    }
+}

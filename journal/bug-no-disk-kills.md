@@ -1,0 +1,20 @@
+# Guests were not put on the disk of a host with other settings
+
+## How it showed
+On a host with a lower `max_map_count` than its home, a guest that had nowhere to go was killed when the owner's memory grew.
+
+## Cause
+Paging was refused wherever the host might refuse any allocation, for fear that the memory could not be mapped again.
+
+## Fix
+Coming back from the disk adds no mapping and no size, so neither `max_map_count` nor a limit on the address space can refuse it. A limit that was lowered meanwhile is lifted for each step.
+Under strict overcommit, a step is made only while 256 MB are left to commit, and is otherwise tried again later.
+
+## Test
+`tests/cases/no-disk-kills`. Strict overcommit has none, since it is a setting of the whole machine.
+
+## Cost
+Two files of `/proc/sys` are read for each step of 16 MB.
+
+## What is left
+A cache on tmpfs is no disk, so its host still has none for guests.
