@@ -124,7 +124,9 @@ impl Daemon {
 
     /// A keeper that is far behind has no use for more advice, and will ask again.
     pub fn advise(&self, key: JobKey, advice: Advice) {
-        self.keepers.borrow().connected.get(&key).map(|keeper| keeper.outbox.try_send(ToKeeper::Advice(advice)));
+        if let Some(keeper) = self.keepers.borrow().connected.get(&key) {
+            let _ = keeper.outbox.try_send(ToKeeper::Advice(advice));
+        }
     }
 
     /// The answer, unless the keeper ends first.

@@ -294,10 +294,17 @@ pub enum Request {
     GoHome {
         reason: String,
         is_call: bool,
-        /// The memory that the call may add to the process.
-        fills_bytes: u64,
+        buffer: Option<EmptyBuffer>,
     },
     NoRoomForFrame(FailedFrame),
+}
+
+/// The untouched memory that a call may fill from a descriptor, and so add to the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EmptyBuffer {
+    pub nr: u64,
+    pub descriptor: u64,
+    pub bytes: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

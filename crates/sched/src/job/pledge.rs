@@ -14,6 +14,8 @@ const WINDOW: Duration = Duration::from_millis(20);
 const HORIZON: Duration = Duration::from_secs(1);
 /// An allocation that does not fit may be used while this much is left. A core fills it in eight of the fastest ticks.
 const BRAKING_BYTES: u64 = 192 << 20;
+/// An allocation of this size does not wait for other jobs, or one that kept reserving memory would hold up every short command.
+const SMALL_BYTES: u64 = 16 << 20;
 /// From a file server, at 1 Gbit/s.
 const SLOW_READ_BYTES_PER_SECOND: f32 = 100e6;
 
@@ -75,7 +77,8 @@ impl Pledge {
     /// Whether the process may run in the room that the pledges before it have left. One that does not fit leaves no
     /// room for the next, so only one process at a time depends on samples. Other jobs cannot keep it waiting for good.
     pub fn may_run_in(&self, room_bytes: u64, other_jobs_bytes: u64) -> bool {
-        let room_bytes = room_bytes.saturating_sub(if self.is_overdue { 0 } else { other_jobs_bytes });
+        let heeds_others = !self.is_overdue && self.bytes() > SMALL_BYTES;
+        let room_bytes = room_bytes.saturating_sub(if heeds_others { other_jobs_bytes } else { 0 });
         self.bytes() <= room_bytes || room_bytes > if self.is_overdue { 0 } else { BRAKING_BYTES }
     }
 }
@@ -140,5 +143,15 @@ mod tests {
     #[test]
     fn it_counts_again_when_the_process_begins_to_touch_it() {
         assert_eq!(after(&[sample(0, 10, 70), sample(30, 10, 570), sample(35, 30, 550)]).bytes(), 480 * MB);
+    }
+
+    #[test]
+    fn only_a_large_allocation_waits_for_other_jobs_and_not_for_good() {
+        let pledge =
+            |bytes, is_overdue| Pledge { untouched_bytes: bytes, reach_bytes: bytes, is_overdue, ..Pledge::default() };
+        let may_run = |pledge: Pledge| pledge.may_run_in(1 << 30, u64::MAX);
+        assert!(may_run(pledge(4 << 20, false)));
+        assert!(!may_run(pledge(500 << 20, false)));
+        assert!(may_run(pledge(500 << 20, true)));
     }
 }

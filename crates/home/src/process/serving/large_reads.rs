@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::link::{LARGE_CALL_BYTES, Request};
+use roam_protocol::link::{EmptyBuffer, LARGE_CALL_BYTES, Request};
 use tokio::sync::oneshot;
 
 use crate::process::Process;
@@ -61,4 +61,10 @@ fn reply_bytes(thread: &Tracee, request: &Request) -> u64 {
         }
         _ => 0,
     }
+}
+
+/// What a call for which a process comes home will add to it. Many programs offer far more room than their input takes.
+pub fn bytes_to_fill(thread: &Tracee, request: &Request) -> u64 {
+    let Request::GoHome { buffer: Some(EmptyBuffer { nr, descriptor, bytes }), .. } = *request else { return 0 };
+    bytes.min(Transfer::new(thread, nr, [descriptor, 0, 0, 0, 0, 0]).bytes_at_hand())
 }

@@ -66,12 +66,13 @@ impl Process {
             return Ok(());
         }
         self.ask_for_room(tid, &call.request)?;
+        let fills_bytes = large_reads::bytes_to_fill(&self.thread(tid)?.tracee, &call.request);
         let slot = self.threads.slot(tid)?;
         let needs_parking = slot.saved_call.is_some() || slot.leads_to_repeat(&call);
         let is_free = !is_held && !is_parked && !needs_parking && !slot.waits_for_budget();
         match call.request {
             // The thread stays in its call, which a signal or a move withdraws as any other.
-            Request::GoHome { reason, is_call: true, fills_bytes } if !self.placing.may_come_home(fills_bytes) => {
+            Request::GoHome { reason, is_call: true, .. } if !self.placing.may_come_home(fills_bytes) => {
                 self.recovery.note_waiting_return(Recall { reason, native_call: Some(tid) })
             }
             Request::GoHome { reason, is_call, .. } => {

@@ -228,8 +228,8 @@ impl Body {
             Ok(_) if tracee.has_final_status() => bail!("it has died"),
             Ok(packed) => Ok(Some(packed)),
             Err(which) => {
-                let (reason, fills_bytes) = (refusal(nr, which), self.untouched_output_bytes(tid, nr, &args)?);
-                self.ask(tid, Request::GoHome { reason, is_call: true, fills_bytes }, Then::Nothing).map(|()| None)
+                let (reason, buffer) = (refusal(nr, which), self.empty_buffer(tid, nr, &args)?);
+                self.ask(tid, Request::GoHome { reason, is_call: true, buffer }, Then::Nothing).map(|()| None)
             }
         }
     }
@@ -274,7 +274,7 @@ impl Body {
     }
 
     pub(super) fn go_home(&mut self, tid: Pid, reason: String, is_call: bool) -> anyhow::Result<()> {
-        self.ask(tid, Request::GoHome { reason, is_call, fills_bytes: 0 }, Then::Nothing)
+        self.ask(tid, Request::GoHome { reason, is_call, buffer: None }, Then::Nothing)
     }
 
     /// Lets the host's kernel make the call. Only for calls that are harmless whatever their arguments point to.

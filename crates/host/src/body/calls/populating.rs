@@ -12,6 +12,7 @@ use roam_abi::table;
 use roam_image::memory::pages;
 use roam_image::script::{Script, is_error};
 use roam_os::maps;
+use roam_protocol::link::EmptyBuffer;
 use roam_protocol::{Pid, ranges};
 
 use crate::body::Body;
@@ -77,7 +78,7 @@ impl Body {
     }
 
     /// What a call such as `read` may fill, which home must have room for if it is made there.
-    pub fn untouched_output_bytes(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<u64> {
+    pub fn empty_buffer(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<Option<EmptyBuffer>> {
         let mut bytes = 0;
         for (arg, &address) in table::shape(nr, args).unwrap_or_default().iter().zip(args) {
             let Arg::Out(len, _) = arg else { continue };
@@ -86,7 +87,7 @@ impl Body {
             let touched = maps::own_pages(&self.tracee(tid)?.task()?.pagemap()?, buffer.clone(), true);
             bytes += buffer.end - buffer.start - touched.map_or(0, |pages| ranges::bytes(&pages));
         }
-        Ok(bytes)
+        Ok((bytes > 0).then_some(EmptyBuffer { nr, descriptor: args[0], bytes }))
     }
 
     /// Returns what `madvise` would, or `None` if the body first has to wait for room, or is to leave.
