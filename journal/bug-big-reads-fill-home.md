@@ -14,7 +14,12 @@ That memory is then kept for it until it is filled, or for as long as a read at 
 `tests/cases/big-reads-fill-home`.
 
 ## Cost
-`Request::GoHome` has another field. A process that offers a far larger buffer than it fills can wait for room that it does not need.
+`Request::GoHome` has another field. A process that reads only the end of a large file into a huge buffer can wait for room that it does not need.
 
 ## What is left
 The buffers of `readv` are not counted, nor is a large read by a process that is at home already.
+
+## Attacks
+The first form of this fix believed the size of the buffer. By reading, a process that read three bytes into 500 MB would then have waited for good beside a sibling that filled home and
+computed until that read was over. Home now counts no more than the descriptor has at hand: a file's size, and nothing for a pipe or a socket. `tests/cases/short-read-waits` checks that.
+So a large `recv` with `MSG_WAITALL` is not counted either.

@@ -18,3 +18,7 @@ A claim for each such allocation.
 
 ## What is left
 The process runs until the answer comes, so this rests on the daemon answering before home is full.
+
+## Attacks
+By reading only. A job that keeps reserving all of home's memory can hold each process of another job once, for up to 10 s, unless a host takes it. That would have hit every short command with
+an `mmap` of 2 MB, so allocations of up to 16 MB no longer wait for other jobs (a unit test in `pledge.rs`). Larger ones still pay that price.

@@ -20,3 +20,7 @@ hostile guest can, so that the runner does not see them. Their sizes and asserti
 
 ## Cost
 Away, each such call stops for the runner, and once more for every 4 MB. Where memory is short, `mincore` can show that not all was filled.
+
+## Attacks
+A second reader checked the four changed tests. They make the same calls with the same sizes, and still require that the kernel kills and that only the culprit dies, so they are as strict.
+The gate now allows `MADV_POPULATE_WRITE`. That opens nothing: a guest could make that call from anywhere before, and can still fill memory unseen by `mmap` from the gate, within its hard limit.
