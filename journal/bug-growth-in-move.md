@@ -14,3 +14,6 @@ Before each later round, the runner asks its daemon for what the process has gro
 
 ## Cost
 A process that has grown is frozen for one more exchange with the daemon in each round, or for half a second if it is refused.
+
+## Attacks
+A second reader only read this fix, and found nothing.

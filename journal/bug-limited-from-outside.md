@@ -17,3 +17,6 @@ Such a call asks the host for the size of its target.
 
 ## What is left
 A process outside the job is not traced, so `prlimit --pid` from a shell still has that effect.
+
+## Attacks
+A second reader only read this fix, and found nothing.

@@ -18,3 +18,6 @@ Two files of `/proc/sys` are read for each step of 16 MB.
 
 ## What is left
 A cache on tmpfs is no disk, so its host still has none for guests.
+
+## Attacks
+A second reader only read this fix, and found nothing.

@@ -15,3 +15,6 @@ If nothing else of its job computes, the job tells its daemon so. The guests are
 
 ## Cost
 A process of over 16 MB that needs its home's last memory gets it 2 s later. `Claim` and `Grant` each have two more fields, with [jobs-fill-home](bug-jobs-fill-home.md).
+
+## Attacks
+A second reader only read this fix, and found nothing.

@@ -19,3 +19,9 @@ Once a body has run from the disk, it stops at each `brk`, `mprotect` and `madvi
 
 ## What is left
 A handler that frees paged memory or forks waits there. A guest does not wake while it is being written to the disk or moved, or if the disk has refused it.
+
+## Attacks
+A second reader went through every call that a body makes on its memory, and found no wrong answer. A program with two threads that count in paged memory then ran a handler on the disk, which grew the heap and
+called `brk`, `mremap`, `mprotect` or `fork` on old memory. It came back from the disk after `brk` and `fork`, and was given room at home during the other two, one of them under `--recover`. Each ran once, and every byte was right.
+
+By reading, a guest that looks at its own `/proc/self/maps` in those 3 s sees its paged memory as mappings of a file.

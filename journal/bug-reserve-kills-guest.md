@@ -14,3 +14,6 @@ No hard limit falls to less than 32 MB above what its cgroup uses. It follows th
 
 ## Cost
 A few more files are read whenever a limit falls. Until guests have left, the limits can add up to more than the new total.
+
+## Attacks
+A second reader only read this fix, and found nothing.

@@ -17,3 +17,6 @@ A stop and a sample for each private `mmap` of 2 to 16 MB at home.
 
 ## What is left
 Growth by `brk`, `mremap` or `mprotect` is still seen only by samples.
+
+## Attacks
+A second reader only read this fix, and found nothing.

@@ -17,3 +17,6 @@ A move for each sibling that makes way.
 
 ## What is left
 If no third node has room for the sibling, the two do not change places, and the first waits until the sibling ends.
+
+## Attacks
+A second reader only read this fix, and found nothing.
