@@ -47,6 +47,16 @@ fn no_clock_runs_backward_in_a_process_that_is_moved_while_it_reads() {
 }
 
 #[test]
+fn a_program_reads_no_earlier_time_than_the_one_that_it_replaced_after_home_was_suspended() {
+    let lab = Lab::builder(2).planted("StampsAhead").up();
+    let home = lab.node(0);
+    let (job, pid) = home.start_program("", "clock_across_exec");
+    home.move_to(pid, "n1");
+    job.send("\n");
+    job.wait().ok();
+}
+
+#[test]
 fn user_and_system_time_never_run_backward() {
     let lab = Lab::with_nodes(3);
     finds_no_fault_through_moves(lab.node(0), &lab.node(0).start_program("", "read_usage").0);

@@ -128,6 +128,11 @@ impl SignalInfo {
         self.0[2] as i32
     }
 
+    /// To `si_utime` and `si_stime` of a SIGCHLD.
+    pub fn add_child_ticks(&mut self, user: u64, system: u64) {
+        (self.0[4], self.0[5]) = (self.0[4].wrapping_add(user), self.0[5].wrapping_add(system));
+    }
+
     pub fn address(&self) -> u64 {
         self.0[2]
     }

@@ -54,6 +54,8 @@ pub enum Bug {
     EarlyWrite,
     /// A host's clock follows the latest stamp, even backward.
     NoClockFloor,
+    /// A job's first stamps are 3 s ahead of home's monotonic clock, which leaves hosts as a suspension of home does.
+    StampsAhead,
     /// Home waits for a silent host for ever.
     NeverLost,
     /// A deputy ends without its keeper taking note, so its body runs on and its PID is free for others.

@@ -210,7 +210,7 @@ impl Listener {
 
     fn on_report(&self, epoch: Epoch, report: Report) {
         if let Some((record, body)) = self.live_guest(epoch) {
-            body.report.set(report);
+            body.note_report(report);
             record.peak_bytes.update(|peak| peak.max(report.resident_bytes));
             self.job.sample(&record);
         }
@@ -219,7 +219,7 @@ impl Listener {
     fn on_usages(&self, usages: Vec<(Epoch, Usage)>) {
         for (epoch, usage) in usages {
             if let Some((_, body)) = self.live_guest(epoch) {
-                body.report.update(|report| Report { usage, ..report });
+                body.note_usage(usage);
             }
         }
         self.host.told_usages.notify_waiters();

@@ -219,6 +219,8 @@ pub enum News {
         address: u64,
         title: ByteBuf,
     },
+    /// Goes before a call that may end its program. Home could not ask for them afterwards without depending on the host.
+    LastReadings(Box<LastReadings>),
     /// Of the move that has this epoch, which home may since have given up.
     Step(Epoch, Step),
     Ended(Usage),
@@ -236,6 +238,15 @@ pub enum News {
         is_refused: bool,
     },
     Pong(u64),
+}
+
+/// No less than the clocks have shown to a thread.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LastReadings {
+    pub tid: Pid,
+    pub process: Usage,
+    pub thread: Usage,
+    pub monotonic_ns: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

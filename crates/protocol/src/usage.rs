@@ -69,6 +69,11 @@ impl Usage {
         self.user_ns = self.cpu_ns - self.system_ns;
     }
 
+    /// The higher of each counter.
+    pub fn at_least(self, other: Self) -> Self {
+        self.combine(other, u64::max)
+    }
+
     fn combine(self, other: Self, each: fn(u64, u64) -> u64) -> Self {
         Self {
             cpu_ns: each(self.cpu_ns, other.cpu_ns),

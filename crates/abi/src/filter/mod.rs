@@ -106,7 +106,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time, allocate much, reach into or kill another process, queue a signal for one thread, ask for an untraced child,
+/// that pin, report others' CPU time or bear on its accounts and deadlines, allocate much, reach into or kill another process, queue a signal for one thread, ask for an untraced child,
 /// get or reap by a pidfd or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
@@ -137,6 +137,14 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 let if_large = Decision::at_least(1, LARGE_ALLOCATION_BYTES, TRACE, by_row.clone());
                 Decision::when(is_plain, Decision::when(has!(2: PROT_WRITE), if_large, by_row.clone()), by_row)
             }
+            _ if nr == __NR_rt_sigaction => {
+                Decision::when(is!(0: SIGCHLD), Decision::when(null(1, "no new action"), ALLOW, TRACE), by_row)
+            }
+            _ if nr == __NR_timer_settime => Decision::when(has!(1: TIMER_ABSTIME), TRACE, by_row),
+            _ if nr == __NR_clock_nanosleep => Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
+                Route::Home(_) => TRACE,
+                _ => by_row.clone(),
+            }),
             _ if nr == __NR_wait4 => Decision::when(null(3, "no usage"), ALLOW, TRACE),
             _ if nr == __NR_waitid => {
                 Decision::when(is!(0: P_PIDFD), TRACE, Decision::when(null(4, "no usage"), ALLOW, TRACE))

@@ -165,6 +165,9 @@ fn home_stops_only_what_the_keeper_must_see() {
                 let is_writable = call.args[2] as i32 & libc::PROT_WRITE != 0;
                 kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && is_writable && call.args[1] >= 2 << 20
             }
+            Some(rt_sigaction) => call.args[0] as i32 == libc::SIGCHLD && call.args[1] != 0,
+            Some(timer_settime) => call.args[1] as i32 & libc::TIMER_ABSTIME != 0,
+            Some(clock_nanosleep) if matches!(call.args[0] as i32, ..0 | 2 | 3) => true,
             Some(wait4) => call.args[3] != 0,
             Some(waitid) => call.args[4] != 0 || call.args[0] as u32 == libc::P_PIDFD,
             _ if matches!(table::route(call.nr.into(), &call.args), Route::Pin(_)) => true,

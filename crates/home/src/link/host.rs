@@ -183,6 +183,16 @@ impl RemoteBody {
         self.report.set(Report { usage, resident_bytes, runnable: 1, ..Report::default() });
     }
 
+    /// Takes in a reading of its whole usage. They come by several ways, so an older one can follow a newer.
+    pub fn note_usage(&self, usage: Usage) {
+        self.note_report(Report { usage, ..self.report.get() });
+    }
+
+    pub fn note_report(&self, report: Report) {
+        let usage = std::cmp::max_by_key(self.report.get().usage, report.usage, |usage| usage.cpu_ns);
+        self.report.set(Report { usage, ..report });
+    }
+
     /// What it has used here, by the given reading of its whole usage or else by its latest report.
     pub fn used(&self, whole: Option<Usage>) -> Usage {
         whole.unwrap_or(self.report.get().usage) - self.usage_on_arrival.get()

@@ -1,5 +1,6 @@
 //! Reads home's clocks for the stamp that goes before every batch of messages.
 
+use roam_faults::Bug;
 use roam_os::clock::{self, now_ns};
 use roam_protocol::clock::{CLOCKS, Stamp};
 
@@ -40,6 +41,10 @@ impl Stamper {
         let interval_ns = stamp.reading_ns(libc::CLOCK_MONOTONIC_RAW) - self.origin.0;
         let rate = u128::from(cycles.saturating_sub(self.origin.1)) * 1_000_000 / u128::from(interval_ns.max(1));
         stamp.cycles_per_ms = rate as u64;
+        if Bug::StampsAhead.is_planted() {
+            let at = CLOCKS.iter().position(|clock| *clock == libc::CLOCK_MONOTONIC).expect("it is listed");
+            stamp.readings_ns[at] += 3_000_000_000u64.saturating_sub(interval_ns);
+        }
         stamp
     }
 }

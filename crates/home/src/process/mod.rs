@@ -10,6 +10,7 @@
 //! - `recovering` and `later_images`: replaying it when its host is lost.
 
 // Parts with state of their own, which know nothing of `Process`.
+mod clock_lead;
 mod cpu_limit;
 mod ignored_signals;
 mod kills;
@@ -87,6 +88,8 @@ struct Process {
     trace_budget: TraceBudget,
     /// It wears the filter that stops it when it asks for its own CPU time.
     shows_own_usage: bool,
+    /// The monotonic clock on its host when it last called `exec` there.
+    clock_at_exec_ns: u64,
     cpu_watch: CpuWatch,
     ignored: IgnoredSignals,
     catch_up: CatchUp,
@@ -123,6 +126,7 @@ impl Process {
             faulting: None,
             trace_budget: TraceBudget::new(),
             shows_own_usage: false,
+            clock_at_exec_ns: 0,
             cpu_watch: CpuWatch::default(),
             ignored: IgnoredSignals::default(),
             catch_up: CatchUp::default(),
@@ -205,6 +209,7 @@ impl Process {
             News::Call(call) if self.record.copies.borrow().admits(epoch) => return self.on_call(call).await,
             News::Raise { tid, signal } => self.raise_timer_signal(tid, signal)?,
             News::Title { address, title } if self.record.is_live(epoch) => self.retitle(address, &title)?,
+            News::LastReadings(readings) if self.record.is_live(epoch) => self.on_last_readings(&readings),
             News::Died(reason) if self.record.is_live(epoch) => self.on_loss(reason),
             _ if self.record.is_live(epoch) => self.on_replay_news(news).await,
             _ => {}

@@ -19,6 +19,7 @@ use super::kills::Kill;
 use crate::calls::slot::{Progress, Review, Slot};
 use crate::trace::call_tracing::CallTracing;
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
+use crate::trace::substitution::Substitution;
 
 /// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
 /// they must not wait until the child has a core.
@@ -66,6 +67,8 @@ pub struct Thread {
     pub grows_cpu_set: bool,
     /// The open that its call stands in for, and the text of that file.
     pub opens_cpu_list: Option<Box<(Registers, String)>>,
+    /// The kernel has been handed another call than the one that it made.
+    pub substitution: Option<Box<Substitution>>,
     pub tracing: CallTracing,
     pub kill: Option<Kill>,
     /// It has been resumed with this signal, which ends its process.
@@ -172,6 +175,7 @@ impl Thread {
             needs_exit_stop: false,
             grows_cpu_set: false,
             opens_cpu_list: None,
+            substitution: None,
             tracing: CallTracing::default(),
             kill: None,
             fatal_signal: None,

@@ -4,38 +4,82 @@ use roam_os::procfs::Stat;
 use roam_protocol::Pid;
 use roam_protocol::usage::{Rusage, Usage};
 
-/// Dead children are looked at when there are this many, so that the list stays short.
-const UNREAPED_BATCH: usize = 256;
+/// So many children are remembered after they have gone, since a SIGCHLD can be taken after the wait.
+const MOST_GONE: usize = 64;
+
+/// What a dead child had used away.
+#[derive(Clone, Copy, Default)]
+pub struct Legacy {
+    pub own: Usage,
+    /// By the descendants that it had waited for.
+    pub children: Usage,
+}
+
+struct Dead {
+    pid: Pid,
+    legacy: Legacy,
+    /// The kernel has reaped it without a wait, and so counts it for nobody.
+    is_discarded: bool,
+    is_gone: bool,
+}
 
 #[derive(Default)]
 pub struct Children {
-    /// Used by descendants that it has reaped.
-    reaped: Usage,
-    /// The same for dead children that it may not have reaped yet.
-    unreaped: Vec<(Pid, Usage)>,
+    /// Used by descendants that it has waited for, and that are no longer listed.
+    forgotten: Usage,
+    /// The oldest first.
+    dead: Vec<Dead>,
     /// Its `RUSAGE_CHILDREN` since it last made a snapshot, and what that would have been without the intermediate fork.
     intermediate: Option<Box<[Rusage; 2]>>,
 }
 
+fn is_zombie(pid: Pid) -> bool {
+    Stat::of_thread(pid.0).is_ok_and(|stat| stat.state == 'Z')
+}
+
+impl Dead {
+    fn counted(&self) -> Usage {
+        if self.is_gone && !self.is_discarded { self.legacy.own + self.legacy.children } else { Usage::default() }
+    }
+}
+
 impl Children {
-    pub fn died(&mut self, pid: Pid, away: Usage) {
-        if self.unreaped.len() % UNREAPED_BATCH == UNREAPED_BATCH - 1 {
-            self.reaped_away();
+    /// May be told twice of one death. `wants_no_zombies` is the parent's wish at the time.
+    pub fn died(&mut self, pid: Pid, legacy: Legacy, wants_no_zombies: bool) {
+        if let Some(known) = self.dead.iter_mut().find(|dead| dead.pid == pid) {
+            known.legacy = legacy;
+            return;
         }
-        self.unreaped.push((pid, away));
+        if self.dead.len() % MOST_GONE == MOST_GONE - 1 {
+            self.find_gone();
+        }
+        let is_discarded = wants_no_zombies && !is_zombie(pid);
+        self.dead.push(Dead { pid, legacy, is_discarded, is_gone: is_discarded });
     }
 
-    pub fn unreaped_away(&self, pid: Pid) -> Option<Usage> {
-        self.unreaped.iter().rev().find(|(child, _)| *child == pid).map(|(_, away)| *away)
+    /// A new child has this PID, so an earlier one that had it is gone.
+    pub fn note_reuse(&mut self, pid: Pid) {
+        for dead in self.dead.extract_if(.., |dead| dead.pid == pid) {
+            self.forgotten += Dead { is_gone: true, ..dead }.counted();
+        }
+    }
+
+    pub fn legacy(&self, pid: Pid) -> Option<Legacy> {
+        self.dead.iter().find(|dead| dead.pid == pid).map(|dead| dead.legacy)
+    }
+
+    pub fn waited_for(&mut self) -> Usage {
+        self.find_gone();
+        self.dead.iter().fold(self.forgotten, |sum, dead| sum + dead.counted())
     }
 
     /// Most waits are never shown to the keeper, so it finds out here which zombies have gone.
-    pub fn reaped_away(&mut self) -> Usage {
-        let is_zombie = |pid: Pid| Stat::of_thread(pid.0).is_ok_and(|stat| stat.state == 'Z');
-        for (_, away) in self.unreaped.extract_if(.., |(pid, _)| !is_zombie(*pid)) {
-            self.reaped += away;
+    fn find_gone(&mut self) {
+        self.dead.iter_mut().for_each(|dead| dead.is_gone = dead.is_gone || !is_zombie(dead.pid));
+        let surplus = self.dead.iter().filter(|dead| dead.is_gone).count().saturating_sub(MOST_GONE);
+        for dead in self.dead.extract_if(.., |dead| dead.is_gone).take(surplus) {
+            self.forgotten += dead.counted();
         }
-        self.reaped
     }
 
     /// It has reaped a snapshot's intermediate fork, and the kernel's account was this before and after.

@@ -26,6 +26,7 @@ use tokio::sync::{Mutex, oneshot};
 
 pub use self::broadcast::Broadcast;
 use self::children::Children;
+pub use self::children::Legacy;
 use self::sample::Sampler;
 pub use self::table::Processes;
 use self::timeline::{ProcessTimeline, Standing};
@@ -124,10 +125,12 @@ pub struct Facts {
     pub lists_threads: bool,
     /// The descriptors that its last body shared with no other process.
     pub unshared: Vec<i32>,
-    /// All that it had used at its latest move.
-    pub at_move: Usage,
-    /// For each thread at that move, what it had used away and in all.
-    pub threads_at_move: HashMap<Pid, (Usage, Usage)>,
+    /// Its action for SIGCHLD has `SA_NOCLDWAIT`, which /proc does not show.
+    pub wants_no_zombies: bool,
+    /// The most of its counters that anybody may have been shown while it was away.
+    pub shown: Usage,
+    /// For each thread, what it had used away at the latest move, and the same as `shown`.
+    pub threads_shown: HashMap<Pid, (Usage, Usage)>,
 }
 
 impl Facts {
@@ -135,6 +138,13 @@ impl Facts {
         self.lists_threads = false;
         (self.why, self.pinned, self.needed_at_home, self.recalls, self.last_recall) = Default::default();
         (self.awaited_signals, self.aimed_signals) = (0, 0);
+        self.wants_no_zombies = false;
+    }
+
+    /// Returns what is to be shown.
+    pub fn note_shown(&mut self, usage: Usage) -> Usage {
+        self.shown = self.shown.at_least(usage);
+        self.shown
     }
 
     /// Why it cannot leave home before its next exec.
@@ -246,10 +256,6 @@ impl Record {
 
     pub fn add_used_away(&self, usage: Usage) {
         self.used_away.update(|before| before + usage);
-    }
-
-    pub fn children_away(&self) -> Usage {
-        self.children.borrow_mut().reaped_away()
     }
 
     pub fn is_runnable(&self) -> bool {

@@ -9,6 +9,7 @@ pub mod obstacles;
 pub mod privileges;
 pub mod servers;
 pub mod spare;
+pub mod substitution;
 mod terminal;
 pub mod transfer;
 pub mod views;

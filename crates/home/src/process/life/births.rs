@@ -22,6 +22,7 @@ use roam_protocol::usage::Usage;
 use super::strays::await_orphan;
 use crate::job::Job;
 use crate::process::Process;
+use crate::process::clock_lead::{CLOCK_PATIENCE, lead_over_home};
 use crate::process::kills::overdue_signal;
 use crate::process::thread::State;
 use crate::process::thread::Thread;
@@ -104,6 +105,7 @@ impl Process {
     fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
         let (group, forker) = (self.thread(parent)?.group, self.thread(parent)?.tracee.clone());
         self.handle_kinship(flags);
+        self.record.children.borrow_mut().note_reuse(child);
         self.job.cpus.iter().for_each(|cpus| cpus.inherit(parent, child));
         self.job.reports.count(|totals| totals.processes += u64::from(flags & THREAD == 0));
         // Another thread has a signal that natively would have ended this one before its fork. So the child, which has not run, goes too.
@@ -134,6 +136,7 @@ impl Process {
         process.shows_own_usage = self.shows_own_usage;
         process.filters = self.filters.inherited();
         process.record.facts.borrow_mut().pinned = self.pinned();
+        process.record.facts.borrow_mut().wants_no_zombies = self.record.facts.borrow().wants_no_zombies;
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
         process.family = self.family.fork();
         Ok(Some(process))
@@ -229,9 +232,7 @@ impl Process {
             self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
         }
         let was_deputy = self.thread(tid)?.slot.is_some();
-        let (mut used_away, before) =
-            (self.thread(former).map(|thread| thread.used_away).unwrap_or_default(), self.record.used_away.get());
-        let was_alone = self.threads.len() == 1;
+        let used_away = self.thread(former).map(|thread| thread.used_away).unwrap_or_default();
         self.threads.retain(|_, thread| thread.group != tid);
         if was_deputy {
             tracee.set_options(tracer::OPTIONS)?;
@@ -239,13 +240,12 @@ impl Process {
         if tid == self.pid {
             self.threads.insert(tid, Thread::new(tracee.clone(), tid));
             self.end_body().await;
-            // A body's last word is of its process alone, which is also its thread's only if it had no other.
-            if was_alone {
-                used_away += self.record.used_away.get() - before;
-            }
+            self.await_home_clock().await;
             return self.begin_program(tracee, used_away).await;
         }
+        self.await_home_clock().await;
         let mut process = Process::new(&self.job, tid, Some(self.pid));
+        process.record.add_used_away(Usage { writes: 0, written_bytes: 0, ..used_away });
         process.shows_own_usage = self.shows_own_usage;
         process.filters = self.filters;
         if let Err(error) = process.begin_program(tracee, used_away).await {
@@ -253,6 +253,14 @@ impl Process {
         }
         process.spawn();
         self.take_back_memory(tid).await
+    }
+
+    /// The new program runs at home, and must not read an earlier time than the old one has.
+    async fn await_home_clock(&mut self) {
+        let lead = lead_over_home(std::mem::take(&mut self.clock_at_exec_ns));
+        if !lead.is_zero() {
+            tokio::time::sleep(lead.min(CLOCK_PATIENCE)).await;
+        }
     }
 
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {

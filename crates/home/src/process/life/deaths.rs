@@ -195,13 +195,10 @@ impl Process {
         }
         self.placing.ended(cpu_ns);
         self.job.reports.ended(&self.record, cpu_ns, code);
-        let away = self.record.away() + self.record.children_away();
-        if let Some(parent) = self.record.parent.and_then(|parent| self.job.record(parent)).filter(|_| away.cpu_ns > 0)
-        {
-            parent.children.borrow_mut().died(self.pid, away);
-        }
+        self.bequeath_usage(&self.record);
         // A vfork child may outlive its parent. Its time is then all that is left to count.
         self.record.used_away.take();
+        self.record.children.take();
         self.record.tally.take();
         Ok(())
     }

@@ -249,7 +249,9 @@ impl Process {
     /// Takes from the inbox the first news of these bodies that is not a call, a signal or a title.
     pub fn take_answer(&self, epochs: &[Epoch]) -> Option<(Epoch, News)> {
         let mut inbox = self.record.inbox.borrow_mut();
-        let is_answer = |news: &News| !matches!(news, News::Call(_) | News::Raise { .. } | News::Title { .. });
+        let is_answer = |news: &News| {
+            !matches!(news, News::Call(_) | News::Raise { .. } | News::Title { .. } | News::LastReadings(_))
+        };
         let at = inbox
             .iter()
             .position(|mail| matches!(mail, Mail::News(epoch, news) if epochs.contains(epoch) && is_answer(news)))?;

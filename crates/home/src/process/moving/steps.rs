@@ -17,11 +17,10 @@ use super::retries::Delay;
 use crate::calls::slot::Progress;
 use crate::link::RemoteBody;
 use crate::process::Process;
+use crate::process::clock_lead::{CLOCK_PATIENCE, lead_over_home};
 use crate::record::Mail;
 use crate::trace::interrupted::SavedCall;
 
-/// A host's readings pass home's only if its clock is broken, or home was suspended.
-const CLOCK_PATIENCE: Duration = Duration::from_secs(10);
 /// So many pages go with the image, which saves a round trip and perhaps a connection. They hold up the calls on that
 /// link for 4 ms at 1 Gbit/s.
 const FEW_BYTES: u64 = 512 << 10;
@@ -151,6 +150,7 @@ impl Process {
 
     /// `bytes` is the size of the pages that go with it.
     async fn on_image(&mut self, image: Image, bytes: u64) -> NextEvent {
+        self.record.live().inspect(|body| body.note_usage(image.usage));
         point(if image.revision.is_some() { "frozen-again" } else { "frozen" }, self.pid).await;
         if self.transit().is_for_image() {
             let epoch = self.transit().epoch;
@@ -255,7 +255,7 @@ impl Process {
         old.body().inspect(|old| old.order(Order::End(self.pid)));
         self.recall = None;
         self.cpu_watch.look_again();
-        let mut threads_at_move = HashMap::new();
+        let mut threads_shown = HashMap::new();
         for captured in &image.threads {
             let Some(thread) = self.threads.get_mut(&captured.tid) else { continue };
             let slot = thread.slot.as_mut().context("no slot")?;
@@ -264,11 +264,11 @@ impl Process {
             }
             (slot.usage_on_arrival, slot.sequence_check, slot.told_stopped) =
                 (captured.usage, Default::default(), false);
-            threads_at_move.insert(captured.tid, (thread.used_away, captured.usage));
+            threads_shown.insert(captured.tid, (thread.used_away, captured.usage));
             self.tell_job_control(captured.tid)?;
         }
-        self.record.facts.borrow_mut().threads_at_move = threads_at_move;
-        self.record.facts.borrow_mut().at_move = image.usage;
+        self.record.facts.borrow_mut().threads_shown = threads_shown;
+        self.record.facts.borrow_mut().note_shown(image.usage);
         self.hand_over_descriptors(was_away);
         if let Some(new) = new {
             self.recovery.note_run();
@@ -325,6 +325,5 @@ impl Process {
 
 /// How far the clock that the process has read last is ahead of home's.
 fn clock_lead(image: &Image) -> Duration {
-    let last_ns = image.last_readings.reading_ns(libc::CLOCK_MONOTONIC);
-    Duration::from_nanos(last_ns.saturating_sub(roam_os::clock::monotonic_ns()))
+    lead_over_home(image.last_readings.reading_ns(libc::CLOCK_MONOTONIC))
 }

@@ -154,7 +154,8 @@ impl Process {
     }
 
     /// Any call of the thread's that has not been answered is withdrawn by this, on both sides.
-    pub fn send_signals(&mut self, tid: Pid, signals: Vec<Signal>) -> io::Result<()> {
+    pub fn send_signals(&mut self, tid: Pid, mut signals: Vec<Signal>) -> io::Result<()> {
+        signals.iter_mut().for_each(|signal| signal.info = self.with_time_away(signal.info));
         let slot = self.threads.slot(tid)?;
         slot.drop_call();
         slot.sequence_check.withdraw();

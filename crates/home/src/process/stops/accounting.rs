@@ -4,14 +4,18 @@
 
 use std::io;
 
+use roam_abi::cpu::{CpuClock, SignalInfo, signal_bit};
 use roam_image::script::{Results, Script, call_at};
-use roam_os::procfs::TICK_NS;
+use roam_os::procfs::{Fields, TICK_NS};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
+use roam_protocol::link::LastReadings;
 use roam_protocol::usage::{Rusage, Usage};
+use roam_protocol::views::View;
 
 use crate::process::Process;
 use crate::process::thread::Thread;
+use crate::record::{Legacy, Record};
 
 const NS_PER_S: u64 = 1_000_000_000;
 
@@ -69,7 +73,10 @@ impl Process {
         if registers.call() == Some(libc::SYS_times as u64) && result >= 0 && args[0] != 0 {
             return self.correct_times(tid, args[0]).await;
         }
-        let children = || self.record.children_away();
+        if registers.call() == Some(libc::SYS_clock_gettime as u64) {
+            self.refresh_clock(args[0] as i32).await;
+        }
+        let children = || self.children_away(&self.record);
         let add_rusage =
             |address, away: Usage| tracee.write_words(address, &away.added_to(tracee.read_words(address)?));
         // The kernel has just written there, so this fails only if the program has unmapped it since.
@@ -91,6 +98,9 @@ impl Process {
                 let ns = ns.saturating_add(self.clock_away_ns(tid, args[0] as i32));
                 tracee.write_words(args[1], &[seconds + ns / NS_PER_S, ns % NS_PER_S])
             }),
+            libc::SYS_rt_sigtimedwait => tracee
+                .read_words(args[1])
+                .and_then(|info| tracee.write_words(args[1], &self.with_time_away(SignalInfo(info)).0)),
             _ => Ok(()),
         };
         Ok(())
@@ -103,7 +113,7 @@ impl Process {
         // The runner fills in a body's own time.
         let own = if self.record.is_away() { Usage::default() } else { self.process_away(*group) };
         let (children, has_intermediate) =
-            (self.record.children_away(), self.record.children.borrow().has_intermediate());
+            (self.children_away(&self.record), self.record.children.borrow().has_intermediate());
         let halves = [
             (own.cpu_ns > 0, libc::RUSAGE_SELF, own),
             (children.cpu_ns > 0 || has_intermediate, libc::RUSAGE_CHILDREN, children),
@@ -121,8 +131,9 @@ impl Process {
         if halves.iter().any(|(is_wrong, ..)| *is_wrong) { tracee.interrupt() } else { Ok(()) }
     }
 
-    fn clock_away_ns(&self, tid: Pid, clock: i32) -> u64 {
-        let Some(clock) = roam_abi::cpu::CpuClock::from_id(clock) else { return 0 };
+    /// What a thread has to add to home's reading of a clock.
+    pub fn clock_away_ns(&self, tid: Pid, clock: i32) -> u64 {
+        let Some(clock) = CpuClock::from_id(clock) else { return 0 };
         let away = match (clock.per_thread, clock.of) {
             (true, 0) => self.thread_away(tid),
             (true, other) => self.thread_away(Pid(other)),
@@ -132,19 +143,75 @@ impl Process {
         if clock.user_only { away.user_ns } else { away.cpu_ns }
     }
 
+    /// Another process may have told the reader of a later time than its host has reported yet.
+    async fn refresh_clock(&self, clock: i32) {
+        let of_other = CpuClock::from_id(clock).filter(|clock| !clock.per_thread && clock.of != self.pid.0);
+        if let Some(subject) = of_other.and_then(|clock| self.job.record(Pid(clock.of))) {
+            // If the host is silent, its last report is the best that there is.
+            let _ = self.look(&subject, subject.pid, View::Schedstat).await;
+        }
+    }
+
     fn thread_away(&self, tid: Pid) -> Usage {
         self.threads.get(&tid).map(|thread| thread.used_away).unwrap_or_default()
     }
 
     fn process_away(&self, pid: Pid) -> Usage {
-        self.job.record(pid).map(|record| record.away()).unwrap_or_default()
+        let dead = || self.record.children.borrow().legacy(pid).filter(|_| self.job.tracer.has_died(pid.0));
+        dead().map(|legacy| legacy.own).or_else(|| Some(self.job.record(pid)?.away())).unwrap_or_default()
     }
 
     /// With its own children's, as `wait4` reports it.
     fn child_away(&self, pid: Pid) -> Usage {
-        let Some(child) = self.job.record(pid) else {
-            return self.record.children.borrow().unreaped_away(pid).unwrap_or_default();
-        };
-        child.away() + child.children_away()
+        let dead = self.record.children.borrow().legacy(pid);
+        let legacy = dead.or_else(|| self.job.record(pid).map(|child| self.legacy_of(&child))).unwrap_or_default();
+        legacy.own + legacy.children
+    }
+
+    fn legacy_of(&self, record: &Record) -> Legacy {
+        Legacy { own: record.away(), children: record.children.borrow_mut().waited_for() }
+    }
+
+    /// What the children that a process has waited for had used away.
+    pub fn children_away(&self, parent: &Record) -> Usage {
+        // The task of a child that was in a move may not have heard of its death yet.
+        let children = self.job.processes.all().into_iter().filter(|child| child.parent == Some(parent.pid));
+        children.filter(|child| self.job.tracer.has_died(child.pid.0)).for_each(|child| self.bequeath_usage(&child));
+        parent.children.borrow_mut().waited_for()
+    }
+
+    /// Hands the account of a dead process to its parent.
+    pub fn bequeath_usage(&self, dead: &Record) {
+        let legacy = self.legacy_of(dead);
+        let parent = dead.parent.filter(|_| (legacy.own + legacy.children).cpu_ns > 0);
+        let Some(parent) = parent.and_then(|parent| self.job.record(parent)) else { return };
+        let ignored = Fields::of(parent.pid.0, "status").map_or(0, |status| status.number("SigIgn", 16));
+        let wants_no_zombies = parent.facts.borrow().wants_no_zombies || ignored & signal_bit(libc::SIGCHLD) != 0;
+        parent.children.borrow_mut().died(dead.pid, legacy, wants_no_zombies);
+    }
+
+    /// For a thread that is about to set its action for SIGCHLD to the one at this address.
+    pub fn note_child_action(&self, tid: Pid, address: u64) {
+        let own = self.threads.get(&tid).filter(|thread| thread.group == self.pid);
+        if let Some(Ok([_handler, flags])) = own.map(|thread| thread.tracee.read_words(address)) {
+            self.record.facts.borrow_mut().wants_no_zombies = flags & libc::SA_NOCLDWAIT as u64 != 0;
+        }
+    }
+
+    /// The details of a signal, which for a SIGCHLD include the child's CPU time.
+    pub fn with_time_away(&self, mut info: SignalInfo) -> SignalInfo {
+        if info.signal() == libc::SIGCHLD && (libc::CLD_EXITED..=libc::CLD_CONTINUED).contains(&info.code()) {
+            let away = self.process_away(Pid(info.sender()));
+            info.add_child_ticks(away.user_ns / TICK_NS, away.system_ns / TICK_NS);
+        }
+        info
+    }
+
+    pub fn on_last_readings(&mut self, readings: &LastReadings) {
+        self.record.live().inspect(|body| body.note_usage(readings.process));
+        self.clock_at_exec_ns = readings.monotonic_ns;
+        if let Some(Thread { slot: Some(slot), used_away, .. }) = self.threads.get_mut(&readings.tid) {
+            *used_away += readings.thread - std::mem::replace(&mut slot.usage_on_arrival, readings.thread);
+        }
     }
 }

@@ -3,6 +3,7 @@
 pub mod accounting;
 pub mod baseline;
 pub mod catching_up;
+mod cpu_deadlines;
 mod cpus;
 pub mod filters;
 mod leak_checks;
@@ -11,7 +12,7 @@ pub mod recipients;
 pub mod views;
 
 use crate::calls::duplicate::Affected;
-use roam_abi::cpu::{Registers, SignalInfo};
+use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
 use roam_abi::table::{self, Route};
 use roam_abi::{filter, waits};
 use roam_os::clock::monotonic_ns;
@@ -134,6 +135,9 @@ impl Process {
         }
         let signal = self.pass_to_recipient(tid, signal, disposition)?;
         recipients::restore_details(&tracee)?;
+        if signal == libc::SIGCHLD && disposition.action == Action::Handle {
+            tracee.set_signal_info(self.with_time_away(tracee.signal_info()?))?;
+        }
         self.proceed(tid, signal)
     }
 
@@ -180,7 +184,10 @@ impl Process {
         } else if nr == libc::SYS_rt_sigtimedwait as u64 {
             let [signals] = thread.tracee.read_words(args[0]).unwrap_or_default();
             thread.needs_exit_stop |= signals & !thread.tracee.mask()? != 0;
+            thread.asks_usage = signals & signal_bit(libc::SIGCHLD) != 0 && args[1] != 0;
             self.record.facts.borrow_mut().awaited_signals |= signals;
+        } else if nr == libc::SYS_rt_sigaction as u64 && args[0] as i32 == libc::SIGCHLD {
+            self.note_child_action(tid, args[1]);
         } else if nr == libc::SYS_kill as u64 {
             self.thread(tid)?.kill = Kill::foresee(&self.job, tid, &args);
         } else if nr == libc::SYS_clone as u64 && thread.slot.is_none() {
@@ -197,6 +204,8 @@ impl Process {
             self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
+            self.before_timing(nr, &args).await;
+            self.translate_deadline(tid, registers).await?;
         }
         self.note_for_baseline(tid, nr, &args);
         self.handle_exposure(nr, &args);
@@ -260,6 +269,8 @@ impl Process {
 
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.catch_up.finish_skipped(&self.threads.at(tid)?.tracee)?;
+        let thread = self.thread(tid)?;
+        thread.substitution.take().map_or(Ok(()), |substitution| substitution.undo(&thread.tracee))?;
         self.finish_foreign_return(tid)?;
         self.fill_cpu_list(tid).await?;
         self.ignored.note_exit(&mut self.threads, tid)?;
@@ -337,7 +348,10 @@ impl Process {
         let is_followed = self.is_followed() || self.catch_up.follows(tid) && !self.thread(tid)?.is_held();
         let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
         let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;
-        let needs_finishing = thread.asks_usage || thread.needs_exit_stop || thread.foreign_frame.is_some();
+        let needs_finishing = thread.asks_usage
+            || thread.needs_exit_stop
+            || thread.foreign_frame.is_some()
+            || thread.substitution.is_some();
         let is_traced = thread.tracing.traces_calls() && !thread.is_held();
         if thread.resumed.is_some() || thread.kill.is_some() || needs_finishing || is_followed || is_traced {
             return Ok(thread.tracee.resume_to_call(signal)?);

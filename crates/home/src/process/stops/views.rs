@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::Registers;
 use roam_os::procfs::Fields;
 use roam_os::procfs::TICK_NS;
@@ -26,6 +26,8 @@ const LIFE_FOR_EACH_CALL: Duration = Duration::from_millis(5);
 /// These cost about as much as the move that earns them.
 const CALLS_FOR_EACH_MOVE: u64 = 100;
 const ARRIVAL_LOOK: Duration = Duration::from_millis(100);
+const CATCHING_UP: &str = "its body is still catching up";
+const REACHED: &str = "it has its memory read or written by another process";
 
 pub struct TraceBudget {
     since: Instant,
@@ -146,7 +148,7 @@ impl Process {
     }
 
     /// Brings another process of the job home until its next exec.
-    async fn force_home(&mut self, pid: Pid, reason: &str) {
+    pub async fn force_home(&mut self, pid: Pid, reason: &str) {
         let Some(record) = self.job.record(pid).filter(|_| pid != self.pid) else { return };
         let reason = reason.to_owned();
         record.facts.borrow_mut().needed_at_home = Some(reason.clone());
@@ -204,26 +206,21 @@ impl Process {
     }
 
     async fn compose(&self, reader: Pid, subject: &Rc<Record>, file: &ProcFile, view: View) -> anyhow::Result<Vec<u8>> {
-        // Others are shown the counters of its last report until its replay is over.
-        let is_behind = subject.is_recovering() && !self.threads.contains_key(&file.tid) && view.has_counters();
-        let sample = if view == View::Io || is_behind { None } else { self.look(subject, file.tid, view).await? };
         let has_spare = subject.spare.lock().await.is_some();
-        let facts = subject.facts.borrow();
-        let (away, at_least) = facts.threads_at_move.get(&file.tid).copied().unwrap_or_default();
-        let away = self.threads.get(&file.tid).map_or(away, |thread| thread.used_away);
-        let (process, thread) = match &sample {
-            Some(sample) => (Counts::Told(sample.process), Counts::Told(sample.thread)),
-            None => (
-                Counts::Added { away: subject.away() + subject.written_directly(), at_least: facts.at_move },
-                Counts::Added { away, at_least },
-            ),
+        let is_own = self.threads.contains_key(&file.tid);
+        let sample = match view {
+            View::Io => None,
+            // Others are shown the counters of its last report while its host is silent, and until its replay is over.
+            _ if !is_own && view.has_counters() => self.look(subject, file.tid, view).await.unwrap_or(None),
+            _ => self.look(subject, file.tid, view).await?,
         };
+        let [process, thread] = self.counts(subject, file.tid, view, sample.as_ref());
         let is_vfork_child = file.pid != subject.pid;
         let has_children = !(is_vfork_child || file.is_of_thread && view == View::Io);
         let amendment = Amendment {
             own: if file.is_of_thread || is_vfork_child { thread } else { process },
             thread,
-            children_away: if has_children { subject.children_away() } else { Usage::default() },
+            children_away: if has_children { self.children_away(subject) } else { Usage::default() },
             spare_threads: u64::from(!is_vfork_child && has_spare),
             is_reading: file.tid == reader,
             is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
@@ -235,14 +232,35 @@ impl Process {
         })
     }
 
+    /// Those of the process and of the thread. Neither is less than has been shown before.
+    fn counts(&self, subject: &Record, tid: Pid, view: View, sample: Option<&ProcSample>) -> [Counts; 2] {
+        let mut facts = subject.facts.borrow_mut();
+        let (away, at_least) = facts.threads_shown.get(&tid).copied().unwrap_or_default();
+        let away = self.threads.get(&tid).map_or(away, |thread| thread.used_away);
+        let Some(body) = subject.live().filter(|_| view != View::Io) else {
+            let process = Counts::Added { away: subject.away() + subject.written_directly(), at_least: facts.shown };
+            return [process, Counts::Added { away, at_least }];
+        };
+        let reported = body.report.get().usage;
+        let (process, thread) = sample.map_or((reported, at_least), |sample| (sample.process, sample.thread));
+        let counts = [process.at_least(facts.shown), thread.at_least(at_least)];
+        // Only for this view does the host measure user and system time, rather than estimate them.
+        if view == View::Stat {
+            facts.note_shown(process);
+            facts.threads_shown.insert(tid, (away, counts[1]));
+        }
+        counts.map(Counts::Told)
+    }
+
     /// `None` if the process is at home.
-    async fn look(&self, subject: &Record, tid: Pid, view: View) -> anyhow::Result<Option<ProcSample>> {
+    pub async fn look(&self, subject: &Record, tid: Pid, view: View) -> anyhow::Result<Option<ProcSample>> {
         while let Some((host, epoch)) = subject.live().map(|body| (body.host.clone(), body.epoch)) {
-            let was_recovering = subject.is_recovering();
+            ensure!(!subject.is_recovering(), CATCHING_UP);
             let sample = host.look(self.job.next_number(), epoch, tid, view).await;
-            anyhow::ensure!(!was_recovering && !subject.is_recovering(), "its body is still catching up");
+            ensure!(!subject.is_recovering(), CATCHING_UP);
             // Another process may have moved meanwhile.
-            if subject.is_live(epoch) {
+            if let Some(body) = subject.live().filter(|body| body.epoch == epoch) {
+                sample.iter().for_each(|sample| body.note_usage(sample.process));
                 return sample.map(Some).context("its host could not show it");
             }
         }

@@ -164,6 +164,8 @@ impl Body {
                     self.park_all().await?;
                     self.execing = Some(tid);
                 }
+                self.measure(tid).await?;
+                self.tell_last_readings(tid)?;
                 point("exec-called", self.pid).await;
                 self.forward(tid, nr, args, Then::Unpack)
             }
@@ -174,6 +176,7 @@ impl Body {
                 if self.in_process.is_in_use() {
                     self.measure(tid).await?;
                 }
+                self.tell_last_readings(tid)?;
                 self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Nothing)
             }
             Duty::SigReturn => bail!("rt_sigreturn came as a notice"),

@@ -6,6 +6,7 @@ use roam_os::procfs::TICK_NS;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
+use roam_protocol::link::{LastReadings, News};
 use roam_protocol::usage::Usage;
 use roam_stub::answer::Kind;
 
@@ -86,6 +87,14 @@ impl Body {
         let thread = self.thread(tid)?.tally().record(&thread);
         // A vfork child is a process of one thread.
         Ok([if self.is_own_thread(tid) { self.meter(|meter| meter.tally().record(&process)) } else { thread }, thread])
+    }
+
+    pub fn tell_last_readings(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let (thread, process) = (self.thread(tid)?.usage(), self.meter(Meter::all));
+        let monotonic_ns = self.session.clock.last_readings().reading_ns(libc::CLOCK_MONOTONIC);
+        let readings = LastReadings { tid, process, thread, monotonic_ns };
+        self.session.tell(self.handle.epoch, News::LastReadings(Box::new(readings)));
+        Ok(())
     }
 
     /// Writes the process's own half of the answer to `times`.

@@ -1,0 +1,19 @@
+# SIGCHLD left out the time that the child had spent away
+
+## How it showed
+`si_utime` and `si_stime` were nearly 0 for a child that had computed for seconds.
+
+## Cause
+The home kernel fills them in, and nothing corrected them.
+
+## Fix
+The keeper adds the time away when a handler gets the signal, at home or away, and when `sigwaitinfo` returns it. A parent's last 64 reaped children are remembered, since the signal can be taken after the wait.
+
+## Test
+`tests/cases/sigchld-cpu-time`, and `tests/programs/time/cpu_accounts.c` for `sigwaitinfo`.
+
+## Cost
+A wait for SIGCHLD with details stops at its exit too.
+
+## What is left
+A `signalfd` gives the kernel's figures, because the keeper does not see reads at home.
