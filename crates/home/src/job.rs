@@ -44,6 +44,8 @@ pub struct Job {
     pub processes: Processes,
     /// One of its processes adopts orphans, and so would adopt a snapshot.
     pub has_subreaper: Cell<bool>,
+    /// One of its processes has left home at some time.
+    pub has_spread: Cell<bool>,
     /// The signal that last ended a threaded process at home, and when on the monotonic clock: see `process::life::strays`.
     pub last_fatal_signal: Cell<Option<(i32, u64)>>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
@@ -96,6 +98,7 @@ impl Job {
             tracer: Tracer::new().context("preparing to trace")?,
             processes: Processes::default(),
             has_subreaper: Cell::new(false),
+            has_spread: Cell::new(false),
             last_fatal_signal: Cell::new(None),
             shares_descriptors: Cell::new(false),
             servers: Servers::default(),

@@ -228,10 +228,25 @@ pub fn closed_argument(nr: u64) -> Option<usize> {
 pub fn cpu_count() -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {
         _ if nr == __NR_sched_getaffinity || nr == __NR_sched_setaffinity => TRACE,
+        _ => if_opens_to_read(nr),
+    })
+}
+
+/// Worn as well at home once any process of the job has left. The file that is opened may be one under /proc that shows
+/// CPU time, and a filter cannot see its path.
+pub fn opens(stub: Range<u64>) -> Vec<Instruction> {
+    compile(ALLOW, |nr| match nr {
+        _ if nr == __NR_open || nr == __NR_openat => Decision::called_from(stub.clone(), ALLOW, if_opens_to_read(nr)),
+        _ => ALLOW,
+    })
+}
+
+fn if_opens_to_read(nr: u32) -> Decision {
+    match nr {
         _ if nr == __NR_open => Decision::when(has!(1: O_ACCMODE, O_DIRECTORY, O_PATH), ALLOW, TRACE),
         _ if nr == __NR_openat => Decision::when(has!(2: O_ACCMODE, O_DIRECTORY, O_PATH), ALLOW, TRACE),
         _ => ALLOW,
-    })
+    }
 }
 
 /// Worn as well by a body whose host has other limits than its home. It stops the calls that may allocate `least_bytes`

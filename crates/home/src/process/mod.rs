@@ -184,6 +184,10 @@ impl Process {
                     self.on_stuck(victim, signal);
                     Ok(())
                 }
+                Mail::Spread => {
+                    self.stop_for_filters();
+                    Ok(())
+                }
                 Mail::Limited => self.handle_limits(),
                 Mail::Room(tid) => self.on_room(tid).await,
                 Mail::Holding => self.hold_or_release().await,

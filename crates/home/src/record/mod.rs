@@ -75,6 +75,8 @@ pub enum Mail {
     Move(MoveOrder),
     /// Another process has changed its resource limits.
     Limited,
+    /// The first of the job's processes has left home.
+    Spread,
     /// The job's policy has changed its mind on whether the process is held.
     Holding,
     /// This thread's call has been granted room in the job's budget.

@@ -246,6 +246,7 @@ impl Process {
         if let Some(new) = &new {
             new.start(image.usage, self.transit().resident_bytes);
             self.failed_to_inherit.clear();
+            self.note_departure();
             let (snapshot, limits) = (self.transit().snapshot.take(), self.transit().limits.context("no limits")?);
             self.log_move(new, &image, limits, snapshot);
         } else {

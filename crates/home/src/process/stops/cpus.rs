@@ -22,7 +22,7 @@ use crate::process::Process;
 
 /// A longer path is none of those that matter here.
 const PATH_BYTES: usize = 64;
-/// A native process that opens a status is followed for this many calls, and again after each read of it.
+/// A native process that opens a status, or another file with counters, is followed for this many calls, and again after each read of it.
 pub const CALLS_TO_READ: u32 = 32;
 const ONE_THREAD: &[u8] = b"OMP_NUM_THREADS=1\0";
 
@@ -135,7 +135,7 @@ impl Process {
     }
 }
 
-async fn short_path(thread: &Tracee, address: u64) -> Option<PathBuf> {
+pub async fn short_path(thread: &Tracee, address: u64) -> Option<PathBuf> {
     thread.fault_in(address, PATH_BYTES as u64).await;
     let mut bytes = [0; PATH_BYTES];
     let len = thread.read_some(address, &mut bytes);

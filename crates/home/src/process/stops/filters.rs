@@ -1,7 +1,8 @@
 //! Gives a process the filters that only some need, since each costs stops for good, in its children too.
 //!
 //! One with threads has to show its transfers: any can be woken by an ignored signal that another thread then takes (see
-//! `process::ignored_signals`). One with a pidfd has to show the waits that do not block.
+//! `process::ignored_signals`). One with a pidfd has to show the waits that do not block. One in a job that has spread
+//! has to show its opens (see `views`).
 
 use std::io;
 
@@ -16,6 +17,7 @@ use roam_stub::layout::ZONE;
 
 use crate::process::Process;
 use crate::process::moving::deputy;
+use crate::record::Mail;
 use crate::trace::transfer;
 
 #[derive(Clone, Copy, Default)]
@@ -24,6 +26,7 @@ pub struct AddedFilters {
     /// `None` until its descriptors have been looked at.
     at_risk: Option<Transfers>,
     shows_polls: bool,
+    shows_opens: bool,
     pub has_pidfd: bool,
     /// It can be given no filter. One of its own might kill it for the attempt.
     is_barred: bool,
@@ -42,7 +45,25 @@ impl Process {
         let filters = self.filters;
         let hides_transfers =
             filters.at_risk.is_none_or(|at_risk| at_risk > filters.shown) && self.is_threaded_here(tid);
-        !filters.is_barred && (hides_transfers || filters.has_pidfd && !filters.shows_polls && self.is_own_thread(tid))
+        let hides_others = filters.has_pidfd && !filters.shows_polls || self.hides_opens();
+        !filters.is_barred && (hides_transfers || hides_others && self.is_own_thread(tid))
+    }
+
+    fn hides_opens(&self) -> bool {
+        self.job.has_spread.get() && self.deputy.is_none() && !self.filters.shows_opens
+    }
+
+    /// A process has left home. If it is the job's first, the others need a filter.
+    pub fn note_departure(&self) {
+        if !self.job.has_spread.replace(true) {
+            self.job.processes.all().iter().for_each(|record| record.post(Mail::Spread));
+        }
+    }
+
+    pub fn stop_for_filters(&self) {
+        if self.lacks_filter(self.pid) {
+            self.threads.interrupt(|thread| thread.group == self.pid && !thread.is_parked() && !thread.is_held());
+        }
     }
 
     /// A vfork child has filters of its own.
@@ -88,6 +109,10 @@ impl Process {
         if self.filters.has_pidfd && !self.filters.shows_polls {
             wear(thread, &filter::polled_children()).await?;
             self.filters.shows_polls = true;
+        }
+        if self.hides_opens() {
+            wear(thread, &filter::opens(ZONE)).await?;
+            self.filters.shows_opens = true;
         }
         if self.is_threaded_here(tid) {
             let at_risk = self.filters.at_risk.map_or_else(|| transfer::at_risk(thread), Ok)?;

@@ -204,6 +204,7 @@ impl Process {
             self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
+            self.watch_open(tid, nr, &args).await?;
             self.before_timing(nr, &args).await;
             self.translate_deadline(tid, registers).await?;
         }

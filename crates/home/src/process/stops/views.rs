@@ -1,7 +1,8 @@
 //! What a process learns of itself, and of the job's other processes, through /proc and the calls that reach into one.
 //!
 //! The keeper sees every call of a deputy. At home it sees opens and reads only while it *follows* a process, stopping
-//! it at each call. That is dear, so it follows only those that have computed away, and only within a budget.
+//! it at each call. That is dear, so it follows one for a few calls after it has opened a file that shows counters, which
+//! a filter tells. Beyond that, it follows only those that have computed away or have opened such a file, and within a budget.
 
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -16,7 +17,7 @@ use roam_protocol::views::{Amendment, Counts, ProcSample, View};
 use roam_stub::layout::{MAX_THREADS, ZONE, deputy_bytes};
 use tokio::sync::oneshot;
 
-use super::cpus::CALLS_TO_READ;
+use super::cpus::{CALLS_TO_READ, short_path};
 use crate::process::Process;
 use crate::record::{Mail, MoveOrder, Record};
 use crate::trace::views::{self, ProcFile, Read, Unread};
@@ -45,12 +46,27 @@ const REACHED: &str = "it has its memory read or written by another process";
 impl Process {
     pub fn is_followed(&self) -> bool {
         let earned = || self.trace_budget.since.elapsed().div_duration_f32(LIFE_FOR_EACH_CALL) as u64;
-        let has_cause = || self.record.used_away.get().cpu_ns >= TICK_NS || self.views.has_bookmarks();
+        let may_keep_view = self.views.is_reader && self.job.has_spread.get();
+        let has_cause = || self.record.used_away.get().cpu_ns >= TICK_NS || self.views.has_bookmarks() || may_keep_view;
         let has_budget =
             || self.trace_budget.spent_calls < CALLS_FOR_EACH_MOVE * self.record.facts.borrow().moves + earned();
         self.deputy.is_none()
             && !self.record.is_held_here()
             && (self.views.calls_to_follow > 0 || has_cause() && has_budget())
+    }
+
+    /// For a thread that is entering a watched call. Only the open's result will tell whether the file is under /proc.
+    pub async fn watch_open(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
+        let address = match nr as i64 {
+            libc::SYS_open if self.deputy.is_none() => args[0],
+            libc::SYS_openat if self.deputy.is_none() => args[1],
+            _ => return Ok(()),
+        };
+        let thread = self.thread(tid)?;
+        let path = short_path(&thread.tracee, address).await;
+        let view = path.and_then(|path| View::named(path.file_name()?.to_str()?));
+        thread.needs_exit_stop |= view.is_some_and(View::has_counters);
+        Ok(())
     }
 
     /// For a native thread that is leaving a call.
@@ -72,7 +88,12 @@ impl Process {
         match nr as i64 {
             _ if result < 0 => {}
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => match ProcFile::behind(tid, result as i32) {
-                Some(ProcFile { view: Some(_), .. }) => self.views.is_reader = true,
+                Some(ProcFile { view: Some(view), .. }) => {
+                    self.views.is_reader = true;
+                    if view.has_counters() && self.deputy.is_none() {
+                        self.views.calls_to_follow = CALLS_TO_READ;
+                    }
+                }
                 Some(ProcFile { pid, .. }) => self.force_home(pid, REACHED).await,
                 None => self.hide_spare(tid, result as i32).await,
             },

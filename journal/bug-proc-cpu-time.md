@@ -1,0 +1,20 @@
+# `/proc/PID/stat` left out the time away for a reader at home
+
+## How it showed
+A parent that had never left, or a process that had come home and made many calls, read the deputy's CPU time. So psutil's figures fell.
+
+## Cause
+The keeper saw the opens and reads of a process at home only while it [followed](self-views.md) that process, which took time away and a budget.
+
+## Fix
+When the first process of a job leaves, all those at home get a filter that stops each open for reading, since a filter cannot see a path. After an open of `stat`, `status`, `schedstat` or `io`
+under `/proc`, the process is followed for 32 calls, and for 32 more after each read of such a file. Deputies' opens do not stop, and a job that stays at home has no such filter.
+
+## Test
+`tests/cases/proc-cpu-time`.
+
+## Cost
+At home, in a job that has spread, opening a file to read it and closing it takes 104 to 121 µs instead of 5 (lab, two runs of 20,000 on a busy virtual machine). Every process at home is interrupted once.
+
+## What is left
+A reader at home that keeps such a file open and makes more than 32 calls between its reads is followed only within its budget. So is one that has a seccomp filter of its own.
