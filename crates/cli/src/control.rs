@@ -44,6 +44,7 @@ fn ask_for_end(job: u64, has_begun: &mut bool) -> Result<u8> {
     *has_begun = true;
     match client.reply()? {
         Reply::Jobs(rows) if let [JobRow { status: Some(status), .. }] = rows[..] => Ok(status),
+        Reply::Jobs(_) => bail!("job {job} has ended, but its status could not be recorded"),
         _ => bail!("the daemon answered out of turn"),
     }
 }

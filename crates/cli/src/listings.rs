@@ -130,7 +130,8 @@ fn jobs(out: &mut impl Write, rows: Vec<JobRow>, names_homes: bool) -> io::Resul
         let job = row.home.iter().filter(|_| names_homes).fold(job, |job, home| format!("{home}:{job}"));
         let started = table::local_time(row.started, &zone).strftime("%b %d %R").to_string();
         let state = match row.status {
-            None => "running".to_owned(),
+            None if row.running => "running".to_owned(),
+            None => "unknown".to_owned(),
             Some(0) => "ended".to_owned(),
             Some(status) => format!("exit {status}"),
         };
@@ -169,7 +170,7 @@ fn event(out: &mut impl Write, event: &Event, zone: &TimeZone) -> io::Result<()>
     }
     write!(out, ": {}", printable(&event.reason))?;
     if let (Some(command), Some(directory)) = (&event.command, &event.directory) {
-        write!(out, ". It was: cd {} && {}", printable(&quoted(directory)), printable(command))?;
+        write!(out, ". It was: cd {} && {}", quoted(directory), printable(command))?;
     }
     writeln!(out)
 }

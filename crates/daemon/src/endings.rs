@@ -77,7 +77,7 @@ impl Daemon {
         if unwritten.is_some() || !forgotten.is_empty() {
             let daemon = self.clone();
             let work = move |state: &Path| {
-                unwritten.into_iter().for_each(|row| _ = job_files::close(state, row));
+                unwritten.into_iter().for_each(|row| job_files::close(state, row));
                 forgotten.into_iter().for_each(|job| job_files::remove(state, job));
             };
             spawn_local(async move { daemon.state.on_disk(work).await });

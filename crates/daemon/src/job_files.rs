@@ -2,18 +2,20 @@
 //!
 //! All of this can wait for the disk, so once the daemon serves, it is done through `State::on_disk`.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, BufRead, BufReader, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use roam_protocol::job_file::Entry;
+use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
 use roam_protocol::listing::{Event, JobRow};
 use roam_protocol::timeline::Timeline;
 
 use crate::fair_log::User;
 
 const FOLDER: &str = "jobs";
+/// The mode of a file whose job's end could not be written, as where room cannot be reserved. A mode needs no room.
+const UNWRITTEN_END: u32 = 0o400;
 
 /// All of a file but its timeline.
 pub struct SavedJob {
@@ -33,13 +35,19 @@ pub fn create(state: &Path, User { uid, account }: User, row: JobRow) -> io::Res
     DirBuilder::new().recursive(true).mode(0o700).create(state.join(FOLDER))?;
     let file = File::options().append(true).create_new(true).mode(0o600).open(path(state, row.job))?;
     file.try_lock()?;
+    roam_os::disk::reserve_after_end(&file, 2 * ROOM_FOR_END_BYTES)?;
     append(&file, Entry::Owner { uid, account })?;
     append(&file, Entry::Job(row)).map(|()| file)
 }
 
 /// For a job whose keeper could not write its end.
-pub fn close(state: &Path, row: JobRow) -> io::Result<()> {
-    append(&File::options().append(true).open(path(state, row.job))?, Entry::Job(row))
+pub fn close(state: &Path, row: JobRow) {
+    let (job, path) = (row.job, path(state, row.job));
+    let written = File::options().append(true).open(&path).and_then(|file| append(&file, Entry::Job(row)));
+    if let Err(error) = written {
+        let is_marked = fs::set_permissions(&path, Permissions::from_mode(UNWRITTEN_END)).is_ok();
+        tracing::warn!(job, is_marked, %error, "the end of this job is not recorded on the disk");
+    }
 }
 
 fn append(mut file: &File, entry: Entry) -> io::Result<()> {
@@ -75,7 +83,7 @@ pub fn read_all(state: &Path) -> Vec<SavedJob> {
 
 pub fn read(file: File) -> Option<SavedJob> {
     // Asked first, since a keeper that has gone by now has written all that it ever will.
-    let (has_keeper, bytes) = (has_keeper(&file), file.metadata().ok()?.len());
+    let (has_keeper, status) = (has_keeper(&file), file.metadata().ok()?);
     let mut entries = entries(file);
     let (Entry::Owner { uid, account }, Entry::Job(mut row)) = (entries.next()?, entries.next()?) else { return None };
     let mut losses = Vec::new();
@@ -89,8 +97,12 @@ pub fn read(file: File) -> Option<SavedJob> {
         }
     }
     row.lost = row.lost.max(losses.len() as u64);
-    let row = if has_keeper { row } else { without_keeper(row) };
-    Some(SavedJob { user: User { uid, account }, row, losses, bytes })
+    let row = match has_keeper {
+        _ if row.running && status.mode() & 0o777 == UNWRITTEN_END => JobRow { status: None, ..without_keeper(row) },
+        true => row,
+        false => without_keeper(row),
+    };
+    Some(SavedJob { user: User { uid, account }, row, losses, bytes: status.len() })
 }
 
 /// A job dies with its keeper. If nobody saw that, the last that was heard of it counts as its end.

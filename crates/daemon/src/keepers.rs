@@ -3,6 +3,7 @@
 use roam_protocol::NodeId;
 use std::collections::BTreeSet;
 use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
 use std::io;
 use std::rc::Rc;
 
@@ -109,7 +110,17 @@ impl Daemon {
         let file = self.state.on_disk(move |state| job_files::create(state, owner, row)).await.and_then(|made| {
             made.inspect_err(|error| tracing::warn!(job, %error, "this job will not be recorded on the disk")).ok()
         });
-        let mut child = spawn::start("keeper", &spec, file).map_err(|error| format!("{error:#}"))?;
+        let outcome = self.start_keeper(&spec, file, claim).await;
+        // A keeper that has never spoken has left a file without an end.
+        if outcome.is_err() {
+            let row = spec.first_row().ended(NOT_STARTED, unix_seconds());
+            self.state.on_disk(move |state| job_files::close(state, row)).await;
+        }
+        outcome
+    }
+
+    async fn start_keeper(&self, spec: &KeeperSpec, file: Option<File>, claim: &Rc<Claim>) -> Result<(), String> {
+        let mut child = spawn::start("keeper", spec, file).map_err(|error| format!("{error:#}"))?;
         let (seized, mut outcome) = oneshot::channel();
         self.keepers.borrow_mut().starting.insert(spec.key, Start { seized, claim: claim.clone() });
         let ended = spawn_local(async move { child.wait().await });

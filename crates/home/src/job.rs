@@ -203,11 +203,10 @@ impl Job {
 
     /// With what it takes to run the process again. To be called while it is still listed on its host.
     pub fn announce_loss(&self, record: &Record, reason: String) {
-        let arguments: Vec<_> = record.arguments().iter().map(|argument| quoted(argument)).collect();
         let directory = Task::of(record.pid.0).and_then(|task| task.read_link("cwd")).ok();
         let loss = Event {
-            command: Some(arguments.join(" ")),
-            directory: directory.map(|path| path.display().to_string()),
+            command: record.arguments().and_then(|all| Some(all.exact()?.map(quoted).collect::<Vec<_>>().join(" "))),
+            directory: directory.and_then(|path| path.into_os_string().into_string().ok()),
             ..self.event(EventKind::Lost, record.pid, record.host(), None, reason)
         };
         self.reports.file.add_loss(&loss);

@@ -5,11 +5,13 @@
 
 use std::borrow::Borrow;
 use std::fs::File;
+use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{LazyLock, mpsc};
 
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
+use rustix::io::Errno;
 use tokio::sync::oneshot;
 
 type Work = Box<dyn FnOnce() + Send>;
@@ -39,6 +41,14 @@ pub async fn run<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -
     let (done, outcome) = oneshot::channel();
     post(move || drop(done.send(work())));
     outcome.await.expect("a panic ends the process")
+}
+
+/// Makes sure that so many bytes can be appended even if the disk fills up, where the file system has a way to.
+pub fn reserve_after_end(file: &File, bytes: u64) -> io::Result<()> {
+    match fallocate(file, FallocateFlags::KEEP_SIZE, file.metadata()?.len(), bytes) {
+        Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 impl<T: Send> DropLater<T> {

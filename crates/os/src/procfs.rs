@@ -172,16 +172,31 @@ pub fn mounts(tid: i32) -> io::Result<impl Iterator<Item = Mount>> {
     Ok(read(tid, "mountinfo")?.lines().filter_map(Mount::parse).collect::<Vec<_>>().into_iter())
 }
 
-/// Cut short where it is too long to list.
-pub fn arguments(tid: i32) -> Vec<String> {
-    const LONGEST: u64 = 4096;
-    let mut bytes = Vec::with_capacity(LONGEST as usize);
-    let _ = open(tid, "cmdline").and_then(|file| file.take(LONGEST).read_to_end(&mut bytes));
-    String::from_utf8_lossy(&bytes).trim_end_matches('\0').split('\0').map(str::to_owned).collect()
-}
+/// A process's arguments, each with its terminating zero.
+pub struct Arguments(Vec<u8>);
 
-pub fn command_line(tid: i32) -> String {
-    arguments(tid).join(" ")
+impl Arguments {
+    const LONGEST_BYTES: usize = 64 << 10;
+    const LISTED_BYTES: usize = 4096;
+
+    pub fn of(tid: i32) -> Self {
+        let mut bytes = Vec::with_capacity(Self::LISTED_BYTES);
+        let read =
+            open(tid, "cmdline").and_then(|file| file.take(Self::LONGEST_BYTES as u64 + 1).read_to_end(&mut bytes));
+        Self(if read.is_ok() { bytes } else { Vec::new() })
+    }
+
+    /// All or none, since a part of a command would give another answer.
+    pub fn exact(&self) -> Option<impl Iterator<Item = &[u8]>> {
+        let bytes = self.0.strip_suffix(b"\0").filter(|bytes| bytes.len() < Self::LONGEST_BYTES)?;
+        Some(bytes.split(|byte| *byte == 0))
+    }
+
+    /// Cut short where it is too long to list.
+    pub fn listed(&self) -> String {
+        let start = &self.0[..self.0.len().min(Self::LISTED_BYTES)];
+        String::from_utf8_lossy(start).trim_end_matches('\0').replace('\0', " ")
+    }
 }
 
 /// Names and arguments need not be UTF-8.

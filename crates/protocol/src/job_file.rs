@@ -3,11 +3,16 @@
 //! The daemon makes the file, locks it, and gives it to the keeper as its standard input. So the lock lasts exactly as long
 //! as the keeper, which can finish the record while there is no daemon. Entries are lines of JSON, which any later version can read.
 //! Each begins with its newline, so that one which a full disk has cut short spoils no other.
+//!
+//! A file without an end is that of a job which was killed. So no other entry is written unless room for the end is reserved behind it.
 
 use serde::{Deserialize, Serialize};
 
 use crate::listing::{Event, JobRow};
 use crate::timeline::Timeline;
+
+/// Enough for the last row of a job that has had a thousand hosts.
+pub const ROOM_FOR_END_BYTES: u64 = 32 << 10;
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

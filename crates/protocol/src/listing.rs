@@ -60,7 +60,7 @@ pub struct JobRow {
     pub calls_local: u64,
     pub calls_forwarded: u64,
     pub running: bool,
-    /// That of its first process, as a shell's `$?`, once all its processes have ended.
+    /// That of its first process, as a shell's `$?`, once all its processes have ended. `None` if that could not be recorded.
     pub status: Option<u8>,
     /// Unix seconds.
     pub started: f64,
@@ -145,7 +145,8 @@ pub struct Event {
     pub from: Option<NodeId>,
     pub to: Option<NodeId>,
     pub reason: String,
-    /// Of a lost process: its arguments, quoted for a shell where they need it, and its working directory.
+    /// Of a lost process: all its arguments, quoted for a shell where they need it, and its working directory. Either is
+    /// missing if it cannot be given exactly.
     pub command: Option<String>,
     pub directory: Option<String>,
 }
@@ -200,8 +201,11 @@ pub fn printable(text: &str) -> String {
     text.chars().map(|character| if character.is_control() { ' ' } else { character }).collect()
 }
 
-/// A word as a shell has to be given it.
-pub fn quoted(word: &str) -> String {
+/// A word as a shell has to be given it, in printable characters.
+pub fn quoted(word: impl AsRef<[u8]>) -> String {
+    let Some(word) = str::from_utf8(word.as_ref()).ok().filter(|word| !word.contains(char::is_control)) else {
+        return format!("$'{}'", word.as_ref().escape_ascii());
+    };
     let is_plain = |character: char| character.is_alphanumeric() || "%+,-./:=@_".contains(character);
     if !word.is_empty() && word.chars().all(is_plain) {
         word.to_owned()
@@ -216,5 +220,19 @@ pub fn seconds(count: f64) -> String {
         ..60 => format!("{count:.2}s"),
         60..3600 => format!("{}m{:02}s", whole / 60, whole % 60),
         _ => format!("{}h{:02}m", whole / 3600, whole / 60 % 60),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shell_reads_a_quoted_word_back_as_it_was() {
+        for word in [&b"plain"[..], b"", b"it's a b", b"two\nlines\n", b"\xff1 '\"\\ \x1b[0m", "é\t".as_bytes()] {
+            assert_eq!(printable(&quoted(word)), quoted(word));
+            let script = format!("printf %s {}", quoted(word));
+            assert_eq!(std::process::Command::new("bash").args(["-c", &script]).output().unwrap().stdout, word);
+        }
     }
 }

@@ -117,7 +117,7 @@ fn row(job: &Job, record: &Record) -> ProcessRow {
         pid: record.pid,
         job: job.spec.job,
         user: job.spec.user.clone(),
-        command: record.arguments().join(" "),
+        command: record.command_line(),
         node: job.node_of(record),
         state,
         cpu_seconds: record.cpu_ns() as f64 / 1e9,

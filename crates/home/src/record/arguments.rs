@@ -3,29 +3,33 @@
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use roam_os::procfs::{self, Stat};
+use roam_os::procfs::{self, Arguments, Stat};
 
 use super::Record;
 
 const PATIENCE: Duration = Duration::from_millis(200);
 
 impl Record {
-    /// If they cannot be read in time, the start of the command line that it began with.
-    pub fn arguments(&self) -> Vec<String> {
+    /// If its arguments cannot be read in time, the start of the command line that it began with.
+    pub fn command_line(&self) -> String {
+        self.arguments().map_or_else(|| self.timeline.borrow().command().to_owned(), |arguments| arguments.listed())
+    }
+
+    /// `None` if they cannot be read in time.
+    pub fn arguments(&self) -> Option<Arguments> {
         let (pid, earlier) = (self.pid.0, self.slow_arguments.take());
         // Whoever holds that lock for long is in this state, or soon has another thread in it.
         if Stat::of_process(pid).is_ok_and(|stat| procfs::threads_in(&['D'], pid, &stat) == 0) {
-            return procfs::arguments(pid);
+            return Some(Arguments::of(pid));
         }
         let patience = if earlier.is_some() { Duration::ZERO } else { PATIENCE };
         let reading = earlier.unwrap_or_else(|| {
             let (sender, reading) = mpsc::channel();
-            tokio::task::spawn_blocking(move || sender.send(procfs::arguments(pid)));
+            tokio::task::spawn_blocking(move || sender.send(Arguments::of(pid)));
             reading
         });
-        reading.recv_timeout(patience).unwrap_or_else(|error| {
-            self.slow_arguments.set((error == RecvTimeoutError::Timeout).then_some(reading));
-            self.timeline.borrow().command().split(' ').map(str::to_owned).collect()
-        })
+        let outcome = reading.recv_timeout(patience);
+        self.slow_arguments.set(matches!(outcome, Err(RecvTimeoutError::Timeout)).then_some(reading));
+        outcome.ok()
     }
 }

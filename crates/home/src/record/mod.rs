@@ -58,7 +58,7 @@ pub struct Record {
     pub spare: Mutex<Option<Spare>>,
     sampler: Sampler,
     /// A read of its arguments that has not ended.
-    slow_arguments: Cell<Option<mpsc::Receiver<Vec<String>>>>,
+    slow_arguments: Cell<Option<mpsc::Receiver<procfs::Arguments>>>,
 }
 
 /// Why a runnable process is kept from running.

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roam_protocol::job_file::Entry;
+use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
 use roam_protocol::listing::{Event, JobRow};
 use roam_protocol::timeline::Timeline;
 use tokio::sync::Mutex;
@@ -36,7 +36,7 @@ impl JobFile {
         let line = encode(Entry::Loss(loss.clone()));
         self.loss_bytes.update(|bytes| bytes + line.len());
         if self.loss_bytes.get() <= LOSS_LIMIT_BYTES {
-            self.work(move |file| file.write_all(&line));
+            self.add(line);
         }
     }
 
@@ -44,19 +44,28 @@ impl JobFile {
     pub fn add_progress(&self, row: &JobRow) {
         if row.progress.seconds >= self.seconds_at_last_row.get() * AGE_FACTOR {
             self.seconds_at_last_row.set(row.progress.seconds);
-            let line = encode(Entry::Job(row.clone()));
-            self.work(move |file| file.write_all(&line));
+            self.add(encode(Entry::Job(row.clone())));
         }
+    }
+
+    fn add(&self, line: Vec<u8>) {
+        self.work(move |file| {
+            roam_os::disk::reserve_after_end(file, line.len() as u64 + ROOM_FOR_END_BYTES)?;
+            file.write_all(&line)
+        });
     }
 
     /// Returns the file's length, unless the disk has failed or is too slow.
     pub async fn finish(&self, row: JobRow, timeline: Timeline, must_sync: bool) -> Option<u64> {
         let written = self.work(move |file| {
             file.write_all(&[Entry::Job(row), Entry::Timeline(timeline)].map(encode).concat())?;
+            // This gives back what is left of the reserved room.
+            let bytes = file.metadata()?.len();
+            file.set_len(bytes)?;
             if must_sync {
                 file.sync_data()?;
             }
-            Ok(file.metadata()?.len())
+            Ok(bytes)
         });
         tokio::time::timeout(DISK_PATIENCE, written).await.ok()?.ok()?
     }

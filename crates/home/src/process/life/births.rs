@@ -266,7 +266,7 @@ impl Process {
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.wakeup);
         let was_away = self.deputy.is_some();
-        let command = first_words(&tracee).unwrap_or_else(|| procfs::command_line(self.pid.0));
+        let command = first_words(&tracee).unwrap_or_else(|| procfs::Arguments::of(self.pid.0).listed());
         self.threads.insert(self.pid, Thread::new(tracee, self.pid));
         self.thread(self.pid)?.used_away = used_away;
         (self.deputy, self.recall, self.views) = Default::default();
