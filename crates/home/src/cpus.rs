@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use roam_os::cgroup::format_cores;
@@ -71,9 +71,10 @@ impl ShownCpus {
         self.affinities.borrow_mut().remove(&tid);
     }
 
-    /// Whether a file of this name may be one that lists CPUs.
-    pub fn may_be_list(path: &Path) -> bool {
-        LIST_NAMES.iter().any(|name| path.ends_with(name))
+    /// Where the file of this name that lists CPUs is, if there is one.
+    pub fn path_of(path: &Path) -> Option<PathBuf> {
+        let name = LIST_NAMES.iter().find(|name| path.ends_with(name))?;
+        Some(Path::new(if *name == "cpuinfo" { "/proc" } else { SYSFS }).join(name))
     }
 
     /// What the job is to find in the file, if that is not what home has there.

@@ -224,10 +224,14 @@ pub fn closed_argument(nr: u64) -> Option<usize> {
         .map(|(_, arg)| *arg)
 }
 
-/// Worn as well by a job that is shown more CPUs than its home has: the calls by which a program may count them.
+/// Worn as well by a job that is shown more CPUs than its home has: the calls by which a program may count them,
+/// and those that would show that a file which lists them has been replaced.
 pub fn cpu_count() -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {
         _ if nr == __NR_sched_getaffinity || nr == __NR_sched_setaffinity => TRACE,
+        _ if nr == __NR_fstat => TRACE,
+        _ if nr == __NR_newfstatat => Decision::when(has!(3: AT_EMPTY_PATH), TRACE, ALLOW),
+        _ if nr == __NR_statx => Decision::when(has!(2: AT_EMPTY_PATH), TRACE, ALLOW),
         _ => if_opens_to_read(nr),
     })
 }

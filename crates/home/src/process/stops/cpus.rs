@@ -1,13 +1,13 @@
 //! Answers the calls by which a job with `--cpus` counts them. A filter shows those of native threads and deputies alike.
 //!
 //! The keeper answers the affinity calls itself. An open of a file that lists CPUs becomes a `memfd_create`, and the keeper
-//! fills that file. `/proc/PID/status` has to stay current, so it is amended as it is read, like the other views.
+//! fills that file. A call for the status of its descriptor is turned to the real file. `/proc/PID/status` has to stay current, so it is amended as it is read, like the other views.
 
 use std::ffi::{CStr, OsStr};
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use roam_abi::cpu::Registers;
@@ -19,11 +19,14 @@ use roam_protocol::Pid;
 
 use crate::cpus::ShownCpus;
 use crate::process::Process;
+use crate::trace::substitution::Substitution;
 
 /// A longer path is none of those that matter here.
 const PATH_BYTES: usize = 64;
 /// A native process that opens a status, or another file with counters, is followed for this many calls, and again after each read of it.
 pub const CALLS_TO_READ: u32 = 32;
+/// Tells the files that the keeper has filled from a program's own.
+const LIST_MODE: u16 = 0o444;
 const ONE_THREAD: &[u8] = b"OMP_NUM_THREADS=1\0";
 
 impl Process {
@@ -38,6 +41,7 @@ impl Process {
             }
             libc::SYS_open => self.replace_list(cpus, tid, registers, [libc::AT_FDCWD as u64, args[0], args[1]]).await,
             libc::SYS_openat => self.replace_list(cpus, tid, registers, [args[0], args[1], args[2]]).await,
+            libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => self.show_real_status(tid, registers).await,
             _ => Ok(()),
         }
     }
@@ -76,7 +80,7 @@ impl Process {
         if path.starts_with("/proc") && path.ends_with("status") {
             self.views.calls_to_follow = CALLS_TO_READ;
         }
-        let text = ShownCpus::may_be_list(&path).then(|| cpus.list(&absolute(&tracee, folder as i32, path)?)).flatten();
+        let text = ShownCpus::path_of(&path).and_then(|_| cpus.list(&absolute(&tracee, folder as i32, path)?));
         let may_hold =
             |text: &String| procfs::limits(tid.0, [libc::RLIMIT_FSIZE]).is_ok_and(|[it]| it.soft >= text.len() as u64);
         let Some(text) = text.filter(may_hold) else { return Ok(()) };
@@ -106,12 +110,33 @@ impl Process {
         let filled = call_at(tracee, site, libc::SYS_fallocate, [result as u64, 0, 0, text.len() as u64, 0, 0]).await;
         let file =
             || borrow_descriptor(tid.0, result as i32).or_else(|_| borrow_descriptor(thread.group.0, result as i32));
-        if filled.and_then(|_| File::from(file()?).write_all_at(text.as_bytes(), 0)).is_err() {
+        let fill = |file: File| {
+            file.write_all_at(text.as_bytes(), 0)?;
+            file.set_permissions(Permissions::from_mode(LIST_MODE.into()))
+        };
+        if filled.and_then(|_| fill(file()?.into())).is_err() {
             call_at(tracee, site, libc::SYS_close, [result as u64, 0, 0, 0, 0, 0]).await?;
             tracee.set_registers(Registers { rax: -i64::from(libc::ENOMEM) as u64, ..open })?;
         }
         // The calls have used up any trap that was due.
         tracee.interrupt()
+    }
+
+    /// Programs such as `cp` check that the file which they have opened is the one that they had looked at.
+    async fn show_real_status(&mut self, tid: Pid, call: Registers) -> io::Result<()> {
+        let thread = self.thread(tid)?;
+        let Some(path) = list_behind(&thread.tracee, call.rdi as i32) else { return Ok(()) };
+        let is_fstat = call.orig_rax == libc::SYS_fstat as u64;
+        if !is_fstat && call.rsi != 0 && short_path(&thread.tracee, call.rsi).await != Some(PathBuf::new()) {
+            return Ok(());
+        }
+        let by_path = |path| match is_fstat {
+            true => Registers { orig_rax: libc::SYS_newfstatat as u64, rsi: path, rdx: call.rsi, r10: 0, ..call },
+            false => Registers { rsi: path, ..call },
+        };
+        let path = [path.as_os_str().as_bytes(), b"\0"].concat();
+        thread.substitution = Substitution::make(&thread.tracee, &path, by_path)?;
+        Ok(())
     }
 
     /// For a process at its exec. `nproc` is asked how many processes to start, but it obeys the OMP_NUM_THREADS=1 that keeps
@@ -140,6 +165,14 @@ pub async fn short_path(thread: &Tracee, address: u64) -> Option<PathBuf> {
     let mut bytes = [0; PATH_BYTES];
     let len = thread.read_some(address, &mut bytes);
     Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes()).into())
+}
+
+/// The file that a descriptor stands in for. Its name is the path by which that was opened.
+fn list_behind(thread: &Tracee, descriptor: i32) -> Option<PathBuf> {
+    let task = thread.task().ok()?;
+    let link = task.read_link(&format!("fd/{descriptor}")).ok()?;
+    let path = ShownCpus::path_of(Path::new(link.to_str()?.strip_prefix("/memfd:")?.strip_suffix(" (deleted)")?))?;
+    (task.descriptor_status(descriptor).ok()?.stx_mode & 0o777 == LIST_MODE).then_some(path)
 }
 
 fn absolute(thread: &Tracee, folder: i32, path: PathBuf) -> Option<PathBuf> {
