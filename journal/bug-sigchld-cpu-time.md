@@ -16,4 +16,4 @@ The keeper adds the time away when a handler gets the signal, at home or away, a
 A wait for SIGCHLD with details stops at its exit too.
 
 ## What is left
-A `signalfd` gives the kernel's figures, because the keeper does not see reads at home.
+A `signalfd` gives the kernel's figures, because the keeper does not see reads at home. `tests/cases/signalfd-cpu-time` shows it.

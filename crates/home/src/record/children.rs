@@ -13,6 +13,8 @@ pub struct Legacy {
     pub own: Usage,
     /// By the descendants that it had waited for.
     pub children: Usage,
+    /// See `Facts::shown`.
+    pub shown: Usage,
 }
 
 struct Dead {

@@ -39,6 +39,8 @@ use crate::trace::spare::Spare;
 pub struct Record {
     pub pid: Pid,
     pub parent: Option<Pid>,
+    /// Who will wait for it: its parent, or whoever has adopted it.
+    pub reaper: Cell<Option<Pid>>,
     pub wakeup: Wakeup,
     pub inbox: RefCell<VecDeque<Mail>>,
     /// Where it lives, and any move under way. Only its own task changes this.
@@ -163,6 +165,7 @@ impl Record {
         Self {
             pid,
             parent,
+            reaper: Cell::new(parent),
             wakeup,
             inbox,
             copies,

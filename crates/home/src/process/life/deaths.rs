@@ -196,6 +196,7 @@ impl Process {
         self.placing.ended(cpu_ns);
         self.job.reports.ended(&self.record, cpu_ns, code);
         self.bequeath_usage(&self.record);
+        self.note_orphans();
         // A vfork child may outlive its parent. Its time is then all that is left to count.
         self.record.used_away.take();
         self.record.children.take();

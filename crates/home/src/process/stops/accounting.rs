@@ -6,7 +6,7 @@ use std::io;
 
 use roam_abi::cpu::{CpuClock, SignalInfo, signal_bit};
 use roam_image::script::{Results, Script, call_at};
-use roam_os::procfs::{Fields, TICK_NS};
+use roam_os::procfs::{Fields, Stat, TICK_NS};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::link::LastReadings;
@@ -169,13 +169,28 @@ impl Process {
     }
 
     fn legacy_of(&self, record: &Record) -> Legacy {
-        Legacy { own: record.away(), children: record.children.borrow_mut().waited_for() }
+        let shown = record.facts.borrow().shown;
+        Legacy { own: record.away(), children: record.children.borrow_mut().waited_for(), shown }
+    }
+
+    /// `None` also if it had used nothing away.
+    pub fn legacy_of_zombie(&self, pid: Pid) -> Option<Legacy> {
+        let stat = Stat::of_thread(pid.0).ok().filter(|stat| stat.state == 'Z')?;
+        self.job.record(Pid(stat.parent()))?.children.borrow().legacy(pid)
+    }
+
+    /// This process has ended, and the kernel has found other parents for its children.
+    pub fn note_orphans(&self) {
+        let all = if self.job.has_subreaper.get() { self.job.processes.all() } else { Vec::new() };
+        for orphan in all.iter().filter(|child| child.reaper.get() == Some(self.pid)) {
+            orphan.reaper.set(Stat::of_thread(orphan.pid.0).ok().map(|stat| Pid(stat.parent())));
+        }
     }
 
     /// What the children that a process has waited for had used away.
     pub fn children_away(&self, parent: &Record) -> Usage {
         // The task of a child that was in a move may not have heard of its death yet.
-        let children = self.job.processes.all().into_iter().filter(|child| child.parent == Some(parent.pid));
+        let children = self.job.processes.all().into_iter().filter(|child| child.reaper.get() == Some(parent.pid));
         children.filter(|child| self.job.tracer.has_died(child.pid.0)).for_each(|child| self.bequeath_usage(&child));
         parent.children.borrow_mut().waited_for()
     }
@@ -183,7 +198,7 @@ impl Process {
     /// Hands the account of a dead process to its parent.
     pub fn bequeath_usage(&self, dead: &Record) {
         let legacy = self.legacy_of(dead);
-        let parent = dead.parent.filter(|_| (legacy.own + legacy.children).cpu_ns > 0);
+        let parent = dead.reaper.get().filter(|_| (legacy.own + legacy.children).cpu_ns > 0);
         let Some(parent) = parent.and_then(|parent| self.job.record(parent)) else { return };
         let ignored = Fields::of(parent.pid.0, "status").map_or(0, |status| status.number("SigIgn", 16));
         let wants_no_zombies = parent.facts.borrow().wants_no_zombies || ignored & signal_bit(libc::SIGCHLD) != 0;

@@ -17,6 +17,7 @@ use roam_stub::layout::ZONE;
 
 use crate::process::Process;
 use crate::process::moving::deputy;
+use crate::process::thread::Thread;
 use crate::record::Mail;
 use crate::trace::transfer;
 
@@ -28,6 +29,8 @@ pub struct AddedFilters {
     shows_polls: bool,
     shows_opens: bool,
     pub has_pidfd: bool,
+    /// It may wait for asynchronous I/O, and would return with too few results if it were woken.
+    has_ring: bool,
     /// It can be given no filter. One of its own might kill it for the attempt.
     is_barred: bool,
 }
@@ -60,9 +63,11 @@ impl Process {
         }
     }
 
+    /// A wait that cannot be taken up again exactly is left alone. The filter is then added at the next stop.
     pub fn stop_for_filters(&self) {
-        if self.lacks_filter(self.pid) {
-            self.threads.interrupt(|thread| thread.group == self.pid && !thread.is_parked() && !thread.is_held());
+        let may_wake = |thread: &Thread| !thread.is_parked() && !thread.is_held() && !thread.has_native_call;
+        if self.lacks_filter(self.pid) && !self.filters.has_ring {
+            self.threads.interrupt(|thread| thread.group == self.pid && may_wake(thread));
         }
     }
 
@@ -80,6 +85,7 @@ impl Process {
         let filters = &mut self.filters;
         filters.at_risk = filters.at_risk.map(|at_risk| at_risk.max(filter::transfers_after(nr, args)));
         filters.has_pidfd |= nr == libc::SYS_pidfd_open as u64;
+        filters.has_ring |= matches!(nr as i64, libc::SYS_io_setup | libc::SYS_io_uring_setup);
         filters.is_barred |= match nr as i64 {
             libc::SYS_seccomp => args[0] as u32 <= libc::SECCOMP_SET_MODE_FILTER,
             libc::SYS_prctl => matches!(args[0] as i32, libc::PR_SET_SECCOMP | PR_SET_SYSCALL_USER_DISPATCH),

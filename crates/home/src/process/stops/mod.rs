@@ -30,6 +30,8 @@ use crate::trace::disposition::{Action, Disposition, ignored_signals};
 use crate::trace::fuse;
 use crate::trace::interrupted::{Entry, Interrupted};
 
+const SYS_IO_PGETEVENTS: i64 = 333;
+
 impl Process {
     pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
@@ -160,6 +162,12 @@ impl Process {
             let thread = self.thread(tid)?;
             thread.state = State::Parked;
             return Ok(thread.tracee.set_registers(registers.before_call(nr))?);
+        }
+        // The trap for a filter would cut this wait short, so the thread steps back and takes the trap first.
+        let awaits_events = is_native && matches!(nr as i64, libc::SYS_io_getevents | SYS_IO_PGETEVENTS);
+        if awaits_events && self.lacks_filter(tid) && self.thread(tid)?.resumed.is_none() {
+            self.thread(tid)?.tracee.set_registers(registers.before_call(nr))?;
+            return self.proceed(tid, 0);
         }
         let thread = self.thread(tid)?;
         if is_native && waits::is_watched(nr, &args) && thread.resumed.is_none() {

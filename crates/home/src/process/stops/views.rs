@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::Registers;
-use roam_os::procfs::Fields;
-use roam_os::procfs::TICK_NS;
+use roam_os::credentials::FileCredentials;
+use roam_os::procfs::{Fields, TICK_NS};
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{Amendment, Counts, ProcSample, View};
@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 
 use super::cpus::{CALLS_TO_READ, short_path};
 use crate::process::Process;
-use crate::record::{Mail, MoveOrder, Record};
+use crate::record::{Legacy, Mail, MoveOrder, Record};
 use crate::trace::views::{self, ProcFile, Read, Unread};
 
 /// A followed call costs about 70 µs, so this keeps following below 2% of the process's life.
@@ -41,7 +41,13 @@ impl TraceBudget {
     }
 }
 
-const REACHED: &str = "it has its memory read or written by another process";
+fn stat_of_zombie(reader: Pid, file: &ProcFile, legacy: Legacy) -> anyhow::Result<Vec<u8>> {
+    let own = Counts::Added { away: legacy.own, at_least: legacy.shown };
+    let amendment = Amendment { own, children_away: legacy.children, ..Amendment::default() };
+    // It is no tracee any more, so there is no handle on it.
+    let text = FileCredentials::of(reader.0)?.exercise(|| std::fs::read(&file.path))??;
+    Ok(View::Stat.compose(text, None, &amendment, &ZONE))
+}
 
 impl Process {
     pub fn is_followed(&self) -> bool {
@@ -197,7 +203,7 @@ impl Process {
     ) -> anyhow::Result<Option<i64>> {
         let is_own = self.threads.contains_key(&file.tid);
         let subject = if is_own { Some(self.record.clone()) } else { self.job.record(file.pid) };
-        let (Some(view), Some(subject)) = (file.view, subject) else { return Ok(None) };
+        let Some(view) = file.view else { return Ok(None) };
         if self.views.calls_to_follow > 0 {
             self.views.calls_to_follow = CALLS_TO_READ;
         }
@@ -206,14 +212,18 @@ impl Process {
         let Ok(read) = Read::of(&reader, group, nr, args, len) else { return Ok(None) };
         let rest = match self.views.resume(read.descriptor, &file.path, read.position) {
             Some(rest) => rest,
-            // The kernel has the right text, or the rest of one that it began.
-            None if !subject.is_away() && (!view.has_counters() || read.position > 0) => return Ok(None),
             None => {
-                match self
-                    .compose(tid, &subject, &file, view)
-                    .await
-                    .and_then(|text| Ok(Unread::of(text, read.position)?))
-                {
+                let begins_counters = view.has_counters() && read.position == 0;
+                let may_be_zombie = begins_counters && view == View::Stat && !file.is_of_thread;
+                let text = match (may_be_zombie.then(|| self.legacy_of_zombie(file.pid)).flatten(), subject) {
+                    (Some(legacy), _) => stat_of_zombie(tid, &file, legacy),
+                    (None, Some(subject)) if subject.is_away() || begins_counters => {
+                        self.compose(tid, &subject, &file, view).await
+                    }
+                    // The kernel has the right text, or the rest of one that it began.
+                    _ => return Ok(None),
+                };
+                match text.and_then(|text| Ok(Unread::of(text, read.position)?)) {
                     Ok(rest) => rest,
                     Err(error) if is_own && self.deputy.is_some() => {
                         read.seek(0)?;

@@ -1,0 +1,19 @@
+# A zombie's `stat` left out the time that it had spent away
+
+## How it showed
+A parent that watched `/proc/PID/stat` saw its child's CPU time fall to nearly 0 when the child ended.
+
+## Cause
+The file was amended from the process's record, which goes when the process ends.
+
+## Fix
+For a zombie it is amended from the account that the parent has been handed.
+
+## Test
+`tests/cases/zombie-cpu-time`.
+
+## Cost
+The keeper reads one more small file for each such read that it sees.
+
+## What is left
+A zombie's other files, those under `task`, and a zombie whose parent is outside the job still lack the time away.
