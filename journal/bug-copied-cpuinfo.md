@@ -14,3 +14,6 @@ Under `--cpus` the filter also stops the calls that ask for a descriptor's statu
 
 ## Cost
 Under `--cpus`, a stop at each `fstat` that is made at home, as there already was at each open for reading.
+
+## Attacks
+A second reader ran `cp` and Python's `open` on the file with `--cpus 8 --on n1`, and found nothing.

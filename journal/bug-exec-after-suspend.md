@@ -14,3 +14,6 @@ Home did not know what the old program had read.
 
 ## Cost
 Just after a suspension, an `exec` can take some seconds.
+
+## Attacks
+A second reader only read it and ran its test.

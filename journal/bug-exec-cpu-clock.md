@@ -18,3 +18,6 @@ One more message for each such call, and one more injected call for each `exec`.
 
 ## What is left
 A process that is killed while its host is silent is reported to its parent with the time of its last report.
+
+## Attacks
+A second reader only read it and ran its test.

@@ -15,3 +15,6 @@ children whose own tasks have yet to hear of their deaths.
 
 ## Cost
 Each request for the children's time walks the job's list of processes.
+
+## Attacks
+A second reader only read it and ran its test.

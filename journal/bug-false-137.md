@@ -18,3 +18,6 @@ A running job takes up to 64 KiB more of the disk. `status` can be null for a jo
 
 ## What is left
 The end of a job that ran for less than a minute is not synced, so a power cut in the next half minute still makes it 137. So does a disk that hangs until the machine restarts.
+
+## Attacks
+A second reader only read it, including what `roam wait` and `roam jobs` do with an unknown status.

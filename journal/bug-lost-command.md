@@ -14,3 +14,6 @@ The arguments are read whole, as bytes. A word with control characters or invali
 
 ## Cost
 Long commands use up the room for losses sooner. `$'...'` needs bash, zsh, ksh or another shell that follows POSIX.1-2024.
+
+## Attacks
+A second reader only read it, and joined it with the read of arguments that gives up when a file server hangs. No command is offered then.

@@ -18,3 +18,7 @@ At home, in a job that has spread, opening a file to read it and closing it take
 
 ## What is left
 A reader at home that keeps such a file open and makes more than 32 calls between its reads is followed only within its budget. So is one that has a seccomp filter of its own.
+
+## Attacks
+A second reader found that the interruption cut some waits short: see [first-departure](bug-first-departure.md). Opens were also tried in processes with seccomp filters of their own, an undumpable one, one that waits at a FIFO
+and one with two threads and a signal every 2 ms. None failed at home, with `--shuffle`, `--confine` or `--max-cores 1`. With `--on`, the last of those had not finished after 40 s on a busy machine.

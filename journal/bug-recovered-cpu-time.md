@@ -14,3 +14,6 @@ Other processes are then shown the counters of [home's account](bug-exec-cpu-clo
 
 ## Cost
 None.
+
+## Attacks
+A second reader only read it and ran its test.

@@ -14,3 +14,6 @@ An image's usage goes into [that account](bug-exec-cpu-clock.md) as soon as it a
 
 ## Cost
 None.
+
+## Attacks
+A second reader only read it and ran its test.

@@ -14,3 +14,6 @@ A child that is gone at once, and whose parent ignores SIGCHLD or has set `SA_NO
 
 ## Cost
 A stop at each such call, which a shell makes about once for each command.
+
+## Attacks
+A second reader changed the action for SIGCHLD around 300 deaths, at home, with `--on`, `--shuffle` and `--recover`. No signal was lost, and none came late.

@@ -59,8 +59,8 @@ programs! {
     signals: alternate_stack, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"], handler_flags,
         handlers, ignored_flood, ignored_signals, pending_signals, restarts, signal_stream,
         signals_from_writes, signals_to_self, stop_and_continue, waiting_for_signals;
-    time: causal_time, children_ticks, clocks, cpu_accounts ["on a CPU clock"], cpu_limit,
-        cpu_timers ["on a CPU clock"], cpu_usage,
+    time: causal_time, children_ticks, clocks, cpu_accounts ["on a CPU clock", "in the middle of clock_nanosleep"],
+        cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage,
         short_sleeps, sleeps, time_stamp_counter, timer_signals ["CPU timers"], vsyscall, wall_timers;
     processes: executing, forking, identity, negative_calls, orphans,
         other_processes ["process_vm_", "by another process"],
