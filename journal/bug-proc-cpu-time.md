@@ -21,4 +21,5 @@ A reader at home that keeps such a file open and makes more than 32 calls betwee
 
 ## Attacks
 A second reader found that the interruption cut some waits short: see [first-departure](bug-first-departure.md). Opens were also tried in processes with seccomp filters of their own, an undumpable one, one that waits at a FIFO
-and one with two threads and a signal every 2 ms. None failed at home, with `--shuffle`, `--confine` or `--max-cores 1`. With `--on`, the last of those had not finished after 40 s on a busy machine.
+and one with two threads and a signal every 2 ms. None failed at home, with `--shuffle`, `--confine` or `--max-cores 1`. With `--on`, the program twice overran a limit of 40 s on a busy machine, once under `--recover`.
+On a quieter one it ended rightly in 33 s, against 28 s before these fixes.
