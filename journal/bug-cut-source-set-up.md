@@ -12,11 +12,13 @@ A destination gives a feeder up that is silent for 3 s, and fetches from home, a
 It is not a new slowness: on three cores of their own, the commits before and after the latest fixes took 43 and 45 s.
 
 ## Fix
-If that one move succeeds without the source, and was frozen for those 3 s, its family must still end with the right result, and a new family takes its place. The fault therefore always strikes a family at that point.
+If that one move succeeds without the source, and was frozen for those 3 s, its family must still end with the right result, and a new family takes its place, five times at most.
 A move that misses its point sooner, or misses any other point, fails the test as before. The load, the limits and all that is judged after the fault are unchanged.
 
 ## Test
 `matrix::`. The new path was tried by stopping the source's daemon for 4 s at that step.
+
+A second reader agreed that the old test was wrong, and that the checks after the fault are as strict. Now a stall of 3 s at that step passes whatever its cause, and that overload caused these two is inferred.
 
 ## Cost
 None.

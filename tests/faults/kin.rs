@@ -22,6 +22,7 @@ pub const POINTS: [(&str, usize); 6] = [
 const SILENT: &str = "n2 does not answer";
 /// Or the source. After this long the destination rightly gives its feeder up, and fetches from home.
 const FEEDER_PATIENCE_MS: f64 = 3000.0;
+const MOST_REPLACEMENTS: i32 = 5;
 
 pub struct Kin<'lab> {
     point: &'static str,
@@ -75,6 +76,9 @@ impl<'lab> Kin<'lab> {
 
     /// The fault must strike a family that is at its point. This one has gone past it, and has to be unharmed.
     fn begin_again(&mut self, lab: &'lab Lab) {
+        let tries = self.megabytes / POINTS.len() as i32;
+        assert!(tries <= MOST_REPLACEMENTS, "{tries} families have given their feeder up");
+        eprintln!("a family gave its feeder up before the fault, and is replaced");
         self.holds[0].release();
         self.wait_for_moves();
         self.job.close_input();

@@ -31,13 +31,13 @@ static void be_rival(Arena *arena) {
     EQ(arena->rivals_own, turns);
     turns += arena->early_turns_of_others;
     EQ(arena->guarded, turns + arena->turns_of_others);
-    EQ(arena->counter, turns + arena->turns_of_others);
+    EQ((unsigned)arena->counter, (unsigned)(turns + arena->turns_of_others));
     printf("%ld\n", arena->turns_of_others);
 }
 
 static void take_turns_until_signal(Arena *arena) {
     long turns = 0;
-    handle(SIGUSR1, count_signal, 0);
+    handle(SIGUSR1, count_signal, SA_RESTART);
     dprintf(1, "ready %d\n", getpid());
     for (; !handled; turns++) take_turn(arena);
     arena->early_turns_of_others = turns;
