@@ -1,5 +1,6 @@
 // Once there is a file `go`, three threads each time pieces of work by the cycle counter. A piece is a chain of eight million
 // dependent multiplications. Once there is a file `end`, it says how many of them took under four million cycles, which none can.
+// With -DSPIN, each thread first spins on the counter for a moment.
 #include <pthread.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -12,6 +13,9 @@ static pthread_barrier_t done;
 
 static void *work(void *own) {
     volatile uint64_t state = 1;
+#ifdef SPIN
+    for (uint64_t end = __rdtsc() + 10000000; __rdtsc() < end;) continue;
+#endif
     for (int piece = 0; piece < PIECES; piece++) {
         uint64_t start = __rdtsc();
         for (int turn = 0; turn < 8000000; turn++) state = state * 6364136223846793005u + 1;

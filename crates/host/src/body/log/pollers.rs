@@ -32,18 +32,22 @@ pub struct Pollers {
     /// Where each thread was given its last reading.
     spots: HashMap<Pid, Spot>,
     spinners: HashSet<Pid>,
+    /// The body's CPU time by which it has done more than the log has. A thread may never have had the time to be seen spinning.
+    stuck_ns: u64,
     /// The threads whose latest entry was anything but a reading of the counter. They wait for their turn.
     others: HashSet<Pid>,
     /// Those that have been released to have the last reading again.
     released: HashSet<Pid>,
     pub has_repeated: bool,
+    /// When a thread last had to wait for a reading.
+    pub held_since_ns: u64,
 }
 
 impl Pollers {
     /// With the counter as it stood in the image.
-    pub fn new(last_cycles: u64) -> Self {
+    pub fn new(last_cycles: u64, stuck_ns: u64) -> Self {
         let (spots, spinners, others, released) = Default::default();
-        Self { last_cycles, spots, spinners, others, released, has_repeated: false }
+        Self { last_cycles, spots, spinners, stuck_ns, others, released, has_repeated: false, held_since_ns: 0 }
     }
 
     /// To be told whenever a thread asks for a reading. One that has to wait for it will ask again.
@@ -66,8 +70,8 @@ impl Pollers {
         }
     }
 
-    pub fn is_polling(&self, tid: Pid) -> bool {
-        self.spinners.contains(&tid) && !self.others.contains(&tid)
+    pub fn is_polling(&self, tid: Pid, cpu_ns: u64) -> bool {
+        (self.spinners.contains(&tid) || cpu_ns > self.stuck_ns) && !self.others.contains(&tid)
     }
 
     pub fn repeat_for(&mut self, tid: Pid) {

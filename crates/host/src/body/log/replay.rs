@@ -37,6 +37,8 @@ const SETTLING_NS: u64 = MS;
 const MOMENT_NS: u64 = 2 * MS;
 /// An entry has held up a polling thread for this long before that is given its last reading again.
 const POLLING_NS: u64 = 2 * MS;
+/// The first time in a replay, it waits this long. It may only be ahead of the others, and about to note how long its work took.
+const FIRST_POLLING_NS: u64 = 1000 * MS;
 const CHECK_PERIOD_NS: u64 = 50 * MS;
 /// After so many checks in a row at which every thread was waiting, the replay has stalled.
 const STALLED_CHECKS: u32 = 40;
@@ -95,7 +97,7 @@ struct Unsent {
 }
 
 impl Replay {
-    pub fn new(room: Memory, pacer: Pacer, cpu_limit_ns: u64, cycles: u64) -> Self {
+    pub fn new(room: Memory, pacer: Pacer, cpu_limit_ns: u64, stuck_ns: u64, cycles: u64) -> Self {
         let (entries, first_since_ns, waiting, calls, later, is_stopped, check, idle_checks, alarm_ns) =
             Default::default();
         let supply = Supply::More;
@@ -107,7 +109,7 @@ impl Replay {
             previous: None,
             has_timer_expired: Cell::new(false),
             trouble: None,
-            pollers: Pollers::new(cycles),
+            pollers: Pollers::new(cycles, stuck_ns),
             asleep: None,
             waiting,
             calls,
@@ -184,6 +186,7 @@ impl Replay {
             matches!(self.entries.front(), Some(Entry::Input { tid: of, value: Value::Cycles(_), .. }) if *of == tid);
         if !is_next {
             self.waiting.insert(tid, Asking::Cycles);
+            self.pollers.held_since_ns = monotonic_ns();
         }
         !is_next
     }
@@ -196,7 +199,7 @@ impl Replay {
 
     /// The threads that wait at an `rdtsc`, and may be given their last reading again.
     fn held_pollers(&self) -> impl Iterator<Item = Pid> {
-        let is_polling = |tid| self.pacer.manner.repeats_readings && self.pollers.is_polling(tid);
+        let is_polling = |tid| self.pacer.manner.repeats_readings && self.pollers.is_polling(tid, self.check.1);
         self.waiting.iter().filter(move |(tid, it)| matches!(it, Asking::Cycles) && is_polling(**tid)).map(|it| *it.0)
     }
 
@@ -272,7 +275,11 @@ impl Body {
     /// The first entry cannot be taken yet, perhaps because it waits for the work of a thread that polls. Returns when to look again.
     async fn let_pollers_go_on(&mut self) -> anyhow::Result<u64> {
         let (is_alone, replay) = (self.threads.len() == 1, self.replayed()?);
-        let (held, due_ns) = (Vec::from_iter(replay.held_pollers()), replay.first_since_ns + POLLING_NS);
+        let held = Vec::from_iter(replay.held_pollers());
+        let due_ns = match replay.pollers.has_repeated {
+            true => replay.first_since_ns + POLLING_NS,
+            false => replay.first_since_ns.max(replay.pollers.held_since_ns) + FIRST_POLLING_NS,
+        };
         let has_turn = |tid: &Pid| matches!(replay.entries.front(), Some(Entry::Input { tid: of, .. }) if of == tid);
         if is_alone || held.is_empty() || replay.entries.is_empty() || held.iter().all(has_turn) {
             return Ok(u64::MAX);
