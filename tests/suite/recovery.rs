@@ -107,7 +107,13 @@ fn a_host_that_was_only_paused_adds_nothing_when_it_comes_back() {
             // Under the first version of cgroups, a frozen process dies only when it is thawed.
             for runner in lab.node(1).processes().iter().filter(|process| process.command_line == "roam runner") {
                 let status = fs::read_to_string(format!("/proc/{}/status", runner.machine_pid)).unwrap_or_default();
-                assert!(status.contains("ShdPnd:\t0000000000000100"), "it would wake up with its bodies: {status}");
+                // The pause may have caught it with a SIGCHLD pending too.
+                let pending =
+                    status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:\t")?, 16).ok());
+                assert!(
+                    pending.is_some_and(|mask| mask & 1 << (SIGKILL - 1) != 0),
+                    "it would wake up with its bodies: {status}"
+                );
             }
             lab.node(1).resume();
         },

@@ -1,0 +1,16 @@
+# A test of a paused host failed once
+
+## How it showed
+`recovery::a_host_that_was_only_paused_adds_nothing_when_it_comes_back` failed once, where it looks for the SIGKILL that is pending for the frozen runner. Its message was not kept.
+
+## Cause
+Not confirmed. The test demanded that no other signal be pending, and a pause can catch a runner with a SIGCHLD from its bodies.
+
+## Fix
+It asks for the bit of SIGKILL, whatever else is pending. No second reader has checked that yet.
+
+## Test
+The same.
+
+## Cost
+None.
