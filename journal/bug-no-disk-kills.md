@@ -11,7 +11,7 @@ Coming back from the disk adds no mapping and no size, so neither `max_map_count
 Under strict overcommit, a step is made only while 256 MB are left to commit, and is otherwise tried again later.
 
 ## Test
-`tests/cases/no-disk-kills`. Strict overcommit has none, since it is a setting of the whole machine.
+`tests/cases/no-disk-kills`, which has passed in its one run since, and keeps its mark until it has passed three times. Strict overcommit has none, since it is a setting of the whole machine.
 
 ## Cost
 Two files of `/proc/sys` are read for each step of 16 MB.
