@@ -25,7 +25,7 @@ free their cores, so their siblings are let go or moved microseconds before thei
 CPU time at home, or its first 50 ms away. In the second case it comes home to catch up.
 
 What remains: a process that reads a pipe or sleeps before it sets its handler, that loads for over 0.9 s first, or that gets a real-time signal, still takes the signal
-too early (`slow-start-killed`). While it catches up, a process can see a file or shared memory that was changed just after the signal.
+too early ([slow-start-killed](bug-slow-start-killed.md) mends short sleeps). While it catches up, a process can see a file or shared memory that was changed just after the signal.
 
 ## Test
 `tests/cases/signal-kills-held`. `signals-for-held` checks the sender, the order against a pipe, SIGTERM for Python, and that Ctrl-C ends 300 wrappers with their children.
@@ -47,5 +47,5 @@ for one that was asleep in a call. That is mended, but was not seen directly.
 Nothing was found with SIGSTOP, Ctrl-Z, threads, a fast timer, `timeout` or `--recover`, or by Ctrl-C at various moments on concurrent.futures, joblib, `make -j` and
 2,000 children of xargs. Ctrl-C while `make -j` is still starting commands misses a shell's child, as it does natively.
 
-Still open is `slow-kill-loop`: when 60 scripts are signalled one by one, those that were let go just before catch up side by side. Between 2 and 38 of them were killed, before and
+[slow-kill-loop](bug-slow-kill-loop.md) was mended later: when 60 scripts are signalled one by one, those that were let go just before catch up side by side. Between 2 and 38 of them were killed, before and
 after these repairs, probably because their 0.9 s ran out while they shared two cores.

@@ -13,6 +13,8 @@ pub struct Turns {
     line: RefCell<VecDeque<Rc<Record>>>,
     /// Signals that were not fatal to some process once it had caught up.
     pub survived: Cell<u64>,
+    /// Those that some process has been given, whatever came of it.
+    pub tried: Cell<u64>,
 }
 
 /// A place in the line, which is given up when this is dropped.
@@ -23,7 +25,12 @@ pub struct Ticket {
 
 impl Turns {
     pub fn new(cores: u32) -> Rc<Self> {
-        Rc::new(Self { at_once: cores.max(1) as usize, line: RefCell::default(), survived: Cell::new(0) })
+        Rc::new(Self {
+            at_once: cores.max(1) as usize,
+            line: RefCell::default(),
+            survived: Cell::new(0),
+            tried: Cell::new(0),
+        })
     }
 
     /// The process is woken when its turn has come.

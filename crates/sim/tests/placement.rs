@@ -20,9 +20,12 @@ fn worlds(nodes: usize) -> impl Iterator<Item = World> {
 fn a_sweep_is_nearly_as_fast_as_on_one_large_machine_and_leaves_young() {
     for mut world in worlds(8) {
         world.start(0, "ada", Workload::sweep(200, 1.0));
-        let efficiency = world.jobs[0].native_seconds / world.finish(100.0).unwrap();
+        // The last wave moves up to seven grown processes, as chance has it, so youth is judged before that.
+        world.run_for(18.0);
+        assert!(world.counts.moves > 100 && world.counts.bytes_moved < 150 << 20, "{:?}", world.counts);
+        let efficiency = world.jobs[0].native_seconds / (18.0 + world.finish(100.0).unwrap());
         assert!(efficiency > 0.9, "{efficiency}");
-        assert!(world.counts.moves <= 200 && world.counts.bytes_moved < 300 << 20, "{:?}", world.counts);
+        assert!(world.counts.moves <= 200 && world.counts.bytes_moved < 500 << 20, "{:?}", world.counts);
     }
 }
 
@@ -187,5 +190,26 @@ fn a_host_that_has_lost_processes_is_used_only_when_no_other_is_idle() {
         assert_eq!((world.jobs[0].running_on(suspect), world.measure_cores(1.0)[0].round()), (0, 5.0));
         world.start(0, "ada", Workload::endless(1));
         world.run_until(PROMISE_SECONDS, |world| world.nodes[suspect].placer.ledger.guest_count() == 1).unwrap();
+    }
+}
+
+/// Each works for a while, and only then turns out to wait for all the others, in a way that looks like more work.
+#[test]
+fn held_processes_get_turns_whatever_the_others_seem_to_do() {
+    for memory_bytes in [1 << 20, 30 << 20] {
+        for mut world in worlds(2).chain(worlds(1)) {
+            let behaviour = Behaviour::SpinningBarrier;
+            world.start(0, "ada", Workload { memory_bytes, behaviour, sigma: 0.0, ..Workload::sweep(20, 0.1) });
+            assert!(world.finish(30.0).is_some(), "{memory_bytes} bytes on {} nodes", world.nodes.len());
+        }
+    }
+}
+
+#[test]
+fn held_processes_get_turns_only_in_a_part_of_their_homes_memory() {
+    for mut world in worlds(2) {
+        world.start(0, "ada", Workload { memory_bytes: 200 << 20, ..Workload::endless(2000) });
+        world.run_for(30.0);
+        assert!((0.1..0.4).contains(&world.counts.fullest), "{:?}", world.counts);
     }
 }

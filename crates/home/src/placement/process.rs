@@ -125,6 +125,10 @@ impl Placing {
         self.record.is_held_here() && self.job.balancer.consult(|policy, _| policy.is_held_as_newborn(self.record.pid))
     }
 
+    pub fn has_turn(&self) -> bool {
+        self.job.balancer.consult(|policy, _| policy.has_turn(self.record.pid))
+    }
+
     /// It has a signal to handle, which should not have to wait for a core.
     pub fn wake(&self) {
         self.record.hold.set(None);
@@ -137,6 +141,7 @@ impl Placing {
         if !self.job.balancer.is_directed {
             let held = self.job.balancer.consult(|policy, _| policy.is_held(self.record.pid));
             self.record.hold.set(held.then_some(Hold::ForRoom));
+            self.record.has_turn.set(self.job.balancer.consult(|policy, _| policy.has_short_turn(self.record.pid)));
         }
     }
 

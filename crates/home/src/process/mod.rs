@@ -69,6 +69,8 @@ struct Process {
     deputy: Option<Deputy>,
     /// Threads that stop are kept parked.
     halting: bool,
+    /// Set while it is held in a ptrace stop.
+    next_look_while_held: Option<Instant>,
     /// The I/O of the move under way.
     transit: Option<Box<Transit>>,
     recall: Option<Recall>,
@@ -112,6 +114,7 @@ impl Process {
             threads: Threads::default(),
             deputy: None,
             halting: false,
+            next_look_while_held: None,
             transit: None,
             recall: None,
             covered: Ranges::new(),
@@ -194,6 +197,8 @@ impl Process {
             }
         } else if let Some((_, tid)) = self.next_repeat_look().filter(|(due, _)| *due <= Instant::now()) {
             self.look_at_repeat(tid).await
+        } else if self.next_look_while_held.is_some_and(|due| due <= Instant::now()) {
+            Ok(self.look_while_held()?)
         } else if self.next_move().is_some_and(|due| due <= Instant::now()) {
             self.consider_moving().await
         } else if self.next_image_check().is_some_and(|due| due <= Instant::now()) {
@@ -247,6 +252,7 @@ impl Process {
             self.passing.first().map(|passing| passing.deadline),
             self.cpu_watch.due(),
             self.next_move(),
+            self.next_look_while_held,
             self.next_in_round(),
             self.next_signal_poll(),
             self.next_repeat_look().map(|(due, _)| due),

@@ -46,6 +46,8 @@ pub struct Record {
     /// Where it lives, and any move under way. Only its own task changes this.
     pub copies: RefCell<Copies<Rc<RemoteBody>>>,
     pub hold: Cell<Option<Hold>>,
+    /// Its hold is lifted for a moment, which is not worth showing.
+    pub has_turn: Cell<bool>,
     pub facts: RefCell<Facts>,
     /// By bodies that are over, and by writer threads.
     pub used_away: Cell<Usage>,
@@ -160,8 +162,8 @@ impl Facts {
 impl Record {
     fn new(pid: Pid, parent: Option<Pid>) -> Self {
         let (wakeup, inbox, hold, facts, used_away, children, tally, reading, timeline, sampler) = Default::default();
-        let (copies, peak_bytes) = (Copies::new(Place::Home).into(), Cell::new(0));
         let (spare, slow_arguments) = Default::default();
+        let (copies, has_turn, peak_bytes) = (Copies::new(Place::Home).into(), Cell::new(false), Cell::new(0));
         Self {
             pid,
             parent,
@@ -170,6 +172,7 @@ impl Record {
             inbox,
             copies,
             hold,
+            has_turn,
             facts,
             used_away,
             peak_bytes,
@@ -246,6 +249,7 @@ impl Record {
             _ if self.is_recovering() => Doing::Recovering,
             Some(Hold::ForMove) if self.is_away() => Doing::Running,
             Some(_) => Doing::Held,
+            None if self.has_turn.get() => Doing::Held,
             None => Doing::Running,
         }
     }

@@ -3,6 +3,7 @@
 //! This file takes in what happens. For each decision, `table` tells workers from helpers, `holds` stops what must wait,
 //! `queue` lists what wants a core, `refill` hands out the cores that the job has, and `claims` asks for the rest.
 //! All of those guess what programs will do, and `overdue` steps in when they have guessed wrong.
+//! `turns` lets those that are left run now and then.
 
 mod claims;
 mod core_limit;
@@ -24,6 +25,8 @@ mod stall;
 mod start;
 mod table;
 mod time_slicing;
+mod turn;
+mod turns;
 mod why;
 
 use std::collections::BTreeMap;
@@ -46,6 +49,7 @@ use spell::Spell;
 use stall::Stall;
 use start::Start;
 use table::{HomeRoom, Table};
+use turns::Turns;
 pub use why::Reason;
 
 use crate::{FILL_BYTES_PER_CORE_SECOND, TICK};
@@ -126,6 +130,7 @@ pub struct Scheduler {
     keeper_load: KeeperLoad,
     /// The hosts to which the job's last move failed, and when.
     failed_hosts: BTreeMap<NodeId, Duration>,
+    turns: Turns,
     home_cpu: Duration,
     tick_period: Duration,
     told: Option<(Need, Duration)>,
@@ -153,6 +158,7 @@ impl Scheduler {
             overdue: Overdue::default(),
             keeper_load: KeeperLoad::default(),
             failed_hosts: BTreeMap::new(),
+            turns: Turns::default(),
             home_cpu: Duration::ZERO,
             tick_period: TICK,
             told: None,
@@ -193,8 +199,8 @@ impl Scheduler {
         let before = self.table.get(pid).filter(|process| process.is_home()).map(|process| process.meter.cpu());
         let site = self.table.get(pid).and_then(|process| self.sites.get(&process.place));
         self.table.sampled(pid, sample, site.and_then(Site::core_fraction));
-        if let Some((process, before)) = self.table.get(pid).filter(|process| process.role == Role::Worker).zip(before)
-        {
+        let is_work = |process: &&Process| process.role == Role::Worker || process.has_turn();
+        if let Some((process, before)) = self.table.get(pid).filter(is_work).zip(before) {
             self.home_cpu += process.meter.cpu().saturating_sub(before);
         }
     }
@@ -215,6 +221,8 @@ impl Scheduler {
         }
         self.count_usage(now);
         holds::grant_allocation(now, &mut self.table, &self.sites[&Destination::Home], pid);
+        let home = &self.sites[&Destination::Home];
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| turns::grant_allocation(process, home));
     }
 
     /// Whether home has room for all that has been allocated there and is about to be touched.
@@ -334,7 +342,17 @@ impl Scheduler {
     pub fn is_held(&self, pid: Pid) -> bool {
         let is_held =
             |process: &Process| matches!(process.state, State::Held { .. } | State::Moving { held_for: Some(_), .. });
-        self.table.get(pid).is_some_and(is_held)
+        self.table.get(pid).is_some_and(|process| is_held(process) && !process.has_turn())
+    }
+
+    /// Whether it runs only for now, and will be held again.
+    pub fn has_turn(&self, pid: Pid) -> bool {
+        self.table.get(pid).is_some_and(Process::has_turn)
+    }
+
+    /// The same if that will be in a moment, since it has not fallen asleep.
+    pub fn has_short_turn(&self, pid: Pid) -> bool {
+        self.table.get(pid).is_some_and(|process| process.has_turn() && !process.turn.has_slept())
     }
 
     /// Whether it has been held since its birth, its exec or its waking.
@@ -396,7 +414,7 @@ impl Scheduler {
     }
 
     pub fn to_sample(&self) -> Vec<Pid> {
-        let running = self.table.processes.values().filter(|process| process.is_home() && process.is_running());
+        let running = self.table.processes.values().filter(|process| process.is_home() && process.may_run());
         running.map(|process| process.pid).collect()
     }
 
@@ -465,7 +483,10 @@ impl Scheduler {
         if self.mode == Mode::Automatic && !is_any_held {
             time_slicing::even_out(now, &mut self.table, &mut self.sites, &mut orders);
         }
-        let is_urgent = time_slicing::resume(now, &mut self.table, &mut orders) | self.table.needs_watching(now);
+        let slots = self.most_cores.is_none().then_some(self.home_slots);
+        let is_urgent = self.turns.give(now, &mut self.table, &self.sites, slots, &mut orders)
+            | time_slicing::resume(now, &mut self.table, &mut orders)
+            | self.table.needs_watching(now);
         let longest = if is_urgent { FAST_TICK } else { TICK };
         self.tick_period = if self.mode.spreads() { self.time_to_fill_home().min(longest) } else { TICK };
         let is_growing = self

@@ -160,7 +160,7 @@ impl Review<'_> {
     /// The processes that lack a core, and to which no exemption applies.
     fn lacking(&self) -> Vec<Birth> {
         let lacks_core = |process: &Process| match process.held_for() {
-            _ if process.is_stopped || process.is_moving() || process.needs_home => false,
+            _ if process.is_stopped || process.is_moving() || process.needs_home || process.sleeps_in_turn() => false,
             _ if process.is_home() && (self.is_saturated || process.is_pinned(self.now)) => false,
             None | Some(Reason::TimeSlice) => {
                 let is_sharing = self.sites[&process.place].oversubscribed_since().is_some();

@@ -11,6 +11,7 @@ use super::meter::Meter;
 use super::spell::Spell;
 use super::stall::Urgency;
 use super::start::Start;
+use super::turn::Turn;
 
 /// Such an image takes about as long to send as to set up, and does not queue behind larger ones.
 const SMALL_IMAGE_BYTES: u64 = 4 << 20;
@@ -67,6 +68,7 @@ pub(super) struct Process {
     pub since: Duration,
     pub work: Work,
     pub start: Start,
+    pub turn: Turn,
     pub children: u32,
     pub last_fork: Option<Duration>,
     /// It has started others of its own kind, so its size says nothing of theirs.
@@ -113,6 +115,7 @@ impl Process {
             since: now,
             work: Work::Since(meter.cpu()),
             start: Start::Over,
+            turn: Turn::default(),
             meter,
             children: 0,
             last_fork: None,
@@ -145,6 +148,20 @@ impl Process {
 
     pub fn held_for(&self) -> Option<Reason> {
         if let State::Held { reason, .. } = self.state { Some(reason) } else { None }
+    }
+
+    /// Whether it is let run for now, although it is held.
+    pub fn has_turn(&self) -> bool {
+        self.turn.under_way.is_some() && self.held_for().is_some()
+    }
+
+    /// Then it has no use for a core.
+    pub fn sleeps_in_turn(&self) -> bool {
+        self.has_turn() && self.turn.is_sampled() && !self.meter.is_runnable()
+    }
+
+    pub fn may_run(&self) -> bool {
+        self.is_running() || self.has_turn()
     }
 
     /// Whether its job holds it, its host has paused it, or it cannot come home.
@@ -287,7 +304,7 @@ impl Process {
         if self.held_for() != Some(Reason::TimeSlice) {
             self.meter.restart(self.threads(kinds));
         }
-        self.state = State::Running;
+        (self.state, self.turn) = (State::Running, Turn::default());
         if self.start == Start::Fresh {
             self.start = Start::Over;
         }

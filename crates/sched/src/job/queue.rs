@@ -46,6 +46,7 @@ pub(super) fn queue(now: Duration, mode: Mode, table: &Table, sites: &Sites, hom
             (_, Some(reason)) => evicted.push(waiting(reason)),
             (State::Running, _) if in_the_way.contains(&birth) => evicted.push(waiting(Reason::Memory)),
             _ if process.is_stopped || !mode.spreads() || table.awaits_verdict(process) => {}
+            _ if process.sleeps_in_turn() => {}
             (State::Held { reason: Reason::TimeSlice, .. }, _) => {}
             (State::Held { reason: Reason::CoreLimit, .. }, _) => limited.push(waiting(Reason::CoreLimit)),
             (State::Held { reason, .. }, _) if process.role != Role::Newborn => begun.push(waiting(*reason)),

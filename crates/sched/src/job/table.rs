@@ -15,6 +15,7 @@ use super::move_speed::MoveSpeed;
 use super::process::{Process, Role, Work};
 use super::sample::Sample;
 use super::start::{Profile, Start};
+use super::turn::NEGLIGIBLE_BYTES;
 use super::{Order, Reason};
 
 /// A process that computes for this long without forking is a worker. A move costs about a tenth of it.
@@ -28,8 +29,6 @@ const LAST_CHILD_DELAY: Duration = Duration::from_secs(2);
 const WRONG_GUESS_PAUSE: Duration = Duration::from_secs(5);
 /// Sleepers are watched closely for so long after their birth, and left alone for so long after they were last held.
 const POOL_WATCH: Duration = Duration::from_secs(1);
-/// Growth below this is always allowed, or a full home could not even run `rm`.
-const NEGLIGIBLE_BYTES: u64 = 4 << 20;
 
 /// Home has this many heavy starts under way or finished for each of its cores. Some, like Open MPI's, mostly wait.
 const STARTED_PER_SLOT: u32 = 3;
@@ -123,8 +122,11 @@ impl Table {
     }
 
     pub fn born(&mut self, now: Duration, pid: Pid, parent: Option<Pid>, place: Destination) {
+        let is_in_turn = self.has_turn(parent);
         let (kind, bytes) = self.forked(now, parent);
-        self.admit(now, None, Process::new(now, pid, parent, kind.forked(), place, Meter::of_fork(bytes)));
+        let mut process = Process::new(now, pid, parent, kind.forked(), place, Meter::of_fork(bytes));
+        process.turn.is_inherited = is_in_turn;
+        self.admit(now, None, process);
     }
 
     /// A vfork child is new here.
@@ -132,6 +134,7 @@ impl Table {
         let (birth, kind) = (self.births.get(&pid).copied(), self.kinds.of_program(program));
         let mut process = Process::new(now, pid, parent, kind, Destination::Home, Meter::of_program(cpu));
         process.start = Start::at_exec(cpu);
+        process.turn.is_inherited = self.has_turn(birth.map_or(parent, |_| Some(pid)));
         match self.remove(pid, cpu) {
             Some(before) => process.children = before.children,
             None => _ = self.forked(now, parent),
@@ -164,11 +167,15 @@ impl Table {
         let stated_bytes = self.kinds.stated_bytes;
         let Some((process, kinds)) = self.get_mut(pid) else { return };
         let (kind, cpu_before) = (&mut kinds[process.kind], process.meter.cpu());
-        if process.held_for().is_some() {
+        if process.held_for().is_some() && !process.has_turn() {
             return;
         }
+        let bytes_before = process.meter.own_bytes();
         process.meter.observe(sample, core_fraction);
         process.start.observe(&sample, process.meter.own_bytes(), &mut kind.start);
+        if process.has_turn() {
+            return process.turn.observe(process.meter.own_bytes().saturating_sub(bytes_before));
+        }
         if process.work == Work::Interrupted {
             process.work = Work::Since(sample.cpu);
         }
@@ -330,6 +337,10 @@ impl Table {
             && !parent.is_some_and(|parent| parent.is_launcher(now) && parent.meter.is_runnable())
             && youngest.growth_bytes(&self.kinds) <= self.home?.bytes.max(NEGLIGIBLE_BYTES);
         is_awaited.then_some(*birth)
+    }
+
+    fn has_turn(&self, pid: Option<Pid>) -> bool {
+        pid.and_then(|pid| self.get(pid)).is_some_and(Process::has_turn)
     }
 
     /// Notes that a process has had a child, and returns its kind and size.

@@ -51,7 +51,7 @@ impl Scheduler {
     pub fn why_waiting(&self, now: Duration, pid: Pid) -> Option<String> {
         let process = self.table.get(pid)?;
         let site = self.sites.get(&process.place)?;
-        let is_held = process.held_for().is_some_and(|reason| reason != Reason::TimeSlice);
+        let is_held = process.held_for().is_some_and(|reason| reason != Reason::TimeSlice) && !process.sleeps_in_turn();
         let is_oversubscribed = process.is_busy() && site.oversubscribed_since().is_some();
         if !is_held && !is_oversubscribed && queue::eviction(self.mode, process, site).is_none() {
             let stays = process.is_home() && process.is_io_bound();

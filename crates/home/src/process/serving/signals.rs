@@ -94,7 +94,7 @@ impl Process {
         }
         self.thread(tid)?.state = State::Parked;
         self.placing.signalled();
-        if self.record.is_held_away() {
+        if self.record.is_held_away() || self.placing.has_turn() {
             self.placing.wake();
             self.record.post(Mail::Holding);
         }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
 use roam_abi::errno::{ERESTARTNOINTR, ERESTARTSYS};
+use roam_os::clock::now_ns;
 use roam_os::procfs::{CoreTimes, Fields};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
@@ -30,10 +31,17 @@ const STARTED_NS: u64 = 10_000_000;
 const READY_NS: u64 = 30_000_000;
 /// A body counts as behind for this long, as home hears of its CPU time too late. It cannot grow much in this time, so its return is short.
 const STARTED_AWAY: Duration = Duration::from_millis(50);
+/// For a signal that would kill it, a process counts as behind for this much CPU time after its hold. Python needs 25 ms to
+/// set a handler. A body does so only while it is small, and its return short.
+const UNREADY_NS: u64 = 100_000_000;
+const SMALL_BYTES: u64 = 32 << 20;
+/// A process that is kept from the CPU by others loses none of its time to catch up, until it is this much later.
+const LONGEST_DELAY: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(5);
 /// The most that a process catches up, which is enough for Python to import numpy while it shares a core.
 const LONGEST_TURN: Duration = Duration::from_millis(900);
-/// A signal that is fatal as things stand waits this long for a turn, and then only if a turn has saved some process from it.
+/// A signal that is fatal as things stand waits this long for a turn, and then only if a turn has saved some
+/// process from it, or none is over yet.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A person is waiting for these, so they never wait for longer.
 const KEYS: [i32; 2] = [libc::SIGINT, libc::SIGQUIT];
@@ -41,6 +49,7 @@ const KEYS: [i32; 2] = [libc::SIGINT, libc::SIGQUIT];
 const FIRST_REAL_TIME: i32 = 32;
 /// The most signals that are put aside in one turn, which a fast timer would otherwise keep going for ever.
 const MOST_SIGNALS: usize = 32;
+const SLEEP_CLOCKS: [i32; 3] = [libc::CLOCK_REALTIME, libc::CLOCK_MONOTONIC, libc::CLOCK_BOOTTIME];
 /// Of `/dev/null`, `/dev/urandom` and the like.
 const MEMORY_DEVICES: u32 = 1;
 
@@ -62,12 +71,13 @@ enum Debt {
     HeldSince(Instant),
     /// It has been let go, but may not have had the CPU yet.
     Released {
-        until: Instant,
+        at: Instant,
+        owed: Duration,
         cpu_ns: u64,
     },
     /// It has only just left home.
     Away {
-        until: Instant,
+        at: Instant,
         owed: Duration,
     },
     /// It has had a signal since, and comes back to catch up.
@@ -90,13 +100,19 @@ struct UnderWay {
 
 enum Stage {
     Waiting { impatient_at: Option<Instant> },
-    Running { until: Instant, next_look: Instant, loaded_at_ns: u64, unready_at_ns: u64 },
+    Running { until: Instant, next_look: Instant, began_at_ns: u64, loaded_at_ns: u64, unready_at_ns: u64 },
 }
 
 impl Stage {
     fn running(tid: Pid, owed: Duration) -> Stage {
         let (now, cpu_ns) = (Instant::now(), cpu_ns(tid));
-        Stage::Running { until: now + owed, next_look: now + POLL, loaded_at_ns: cpu_ns, unready_at_ns: cpu_ns }
+        Stage::Running {
+            until: now + owed,
+            next_look: now + POLL,
+            began_at_ns: cpu_ns,
+            loaded_at_ns: cpu_ns,
+            unready_at_ns: cpu_ns,
+        }
     }
 }
 
@@ -158,7 +174,7 @@ impl Process {
         if is_key && matches!(self.catch_up.debt, Debt::Forfeited) {
             self.catch_up.debt = Debt::Recalled(LONGEST_TURN);
         }
-        let is_behind = self.catch_up.is_under_way() || self.time_owed().is_some();
+        let is_behind = self.catch_up.is_under_way() || self.is_behind_for(action);
         if !is_behind && self.catch_up.resent.is_empty() {
             self.catch_up.debt = Debt::None;
             return Ok(false);
@@ -174,7 +190,10 @@ impl Process {
         let is_full = self.catch_up.under_way.as_ref().is_some_and(|it| it.count >= MOST_SIGNALS);
         // A listing that has not filled its buffer looks as if it was cut short, but has waited for nothing.
         let is_asleep = is_asleep && tracee.registers()?.call() != Some(libc::SYS_getdents64 as u64);
-        let is_due = is_full || is_asleep || !is_key && has_listened(&tracee)? || !can_wait(info, action, group);
+        let is_napping =
+            is_fatal(action) && is_nap(&tracee, &tracee.registers()?, self.time_owed().unwrap_or_default());
+        let has_waited = !is_napping && (is_asleep || !is_key && has_listened(&tracee)?);
+        let is_due = !is_behind || is_full || has_waited || !can_wait(info, action, group);
         if is_due || group != self.pid || !self.begin_catching_up(tid) {
             self.catch_up.debt = Debt::None;
             return self.end_catching_up().map(|()| false);
@@ -193,7 +212,12 @@ impl Process {
     pub fn note_last_call(&mut self, tid: Pid) -> io::Result<()> {
         let is_behind = self.record.is_held_here() || !matches!(self.catch_up.debt, Debt::None);
         let thread = self.threads.at(tid)?;
-        if is_behind && thread.slot.is_none() && has_listened(&thread.tracee)? && thread.is_due_a_signal() {
+        let has_heard = || {
+            io::Result::Ok(
+                has_listened(&thread.tracee)? && !is_nap(&thread.tracee, &thread.tracee.registers()?, LONGEST_TURN),
+            )
+        };
+        if is_behind && thread.slot.is_none() && has_heard()? && thread.is_due_a_signal() {
             self.catch_up.debt = Debt::Forfeited;
         }
         Ok(())
@@ -202,7 +226,8 @@ impl Process {
     /// A deputy thread has stopped for a signal. Returns true if the process has to come home and catch up first.
     pub fn must_catch_up_at_home(&mut self, tid: Pid, action: Action) -> io::Result<bool> {
         let owed = match self.catch_up.debt {
-            Debt::Away { until, owed } if Instant::now() < until => owed,
+            Debt::Away { at, owed } if at.elapsed() < owed.min(STARTED_AWAY) => owed,
+            Debt::Away { at, owed } if at.elapsed() < owed && is_fatal(action) && self.is_young_body() => owed,
             // The halt for its return lets it stop for the signal once more.
             Debt::Recalled(owed) if self.halting => owed,
             _ => return Ok(false),
@@ -213,6 +238,10 @@ impl Process {
         let must = self.record.is_away() && !has_listened && can_wait(thread.tracee.signal_info()?, action, self.pid);
         self.catch_up.debt = if must { Debt::Recalled(owed) } else { Debt::None };
         Ok(must)
+    }
+
+    fn is_young_body(&self) -> bool {
+        self.record.away().cpu_ns < UNREADY_NS && self.record.resident_bytes() < SMALL_BYTES
     }
 
     /// Returns false if it is not behind.
@@ -238,24 +267,25 @@ impl Process {
             Debt::None | Debt::Away { .. } | Debt::Forfeited => None,
             Debt::Recalled(owed) => Some(owed),
             Debt::HeldSince(since) => Some(since.elapsed().min(LONGEST_TURN)),
-            Debt::Released { until, cpu_ns: before } => {
-                until.checked_duration_since(Instant::now()).filter(|_| cpu_ns(self.pid) < before + STARTED_NS)
-            }
+            Debt::Released { owed, .. } => Some(owed),
         }
     }
 
+    fn is_behind_for(&self, action: Action) -> bool {
+        let Debt::Released { at, owed, cpu_ns: before } = self.catch_up.debt else { return self.time_owed().is_some() };
+        let (longest, most_ns) = if is_fatal(action) { (LONGEST_DELAY, UNREADY_NS) } else { (owed, STARTED_NS) };
+        at.elapsed() < longest && cpu_ns(self.pid).saturating_sub(before) < most_ns.min(owed.as_nanos() as u64)
+    }
+
     fn note_debt(&mut self) {
+        let owed = self.time_owed().unwrap_or_default();
         self.catch_up.debt = match self.catch_up.debt {
             Debt::HeldSince(_) | Debt::Forfeited if self.record.is_held_here() => return,
             _ if self.placing.is_held_as_newborn() => Debt::HeldSince(Instant::now()),
-            Debt::HeldSince(_) if !self.record.is_away() => {
-                let until = Instant::now() + self.time_owed().unwrap_or_default();
-                Debt::Released { until, cpu_ns: cpu_ns(self.pid) }
-            }
-            Debt::HeldSince(_) => {
-                let owed = self.time_owed().unwrap_or_default();
-                Debt::Away { until: Instant::now() + owed.min(STARTED_AWAY), owed }
-            }
+            Debt::HeldSince(_) if self.record.is_away() => Debt::Away { at: Instant::now(), owed },
+            // Placement's turns are far less than it would have had natively.
+            Debt::HeldSince(_) if self.placing.has_turn() => return,
+            Debt::HeldSince(_) => Debt::Released { at: Instant::now(), owed, cpu_ns: cpu_ns(self.pid) },
             _ => return,
         };
     }
@@ -264,7 +294,7 @@ impl Process {
     pub fn go_on_catching_up(&mut self) -> io::Result<()> {
         self.note_debt();
         let (Some(it), now) = (&mut self.catch_up.under_way, Instant::now()) else { return Ok(()) };
-        let (tid, signals) = (it.tid, it.all_signals());
+        let (tid, signals, owed) = (it.tid, it.all_signals(), it.owed);
         let is_over = match &mut it.stage {
             // One that placement has let go has a core of its own.
             Stage::Waiting { .. } if it.ticket.is_called() || !self.record.is_held_here() => {
@@ -272,20 +302,28 @@ impl Process {
                 false
             }
             Stage::Waiting { impatient_at } => {
-                let worth_waiting = self.job.turns.survived.get() & !KEYS.into_iter().map(signal_bit).sum::<u64>();
-                impatient_at.take_if(|at| *at <= now).is_some()
-                    && (it.signals.is_empty() || it.signals_that_are_fatal(self.pid) & !worth_waiting != 0)
+                let (survived, untried) = (self.job.turns.survived.get(), !self.job.turns.tried.get());
+                let worth_waiting = (survived | untried) & !KEYS.into_iter().map(signal_bit).sum::<u64>();
+                let is_impatient = impatient_at.take_if(|at| *at <= now).is_some();
+                if is_impatient && signals & untried != 0 {
+                    *impatient_at = Some(now + PATIENCE);
+                }
+                is_impatient && (it.signals.is_empty() || it.signals_that_are_fatal(self.pid) & !worth_waiting != 0)
             }
             Stage::Running { next_look, .. } if now < *next_look => false,
-            Stage::Running { until, next_look, loaded_at_ns, unready_at_ns } => {
+            Stage::Running { until, next_look, began_at_ns, loaded_at_ns, unready_at_ns } => {
                 let (cpu_ns, is_ready) = (cpu_ns(tid), fatal_among(signals, self.pid) == 0);
                 (*next_look, *unready_at_ns) = (now + POLL, if is_ready { *unready_at_ns } else { cpu_ns });
                 // One that waits for memory, a full pipe or a lock would only keep the line waiting too.
                 let is_stuck = || match self.threads.get(&tid).is_some_and(Thread::is_held) {
                     true => self.record.is_held_here() && !self.placing.is_held_as_newborn(),
-                    false => Fields::of(tid.0, "status").is_ok_and(|status| status.all("State").next() == Some("S")),
+                    false => is_in_state(tid, &["S"]),
                 };
-                now >= *until
+                let is_kept_from_cpu = || {
+                    let has_time_left = Duration::from_nanos(cpu_ns.saturating_sub(*began_at_ns)) < owed;
+                    !is_ready && has_time_left && now < *until + LONGEST_DELAY && is_in_state(tid, &["R", "t"])
+                };
+                (now >= *until && !is_kept_from_cpu())
                     || cpu_ns >= (*loaded_at_ns + STARTED_NS).min(unready_at_ns.saturating_add(READY_NS))
                     || (is_ready && is_stuck())
             }
@@ -340,11 +378,11 @@ impl Process {
             match it.signals.pop_front() {
                 Some(info) => is_due = self.send_again(tid, info)?,
                 None => {
-                    let until = Instant::now() + it.owed;
+                    let owed = it.owed;
                     self.end_catching_up()?;
                     // Its handler is late too, and the next signal must not overtake that.
                     if is_due {
-                        self.catch_up.debt = Debt::Released { until, cpu_ns: cpu_ns(self.pid) };
+                        self.catch_up.debt = Debt::Released { at: Instant::now(), owed, cpu_ns: cpu_ns(self.pid) };
                     }
                 }
             }
@@ -365,6 +403,7 @@ impl Process {
     fn send_again(&mut self, tid: Pid, info: SignalInfo) -> io::Result<bool> {
         let bit = signal_bit(info.signal());
         self.job.turns.survived.update(|before| before | bit & !fatal_among(bit, self.pid));
+        self.job.turns.tried.update(|before| before | bit);
         self.catch_up.resent.retain(|other| other.signal() != info.signal());
         self.catch_up.resent.push(info);
         let blocked = Fields::of(tid.0, "status").map_or(u64::MAX, |status| status.number("SigBlk", 16));
@@ -376,16 +415,46 @@ impl Process {
     }
 }
 
+fn is_fatal(action: Action) -> bool {
+    matches!(action, Action::Terminate | Action::DumpCore)
+}
+
+fn is_in_state(tid: Pid, states: &[&str]) -> bool {
+    Fields::of(tid.0, "status").is_ok_and(|status| status.all("State").next().is_some_and(|it| states.contains(&it)))
+}
+
+/// Whether the thread's call is a sleep that ends within `limit`. Natively that would be over, and it hears nothing in it.
+fn is_nap(thread: &Tracee, registers: &Registers, limit: Duration) -> bool {
+    let args = registers.args();
+    let (address, now_ns) = match registers.orig_rax as i64 {
+        libc::SYS_nanosleep => (args[0], 0),
+        libc::SYS_clock_nanosleep if !SLEEP_CLOCKS.contains(&(args[0] as i32)) => return false,
+        libc::SYS_clock_nanosleep if args[1] as i32 & libc::TIMER_ABSTIME != 0 => (args[2], now_ns(args[0] as i32)),
+        libc::SYS_clock_nanosleep => (args[2], 0),
+        _ => return false,
+    };
+    let left =
+        |[seconds, ns]: [u64; 2]| seconds.saturating_mul(1_000_000_000).saturating_add(ns).saturating_sub(now_ns);
+    thread.read_words(address).is_ok_and(|time| Duration::from_nanos(left(time)) < limit)
+}
+
 /// Those of the signals that would end the process as things stand.
 fn fatal_among(signals: u64, process: Pid) -> u64 {
     let Ok(status) = Fields::of(process.0, "status") else { return signals };
-    let is_fatal = |signal: &i32| matches!(Action::of(&status, *signal), Action::Terminate | Action::DumpCore);
+    let is_fatal = |signal: &i32| is_fatal(Action::of(&status, *signal));
     (1..FIRST_REAL_TIME).filter(|signal| signals & signal_bit(*signal) != 0).filter(is_fatal).map(signal_bit).sum()
 }
 
 impl UnderWay {
     fn all_signals(&self) -> u64 {
         self.signals.iter().fold(0, |all, info| all | signal_bit(info.signal()))
+    }
+
+    fn time_left(&self) -> Duration {
+        match self.stage {
+            Stage::Waiting { .. } => self.owed,
+            Stage::Running { until, .. } => until.saturating_duration_since(Instant::now()),
+        }
     }
 
     fn signals_that_are_fatal(&self, process: Pid) -> u64 {
@@ -414,6 +483,9 @@ impl UnderWay {
             SYS_fork | SYS_vfork | SYS_clone | SYS_clone3 => {
                 thread.set_mask(thread.mask()? & !self.signals_that_are_fatal(self.tid))?;
                 Step::Skip(-ERESTARTNOINTR)
+            }
+            _ if is_nap(thread, registers, self.time_left()) && self.signals_that_are_fatal(self.tid) != 0 => {
+                Step::GoesOn
             }
             nr => listening(thread, nr as u64, args).unwrap_or(Step::GoesOn),
         })

@@ -36,6 +36,11 @@ pub struct AddedFilters {
 }
 
 impl AddedFilters {
+    /// Whether a call that the keeper has it make is known to be harmless.
+    pub fn allow_keepers_calls(self) -> bool {
+        !self.is_barred
+    }
+
     /// For a child, a new program, or a process that has made calls away: filters stay, but descriptors may have changed.
     pub fn inherited(self) -> Self {
         Self { at_risk: None, ..self }

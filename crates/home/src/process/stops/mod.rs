@@ -119,6 +119,9 @@ impl Process {
         disguise_cpu_timer(&tracee, signal)?;
         let disposition = Disposition::of(&tracee, signal)?;
         if self.put_aside(tid, disposition.action, is_asleep)? {
+            if is_asleep {
+                tracee.interrupt()?;
+            }
             return self.proceed(tid, 0);
         }
         self.thread(tid)?.fatal_signal = (disposition.action == Action::Terminate).then_some(signal);
@@ -132,7 +135,7 @@ impl Process {
         if is_asleep {
             tracee.interrupt()?;
         }
-        if is_held && disposition.action == Action::Handle {
+        if disposition.action == Action::Handle && (is_held || self.placing.has_turn()) {
             self.end_hold();
         }
         let signal = self.pass_to_recipient(tid, signal, disposition)?;

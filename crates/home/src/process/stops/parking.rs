@@ -6,7 +6,7 @@ use crate::trace::interrupted::Entry;
 use std::io;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use roam_os::tracee::Status;
 use roam_protocol::link::{News, Order};
 use roam_protocol::{Pid, lease};
@@ -15,13 +15,15 @@ use tokio::time::Instant;
 use crate::calls::slot::Review;
 use crate::process::Process;
 use crate::process::serving::signals::MOST_AT_ONCE;
-use crate::process::thread::State;
+use crate::process::thread::{State, Thread};
 
 /// A thread that does not stop within this is waiting for a disk or a network file system.
 const HALT_PATIENCE: Duration = Duration::from_secs(2);
 /// That time is counted in spells, so that a pause of home itself uses up only one.
 const HALT_SPELLS: u32 = 10;
 const BRIEF_SPELLS: u32 = 2;
+/// No signal wakes a thread that is held in a ptrace stop, so the keeper looks for one this often.
+const HELD_POLL: Duration = Duration::from_millis(200);
 
 impl Process {
     /// Parks every thread. They stay so until `release_all`.
@@ -129,7 +131,13 @@ impl Process {
             thread.slot.iter_mut().for_each(|slot| slot.review(Review::Closed));
         }
         if is_held && thread.slot.is_none() {
-            let (site, is_alone) = (deputy::call_site(&thread.tracee).context("holding it")?, self.threads.len() == 1);
+            let (site, is_alone) = (deputy::call_site(&thread.tracee), self.threads.len() == 1);
+            let Some(site) = site.ok().filter(|_| self.filters.allow_keepers_calls()) else {
+                // It has no vDSO to call `pause` from, or a filter that might kill it for that. So it stays in its stop.
+                self.thread(tid)?.state = State::Parked;
+                self.next_look_while_held.get_or_insert(Instant::now() + HELD_POLL);
+                return Ok(());
+            };
             self.thread(tid)?.hold(site, is_alone)?;
         }
         self.resume(tid, 0)
@@ -143,6 +151,25 @@ impl Process {
             return self.release_all().await;
         }
         self.threads.interrupt(|thread| !thread.is_parked() && !thread.is_held());
+        Ok(())
+    }
+
+    /// Lets those threads that are held in a ptrace stop take their signals.
+    pub fn look_while_held(&mut self) -> io::Result<()> {
+        self.next_look_while_held = None;
+        if !self.record.is_held_here() || self.deputy.is_some() {
+            return Ok(());
+        }
+        self.next_look_while_held = Some(Instant::now() + HELD_POLL);
+        let is_free = |(tid, thread): &(&Pid, &mut Thread)| {
+            !self.halting && thread.is_parked() && thread.kill.is_none() && !self.catch_up.keeps_parked(**tid)
+        };
+        // No other thread can take the signal, so this one stops for it before its next instruction.
+        if let Some((_, thread)) = self.threads.iter_mut().filter(is_free).find(|(_, thread)| thread.is_due_a_signal())
+        {
+            thread.state = State::Running;
+            thread.tracee.resume(0)?;
+        }
         Ok(())
     }
 

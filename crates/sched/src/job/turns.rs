@@ -1,0 +1,221 @@
+//! A hold only slows a process: while there is memory for it, each held one gets turns where it is.
+//!
+//! All else in placement guesses which processes can wait, and the others may be waiting for any that does. So this asks
+//! nothing about what a process is for. In its turn it keeps its place in the queue for a core, and is listed as held. One
+//! that falls asleep costs nothing, so its turn lasts until it has used it (journal/bug-stalled-pool.md).
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use roam_protocol::local::Destination;
+
+use super::claims::Sites;
+use super::process::{Process, State};
+use super::site::Site;
+use super::table::{Birth, Table};
+use super::turn::NEGLIGIBLE_BYTES;
+use super::{Order, Reason};
+
+/// A process waits this long for its first turn. Most get a core sooner, and leave before they have grown.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Turns are as short as it takes for all to have one in this time, but their CPU time is within these limits.
+const ROUND: Duration = Duration::from_secs(4);
+const LENGTHS: (Duration, Duration) = (Duration::from_millis(3), Duration::from_millis(50));
+/// Turns take this part of home's cores or those that are idle, but this part of one core if the job's user has limited those.
+const SHARES: (f32, f32) = (0.25, 0.1);
+const LONGEST_REST: Duration = Duration::from_secs(3);
+/// A turn ends when the process has taken this much memory in it, and begins only if that much is spare.
+const STEP_BYTES: u64 = 16 << 20;
+/// This many times as much memory is left spare as held processes have taken in turns, so that those with a core can finish.
+const SPARE_PER_BYTE: u64 = 3;
+/// While the queue moves, what its processes take will have to cross the link. So they get a thirtieth of the link's speed.
+const BYTES_PER_SECOND: f32 = 4e6;
+/// It moves if its oldest process has left it within this time.
+const MOVING: Duration = Duration::from_secs(5);
+/// Each that falls asleep in its turn makes room for one more at a time, up to this many.
+const MOST_EXTRA: u32 = 256;
+/// So many heavy starts for each of home's cores are made side by side, for this long at most.
+const FIRST_STARTS: (u32, Duration) = (32, Duration::from_secs(10));
+/// A process of which its host says nothing keeps the next from its turn for this long.
+const SILENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Turns {
+    /// How many may have a turn at once, beyond one for each of home's cores.
+    extra: u32,
+    /// Until when the turns so far have used up their CPU time, and their memory.
+    rests_until: Duration,
+    grows_after: Duration,
+    /// The oldest process in the queue, and since when it has been that.
+    front: Option<(Birth, Duration)>,
+}
+
+/// What holds for one decision.
+struct Terms<'a> {
+    sites: &'a Sites,
+    /// The cores that turns may use on average.
+    cores: f32,
+    slots: Option<u32>,
+    length: Duration,
+    taken_bytes: u64,
+    is_moving: bool,
+    is_home_idle: bool,
+}
+
+impl Turns {
+    /// Ends the turns that are over, and begins others. Returns whether this should be done again soon.
+    pub fn give(
+        &mut self,
+        now: Duration,
+        table: &mut Table,
+        sites: &Sites,
+        slots: Option<u32>,
+        orders: &mut Vec<Order>,
+    ) -> bool {
+        let terms = self.terms(now, table, sites, slots);
+        let awake = self.end(now, table, &terms, orders);
+        let mut chosen = terms.first_starts(now, table);
+        if chosen.is_empty() && now >= self.rests_until {
+            chosen = self.choose(now, table, &terms, awake);
+        }
+        for birth in &chosen {
+            let Some(process) = table.processes.get_mut(birth) else { continue };
+            process.meter.restart(process.threads(&table.kinds));
+            process.turn.begin(now, process.meter.cpu());
+            orders.push(Order::Release(process.pid));
+        }
+        awake > 0 || !chosen.is_empty()
+    }
+
+    /// Those that have gone longest without a turn, as far as there is room beside the turns that are `awake`.
+    fn choose(&self, now: Duration, table: &Table, terms: &Terms, awake: u32) -> Vec<Birth> {
+        let mut due: Vec<_> = (table.processes.iter())
+            .filter(|(_, process)| is_due(now, process) && terms.has_memory(process, table))
+            .map(|(birth, process)| (*birth, terms.is_paced(process, table), process.turn.last))
+            .filter(|(_, is_paced, _)| !is_paced || now >= self.grows_after)
+            .collect();
+        // The youngest are the furthest from a core.
+        due.sort_by_key(|&(birth, is_paced, last)| (last.filter(|_| !is_paced), Reverse(birth)));
+        let mut paced = 0;
+        due.retain(|(_, is_paced, _)| {
+            paced += u32::from(*is_paced);
+            !is_paced || awake + paced <= 1 + self.extra
+        });
+        due.truncate((terms.slots.unwrap_or(1).max(1) + self.extra).saturating_sub(awake) as usize);
+        due.into_iter().map(|(birth, ..)| birth).collect()
+    }
+
+    /// `slots` are home's, unless the job's user has limited its cores.
+    fn terms<'a>(&mut self, now: Duration, table: &Table, sites: &'a Sites, slots: Option<u32>) -> Terms<'a> {
+        let waiting = || table.processes.iter().filter(|(_, process)| is_waiting(process) && !process.sleeps_in_turn());
+        let front = waiting().next().map(|(birth, _)| *birth);
+        self.front = front.map(|front| self.front.filter(|(before, _)| *before == front).unwrap_or((front, now)));
+        let home = &sites[&Destination::Home];
+        let idle_cores = home.cores() as f32 - home.usage.load;
+        let cores = slots.map_or(SHARES.1, |slots| idle_cores.max(SHARES.0 * slots.max(1) as f32));
+        Terms {
+            sites,
+            cores,
+            slots,
+            length: ROUND.mul_f32(cores / waiting().count().max(1) as f32).clamp(LENGTHS.0, LENGTHS.1),
+            taken_bytes: table.processes.values().map(|process| process.turn.grown_bytes).fold(0, u64::saturating_add),
+            is_moving: self.front.is_some_and(|(_, since)| now < since + MOVING),
+            is_home_idle: idle_cores >= 0.5,
+        }
+    }
+
+    /// Returns how many are left that are not asleep.
+    fn end(&mut self, now: Duration, table: &mut Table, terms: &Terms, orders: &mut Vec<Order>) -> u32 {
+        let births = table.processes.iter().filter(|(_, process)| process.turn.under_way.is_some());
+        let with_memory: Vec<_> = births.map(|(birth, process)| (*birth, terms.has_memory(process, table))).collect();
+        let mut awake = 0;
+        for (birth, has_memory) in with_memory {
+            let Some(process) = table.processes.get_mut(&birth) else { continue };
+            let (is_asleep, is_sampled) = (process.sleeps_in_turn(), process.turn.is_sampled());
+            let is_cut_short = !is_waiting(process)
+                || if is_asleep { terms.sites[&process.place].pressure().is_some() } else { !has_memory };
+            let Some(turn) = &mut process.turn.under_way else { continue };
+            let (cpu, bytes) =
+                (process.meter.cpu().saturating_sub(turn.cpu), process.turn.grown_bytes - turn.grown_bytes);
+            if cpu >= terms.length || bytes >= STEP_BYTES {
+                process.turn.run_out();
+                self.charge(now, terms, cpu, if process.turn.grows == Some(true) { bytes } else { 0 });
+            } else if is_cut_short {
+                process.turn.under_way = None;
+            } else {
+                if is_asleep && !std::mem::replace(&mut turn.has_slept, true) {
+                    self.extra = (self.extra + 1).min(MOST_EXTRA);
+                    // It is no longer listed as held.
+                    orders.push(Order::Release(process.pid));
+                }
+                let is_silent = !is_sampled && process.turn.last.is_some_and(|began| now >= began + SILENCE);
+                awake += u32::from(!is_asleep && !is_silent);
+                continue;
+            }
+            orders.push(Order::Hold(process.pid));
+        }
+        awake
+    }
+
+    fn charge(&mut self, now: Duration, terms: &Terms, cpu: Duration, bytes: u64) {
+        let cpu = cpu.min(LONGEST_REST);
+        self.extra = 0;
+        self.rests_until =
+            (self.rests_until.max(now.saturating_sub(cpu)) + cpu.div_f32(terms.cores)).min(now + LONGEST_REST);
+        if terms.is_moving {
+            self.grows_after = self.grows_after.max(now) + Duration::from_secs_f32(bytes as f32 / BYTES_PER_SECOND);
+        }
+    }
+}
+
+impl Terms<'_> {
+    /// Siblings with a heavy start are natively all ready at about the same time, and joblib never ends if most are much
+    /// later than the first. Home has to make those starts anyway, so at first they are made side by side.
+    fn first_starts(&self, now: Duration, table: &Table) -> Vec<Birth> {
+        let is_first = |process: &Process| {
+            now < process.since + FIRST_STARTS.1 && process.has_heavy_start(&table.kinds) && is_waiting(process)
+        };
+        let first = table.processes.iter().filter(|(_, process)| is_first(process));
+        (first.take((FIRST_STARTS.0 * self.slots.unwrap_or(0)) as usize))
+            .filter(|(_, process)| !process.has_turn() && self.has_memory(process, table))
+            .map(|(birth, _)| *birth)
+            .collect()
+    }
+
+    /// A heavy start would be made at home in any case.
+    fn is_paced(&self, process: &Process, table: &Table) -> bool {
+        self.is_moving && may_grow(process, table) && !(self.is_home_idle && process.has_heavy_start(&table.kinds))
+    }
+
+    fn has_memory(&self, process: &Process, table: &Table) -> bool {
+        let kept_bytes = if may_grow(process, table) { SPARE_PER_BYTE.saturating_mul(self.taken_bytes) } else { 0 };
+        has_room(process, &self.sites[&process.place], kept_bytes)
+    }
+}
+
+/// Ends the turn of a process that is stopped at an allocation, unless home has room for that.
+pub(super) fn grant_allocation(process: &mut Process, home: &Site) {
+    if !has_room(process, home, 0) {
+        process.turn.under_way = None;
+    }
+}
+
+/// A host pauses by itself the guests that would fill it.
+fn has_room(process: &Process, site: &Site, kept_bytes: u64) -> bool {
+    let needed_bytes = process.meter.pledge.bytes().max(STEP_BYTES).saturating_add(kept_bytes);
+    site.pressure().is_none() && (!process.is_home() || site.spare_bytes(false) >= needed_bytes)
+}
+
+/// Until a turn has shown it, a process is taken to be like its siblings.
+fn may_grow(process: &Process, table: &Table) -> bool {
+    process.turn.grows.unwrap_or_else(|| process.growth_bytes(&table.kinds) > NEGLIGIBLE_BYTES)
+}
+
+fn is_waiting(process: &Process) -> bool {
+    process.held_for().is_some_and(|reason| reason != Reason::TimeSlice) && !process.is_stopped
+}
+
+fn is_due(now: Duration, process: &Process) -> bool {
+    let has_waited = matches!(process.state, State::Held { since, .. } if now >= since + PATIENCE);
+    is_waiting(process) && process.turn.under_way.is_none() && (has_waited || process.turn.is_inherited)
+}
