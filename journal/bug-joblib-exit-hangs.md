@@ -1,0 +1,20 @@
+# A joblib script did not end if some of its workers had been held
+
+## How it showed
+A script with 24 workers printed its result, and then hung.
+
+## Cause
+At its end joblib sends each worker a last message, through a queue with three places, and gives up after finding that full fourteen times. Natively all workers are ready
+at about the same time. Home made their heavy starts one after another, so the first had done all the work before most had started.
+
+## Fix
+For their first 10 s, up to 32 heavy starts for each of home's cores are made side by side, as [turns](bug-stalled-pool.md) and within the memory for those.
+Ordinary turns, even with all of home's idle cores, were not enough.
+
+Workers beyond those limits still start late, so a far wider pool can hang in the same way.
+
+## Test
+`tests/cases/joblib-exit-hangs`. It has passed the one run that was made, and keeps its mark until it has been repeated.
+
+## Cost
+The first worker of such a job is ready later: as late as natively, and by 10 s at most.
