@@ -20,12 +20,9 @@ fn worlds(nodes: usize) -> impl Iterator<Item = World> {
 fn a_sweep_is_nearly_as_fast_as_on_one_large_machine_and_leaves_young() {
     for mut world in worlds(8) {
         world.start(0, "ada", Workload::sweep(200, 1.0));
-        // The last wave moves up to seven grown processes, as chance has it, so youth is judged before that.
-        world.run_for(18.0);
-        assert!(world.counts.moves > 100 && world.counts.bytes_moved < 150 << 20, "{:?}", world.counts);
-        let efficiency = world.jobs[0].native_seconds / (18.0 + world.finish(100.0).unwrap());
+        let efficiency = world.jobs[0].native_seconds / world.finish(100.0).unwrap();
         assert!(efficiency > 0.9, "{efficiency}");
-        assert!(world.counts.moves <= 200 && world.counts.bytes_moved < 500 << 20, "{:?}", world.counts);
+        assert!(world.counts.moves <= 200 && world.counts.bytes_moved < 300 << 20, "{:?}", world.counts);
     }
 }
 
@@ -209,7 +206,7 @@ fn held_processes_get_turns_whatever_the_others_seem_to_do() {
 fn held_processes_get_turns_only_in_a_part_of_their_homes_memory() {
     for mut world in worlds(2) {
         world.start(0, "ada", Workload { memory_bytes: 200 << 20, ..Workload::endless(2000) });
-        world.run_for(30.0);
+        world.run_for(90.0);
         assert!((0.1..0.4).contains(&world.counts.fullest), "{:?}", world.counts);
     }
 }

@@ -84,7 +84,9 @@ fn reserved_cores_are_neither_granted_nor_usable() {
     set(desktop, "reserve_cores = 1");
     let _job = start_spinners(home, 0, 3);
     let guests = || spinners(home, "running").iter().filter(|node| *node == "n1").count();
-    let lacks_a_core = |row: &Value| home.exec(&["roam", "why", &row["pid"].to_string()]).stdout.contains("idle core");
+    let lacks_a_core = |row: &Value| {
+        home.exec(&["roam", "why", &row["pid"].to_string()]).stdout.contains("no reachable node has an idle core")
+    };
     wait_until("one guest, and one more to wait", PATIENCE, || guests() == 1 && home.ps().iter().any(lacks_a_core));
     assert_eq!(home.nodes()[1]["slots"], 1);
 

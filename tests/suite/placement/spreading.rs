@@ -30,7 +30,7 @@ fn a_job_fills_every_core_and_holds_the_rest_of_its_processes() {
     wait_until("the rest to be held", PATIENCE, || spinners(home, "held").len() >= 20);
     let held = home.ps().into_iter().rfind(|row| row["state"] == "held").expect("a held process");
     let why = home.exec(&["roam", "why", &held["pid"].to_string()]).ok();
-    assert!(why.contains("held") && why.contains("idle core"), "{why}");
+    assert!(why.contains("held") && why.contains("no reachable node has an idle core"), "{why}");
     wait_until("a record of it", PATIENCE, || home.events().iter().any(|event| event["kind"] == "held"));
     assert_nothing_moves(home);
 }

@@ -3,6 +3,7 @@
 //! A core gets one process at a time, or as many as it takes to cover their waiting. Cores are shared on purpose only in
 //! the job's last wave, to break a stall, and for a process that cannot stay where it is.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ use super::process::{Process, Role, State};
 use super::queue::{NO_SLOWER, Waiting};
 use super::site::{Packing, Site, bytes_needed, work_left};
 use super::stall::{Stall, Urgency};
-use super::table::{HOME_SLACK, Table};
+use super::table::{Birth, HOME_SLACK, Table};
+use super::turn::NEGLIGIBLE_BYTES;
 use super::{Order, Reason};
 
 /// A core waits 30 to 100 ms for its next process, which is worth hiding if they are shorter than this.
@@ -92,6 +94,10 @@ impl Refill<'_> {
         let mut unplaced: Option<Mover> = None;
         for &waiting in queue {
             let process = &self.table.processes[&waiting.birth];
+            // It has been started in place of a sibling.
+            if waiting.reason == Reason::Newborn && process.held_for().is_none() {
+                continue;
+            }
             let mover = (waiting.reason == Reason::Load).then(|| self.mover(process));
             if limit.as_mut().is_some_and(|limit| !limit.admit(process, process.threads(&self.table.kinds))) {
                 self.break_stall(waiting, phase);
@@ -200,10 +206,34 @@ impl Refill<'_> {
             if is_held {
                 self.stall.end(self.now);
             }
+            if let Some(birth) = self.grown_sibling(waiting, &place, phase) {
+                self.start(Waiting { birth, ..waiting }, place, None);
+                return self.place(waiting, phase);
+            }
             self.start(waiting, place, None);
             return true;
         }
         is_held && self.break_stall(waiting, phase)
+    }
+
+    /// What a held process has taken in its turns would have to cross the link. So a core at home goes to the one of its
+    /// kind that has taken the most.
+    fn grown_sibling(&self, waiting: Waiting, place: &Destination, phase: Phase) -> Option<Birth> {
+        let process = &self.table.processes[&waiting.birth];
+        let is_waiting = |other: &Process| {
+            other.is_home()
+                && other.held_for() == Some(Reason::Newborn)
+                && !(other.is_stopped || other.sleeps_in_turn() || other.has_heavy_start(&self.table.kinds))
+        };
+        if *place != Destination::Home || !is_waiting(process) {
+            return None;
+        }
+        let is_larger = |other: &Process| other.turn.grown_bytes > process.turn.grown_bytes + NEGLIGIBLE_BYTES;
+        let siblings = self.table.processes.iter().filter(|(_, other)| other.kind == process.kind);
+        (siblings.filter(|(_, other)| is_larger(other) && is_waiting(other)))
+            .min_by_key(|(_, other)| Reverse(other.turn.grown_bytes))
+            .filter(|(_, other)| self.may_go(other, waiting.reason, phase, place, &self.sites[place], None))
+            .map(|(birth, _)| *birth)
     }
 
     fn break_stall(&mut self, waiting: Waiting, phase: Phase) -> bool {

@@ -30,8 +30,10 @@ const STEP_BYTES: u64 = 16 << 20;
 const SPARE_PER_BYTE: u64 = 3;
 /// While the queue moves, what its processes take will have to cross the link. So they get a thirtieth of the link's speed.
 const BYTES_PER_SECOND: f32 = 4e6;
-/// It moves if its oldest process has left it within this time.
-const MOVING: Duration = Duration::from_secs(5);
+/// It moves if its oldest process has left it within the first of these times. The second is for a queue that would take
+/// more than `CHEAP_BYTES`: that is dear to send, and any queue stands still while its job's first wave computes.
+const MOVING: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
+const CHEAP_BYTES: u64 = 1 << 30;
 /// Each that falls asleep in its turn makes room for one more at a time, up to this many.
 const MOST_EXTRA: u32 = 256;
 /// So many heavy starts for each of home's cores are made side by side, for this long at most.
@@ -110,6 +112,9 @@ impl Turns {
         let waiting = || table.processes.iter().filter(|(_, process)| is_waiting(process) && !process.sleeps_in_turn());
         let front = waiting().next().map(|(birth, _)| *birth);
         self.front = front.map(|front| self.front.filter(|(before, _)| *before == front).unwrap_or((front, now)));
+        let bytes =
+            waiting().map(|(_, process)| process.growth_bytes(&table.kinds).saturating_add(process.turn.grown_bytes));
+        let moving = if bytes.fold(0, u64::saturating_add) > CHEAP_BYTES { MOVING.1 } else { MOVING.0 };
         let home = &sites[&Destination::Home];
         let idle_cores = home.cores() as f32 - home.usage.load;
         let cores = slots.map_or(SHARES.1, |slots| idle_cores.max(SHARES.0 * slots.max(1) as f32));
@@ -119,7 +124,7 @@ impl Turns {
             slots,
             length: ROUND.mul_f32(cores / waiting().count().max(1) as f32).clamp(LENGTHS.0, LENGTHS.1),
             taken_bytes: table.processes.values().map(|process| process.turn.grown_bytes).fold(0, u64::saturating_add),
-            is_moving: self.front.is_some_and(|(_, since)| now < since + MOVING),
+            is_moving: self.front.is_some_and(|(_, since)| now < since + moving),
             is_home_idle: idle_cores >= 0.5,
         }
     }
