@@ -16,16 +16,21 @@ Every held process gets *turns* (`sched/src/job/turns.rs`). For the rest of plac
   until a process uses up its turn, and hundreds of sleepers are through in a few samples.
 - A child or a new program that begins in a turn does not wait another second.
 - Memory is what limits turns. One ends after 16 MB of growth. Those that grow may take a quarter of home's spare memory together. While the queue moves, all that they take
-  will have to cross the link, so they get only 4 MB a second, the youngest first.
+  will have to cross the link, so they get only 4 MB a second, the youngest first. It counts as moving until it has stood still for 5 s, or for a minute
+  if it would take over 1 GB. A free core at home goes to the one of a kind that has grown most.
 
 So a process that grows can still go without turns: when that quarter is used up, or while the queue moves towards it.
 
 ## Test
 `tests/cases/stalled-pool`, and `held_processes_get_turns_` in `sim/tests/placement.rs`.
 
-The simulated sweep's test allowed 300 MB of moves. That was within the chance of its last wave: without turns, twelve seeds gave 143 to 393 MB, and with them 176 to 415 MB.
-It now allows 150 MB before the last wave, which is what shows that processes leave young, and 500 MB in all.
-
 ## Cost
-While processes are held, those with a core at home lose up to a quarter of it to them. Some leave larger: the simulated sweep sends 40 MB more on average, or 16%.
-A job with `--max-cores` can use a tenth of a core more.
+While processes are held, those with a core at home lose up to a quarter of it to them. A job with `--max-cores` can use a tenth of a core more.
+Some processes leave larger. Over five seeds the simulator's small night sends 14% more bytes than without turns, and its median efficiency falls from 0.913 to 0.906.
+The simulated sweep sends no more: 238 MB on average over twelve seeds, against 248 MB.
+
+## Attacks
+The first version made the small night fall to 0.89, and the sweep send 16% more. Both had one cause: the youngest grew in their turns, and so the last wave had to wait for the link.
+A queue of long processes also counted as stuck during its first wave, in which all of it then grew. Now home's cores go first to those that have grown (`refill.rs`),
+and a queue that would take over 1 GB counts as moving for a minute. Sending the grown ones early to any host did not help. The sweep's test, which that version had
+loosened, has its old limits again. One seed of the night varies by about 0.01, so its limit of 0.9 is near: one of the five seeds misses it, with turns and without.

@@ -63,6 +63,8 @@ struct Phase {
     may_fit_home: bool,
     /// The same job needs no more than its assured cores.
     fits_home: bool,
+    /// Each process must be admitted by the job's `--max-cores`.
+    is_limited: bool,
 }
 
 /// What decides whether a running process finds a better place. To look for one takes a pass over all the job's hosts, so
@@ -88,7 +90,7 @@ impl Mover {
 impl Refill<'_> {
     /// Returns what is needed for the processes that are left.
     pub fn run(mut self, queue: &[Waiting], mut limit: Option<CoreLimit>) -> Lack {
-        let (phase, mut lack) = (self.phase(queue), Lack::default());
+        let (phase, mut lack) = (self.phase(queue, limit.is_some()), Lack::default());
         // Newborns of a kind are alike, so thousands are passed over once one has found no place.
         let (mut unplaced_kinds, mut link_is_full, mut is_one_returning) = (BTreeSet::new(), false, false);
         let mut unplaced: Option<Mover> = None;
@@ -153,7 +155,7 @@ impl Refill<'_> {
         (self.sites[&process.place].speed() * despite_calls).max(f32::MIN_POSITIVE)
     }
 
-    fn phase(&self, queue: &[Waiting]) -> Phase {
+    fn phase(&self, queue: &[Waiting], is_limited: bool) -> Phase {
         let (now, table) = (self.now, &*self.table);
         let held = || {
             queue.iter().map(|waiting| &table.processes[&waiting.birth]).filter(|process| process.held_for().is_some())
@@ -182,6 +184,7 @@ impl Refill<'_> {
                 && is_all_home(),
             fits_home: (self.sites[&Destination::Home].usage.load + held_threads).round() <= self.assured_cores as f32
                 && is_all_home(),
+            is_limited,
         }
     }
 
@@ -225,7 +228,7 @@ impl Refill<'_> {
                 && other.held_for() == Some(Reason::Newborn)
                 && !(other.is_stopped || other.sleeps_in_turn() || other.has_heavy_start(&self.table.kinds))
         };
-        if *place != Destination::Home || !is_waiting(process) {
+        if *place != Destination::Home || !is_waiting(process) || phase.is_limited {
             return None;
         }
         let is_larger = |other: &Process| other.turn.grown_bytes > process.turn.grown_bytes + NEGLIGIBLE_BYTES;
