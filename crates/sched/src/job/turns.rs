@@ -207,8 +207,13 @@ pub(super) fn grant_allocation(process: &mut Process, home: &Site) {
 
 /// A host pauses by itself the guests that would fill it.
 fn has_room(process: &Process, site: &Site, kept_bytes: u64) -> bool {
-    let needed_bytes = process.meter.pledge.bytes().max(STEP_BYTES).saturating_add(kept_bytes);
-    site.pressure().is_none() && (!process.is_home() || site.spare_bytes(false) >= needed_bytes)
+    // Each of home's cores may have a turn, and no hold stops a call that fills what it allocates.
+    let pledged_bytes = process.meter.pledge.bytes().saturating_mul(site.cores().max(1).into());
+    let fits = || {
+        site.spare_bytes(false) >= pledged_bytes.max(STEP_BYTES).saturating_add(kept_bytes)
+            && (pledged_bytes == 0 || site.has_room_for_pledge(&process.place, process))
+    };
+    site.pressure().is_none() && (!process.is_home() || fits())
 }
 
 /// Until a turn has shown it, a process is taken to be like its siblings.
