@@ -22,3 +22,7 @@ The guesses remain, since they are right for most jobs and act in milliseconds. 
 
 ## Cost
 A job whose workers really are too large has some of them paused on hosts, and moved again. A process that mostly reads and writes on an oversubscribed home is away for a few seconds in every 25. The scheduler counts its processes once more, at most 20 times a second.
+
+## Attacks
+A second reader read `overdue.rs` and `node/unused.rs`, and found no fault. But two new messages of `roam why` contain "idle core", which two tests of the suite
+took for "no reachable node has an idle core". They now ask for the whole sentence.

@@ -14,3 +14,6 @@ Held processes get turns, whatever else the job does: see [stalled-pool](bug-sta
 
 ## Cost
 As there.
+
+## Attacks
+A second reader read the fix and found nothing, but tried no other programs.

@@ -14,3 +14,6 @@ A process that has a filter of its own, or has inherited one, is held in a ptrac
 
 ## Cost
 As there.
+
+## Attacks
+A second reader read the fix and found nothing, but tried no other programs.

@@ -14,7 +14,10 @@ Ordinary turns, even with all of home's idle cores, were not enough.
 Workers beyond those limits still start late, so a far wider pool can hang in the same way.
 
 ## Test
-`tests/cases/joblib-exit-hangs`. It has passed the one run that was made, and keeps its mark until it has been repeated.
+`tests/cases/joblib-exit-hangs`. It keeps its mark until it has been repeated often enough.
 
 ## Cost
 The first worker of such a job is ready later: as late as natively, and by 10 s at most.
+
+## Attacks
+A second reader read the fix and found nothing, but tried no other programs.

@@ -19,3 +19,6 @@ For a signal that would kill it:
 
 ## Cost
 A process that is killed within 100 ms of CPU time after a hold first computes for another 10 ms, or loads for up to 0.9 s.
+
+## Attacks
+Twelve Python scripts got SIGTERM 0.7, 1.05, 1.15 and 1.5 s after their start, which is before and around their first turns. All handled it.

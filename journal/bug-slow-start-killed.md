@@ -17,3 +17,6 @@ What remains: one that has had too few turns, and reads a pipe, sleeps or loads 
 
 ## Cost
 A held process that loops over short sleeps dies up to 0.9 s later.
+
+## Attacks
+A second reader read the fix and found nothing, but tried no other programs.

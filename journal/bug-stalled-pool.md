@@ -34,3 +34,6 @@ The first version made the small night fall to 0.89, and the sweep send 16% more
 A queue of long processes also counted as stuck during its first wave, in which all of it then grew. Now home's cores go first to those that have grown (`refill.rs`),
 and a queue that would take over 1 GB counts as moving for a minute. Sending the grown ones early to any host did not help. The sweep's test, which that version had
 loosened, has its old limits again. One seed of the night varies by about 0.01, so its limit of 0.9 is near: one of the five seeds misses it, with turns and without.
+
+By reading, several turns at once could each have filled an allocation for which there was room only once. A turn now needs room for its allocation once for each of home's cores,
+beside what others have allocated. No test shows that. Twenty-three processes of 70 and 120 MB on nodes of 400 MB, after one of 300 MB, all ended well.

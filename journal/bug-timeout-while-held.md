@@ -14,3 +14,6 @@ Held processes get turns: see [stalled-pool](bug-stalled-pool.md). They share a 
 
 ## Cost
 As there.
+
+## Attacks
+Three runs of 30 MB under `timeout 15`, amid a moving sweep of eighty such processes, ended well. Many more of them, or larger ones, would get their memory too slowly.

@@ -14,3 +14,6 @@ A thread that cannot safely call `pause` is held in its ptrace stop. No signal w
 
 ## Cost
 While it is held, such a process has the state `t`, and takes signals up to 0.2 s late. One that it blocks does not end the hold, and waits for its next turn.
+
+## Attacks
+A second reader read the fix and found nothing, but tried no other programs.
