@@ -37,3 +37,5 @@ loosened, has its old limits again. One seed of the night varies by about 0.01, 
 
 By reading, several turns at once could each have filled an allocation for which there was room only once. A turn now needs room for its allocation once for each of home's cores,
 beside what others have allocated. No test shows that. Twenty-three processes of 70 and 120 MB on nodes of 400 MB, after one of 300 MB, all ended well.
+
+`tests/cases/short-read-waits` showed a new bug: a newborn that allocated more in its turn than any node had was never tried, and stayed held. Trials now leave such an allocation out.

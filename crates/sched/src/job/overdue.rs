@@ -61,7 +61,10 @@ pub(super) fn bytes_to_try(process: &Process, kinds: &Kinds) -> u64 {
     let meter = &process.meter;
     // One that was stopped as it grew would not get far in the little room that is enough for others.
     let was_growing = meter.is_paused() || process.has_outgrown_host || process.held_for() == Some(Reason::Memory);
-    let room_bytes = meter.pledge.bytes().max(if was_growing { meter.own_bytes() / 4 } else { 0 });
+    // An allocation that ended a newborn's turn may hardly be used, and nothing else would ever let it go on.
+    let is_untried = process.held_for() == Some(Reason::Newborn) && process.turn.last.is_some();
+    let pledged_bytes = if is_untried { 0 } else { meter.pledge.bytes() };
+    let room_bytes = pledged_bytes.max(if was_growing { meter.own_bytes() / 4 } else { 0 });
     meter.resident_bytes().saturating_add(room_bytes.max(ROOM_TO_RUN_BYTES)).max(kinds.stated_bytes)
 }
 
