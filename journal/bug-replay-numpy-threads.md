@@ -1,4 +1,4 @@
-# Plain numpy with two BLAS threads was not recovered
+# Plain numpy with two BLAS threads is not recovered (**open**)
 
 ## How it showed
 Its replay spun until it had used twice the CPU time of the first run, although its requests are the same in every run.
@@ -6,17 +6,15 @@ Its replay spun until it had used twice the CPU time of the first run, although 
 ## Cause
 OpenBLAS's idle worker reads the cycle counter as it polls for work. In a replay it used up its logged readings at another point, and was kept waiting for the next, while the first thread spun for its result.
 
-## Fix
-A thread whose latest entry was such a reading, and which has waited 2 ms for the log to go on, gets the latest reading again (`host/src/body/log/pollers.rs`). That keeps the counter from running backward, and requests are compared as before.
-The opposite happens too: the worker falls asleep sooner than before, and leaves thousands of readings. Each used to be dropped after a wait of 100 ms, and now only the first is.
+## What was tried, and undone
+8d70a82 gave a thread that had waited 2 ms for its next reading the latest one again, and dropped a sleeping thread's unused readings at once. numpy was then recovered.
+But threads that time their work by the counter got repeated readings too, and [printed wrong answers](bug-replay-timed-threads.md).
 
-A program that shows such a reading to anybody would differ where it used not to. So if a replay has repeated a reading and all its tries differ, they are made again without.
+A second version repeated a reading only for a thread that had come round to `rdtsc` with the same registers and top of its stack, and only once the log had stood still for a second.
+numpy then failed once in eight runs, until every thread counted as spinning in a replay that was 5 s over its time. And a thread that both spins and times its work could still get a wrong timing.
+Repeating only inside the loop does not do for numpy, whose worker also reads the counter just before it.
+
+A SIGPWR with a reason is better than a wrong answer, so all of it has been removed. Not tried: keeping OpenBLAS's workers from polling in jobs with `--recover`, by `OPENBLAS_THREAD_TIMEOUT`.
 
 ## Test
-`tests/cases/replay-numpy-threads`, and the tests of `Manner`.
-
-## Cost
-Protocol: a replay's plan and the news of its failure have new fields. A threaded process that reads the counter and cannot be recovered may be replayed twice as often before its SIGPWR.
-
-## Attacks
-Threads that time their work by the counter got repeated readings too, and [printed wrong answers](bug-replay-timed-threads.md).
+`tests/cases/replay-numpy-threads`, which is expected to fail.

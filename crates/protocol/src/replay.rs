@@ -105,10 +105,6 @@ pub struct Manner {
     pub signals_early: bool,
     /// How much of each `Entry::Computed` is waited for.
     pub pace_percent: u64,
-    /// A thread that polls the cycle counter may be given a reading twice, instead of waiting for its next.
-    pub repeats_readings: bool,
-    /// That has happened in an earlier try.
-    has_repeated_readings: bool,
     /// How far the try at the next higher pace had got.
     entries_before: u64,
 }
@@ -120,35 +116,20 @@ pub struct Progress {
     pub entries: u64,
     /// Its threads had run out of work sooner than the first time.
     pub was_ahead: bool,
-    pub has_repeated_readings: bool,
 }
 
 impl Manner {
-    pub const FIRST: Self = Self {
-        signals_early: false,
-        pace_percent: 100,
-        repeats_readings: true,
-        has_repeated_readings: false,
-        entries_before: 0,
-    };
+    pub const FIRST: Self = Self { signals_early: false, pace_percent: 100, entries_before: 0 };
     const LEAST_PACE_PERCENT: u64 = 25;
 
     /// For another host, which may be no faster than the one that was lost.
     pub fn at_full_pace(self) -> Self {
-        Self { pace_percent: Self::FIRST.pace_percent, entries_before: 0, ..self }
+        Self { signals_early: self.signals_early, ..Self::FIRST }
     }
 
-    /// For the try after one that has diverged. If all fail, a repeated reading may be what showed, so they are made again without.
-    pub fn next(self, progress: Progress) -> Option<Self> {
-        let has_repeated_readings = self.has_repeated_readings || progress.has_repeated_readings;
-        let afresh =
-            (self.repeats_readings && has_repeated_readings).then_some(Self { repeats_readings: false, ..Self::FIRST });
-        Self { has_repeated_readings, ..self }.with_other_timing(progress).or(afresh)
-    }
-
-    /// Work that is ended by time must get as far as it had. So the pace falls only
+    /// For the try after one that has diverged. Work that is ended by time must get as far as it had. So the pace falls only
     /// while the host shows itself too fast for it, and in steps so small that they take little more than the host's lead.
-    fn with_other_timing(self, Progress { entries, was_ahead, .. }: Progress) -> Option<Self> {
+    pub fn next(self, Progress { entries, was_ahead }: Progress) -> Option<Self> {
         if !self.signals_early {
             return Some(Self { signals_early: true, ..self });
         }
@@ -268,15 +249,8 @@ mod tests {
     fn the_pace_of_a_replay_falls_only_while_that_may_help() {
         let all = [100, 100, 85, 72, 61, 51, 43, 36, 30, 25];
         assert_eq!(paces(|_| Progress::default()), all[..2]);
-        assert_eq!(paces(|_| Progress { entries: 9, ..Progress::default() }), all[..3]);
-        assert_eq!(paces(|_| Progress { entries: 9, was_ahead: true, ..Progress::default() }), all);
-        assert_eq!(paces(|pace| Progress { entries: 900 / pace, ..Progress::default() }), all);
-    }
-
-    #[test]
-    fn tries_that_have_repeated_a_reading_are_made_once_more_without() {
-        let progress = Progress { has_repeated_readings: true, ..Progress::default() };
-        let tries = std::iter::successors(Some(Manner::FIRST), |it| it.next(progress));
-        assert_eq!(Vec::from_iter(tries.map(|it| it.repeats_readings)), [true, true, false, false]);
+        assert_eq!(paces(|_| Progress { entries: 9, was_ahead: false }), all[..3]);
+        assert_eq!(paces(|_| Progress { entries: 9, was_ahead: true }), all);
+        assert_eq!(paces(|pace| Progress { entries: 900 / pace, was_ahead: false }), all);
     }
 }

@@ -4,7 +4,6 @@
 //! the runner as the first run did.
 
 mod computing;
-mod pollers;
 mod replay;
 mod rest;
 
@@ -150,19 +149,10 @@ impl Body {
 
     /// `None` if the thread has to wait for its turn in a replay.
     pub(super) fn given_cycles(&mut self, tid: Pid) -> anyhow::Result<Option<u64>> {
-        let tracee = self.tracee(tid)?;
-        if let Log::Replayed(replay) = &mut self.log {
-            if let Some(cycles) = replay.pollers.take_repeat(tid) {
-                return Ok(Some(cycles));
-            }
-            let (must_wait, registers) = (replay.must_wait_for_cycles(tid), tracee.registers()?);
-            // A stack that cannot be read so far shows nothing.
-            if let Ok(stack) = tracee.read_words(registers.rsp) {
-                replay.pollers.note_spot(tid, pollers::Spot::new(registers, stack), must_wait);
-            }
-            if must_wait {
-                return Ok(None);
-            }
+        if let Log::Replayed(replay) = &mut self.log
+            && replay.must_wait_for_cycles(tid)
+        {
+            return Ok(None);
         }
         let fresh = Value::Cycles(self.session.clock.read_cycles());
         let Value::Cycles(cycles) = self.given(tid, || 0, fresh)? else { bail!(replay::DIFFERS) };

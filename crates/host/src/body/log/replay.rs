@@ -4,7 +4,7 @@
 //! between threads that anybody outside could have seen. Nothing is sent home until the log is used up.
 //!
 //! Threads may interleave differently from the first time. A reading of the time that nobody asks for is dropped, since a run
-//! without it is as good, and a thread that polls gets more readings if it needs them (`pollers`). Any other difference ends the replay.
+//! without it is as good. Any other difference ends the replay.
 
 use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
@@ -23,7 +23,6 @@ use roam_protocol::link::{Call, News, Order, Request};
 use roam_protocol::replay::{self, Digest, Entry, Progress, Value};
 use roam_protocol::sequence::SequenceCounter;
 
-use super::pollers::Pollers;
 use super::{Kept, Log, Pacer, key_of};
 use crate::body::thread::State;
 use crate::body::{Body, Phase};
@@ -35,10 +34,6 @@ const MS: u64 = 1_000_000;
 const SETTLING_NS: u64 = MS;
 /// So little computing may all have been before the previous entry.
 const MOMENT_NS: u64 = 2 * MS;
-/// An entry has held up a polling thread for this long before that is given its last reading again.
-const POLLING_NS: u64 = 2 * MS;
-/// The first time in a replay, it waits this long. It may only be ahead of the others, and about to note how long its work took.
-const FIRST_POLLING_NS: u64 = 1000 * MS;
 const CHECK_PERIOD_NS: u64 = 50 * MS;
 /// After so many checks in a row at which every thread was waiting, the replay has stalled.
 const STALLED_CHECKS: u32 = 40;
@@ -63,9 +58,6 @@ pub struct Replay {
     pub has_timer_expired: Cell<bool>,
     /// The first thing that this host could not do for the body.
     pub trouble: Option<String>,
-    pub(super) pollers: Pollers,
-    /// The last entry was a reading for this thread, which slept instead of asking for it.
-    asleep: Option<Pid>,
     room: Memory,
     pacer: Pacer,
     /// The body's CPU time at which the replay is given up.
@@ -97,7 +89,7 @@ struct Unsent {
 }
 
 impl Replay {
-    pub fn new(room: Memory, pacer: Pacer, cpu_limit_ns: u64, stuck_ns: u64, cycles: u64) -> Self {
+    pub fn new(room: Memory, pacer: Pacer, cpu_limit_ns: u64) -> Self {
         let (entries, first_since_ns, waiting, calls, later, is_stopped, check, idle_checks, alarm_ns) =
             Default::default();
         let supply = Supply::More;
@@ -109,8 +101,6 @@ impl Replay {
             previous: None,
             has_timer_expired: Cell::new(false),
             trouble: None,
-            pollers: Pollers::new(cycles, stuck_ns),
-            asleep: None,
             waiting,
             calls,
             later,
@@ -131,9 +121,9 @@ impl Replay {
 
     /// None counts for one that has used all its CPU time, since that is not for being too fast.
     pub fn progress(&self) -> Progress {
-        let none = Progress { has_repeated_readings: self.pollers.has_repeated, ..Progress::default() };
-        let (entries, was_ahead) = (self.received - self.entries.len() as u64, self.pacer.is_ahead());
-        if self.check.1 <= self.cpu_limit_ns { Progress { entries, was_ahead, ..none } } else { none }
+        let progress =
+            Progress { entries: self.received - self.entries.len() as u64, was_ahead: self.pacer.is_ahead() };
+        if self.check.1 <= self.cpu_limit_ns { progress } else { Progress::default() }
     }
 
     pub fn keeps_parked(&self, tid: Pid) -> bool {
@@ -186,21 +176,14 @@ impl Replay {
             matches!(self.entries.front(), Some(Entry::Input { tid: of, value: Value::Cycles(_), .. }) if *of == tid);
         if !is_next {
             self.waiting.insert(tid, Asking::Cycles);
-            self.pollers.held_since_ns = monotonic_ns();
         }
         !is_next
     }
 
     fn pop(&mut self) -> Option<Entry> {
         self.note_progress();
-        (self.previous, self.asleep) = (self.entries.front().and_then(Entry::thread), None);
-        self.entries.pop_front().inspect(|entry| self.pollers.note(entry))
-    }
-
-    /// The threads that wait at an `rdtsc`, and may be given their last reading again.
-    fn held_pollers(&self) -> impl Iterator<Item = Pid> {
-        let is_polling = |tid| self.pacer.manner.repeats_readings && self.pollers.is_polling(tid, self.check.1);
-        self.waiting.iter().filter(move |(tid, it)| matches!(it, Asking::Cycles) && is_polling(**tid)).map(|it| *it.0)
+        self.previous = self.entries.front().and_then(Entry::thread);
+        self.entries.pop_front()
     }
 
     /// For a planted bug: if the entry just taken was the last, and for a thread in a write, that write counts as never made.
@@ -218,13 +201,6 @@ impl Replay {
     /// The thread that the first entry is for has asked for something else, or for nothing.
     fn skip_first(&mut self) -> anyhow::Result<()> {
         ensure!(matches!(self.pop(), Some(Entry::Input { value, .. }) if value.is_only_time()), DIFFERS);
-        Ok(())
-    }
-
-    /// A thread that has stopped polling sooner than the first time leaves thousands of readings, so they go without a wait each.
-    fn skip_for_sleeper(&mut self) -> anyhow::Result<()> {
-        self.skip_first()?;
-        self.asleep = self.previous;
         Ok(())
     }
 }
@@ -259,39 +235,16 @@ impl Body {
             }
             return Ok(());
         }
-        let (is_held_back, pollers_due_ns) = (self.is_held_back(), self.let_pollers_go_on().await?);
+        let is_held_back = self.is_held_back();
         let (alarms, wakeup) = (&self.session.alarms, &self.handle.wakeup);
         let Log::Replayed(replay) = &mut self.log else { return Ok(()) };
         let look_ns = replay.pacer.next_look_ns().filter(|_| !is_held_back).unwrap_or(u64::MAX);
         let due_ns = if is_settling { replay.first_since_ns + SETTLING_NS } else { replay.check.0.min(look_ns) };
-        let due_ns = due_ns.min(pollers_due_ns);
         if std::mem::replace(&mut replay.alarm_ns, due_ns) != due_ns {
             alarms.set(due_ns, wakeup)?;
         }
         wakeup.notified().await;
         Ok(())
-    }
-
-    /// The first entry cannot be taken yet, perhaps because it waits for the work of a thread that polls. Returns when to look again.
-    async fn let_pollers_go_on(&mut self) -> anyhow::Result<u64> {
-        let (is_alone, replay) = (self.threads.len() == 1, self.replayed()?);
-        let held = Vec::from_iter(replay.held_pollers());
-        let due_ns = match replay.pollers.has_repeated {
-            true => replay.first_since_ns + POLLING_NS,
-            false => replay.first_since_ns.max(replay.pollers.held_since_ns) + FIRST_POLLING_NS,
-        };
-        let has_turn = |tid: &Pid| matches!(replay.entries.front(), Some(Entry::Input { tid: of, .. }) if of == tid);
-        if is_alone || held.is_empty() || replay.entries.is_empty() || held.iter().all(has_turn) {
-            return Ok(u64::MAX);
-        } else if monotonic_ns() < due_ns {
-            return Ok(due_ns);
-        }
-        for tid in held {
-            self.replayed()?.waiting.remove(&tid);
-            self.replayed()?.pollers.repeat_for(tid);
-            self.release(tid).await?;
-        }
-        Ok(u64::MAX)
     }
 
     /// The first time, a thread had usually done its work in memory before the next one heard from home. So they take turns.
@@ -343,7 +296,6 @@ impl Body {
                         self.release(tid).await?
                     }
                     None if is_timeout && self.thread(tid)?.is_in_timed_wait(key) => self.time_out(tid).await?,
-                    None if is_cycles && self.replayed()?.asleep == Some(tid) => self.replayed()?.skip_for_sleeper()?,
                     None if self.thread(tid)?.call().is_none() => return Ok(false),
                     _ => self.replayed()?.skip_first()?,
                 }
@@ -408,10 +360,6 @@ impl Body {
     async fn match_call(&mut self, tid: Pid, digest: Digest) -> anyhow::Result<bool> {
         match self.asking(tid)? {
             Some(Asking::Call(notice)) => return self.on_call(tid, notice).await.map(|()| true),
-            // It has yet to see what ended its polling the first time.
-            Some(Asking::Cycles) if self.threads.len() > 1 && self.replayed()?.held_pollers().any(|it| it == tid) => {
-                return Ok(false);
-            }
             Some(Asking::Cycles) => bail!(DIFFERS),
             None if self.thread(tid)?.call().is_none() => return Ok(false),
             None => {}
@@ -495,9 +443,7 @@ impl Body {
         let is_idle = cpu_ns == before_ns && !is_runnable && !is_held_back;
         replay.idle_checks = if is_idle { replay.idle_checks + 1 } else { 0 };
         match replay.entries.front() {
-            Some(Entry::Input { value, .. }) if replay.idle_checks > 1 && value.is_only_time() => {
-                replay.skip_for_sleeper()
-            }
+            Some(Entry::Input { value, .. }) if replay.idle_checks > 1 && value.is_only_time() => replay.skip_first(),
             Some(_) if replay.idle_checks > STALLED_CHECKS => {
                 bail!("its replay stalled, with its threads in another order than before")
             }

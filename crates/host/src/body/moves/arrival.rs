@@ -146,9 +146,7 @@ impl Body {
                 None => room,
             };
             let cpu_limit_ns = image.usage.cpu_ns.saturating_add(replay.cpu_ns);
-            let stuck_ns = cpu_limit_ns - replay.cpu_ns / 2;
-            let (pacer, cycles) = (Pacer::new(leader, replay.manner), image.last_readings.cycles);
-            self.log = Log::Replayed(Box::new(Replay::new(room, pacer, cpu_limit_ns, stuck_ns, cycles)));
+            self.log = Log::Replayed(Box::new(Replay::new(room, Pacer::new(leader, replay.manner), cpu_limit_ns)));
             return Ok(());
         } else if let Some(wire) = &plan.pages {
             let bytes = pages::receive(&mut &wire[..], &room).await?;
