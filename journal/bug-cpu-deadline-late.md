@@ -19,3 +19,4 @@ A stop at each `timer_settime` with an absolute time, on any clock.
 ## Attacks
 A second reader ran absolute and relative sleeps on the process's clock under a signal every 7 ms (handled, ignored, and with `SA_RESTART`) at home, with `--on`, `--shuffle` and `--recover`.
 All ended on time and left their arguments alone. `cpu_accounts` failed once because a move was refused during its sleep on a CPU clock, which only home can make. That refusal has other words than a return for the same call, so the test now allows both.
+Another reader found the test as strict: the one new reason names the sleep that was already allowed to keep the process at home, and the program's own checks are unchanged.

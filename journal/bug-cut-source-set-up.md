@@ -26,3 +26,4 @@ None.
 ## Second reader
 The change is as strict: no fault is struck until a family is held at the feeder, the one that it replaces must pass, and the wait's own limit bounds the tries.
 The code before the latest fixes also gave its feeder up once, with four labs on five cores. At that load the set-up fails in other ways too, before and after them: a lab needs about three cores.
+Another reader found the bound of five replacements stricter than before, since it only adds a way to fail.

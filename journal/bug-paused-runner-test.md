@@ -7,7 +7,7 @@
 Not confirmed. The test demanded that no other signal be pending, and a pause can catch a runner with a SIGCHLD from its bodies.
 
 ## Fix
-It asks for the bit of SIGKILL, whatever else is pending. No second reader has checked that yet.
+It asks for the bit of SIGKILL, whatever else is pending. A second reader found it as strict: every frozen runner must still have SIGKILL pending, and a status that cannot be read still fails.
 
 ## Test
 The same.

@@ -39,3 +39,5 @@ By reading, several turns at once could each have filled an allocation for which
 beside what others have allocated. No test shows that. Twenty-three processes of 70 and 120 MB on nodes of 400 MB, after one of 300 MB, all ended well.
 
 `tests/cases/short-read-waits` showed a new bug: a newborn that allocated more in its turn than any node had was never tried, and stayed held. Trials now leave such an allocation out.
+
+A second reader checked the new test of the memory for turns, which went from 30 to 90 simulated seconds: its upper limit is stricter, since the peak is taken over longer, but its lower limit now allows turns three times as long to fill a tenth of home, as the minute's wait requires.

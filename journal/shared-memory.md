@@ -85,3 +85,4 @@ runner sees it coming, and nobody leaves while holding one.
 `a_heavy_user_goes_home_with_its_reason_and_is_not_bounced` failed twice on a loaded machine. Its program has 0.65 s of work, and `--shuffle 50` puts it at home for a third of its stays.
 At about 1 ms an access it finished in those stays, after 4,084 and 4,236 accesses away. Less what it had earned, that is under the 4,000 that send a process home, so roam had done right.
 The program now takes turns until the test has seen it come home, and then as many as before. The limits and the checks are unchanged.
+A second reader found its later changes as strict: `SA_RESTART` only keeps the test's own signal from failing `sem_wait`, and the 32-bit counter is compared in all its bits, beside the 64-bit one.
