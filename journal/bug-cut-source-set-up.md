@@ -27,3 +27,8 @@ None.
 The change is as strict: no fault is struck until a family is held at the feeder, the one that it replaces must pass, and the wait's own limit bounds the tries.
 The code before the latest fixes also gave its feeder up once, with four labs on five cores. At that load the set-up fails in other ways too, before and after them: a lab needs about three cores.
 Another reader found the bound of five replacements stricter than before, since it only adds a way to fail.
+
+## Shared cores
+In the next run of all tests, on 32 cores, two more failed while setting up: in one a node did not answer for 8 s, and in the other a move never reached its point. The machine's load passed 480.
+Each node of these labs needs all of its core, and seventeen tests at a time have more nodes than the machine has cores. So the matrix now runs first, and five at a time on 32 cores (`.config/nextest.toml`).
+No test has changed, but this is an easier condition: the matrix no longer runs on an overloaded machine. That a node with fifty jobs and a part of a core can be silent for so long is still a known issue.

@@ -145,6 +145,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [signalled-too-late](bug-signalled-too-late.md) | A test signalled a process that had already ended |
 | [slow-kill-loop](bug-slow-kill-loop.md) | Held processes that were signalled one by one died before they had a handler |
 | [slow-mapped-file](bug-slow-mapped-file.md) | A process was deaf to signals while its keeper read a large mapped file |
+| [slow-relay-starves](bug-slow-relay-starves.md) | A host with a slow link could starve the one behind it |
 | [slow-server-status](bug-slow-server-status.md) | A reader of a slow server died of SIGKILL |
 | [slow-start-killed](bug-slow-start-killed.md) | A signal killed a held process that slept briefly before it set its handler |
 | [small-pieces-fill-home](bug-small-pieces-fill-home.md) | Workers that filled their home in small arrays were killed |

@@ -3,8 +3,8 @@
 //! Each piece is its length, its bytes, and how much more the feeder has by then.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use roam_protocol::link::FILE_PIECE_BYTES;
@@ -23,6 +23,8 @@ pub const FAMISHED: io::ErrorKind = io::ErrorKind::HostUnreachable;
 /// A host that gains less than a third of what its feeder does in this time would hold up the whole chain behind it.
 const PACE_WINDOW: Duration = Duration::from_millis(500);
 const PACE_DIVISOR: u64 = 3;
+/// With `SILENCE` and `SIGN_OF_LIFE` this is less than `FAMINE`.
+const REFEEDING: Duration = Duration::from_secs(1);
 
 /// Leaves the feeding to another when this node lags, or when `gentle` is set, since its owner needs it.
 pub(crate) async fn feed(mut to: Stream, blob: &Arc<Blob>, mut offset: u64, gentle: &AtomicBool) -> io::Result<()> {
@@ -67,4 +69,11 @@ pub async fn draw(mut from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::
         }
     }
     Ok(())
+}
+
+/// For a host that has given its feeder up at `filled`. If it gets nothing elsewhere either, its own link is at fault, and the host
+/// behind it had better ask for another feeder than starve and turn to home.
+pub async fn step_out_unless_fed(blob: Weak<Blob>, filled: u64) {
+    tokio::time::sleep(REFEEDING).await;
+    blob.upgrade().filter(|blob| blob.filled() == filled).inspect(|blob| blob.set_lags(true));
 }

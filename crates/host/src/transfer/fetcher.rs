@@ -116,6 +116,7 @@ impl Fetcher {
             let Some(peer) = source else { break };
             let Err(error) = self.runner.transport.draw(peer.clone(), blob.clone()).await else { break };
             tracing::debug!(node = %peer.node, %error, "a relay failed");
+            tokio::task::spawn_local(relay::step_out_unless_fed(Arc::downgrade(blob), blob.filled()));
             // After two silences, a process has waited long enough. If the feeder itself has no data, the whole chain would ask at once.
             silences += u32::from(error.kind() == io::ErrorKind::TimedOut);
             if silences == 2 || error.kind() == relay::FAMISHED {
