@@ -14,4 +14,7 @@ A host that has given a feeder up, and has nothing more a second later, steps ou
 The same test, unchanged, which then passed 30 of 30 runs, ten at a time on eight cores.
 
 ## Cost
-A healthy host whose second feeder is dead too feeds nobody until it has kept pace again.
+A healthy host that gets nothing for that second, because its next feeder is dead too or home stalls, never passes that file on. Home or another host then sends one more copy.
+
+## Attacks
+A second reader found no way in which it loses data or hangs a move. Nobody else has run anything against it.
