@@ -21,3 +21,8 @@ On a host that is short of memory, more reads go home. `FromRunner` and `Terms` 
 
 ## Attacks
 Two readers that started together in the cgroup v2 machine never finished, before this fix too. That was another bug: [starved-calls](bug-starved-calls.md).
+
+## Open again
+The case had passed four times running. On another boot of the machine it failed at 9dfbfdc, because the readers had not finished after 60 s. Nobody was killed.
+In a copy of the case that also sampled both nodes, a00c126 was as slow: one reader finished every 4 or 5 s, the rest slept, and the host used 230 MB of its 1 GB.
+The suspect is the pacing of a runner's calls beside another user's guest (`host/src/session/pace.rs`). That is not confirmed, and there was no time to try a fix. The case is unchanged, and marked as expected to fail.

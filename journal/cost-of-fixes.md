@@ -16,8 +16,29 @@ The figures are efficiencies, in the order of the runs. Each run has a seed and 
 
 The runs of one commit differ by up to 0.11, which would hide a cost of a few points. Sweep forwards 6% more calls, and threads 3% more.
 
+The same comparison after the fixes to calls, placement, stalls and recovery:
+
+| workload | `dc0dbba` | `9dfbfdc` |
+|---|---|---|
+| farm | 0.973; 0.957; 0.983 | 0.926; 0.994; 0.961 |
+| sweep | 0.903; 0.897; 0.912 | 0.971; 0.944; 0.945 |
+| pool | 0.885; 0.883; 0.870 | 0.807; 0.895; 0.818 |
+| threads | 0.885; 0.904; 0.927 | 0.877; 0.911; 0.959 |
+
+**The pool has probably lost some six points.** The cause has not been looked for. The others are within the spread of `dc0dbba`'s six runs.
+
 ## Single calls
-A write to a pipe, socket or terminal by a threaded process at home is now watched, and takes some 60 µs longer ([resized-window](bug-resized-window.md)).
+| what | cost | for |
+|---|---|---|
+| a write to a pipe, socket or terminal by a threaded process at home | 60 to 130 µs more | [resized-window](bug-resized-window.md) |
+| opening a file to read it at home, in a job that has spread | 110 µs instead of 5 | [proc-cpu-time](bug-proc-cpu-time.md) |
+| a frequent call away, made outside the C library or by a static program | 24 to 76 µs instead of under one | [patched-code](bug-patched-code.md) |
+| a private `mmap` of 2 MB or more at home | a stop | [small-pieces-fill-home](bug-small-pieces-fill-home.md) |
+
+## Availability
+- Held processes' turns take up to a quarter of home's cores, and a large process waits 2 s or more for home's last memory.
+- While a file server is mounted, each deputy has one more thread.
+- [recovery.md](../docs/recovery.md#what-is-not-recovered) now says that a process which is larger than every remaining node is not recovered. It was not before either, but the document had implied so.
 
 ## Protocol
 The protocol's digest has changed, so a node with these fixes exchanges no work with one without. The upgrade waits for a node's jobs to end, as any such upgrade does.

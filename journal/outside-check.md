@@ -65,3 +65,6 @@ The known bugs are told from the records, by their likeness to a case. Whether a
 It had 15 runs of seeds from 1000 to 1024, at 7722aae, e45068c, 53d31f9 and 5606b7a, while fixes were landing: 387 faults, 3,805 processes and 3,090 moves seen. Three had wider clients, and four of the 16 planned runs were left out for lack of time.
 It saw `write-under-timer`, `main-thread-signal`, `killed-but-succeeds`, `loss-after-reset`, a body beside its replay, and `held-outruns-kill`, which was new. All of those have been mended.
 It also saw `host-disk-stall`, `replay-cpu-clock`, probably `exit-in-move-time`, the same three breaches in `commands`, and once unequal shares: after 40 s, two users made 328 and 194 steps in 6 s.
+
+## Not yet checked
+No whole check has been made since a00c126. The fixes to calls, CPU time, signals, placement, memory, stalls and recovery that came after it have been tried only by their cases, by `make test` and by a few single storms.
