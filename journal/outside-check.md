@@ -66,5 +66,16 @@ It had 15 runs of seeds from 1000 to 1024, at 7722aae, e45068c, 53d31f9 and 5606
 It saw `write-under-timer`, `main-thread-signal`, `killed-but-succeeds`, `loss-after-reset`, a body beside its replay, and `held-outruns-kill`, which was new. All of those have been mended.
 It also saw `host-disk-stall`, `replay-cpu-clock`, probably `exit-in-move-time`, the same three breaches in `commands`, and once unequal shares: after 40 s, two users made 328 and 194 steps in 6 s.
 
-## Not yet checked
-No whole check has been made since a00c126. The fixes to calls, CPU time, signals, placement, memory, stalls and recovery that came after it have been tried only by their cases, by `make test` and by a few single storms.
+## A part of the check, at 3582ddf
+No whole check has been made since a00c126. After the later fixes there was time for five runs, on four cores, so that each node had 0.6 of one. None was repeated, and the list of promises does not include them.
+
+| seed | faults | processes | cores busy | broken |
+|---|---|---|---|---|
+| 3000 small | 27 | 134 | 67% | P11, 3 times. The first was a signal that was handled after 3.2 s |
+| 3001 large | 22 | 100 | 71% | nothing |
+| 3002 brisk `--recover` | 95 | 126 | 81% | P4, and with it A2, B17, P6 and P7, once |
+| 3003 tight | 8 | 79 | 65% | nothing |
+| 3004 mixed `--recover` | 15 | 125 | 82% | nothing |
+
+In 3002 a process was being recovered when its link to n0 broke, 3 s after the last fault there, which had killed its runners. It ended by SIGPWR, since both copies of its image had been lost too.
+Neither breach has been diagnosed or has a case, and it is not known whether the later fixes caused them.
