@@ -94,13 +94,15 @@ impl Listener {
                 error = listener.send_pieces() => error.into(),
                 error = listener.job.cache.serve(&listener.host.cache) => error.into(),
             };
+            let reason = format!("{error:#}");
+            listener.host.set_ended(reason.clone());
             // The link has ended, but the host may not know that. Its bodies are not lost until they have surely stopped.
             tokio::select! {
                 biased;
                 () = listener.wait_out_lease() => {}
                 Ok(()) = listener.link_anew() => {}
             }
-            listener.lose(format!("{error:#}"));
+            listener.lose(reason);
         });
         Ok(host)
     }

@@ -51,6 +51,8 @@ pub struct Host {
 enum State {
     Dialling,
     Up,
+    /// The link has ended, but its bodies may not have stopped yet.
+    Ended(String),
     Lost(String),
 }
 
@@ -101,6 +103,10 @@ impl Host {
             .send_if_modified(|state| *state == State::Dialling && std::mem::replace(state, State::Up) != State::Up);
     }
 
+    pub fn set_ended(&self, reason: String) {
+        self.state.send_replace(State::Ended(reason));
+    }
+
     pub fn set_lost(&self, reason: String) {
         self.state.send_replace(State::Lost(reason));
     }
@@ -137,11 +143,14 @@ impl Host {
         Arc::strong_count(&self.users) > 1
     }
 
-    /// Waits until the link is up.
+    /// Waits until the link is up. One that has ended takes no new body, which would only be lost with the old ones.
     pub async fn reserved(self: Arc<Self>, reservation: u64) -> anyhow::Result<ReservedHost> {
         let _user = self.users.clone();
-        self.state.subscribe().wait_for(|state| *state != State::Dialling).await?;
-        self.why_lost().map_or(Ok(ReservedHost { host: self, reservation, _user }), |reason| Err(anyhow!(reason)))
+        let state = self.state.subscribe().wait_for(|state| *state != State::Dialling).await?.clone();
+        match state {
+            State::Ended(reason) | State::Lost(reason) => Err(anyhow!(reason)),
+            State::Dialling | State::Up => Ok(ReservedHost { host: self, reservation, _user }),
+        }
     }
 
     /// The answer to `look`.
