@@ -116,7 +116,6 @@ impl Process {
         let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
         let tracee = thread.tracee.clone();
         let is_asleep = Interrupted::of(&tracee, &tracee.registers()?, Entry::default()).is_some();
-        disguise_cpu_timer(&tracee, signal)?;
         let disposition = Disposition::of(&tracee, signal)?;
         if self.put_aside(tid, disposition.action, is_asleep)? {
             if is_asleep {
@@ -124,6 +123,8 @@ impl Process {
             }
             return self.proceed(tid, 0);
         }
+        // Not before, since a signal that was put aside is known again by the keeper's name on it.
+        disguise_cpu_timer(&tracee, signal)?;
         self.thread(tid)?.fatal_signal = (disposition.action == Action::Terminate).then_some(signal);
         if disposition.action == Action::Terminate && self.threads.len() > 1 {
             self.job.last_fatal_signal.set(Some((signal, roam_os::clock::monotonic_ns())));
