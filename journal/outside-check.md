@@ -5,6 +5,36 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
+## At be4c130
+Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 407 faults, 4,182 processes, 2,429 moves seen. The last column names rows of the list.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 4000 small | 24 | 342 | 168 | 15 | 0 | 57% | nothing |
+| 4000 small `--recover` | 23 | 224 | 201 | 7 | 6 | 68% | nothing |
+| 4001 large | 16 | 132 | 23 | 17 | 0 | 43% | nothing |
+| 4001 large `--recover` | 14 | 96 | 45 | 0 | 13 | 65% | nothing |
+| 4002 brisk | 90 | 374 | 349 | 80 | 0 | 63% | B11, B17, P14 |
+| 4002 brisk `--recover` | 93 | 213 | 362 | 23 | 73 | 71% | nothing |
+| 4003 tight | 10 | 87 | 49 | 3 | 0 | 59% | nothing |
+| 4003 tight `--recover` | 9 | 55 | 28 | 0 | 1 | 76% | P5 |
+| 4004 mixed | 25 | 274 | 78 | 24 | 0 | 54% | nothing |
+| 4004 mixed `--recover` | 25 | 250 | 86 | 3 | 9 | 57% | nothing |
+| 4005 calm | 6 | 58 | 33 | 7 | 0 | 90% | nothing |
+| 4005 calm `--recover` | 6 | 59 | 51 | 0 | 8 | 90% | nothing |
+| 4006 crowd | 22 | 695 | 325 | 55 | 0 | 70% | B11, P14 |
+| 4006 crowd `--recover` | 26 | 818 | 575 | 3 | 71 | 70% | nothing |
+| 4007 packed | 9 | 288 | 27 | 11 | 0 | 68% | P4 |
+| 4007 packed `--recover` | 9 | 217 | 29 | 1 | 8 | 65% | nothing |
+
+`commands`: all 32 held.
+
+| run | what the record shows | cause |
+|---|---|---|
+| 4002 and 4006 | a newborn that had been held waited for ever for its CPU timer's signal, once in each | **new**, and mended: [held-cpu-timer](bug-held-cpu-timer.md) |
+| 4007 | the kernel killed a held process at home, 3 s after the start. Two jobs had grown there at once by touching memory that they had reserved, a guest of 193 MB had to come home, and a held process ran for each of its signals | **open**, and without a case of its own. It is an instance of a known issue: such growth at home is seen only by samples. Natively the two jobs would have needed twice home's memory |
+| 4003 `--recover` | a job outlived the killing of its keeper | a flaw of the recorder. It reads the keeper's PID from a file that the job's user keeps rewriting, and does not check its `kill`. The user's log has a rewrite within the 18 ms of that `kill`, and the keeper went on to move the job's processes and to record its end |
+
 ## At a00c126
 Each run had seven cores of its own, nothing was left out, and none was repeated. In all: 16 runs, 387 faults, 3,523 processes, 2,331 moves seen. The last column names rows of the list.
 
@@ -40,7 +70,7 @@ They were run once without roam. One check failed there, on the ticks in a `SIGC
 | 2008 small | 22 | 123 | 358 | 8 | 0 | 88% | B6, R3, C4 |
 | 2008 small `--recover` | 24 | 154 | 383 | 3 | 12 | 77% | B6, B11, R3, V1, V3, C4, C5 |
 
-## Each breach
+## Each breach at a00c126 and 8d70a82
 The known bugs are told from the records, by their likeness to a case. Whether a case is still open is in [the index](bugs.md).
 
 | | run | what the record shows | bug |
@@ -67,7 +97,7 @@ It saw `write-under-timer`, `main-thread-signal`, `killed-but-succeeds`, `loss-a
 It also saw `host-disk-stall`, `replay-cpu-clock`, probably `exit-in-move-time`, the same three breaches in `commands`, and once unequal shares: after 40 s, two users made 328 and 194 steps in 6 s.
 
 ## A part of the check, at 3582ddf
-No whole check has been made since a00c126. After the later fixes there was time for five runs, on four cores, so that each node had 0.6 of one. None was repeated, and the list of promises does not include them.
+Five runs were made on four cores, so that each node had 0.6 of one. None was repeated, and the list of promises does not include them.
 
 | seed | faults | processes | cores busy | broken |
 |---|---|---|---|---|
@@ -77,5 +107,10 @@ No whole check has been made since a00c126. After the later fixes there was time
 | 3003 tight | 8 | 79 | 65% | nothing |
 | 3004 mixed `--recover` | 15 | 125 | 82% | nothing |
 
-In 3002 a process was being recovered when its link to n0 broke, 3 s after the last fault there, which had killed its runners. It ended by SIGPWR, since both copies of its image had been lost too.
-Neither breach has been diagnosed or has a case, and it is not known whether the later fixes caused them.
+In 3002 a replay was given to a link that had broken seconds before, and was lost with it. That is mended: [replay-on-dead-link](bug-replay-on-dead-link.md).
+The process would probably have ended all the same, since both copies of its image had been lost too.
+
+In 3000 the three signals waited out a stall that was not of one node. Between 4.0 and 8.6 s all four jobs, of two homes, stood still for seconds, at home and away, and went on at the same instants, 6.55 and 8.55 s.
+A daemon that was killed then took 1.3 s to be started again, against 0.08 s for the run's other three. Programs outside roam that start no process or thread ran on, and leases were renewed.
+Separate keepers of separate homes share only the kernel and the disk, and other labs were running out of memory on the same kernel seconds later. So the likely cause is a lock of the kernel's that forks and new threads need.
+That is an inference: the record does not show which lock, or who held it. At be4c130 all 422 signals that were judged were handled in time.
