@@ -28,6 +28,15 @@ function gettimeofday
 function time
     mov edi, {coarse_wall_clock}
     read_clock .Lask_time
+    # Home's coarse clock lies between this one and the fine one. If a second ends between them, only home can tell.
+    cmp edx, 900000000
+    jb .Ltime_known
+    mov r8, rax
+    mov edi, {wall_clock}
+    read_clock .Lask_time
+    cmp rax, r8
+    jne .Lask_time
+.Ltime_known:
     mov rdi, [rsp - 8]
     test rdi, rdi
     jz .Ltime_done

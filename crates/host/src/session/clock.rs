@@ -65,6 +65,12 @@ impl Clock {
         self.home.borrow().read_ns(clock, host_ns())
     }
 
+    /// Whether home's coarse wall clock may have begun a second that its lower bound has not.
+    pub fn is_second_in_doubt(&self) -> bool {
+        let second = |clock| self.read_ns(clock).map(|ns| ns / 1_000_000_000);
+        second(libc::CLOCK_REALTIME_COARSE) < second(libc::CLOCK_REALTIME)
+    }
+
     pub fn read_cycles(&self) -> u64 {
         self.home.borrow_mut().read_cycles(host_ns())
     }

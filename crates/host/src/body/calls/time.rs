@@ -52,6 +52,8 @@ impl Body {
                 let ns = self.given_time(tid, notice, libc::CLOCK_REALTIME)?;
                 ns.map(|ns| put_unless_null(args[0], &[ns / NS_PER_S, ns % NS_PER_S / NS_PER_US], 0))
             }
+            // A replay could not tell which readings had gone home.
+            libc::SYS_time if !self.log.is_on() && self.session.clock.is_second_in_doubt() => None,
             libc::SYS_time => {
                 let seconds = self.given_time(tid, notice, libc::CLOCK_REALTIME_COARSE)?.map(|ns| ns / NS_PER_S);
                 seconds.map(|seconds| put_unless_null(args[0], &[seconds], seconds as i64))
