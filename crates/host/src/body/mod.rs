@@ -170,6 +170,8 @@ impl Body {
             self.patch(site).await
         } else if let Some(tid) = self.next_waking() {
             self.wake(tid).await
+        } else if let Some((tid, deadline)) = self.next_long_wait() {
+            self.look_at_wait(tid, deadline).await
         } else if let Some((tid, notice)) = self.next_stalled().or_else(|| self.next_notice()) {
             self.session.pace.note_call();
             if self.waits_for_turn(tid, notice)? { Ok(()) } else { self.on_call(tid, notice).await }

@@ -1,7 +1,9 @@
 //! Futex waits, whose deadlines are in home's time but which have to sleep in the host's kernel.
 //!
 //! The thread makes the call from the stub instead, with a timeout of the runner's. It only ever wakes early, and then
-//! waits again.
+//! waits again. That would fail if its word had changed without a wake-up, so a long wait has no timeout, and the runner ends it.
+
+use std::io;
 
 use libc::{
     FUTEX_CLOCK_REALTIME, FUTEX_CMD_MASK, FUTEX_LOCK_PI, FUTEX_LOCK_PI2, FUTEX_WAIT, FUTEX_WAIT_BITSET,
@@ -17,12 +19,16 @@ use roam_protocol::replay::Digest;
 use roam_stub::code;
 
 use crate::body::Body;
-use crate::body::thread::Unfinished;
+use crate::body::thread::{State, Unfinished};
 use crate::session::Clock;
 
 const NS_PER_S: u64 = 1_000_000_000;
 /// A wait for the wall clock looks up this often, in case home's has been set forward.
 const WALL_WATCH_NS: u64 = NS_PER_S;
+/// A timeout that is no longer than this never ends early: see `host_span_ns`.
+const SHORT_NS: u64 = NS_PER_S;
+/// Keeps the runner from spinning while home's clock stands still just before a deadline.
+const LEAST_LOOK_NS: u64 = 100_000;
 const TIMEOUT: usize = 3;
 
 /// A thread that is waiting from the stub.
@@ -32,6 +38,8 @@ pub struct Waiting {
     wait: Wait,
     /// A clock of home's, and the reading at which the wait ends.
     deadline: Option<(i32, u64)>,
+    /// Set for a long wait: when the runner next looks at that clock.
+    look_ns: Option<u64>,
     /// Stands for its timeout in the log.
     pub key: Option<u32>,
 }
@@ -62,7 +70,9 @@ impl Waiting {
             _ => stopped.r12 as i64,
         };
         let is_early = || self.deadline.is_some_and(|(id, deadline_ns)| clock.read_ns(id) < Some(deadline_ns));
-        if result == EINTR || is_restart(result) || result == -i64::from(libc::ETIMEDOUT) && is_early() {
+        if self.look_ns.is_some() && is_restart(result) && !is_early() {
+            return self.registers.after_call(-i64::from(libc::ETIMEDOUT));
+        } else if result == EINTR || is_restart(result) || result == -i64::from(libc::ETIMEDOUT) && is_early() {
             *unfinished = Some(Unfinished::Wait(self.wait));
             return self.registers;
         }
@@ -113,8 +123,12 @@ impl Body {
                 _ => (libc::CLOCK_MONOTONIC, given_ns),
             }
         });
-        if let Some((id, deadline_ns)) = deadline {
-            let mut host_ns = host_span_ns(deadline_ns.saturating_sub(clock.read_ns(id).unwrap_or(0)));
+        let (left_ns, mut look_ns) = (deadline.map_or(0, |deadline| left_ns(clock, deadline)), None);
+        if left_ns > SHORT_NS && matches!(command(&args), FUTEX_WAIT | FUTEX_WAIT_BITSET) {
+            (args[TIMEOUT], look_ns) = (0, Some(self.plan_look(left_ns)?));
+            args[1] &= !(FUTEX_CLOCK_REALTIME as u64);
+        } else if let Some((id, _)) = deadline {
+            let mut host_ns = host_span_ns(left_ns);
             if id == libc::CLOCK_REALTIME {
                 host_ns = host_ns.min(WALL_WATCH_NS);
                 let command = if command(&args) == FUTEX_LOCK_PI { FUTEX_LOCK_PI2 } else { command(&args) };
@@ -132,6 +146,39 @@ impl Body {
         let mut entering = registers.at(code::call());
         entering.set_args(args);
         tracee.set_registers(entering)?;
-        Ok(Some(Waiting { registers, wait, deadline, key }))
+        Ok(Some(Waiting { registers, wait, deadline, look_ns, key }))
     }
+
+    /// Alarms cannot be cancelled, so none is set for later than the next whole second.
+    fn plan_look(&self, left_ns: u64) -> io::Result<u64> {
+        let now_ns = monotonic_ns();
+        let look_ns =
+            now_ns.saturating_add(left_ns.max(LEAST_LOOK_NS)).min((now_ns + 1).next_multiple_of(WALL_WATCH_NS));
+        self.session.alarms.set(look_ns, &self.handle.wakeup).map(|()| look_ns)
+    }
+
+    pub fn next_long_wait(&self) -> Option<(Pid, (i32, u64))> {
+        self.threads.iter().find_map(|(tid, thread)| match &thread.state {
+            State::InFutex(waiting) if waiting.look_ns? <= monotonic_ns() => Some((*tid, waiting.deadline?)),
+            _ => None,
+        })
+    }
+
+    /// Ends the wait if its deadline has passed.
+    pub async fn look_at_wait(&mut self, tid: Pid, deadline: (i32, u64)) -> anyhow::Result<()> {
+        let left_ns = left_ns(&self.session.clock, deadline);
+        if left_ns == 0 {
+            self.park(tid).await?;
+            return self.release(tid).await;
+        }
+        let look_ns = self.plan_look(left_ns)?;
+        if let State::InFutex(waiting) = &mut self.thread(tid)?.state {
+            waiting.look_ns = Some(look_ns);
+        }
+        Ok(())
+    }
+}
+
+fn left_ns(clock: &Clock, (id, deadline_ns): (i32, u64)) -> u64 {
+    deadline_ns.saturating_sub(clock.read_ns(id).unwrap_or(0))
 }
