@@ -22,7 +22,7 @@ The process is still frozen if such a mapping is writable or executable, or has 
 A second file that changes on the way is seen. `MADV_POPULATE_READ` met the guards ([mended](bug-stale-on-the-way.md)). These were only read:
 - A failed return leaves the body paused or still covered, and forks wait for the end of the move, so no child inherits a guard.
 - A return for a call did not cover a file that changed in the same moment, and could let the body run for a round trip. Now every long return does.
-- A private futex wait without a timeout, on a word of the read-only mapping itself, still gives EFAULT during the return.
+- A private futex wait without a timeout, on a word of the read-only mapping itself, gave EFAULT during the return ([mended](bug-stale-futex.md)).
 
 A second reader has checked the filter's unit test. It allows just these two kinds of advice more, and only at the gate. A guest that jumps there can make only its own memory fault, as it can with `munmap`,
 and the page tables are charged to its cgroup. `stale-during-return` also passes on the code before this fix, which never let the process run.

@@ -227,6 +227,9 @@ impl Body {
             return self.ask(tid, Request::TakeSignals, Then::TakeSignals);
         }
         thread.awaits_timer_signal = false;
+        if self.waits_on_covered(tid)? {
+            return Ok(());
+        }
         self.set_stop_timer(tid).await?;
         let state = match self.thread(tid)?.take_wait() {
             Some(wait) => self.enter_wait(tid, wait)?.map(|waiting| State::InFutex(Box::new(waiting))),

@@ -5,10 +5,13 @@
 
 use std::ops::Range;
 
+use roam_abi::filter;
 use roam_image::memory::{overlaps, span};
 use roam_image::script::{Script, is_error};
 use roam_os::maps;
+use roam_protocol::Pid;
 use roam_protocol::ranges::Ranges;
+use roam_stub::layout::CODE;
 
 use crate::body::Body;
 
@@ -26,6 +29,15 @@ impl Body {
             let is_data = self.regions.overlapping(range.clone()).all(|it| it.protection & !libc::PROT_READ == 0);
             if !is_data || !maps::own_pages(&leader.task()?.pagemap()?, range.clone(), false)?.is_empty() {
                 return Ok(false);
+            }
+            // A private futex call does not otherwise come to the runner.
+            if !self.watched.contains(&range) {
+                let mut script = Script::default();
+                script.wear(&filter::watch(std::slice::from_ref(&range), CODE));
+                if script.run(&leader).await.is_err() {
+                    return Ok(false);
+                }
+                self.watched.push(range.clone());
             }
             let [start, len] = span(&range);
             let result = Script::one(&leader, libc::SYS_madvise, &[start, len, MADV_GUARD_INSTALL]).await?;
@@ -46,6 +58,12 @@ impl Body {
             script.attempt(libc::SYS_madvise, &[start, len, MADV_GUARD_REMOVE]);
         }
         Ok(script.run(&self.tracee(self.pid)?).await.map(drop)?)
+    }
+
+    /// Whether the parked thread would go back into a futex wait whose word the kernel cannot read now.
+    pub fn waits_on_covered(&mut self, tid: Pid) -> anyhow::Result<bool> {
+        let may_be = !self.covered.is_empty() && self.thread(tid)?.wait().is_some();
+        Ok(may_be && self.is_covered(self.threads[&tid].tracee().registers()?.rdi))
     }
 
     pub fn is_covered(&self, address: u64) -> bool {

@@ -170,7 +170,7 @@ impl Body {
             return Ok(false);
         }
         let Some(count) = filter::watched_arguments(nr) else { return Ok(filter::is_stopped_on_disk(nr)) };
-        let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address));
+        let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address) || self.is_covered(*address));
         Ok(!match nr as i64 {
             libc::SYS_madvise => is_given_shared && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK),
             libc::SYS_sigaltstack => is_given_shared || tracee.read_words(args[0]).is_ok_and(|[at]| self.is_shared(at)),
