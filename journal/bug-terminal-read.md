@@ -17,5 +17,4 @@ Like that, it can end late by its length once, since the keeper does not see a n
 A look at the descriptor for each short or interrupted read that the keeper sees.
 
 ## Attacks
-Reading the code shows a gap that remains: where the keeper has seen a read begin, it counts `VTIME` from then and not from the latest byte (`tests/cases/trickling-terminal`).
-Linux does not tell when that came. Counting from the wake-up instead would need a way to tell it from a timeout, which has the same result.
+Reading the code showed a gap: where the keeper had seen a read begin, it counted `VTIME` from then and not from the latest byte ([mended](bug-trickling-terminal.md)).

@@ -207,6 +207,7 @@ impl Thread {
     pub fn park(&mut self) -> io::Result<()> {
         let registers = waits::without_restart_call(self.tracee.registers()?);
         if let Some(nr) = registers.call() {
+            self.entry.note_bytes(&self.tracee, &registers);
             self.entry.began_ns.get_or_insert_with(monotonic_ns);
             let interrupted =
                 Interrupted::of(&self.tracee, &registers, self.entry).filter(|_| !self.is_idling(&registers));
@@ -309,6 +310,8 @@ impl Thread {
         let registers = self.tracee.registers()?;
         let (Progress::Done(result), idle) = (slot.progress(&registers), slot.idle(registers)) else { return Ok(()) };
         let Some(leaving) = self.exit_if_cut(idle, result, has_rivals) else { return Ok(()) };
+        // The call has more likely ended by itself.
+        self.entry.timed_bytes = result.max(0) as u64;
         self.tracee.set_registers(leaving)?;
         self.slot.iter().for_each(|slot| slot.mailbox.post(leaving.orig_rax, leaving.args()));
         Ok(())

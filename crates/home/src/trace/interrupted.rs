@@ -40,6 +40,8 @@ pub struct Entry {
     pub deadline_ns: Option<u64>,
     /// Of the present call. For one made natively, this is only when it was first interrupted.
     pub began_ns: Option<u64>,
+    /// So many bytes of a terminal's read are known to have come by then, or to have been followed by a whole timeout.
+    pub timed_bytes: u64,
     /// What the latest sleep found where it is to put the time left.
     time_left: Option<[u8; TIMESPEC_LEN]>,
     /// Of the control buffer of the latest watched call.
@@ -67,6 +69,15 @@ impl Entry {
         }
     }
 
+    /// For a thread that has trapped at the exit of a call. A terminal's timeout starts again with each byte, and Linux does
+    /// not tell when the latest came. Counting from now is never early.
+    pub fn note_bytes(&mut self, thread: &Tracee, registers: &Registers) {
+        let has_more = registers.result() > std::mem::take(&mut self.timed_bytes) as i64;
+        if has_more && Transfer::new(thread, registers.orig_rax, registers.args()).is_raw_read() {
+            self.began_ns = None;
+        }
+    }
+
     /// Takes back what the call wrote only because it was woken. A sleep that runs its course writes nothing, and programs that
     /// pass one structure twice rely on it.
     pub fn unwrite(&self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
@@ -83,7 +94,7 @@ impl Entry {
 pub struct Resumed {
     nr: u64,
     args: [u64; 6],
-    done: u64,
+    pub done: u64,
     pub expiry_ns: Option<u64>,
     pub is_expired: bool,
     output: Output,
