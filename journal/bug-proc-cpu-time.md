@@ -17,7 +17,7 @@ under `/proc`, the process is followed for 32 calls, and for 32 more after each 
 At home, in a job that has spread, opening a file to read it and closing it takes 104 to 121 µs instead of 5 (lab, two runs of 20,000 on a busy virtual machine). Every process at home is interrupted once.
 
 ## What is left
-A reader at home that keeps such a file open and makes more than 32 calls between its reads is followed only within its budget. So is one that has a seccomp filter of its own.
+A reader at home that has a seccomp filter of its own is followed only within its budget. One that keeps the file open was [mended later](bug-kept-stat-file.md).
 
 ## Attacks
 A second reader found that the interruption cut some waits short: see [first-departure](bug-first-departure.md). Opens were also tried in processes with seccomp filters of their own, an undumpable one, one that waits at a FIFO

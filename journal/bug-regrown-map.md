@@ -9,7 +9,7 @@ A return [drops the pages past the file's end](bug-truncated-map.md), but by the
 ## Fix
 The keeper maps the first page of each such local file privately, and marks it (`os::canary`). Linux discards that page when the file is emptied, and a return that finds the mark gone drops all of the file's pages.
 
-A file that is only cut to a shorter length, or is on a file server, still keeps them: `tests/cases/partly-regrown-map`. To know how short it had been would take a page at home for each one that the process changes.
+[partly-regrown-map](bug-partly-regrown-map.md) is about a file that is only cut to a shorter length, or is on a file server.
 
 ## Test
 `tests/cases/regrown-map`.

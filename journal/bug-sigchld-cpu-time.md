@@ -16,7 +16,7 @@ The keeper adds the time away when a handler gets the signal, at home or away, a
 A wait for SIGCHLD with details stops at its exit too.
 
 ## What is left
-A `signalfd` gives the kernel's figures, because the keeper does not see reads at home. `tests/cases/signalfd-cpu-time` shows it.
+A `signalfd` gave the kernel's figures, which has been [mended since](bug-signalfd-cpu-time.md).
 
 ## Attacks
 A second reader checked in the same four ways as for [deadlines](bug-cpu-deadline-late.md) that a handler gets the time once, not twice. That found nothing, but the siblings [zombie-cpu-time](bug-zombie-cpu-time.md) and [orphan-cpu-time](bug-orphan-cpu-time.md) were real.

@@ -16,4 +16,4 @@ For a zombie it is amended from the account that the parent has been handed.
 The keeper reads one more small file for each such read that it sees.
 
 ## What is left
-A zombie's other files, those under `task`, and a zombie whose parent is outside the job still lack the time away.
+A zombie whose parent is outside the job still lacks the time away. The other files were [mended later](bug-kept-stat-file.md).

@@ -85,7 +85,14 @@ pub(crate) fn spoilt_rule(nr: u64) -> &'static Rule<bool> {
     const UNLESS_INSTANT: Rule<bool> = cases! { is!(3: 0) => Rule::Always(false), else Rule::Always(true) };
     const IF_FOR_ALL: Rule<bool> =
         cases! { has!(2: libc::MSG_WAITALL) => Rule::Always(true), else Rule::Always(false) };
+    // One that submits something returns their number, however its wait ends.
+    const IF_ONLY_WAITING: Rule<bool> = cases! {
+        is!(2: 0) => Rule::Always(false),
+        is!(1: 0) => Rule::Always(true),
+        else Rule::Always(false),
+    };
     match nr as u32 {
+        nr if nr == __NR_io_uring_enter => &IF_ONLY_WAITING,
         nr if nr == __NR_recvmsg => &IF_FOR_ALL,
         nr if [__NR_epoll_wait, __NR_epoll_pwait].contains(&nr) => &UNLESS_INSTANT,
         nr if [__NR_epoll_pwait2, __NR_rt_sigtimedwait, __NR_semop, __NR_semtimedop, __NR_io_getevents]

@@ -143,6 +143,16 @@ pub fn refresh(script: &mut Script, mapping: &Mapping) {
     advise(script, mapping);
 }
 
+/// For a deputy's mapping of a file, whose body can take this advice back unseen. `refresh` gives what is left of it again.
+pub fn take_back_advice(script: &mut Script, mapping: &Mapping) {
+    let [start, len] = span(&mapping.range);
+    for (given, opposite) in [(Trait::DontFork, libc::MADV_DOFORK), (Trait::DontDump, libc::MADV_DODUMP)] {
+        if matches!(mapping.backing, Backing::File { .. }) && mapping.traits.contains(&given) {
+            script.call(libc::SYS_madvise, &[start, len, opposite as u64]);
+        }
+    }
+}
+
 /// Unmaps everything but `kept`, which must be in order of address, and the zone.
 pub fn unmap_all_but(script: &mut Script, kept: impl Iterator<Item = Range<u64>>) {
     let mut kept: Vec<_> = kept.chain([ZONE, USER_END..USER_END]).collect();

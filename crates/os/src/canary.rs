@@ -1,9 +1,12 @@
-//! Finding out whether a file has been emptied, even if it has grown again since.
+//! Finding out how short a file has been, even if it has grown again since.
 //!
 //! A truncation discards the pages past the new end in every private mapping, and nothing else takes a changed one away.
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use roam_abi::cpu::PAGE;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
@@ -11,35 +14,57 @@ use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::check;
 
+/// Each mark takes a page of memory. In a larger range they are spread evenly.
+const MOST_MARKS: u64 = 64;
+/// Once this process has so many, a canary gets only one.
+const MOST_MARKS_IN_ALL: u64 = 2048;
+
+static MARKS_IN_ALL: AtomicU64 = AtomicU64::new(0);
+
 type Mark = [u8; 16];
 type Transfer = unsafe extern "C" fn(i32, *const libc::iovec, u64, *const libc::iovec, u64, u64) -> isize;
 
-/// A private mapping of a file's first page, with a mark in it.
+/// A private mapping of a part of a file, with a mark in its pages.
 pub struct Canary {
     address: usize,
+    offsets: Range<u64>,
+    /// From one mark to the next.
+    step: u64,
     mark: Mark,
 }
 
 impl Canary {
-    /// Fails if the file is empty.
-    pub fn new(file: &File) -> io::Result<Self> {
-        let (mut mark, protection) = (Mark::default(), ProtFlags::READ | ProtFlags::WRITE);
+    /// `offsets` starts at a page. Fails if it is empty, or the file ends before it.
+    pub fn new(file: &File, offsets: Range<u64>) -> io::Result<Self> {
+        let (mut mark, len) = (Mark::default(), offsets.end.saturating_sub(offsets.start));
         getrandom(&mut mark, GetRandomFlags::empty())?;
+        let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the kernel chooses an address that is free.
-        let page = unsafe { mmap(std::ptr::null_mut(), PAGE as usize, protection, MapFlags::PRIVATE, file, 0) }?;
-        let canary = Self { address: page as usize, mark };
-        canary.transfer(libc::process_vm_writev, &mut mark).map(|()| canary)
+        let start = unsafe { mmap(std::ptr::null_mut(), len as usize, protection, flags, file, offsets.start) }?;
+        let marks = if MARKS_IN_ALL.load(Relaxed) < MOST_MARKS_IN_ALL { MOST_MARKS } else { 1 };
+        let canary = Self { address: start as usize, offsets, step: len.div_ceil(marks).next_multiple_of(PAGE), mark };
+        MARKS_IN_ALL.fetch_add(canary.marked().count() as u64, Relaxed);
+        canary.marked().try_for_each(|offset| canary.transfer(libc::process_vm_writev, offset, &mut mark))?;
+        Ok(canary)
     }
 
-    pub fn is_gone(&self) -> bool {
-        let mut found = Mark::default();
-        self.transfer(libc::process_vm_readv, &mut found).is_ok() && found != self.mark
+    /// The offset of the first page that has lost its mark, and is part of the file again.
+    pub fn first_gone(&self) -> Option<u64> {
+        self.marked().find(|offset| {
+            let mut found = Mark::default();
+            self.transfer(libc::process_vm_readv, *offset, &mut found).is_ok() && found != self.mark
+        })
     }
 
-    /// A plain access would raise SIGBUS while the file is empty.
-    fn transfer(&self, call: Transfer, bytes: &mut Mark) -> io::Result<()> {
+    fn marked(&self) -> impl Iterator<Item = u64> + use<> {
+        self.offsets.clone().step_by(self.step as usize)
+    }
+
+    /// A plain access would raise SIGBUS while the file ends before the page.
+    fn transfer(&self, call: Transfer, offset: u64, bytes: &mut Mark) -> io::Result<()> {
         let at = |iov_base| libc::iovec { iov_base, iov_len: size_of::<Mark>() };
-        let (buffer, page) = (at(bytes.as_mut_ptr().cast()), at(self.address as *mut _));
+        let page = self.address + (offset - self.offsets.start) as usize;
+        let (buffer, page) = (at(bytes.as_mut_ptr().cast()), at(page as *mut _));
         // SAFETY: both belong to this call, and have room for a mark.
         check(unsafe { call(libc::gettid(), &buffer, 1, &page, 1, 0) } as i64).map(drop)
     }
@@ -47,7 +72,8 @@ impl Canary {
 
 impl Drop for Canary {
     fn drop(&mut self) {
-        // SAFETY: nothing else refers to the page.
-        let _ = unsafe { munmap(self.address as *mut _, PAGE as usize) };
+        MARKS_IN_ALL.fetch_sub(self.marked().count() as u64, Relaxed);
+        // SAFETY: nothing else refers to the pages.
+        let _ = unsafe { munmap(self.address as *mut _, (self.offsets.end - self.offsets.start) as usize) };
     }
 }

@@ -42,6 +42,8 @@ pub struct Sites {
 
 /// What the kernel reports with a stop that one of these programs has asked for, unlike one of a process's own.
 pub const OWN_STOP: u16 = 0x726d;
+/// What it reports for a call that [`strict`] forbids.
+pub const STRICT_STOP: u16 = OWN_STOP + 1;
 
 /// The keeper grants allocations of this size at home. Smaller ones get no huge page, and so fill slowly enough for samples.
 pub const LARGE_ALLOCATION_BYTES: u64 = 2 << 20;
@@ -106,7 +108,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time or bear on its accounts and deadlines, allocate much, reach into or kill another process, queue a signal for one thread, ask for an untraced child,
+/// that pin, report others' CPU time or bear on its accounts and deadlines, allocate much, map a file for stores, reach into or kill another process, queue a signal for one thread, may ask for an untraced child,
 /// get or reap by a pidfd or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     compile(TRACE, |nr| {
@@ -125,7 +127,10 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             }
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
             _ if nr == __NR_pidfd_open || nr == __NR_rt_tgsigqueueinfo => TRACE,
+            _ if nr == __NR_signalfd || nr == __NR_signalfd4 => TRACE,
             _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), TRACE, by_row),
+            // A filter cannot read its flags.
+            _ if nr == __NR_clone3 => TRACE,
             _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prlimit64 => Decision::when(is!(0: 0), ALLOW, TRACE),
             _ if nr == __NR_prctl => Decision::when(is!(0: PR_SET_CHILD_SUBREAPER), TRACE, by_row),
@@ -135,7 +140,10 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             _ if nr == __NR_mmap => {
                 let is_plain = is!(3 & (MAP_TYPE | MAP_ANONYMOUS | MAP_NORESERVE) => MAP_PRIVATE | MAP_ANONYMOUS);
                 let if_large = Decision::at_least(1, LARGE_ALLOCATION_BYTES, TRACE, by_row.clone());
-                Decision::when(is_plain, Decision::when(has!(2: PROT_WRITE), if_large, by_row.clone()), by_row)
+                let is_of_shared_file = is!(3 & (MAP_SHARED | MAP_ANONYMOUS) => MAP_SHARED);
+                let if_writable =
+                    Decision::when(is_plain, if_large, Decision::when(is_of_shared_file, TRACE, by_row.clone()));
+                Decision::when(has!(2: PROT_WRITE), if_writable, by_row)
             }
             _ if nr == __NR_rt_sigaction => {
                 Decision::when(is!(0: SIGCHLD), Decision::when(null(1, "no new action"), ALLOW, TRACE), by_row)
@@ -243,6 +251,28 @@ pub fn opens(stub: Range<u64>) -> Vec<Instruction> {
         _ if nr == __NR_open || nr == __NR_openat => Decision::called_from(stub.clone(), ALLOW, if_opens_to_read(nr)),
         _ => ALLOW,
     })
+}
+
+/// Worn as well in such a job by a process with descriptors that tell of CPU time. It stops the calls that read or duplicate one.
+pub fn reads(descriptors: Range<u64>, stub: Range<u64>) -> Vec<Instruction> {
+    let if_among =
+        Decision::at_least(0, descriptors.start, Decision::at_least(0, descriptors.end, ALLOW, TRACE), ALLOW);
+    compile(ALLOW, |nr| {
+        let decision = match nr {
+            _ if [__NR_read, __NR_pread64, __NR_readv, __NR_preadv, __NR_preadv2].contains(&nr) => if_among.clone(),
+            _ if [__NR_dup, __NR_dup2, __NR_dup3].contains(&nr) => if_among.clone(),
+            _ if nr == __NR_fcntl => Decision::when(is!(1: F_DUPFD, F_DUPFD_CLOEXEC), if_among.clone(), ALLOW),
+            _ => ALLOW,
+        };
+        Decision::called_from(stub.clone(), ALLOW, decision)
+    })
+}
+
+/// Stands in for seccomp's strict mode, which Linux refuses to a process that has a filter.
+pub fn strict() -> Vec<Instruction> {
+    let forbid = Decision::Verdict(SECCOMP_RET_TRACE | u32::from(STRICT_STOP));
+    let is_allowed = |nr| [__NR_read, __NR_write, __NR_exit, __NR_rt_sigreturn].contains(&nr);
+    compile(forbid.clone(), |nr| if is_allowed(nr) { ALLOW } else { forbid.clone() })
 }
 
 fn if_opens_to_read(nr: u32) -> Decision {

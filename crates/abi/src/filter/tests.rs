@@ -146,6 +146,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(epoll_wait | epoll_pwait) => call.args[3] as i32 != 0,
             Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
             Some(recvmsg) => call.args[2] as i32 & libc::MSG_WAITALL != 0,
+            Some(io_uring_enter) => call.args[1] as u32 == 0 && call.args[2] as u32 != 0,
             Some(getppid) => call.ip == HALT,
             Some(getrusage) => !matches!(call.args[0] as i32, 0 | 1),
             Some(times | process_vm_readv | process_vm_writev | process_madvise) => true,
@@ -153,6 +154,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(clock_gettime) => (call.args[0] as i32) < 0,
             Some(prctl) if call.args[0] as i32 == libc::PR_SET_CHILD_SUBREAPER => true,
             Some(pidfd_open | pidfd_getfd | fanotify_mark | umount2 | rt_tgsigqueueinfo) => true,
+            Some(signalfd | signalfd4 | clone3) => true,
             Some(clone) => call.args[0] as i32 & libc::CLONE_UNTRACED != 0,
             Some(socket | socketpair) => call.args[0] as i32 == libc::AF_UNIX,
             Some(fcntl) if matches!(call.args[1] as i32, libc::F_SETLEASE | libc::F_NOTIFY) => true,
@@ -163,7 +165,8 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(mmap) => {
                 let kind = call.args[3] as i32 & (libc::MAP_TYPE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
                 let is_writable = call.args[2] as i32 & libc::PROT_WRITE != 0;
-                kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && is_writable && call.args[1] >= 2 << 20
+                let is_large = kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && call.args[1] >= 2 << 20;
+                is_writable && (is_large || kind & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED)
             }
             Some(rt_sigaction) => call.args[0] as i32 == libc::SIGCHLD && call.args[1] != 0,
             Some(timer_settime) => call.args[1] as i32 & libc::TIMER_ABSTIME != 0,

@@ -65,7 +65,7 @@ struct BodyEntry {
 pub struct Loan {
     pub threads: SmallVec<[LentThread; 1]>,
     pub tally: Tally,
-    /// Set if its reads may be of files under /proc, whose text the task has to amend.
+    /// Set if its reads may be of files under /proc or of a signalfd, whose bytes the task has to amend.
     pub reads_views: bool,
     /// The job's count of changed files when it was made. `None` once it is closed.
     pub change_count: Option<u64>,

@@ -37,6 +37,10 @@ impl MappedCopies {
         self.0.iter().map(|(_, source)| source)
     }
 
+    pub fn source_at(&self, address: u64) -> Option<&Rc<Source>> {
+        self.0.iter().rfind(|(range, _)| range.contains(&address)).map(|(_, source)| source)
+    }
+
     /// Where it maps files that have changed.
     pub fn stale(&self) -> Ranges {
         let stale = self.0.iter().filter(|(_, source)| source.has_changed());

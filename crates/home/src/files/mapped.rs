@@ -22,13 +22,20 @@ pub struct Mapped {
     /// Open with `O_PATH`, which gives no rights to it. Closing that asks no server.
     pub place: Arc<HeldFile>,
     pub server: Arc<FileServer>,
+    pub identity: Identity,
+}
+
+/// Tells one file from another.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Identity {
+    device: u64,
+    pub inode: u64,
 }
 
 /// A file's status. Two that are equal and settled are of the same bytes.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Version {
-    device: u64,
-    inode: u64,
+    identity: Identity,
     pub len: u64,
     changed: (i64, u32),
     mode: u32,
@@ -38,8 +45,8 @@ pub struct Version {
 impl Mapped {
     pub fn behind(servers: &FileServers, thread: &Tracee, region: &Region) -> io::Result<Self> {
         let place = thread.task()?.mapped_file(&region.range)?;
-        let server = servers.of(device_of(&cached_status(&place, "")?));
-        Ok(Self { place: Arc::new(File::from(place).into()), server })
+        let identity = Identity::of(&cached_status(&place, "")?);
+        Ok(Self { place: Arc::new(File::from(place).into()), server: servers.of(identity.device), identity })
     }
 
     pub fn name(&self) -> PathBuf {
@@ -51,6 +58,10 @@ impl Mapped {
         let name = self.name();
         let name = name.file_name().unwrap_or_default().as_encoded_bytes();
         name.ends_with(b" (deleted)") || name.starts_with(b".nfs")
+    }
+
+    pub fn is_memfd(&self) -> bool {
+        self.name().as_os_str().as_encoded_bytes().starts_with(b"/memfd:")
     }
 
     /// Opens it on a thread of its server, for `work`.
@@ -77,7 +88,7 @@ impl Mapped {
         if let Some(version) = self.local_version() {
             return Ok(version);
         }
-        let Self { place, server } = self.clone();
+        let Self { place, server, .. } = self.clone();
         let asking = self.server.run(move || {
             server.learn_kind(&place);
             Version::of(&place, AtFlags::empty())
@@ -95,8 +106,7 @@ impl Version {
     fn of(file: &File, how: AtFlags) -> io::Result<Self> {
         let status = statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
         Ok(Self {
-            device: device_of(&status),
-            inode: status.stx_ino,
+            identity: Identity::of(&status),
             len: status.stx_size,
             changed: (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec),
             mode: status.stx_mode.into(),
@@ -113,6 +123,8 @@ impl Version {
     }
 }
 
-fn device_of(status: &Statx) -> u64 {
-    makedev(status.stx_dev_major, status.stx_dev_minor)
+impl Identity {
+    pub fn of(status: &Statx) -> Self {
+        Self { device: makedev(status.stx_dev_major, status.stx_dev_minor), inode: status.stx_ino }
+    }
 }

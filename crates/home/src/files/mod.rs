@@ -6,6 +6,7 @@ pub mod inotify;
 pub mod mapped;
 mod server;
 pub mod sources;
+pub mod stores;
 pub mod watches;
 
 use std::cell::RefCell;
@@ -17,6 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use roam_abi::cpu::PAGE;
 use roam_net::blob::{Blob, BlobRegistry, Place};
 use roam_os::maps::Region;
 use roam_os::tracee::Tracee;
@@ -30,6 +32,7 @@ use self::inotify::Inotify;
 use self::mapped::{Mapped, Version};
 use self::server::FileServers;
 use self::sources::{Source, Sources};
+use self::stores::Stores;
 use self::watches::{Held, Watch, Watches};
 
 /// A host gets the whole of a mapped file, however little of it is used.
@@ -40,6 +43,7 @@ const MOST_REMEMBERED: usize = 4096;
 pub struct Files {
     pub watches: Watches,
     pub sources: Sources,
+    pub stores: Stores,
     servers: FileServers,
     known: RefCell<HashMap<Version, Rc<Known>>>,
     invented: RefCell<HashMap<FileId, Arc<Blob>>>,
@@ -58,8 +62,8 @@ struct Known {
 
 impl Files {
     pub fn new(inotify: Arc<Inotify>) -> Self {
-        let (servers, known, sources, invented, registry, audiences) = Default::default();
-        Self { watches: Watches::new(inotify), servers, known, sources, invented, registry, audiences }
+        let (servers, known, sources, stores, invented, registry, audiences) = Default::default();
+        Self { watches: Watches::new(inotify), servers, known, sources, stores, invented, registry, audiences }
     }
 
     pub fn behind(&self, thread: &Tracee, region: &Region) -> io::Result<Mapped> {
@@ -75,7 +79,7 @@ impl Files {
         ensure!(!self.sources.are_full(), "its job maps more files than its keeper has descriptors for");
         let (known, held, len) = self.watch(file, version).await.with_context(|| doing("watching"))?;
         if !file.is_constant(&version) {
-            held.place_canary().await;
+            held.place_canary(0..PAGE).await;
         }
         if let Some(id) = known.id.get() {
             return Ok(self.sources.add(*id, held));

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
@@ -80,7 +81,14 @@ impl Source {
     /// The least length that it is known to have had.
     pub async fn least_len(&self) -> io::Result<u64> {
         let len = self.file().version().await?.len;
-        Ok(if self.held.was_emptied() { 0 } else { len })
+        Ok(self.held.cut_to().map_or(len, |cut| cut.min(len)))
+    }
+
+    /// A process may change its own pages at these offsets, and would lose those that a truncation reaches.
+    pub async fn watch_length(&self, offsets: Range<u64>) {
+        if !self.file().local_version().is_some_and(|version| self.file().is_constant(&version)) {
+            self.held.place_canary(offsets.start..offsets.end.min(self.id.len)).await;
+        }
     }
 
     pub async fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {

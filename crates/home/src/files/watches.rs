@@ -3,11 +3,12 @@
 //! inotify tells of them. Where Linux has no watch to give, the file's status is compared instead, before each reply.
 
 use super::inotify::{Client, Event, Inotify};
-use super::mapped::{Mapped, SETTLED_S, Version};
+use super::mapped::{Identity, Mapped, SETTLED_S, Version};
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -46,6 +47,7 @@ impl Changes {
 
 /// Needs no descriptor, so it can outlast the file's mappings.
 pub struct Watch {
+    identity: Identity,
     held: RefCell<Weak<Held>>,
     /// Set if its status would show a write.
     version: Option<Version>,
@@ -60,23 +62,27 @@ pub struct Held {
     pub watch: Rc<Watch>,
     /// To look for writers. It is of a local file system.
     guarded: OnceCell<File>,
-    canary: OnceCell<Canary>,
+    /// By the offsets that each covers.
+    canaries: RefCell<HashMap<Range<u64>, Canary>>,
     /// Dropped last, since only this can leave the freeing of a deleted file to another thread.
     pub file: Mapped,
 }
 
 impl Held {
     /// Only for a local file, since a mapping keeps it open.
-    pub async fn place_canary(&self) {
-        if self.file.server.is_local() && self.canary.get().is_none() {
-            let placing = self.file.with_open(|opened| Canary::new(&opened));
-            let _ = self.file.server.unless_stalled(0, placing).await.map(|canary| self.canary.set(canary));
+    pub async fn place_canary(&self, offsets: Range<u64>) {
+        if self.file.server.is_local() && !self.canaries.borrow().contains_key(&offsets) {
+            let covered = offsets.clone();
+            let placing = self.file.with_open(move |opened| Canary::new(&opened, covered));
+            if let Ok(canary) = self.file.server.unless_stalled(0, placing).await {
+                self.canaries.borrow_mut().entry(offsets).or_insert(canary);
+            }
         }
     }
 
-    /// Whether it is certain that the file has been empty since then.
-    pub fn was_emptied(&self) -> bool {
-        self.canary.get().is_some_and(Canary::is_gone)
+    /// The least length to which it is certain that the file has been cut since then, or to less.
+    pub fn cut_to(&self) -> Option<u64> {
+        self.canaries.borrow().values().filter_map(Canary::first_gone).min()
     }
 }
 
@@ -84,13 +90,13 @@ impl Watch {
     fn new(file: &Mapped) -> Self {
         let (version, (held, changed, is_guarded)) =
             (file.local_version().filter(Version::is_settled), Default::default());
-        Self { held, version, is_polled: false, changed, is_guarded }
+        Self { identity: file.identity, held, version, is_polled: false, changed, is_guarded }
     }
 
     pub fn hold(self: &Rc<Self>, file: &Mapped) -> Rc<Held> {
         self.held().unwrap_or_else(|| {
-            let (guarded, canary) = Default::default();
-            let held = Rc::new(Held { file: file.clone(), watch: self.clone(), guarded, canary });
+            let (guarded, canaries) = Default::default();
+            let held = Rc::new(Held { file: file.clone(), watch: self.clone(), guarded, canaries });
             self.held.replace(Rc::downgrade(&held));
             held
         })
@@ -127,6 +133,11 @@ impl Watches {
 
     /// Tells of every write from now on.
     pub async fn watch(&self, file: &Mapped) -> io::Result<Rc<Held>> {
+        // inotify is not told of writes to a memfd. Programs make them in numbers, so none is waited for.
+        if file.is_memfd() {
+            let watch = self.poll_if_settled(file).ok_or(io::Error::other("it has just changed"))?;
+            return Ok(watch.hold(file));
+        }
         let watch = match self.add(file, WatchFlags::MODIFY).await {
             Err(_) if file.server.is_local() => self.poll(file).await,
             added => added,
@@ -172,16 +183,39 @@ impl Watches {
     /// Waits for a file that has just been written to settle.
     async fn poll(&self, file: &Mapped) -> io::Result<Rc<Watch>> {
         for _ in 0..=Duration::from_secs(SETTLED_S as u64 + 1).div_duration_f32(POLL) as u32 {
-            let watch = Watch { is_polled: true, ..Watch::new(file) };
-            if let Some(version) = watch.version {
-                let mut polled = self.polled.borrow_mut();
-                let watch = polled.get(&version).and_then(Weak::upgrade).unwrap_or_else(|| Rc::new(watch));
-                polled.insert(version, Rc::downgrade(&watch));
+            if let Some(watch) = self.poll_if_settled(file) {
                 return Ok(watch);
             }
             tokio::time::sleep(POLL).await;
         }
         Err(io::Error::other("it keeps changing"))
+    }
+
+    fn poll_if_settled(&self, file: &Mapped) -> Option<Rc<Watch>> {
+        let watch = Watch { is_polled: true, ..Watch::new(file) };
+        let (version, mut polled) = (watch.version?, self.polled.borrow_mut());
+        let watch = polled.get(&version).and_then(Weak::upgrade).unwrap_or_else(|| Rc::new(watch));
+        polled.insert(version, Rc::downgrade(&watch));
+        Some(watch)
+    }
+
+    /// Counts the file as changed, since it may from now on be stored to through a mapping.
+    pub fn end(&self, file: Identity) {
+        let is_its = |watch: &Weak<Watch>| watch.upgrade().is_some_and(|watch| watch.identity == file);
+        let mut changed: Vec<_> =
+            self.polled.borrow_mut().extract_if(|_, watch| is_its(watch)).map(|(_, watch)| watch).collect();
+        for (id, watch) in self.watched.borrow_mut().extract_if(|_, watch| is_its(watch)) {
+            self.changes.inotify.remove(Client::MappedFiles, id);
+            changed.push(watch);
+        }
+        self.announce(&changed);
+    }
+
+    fn announce(&self, changed: &[Weak<Watch>]) {
+        if changed.iter().filter_map(Weak::upgrade).map(|watch| watch.changed.set(true)).count() > 0 {
+            self.changes.count.fetch_add(1, SeqCst);
+            self.has_changed.notify_one();
+        }
     }
 
     pub fn changes(&self) -> &Arc<Changes> {
@@ -216,10 +250,7 @@ impl Watches {
                 changed.push(watch);
             }
         }
-        if changed.iter().filter_map(Weak::upgrade).map(|watch| watch.changed.set(true)).count() > 0 {
-            self.changes.count.fetch_add(1, SeqCst);
-            self.has_changed.notify_one();
-        }
+        self.announce(&changed);
         self.changes.events.fetch_add(event_count, SeqCst);
     }
 

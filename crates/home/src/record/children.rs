@@ -15,6 +15,8 @@ pub struct Legacy {
     pub children: Usage,
     /// See `Facts::shown`.
     pub shown: Usage,
+    /// See `Facts::threads_shown`.
+    pub first_thread: (Usage, Usage),
 }
 
 struct Dead {

@@ -8,6 +8,7 @@ pub mod interrupted;
 pub mod obstacles;
 pub mod privileges;
 pub mod servers;
+pub mod signalfd;
 pub mod spare;
 pub mod substitution;
 mod terminal;

@@ -77,6 +77,10 @@ impl ProcFile {
     }
 }
 
+pub fn shows_counters(reader: &Tracee, descriptor: i32) -> bool {
+    ProcFile::behind(Pid(reader.tid()), descriptor).and_then(|file| file.view).is_some_and(View::has_counters)
+}
+
 /// The process whose folder `task` this descriptor is of.
 pub fn threads_listed_by(reader: Pid, descriptor: i32) -> Option<Pid> {
     let path = Task::of(reader.0).ok()?.read_link(&format!("fd/{descriptor}")).ok()?;
@@ -93,6 +97,8 @@ pub struct Views {
     pub is_reader: bool,
     /// At home it is followed for this many more calls, whatever it has spent.
     pub calls_to_follow: u32,
+    /// When those are over, it may still have the file open.
+    pub may_keep_one: bool,
     bookmarks: VecDeque<Bookmark>,
 }
 

@@ -297,6 +297,7 @@ impl Process {
         for range in files.filter(|range| !overlaps(range, &deputy.vdso)) {
             script.attempt(libc::SYS_madvise, &[range.start, range.end - range.start, libc::MADV_DONTNEED as u64]);
         }
+        image.mappings.iter().for_each(|mapping| memory::take_back_advice(&mut script, mapping));
         script.run(&self.any_thread()?).await?;
         Ok(())
     }
@@ -347,6 +348,9 @@ impl Process {
         let parts = regions.iter().map(|region| region.range.clone()).collect();
         let backing =
             if is_anonymous { Backing::Anonymous } else { self.backing_of(self.pid, &regions[0], parts).await? };
+        for region in regions.iter().filter(|_| !is_anonymous) {
+            self.watch_length(region, &region.range).await;
+        }
         let describe = |region: &Region| match backing {
             Backing::File { file, shared, .. } => {
                 memory::describe(region, Backing::File { file, offset: region.offset, shared })

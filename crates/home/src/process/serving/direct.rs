@@ -35,7 +35,7 @@ impl Process {
         let loan = Loan {
             threads: threads.collect(),
             tally: self.record.tally.get(),
-            reads_views: self.views.is_reader,
+            reads_views: self.views.is_reader || self.filters.has_signalfd,
             change_count: Some(change_count),
             wakeup: self.record.wakeup.clone(),
             segment,

@@ -1,22 +1,58 @@
 //! A body maps copies of home's files. When one of those files is written to, the process comes home to see it.
 
+use std::io;
 use std::ops::Range;
 use std::pin::pin;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use roam_os::maps::Region;
+use roam_protocol::Pid;
 use roam_protocol::image::FileId;
 use roam_protocol::link::Order;
 use roam_protocol::ranges::{self, Ranges};
 use tokio::time::{Instant, timeout_at};
 
-use crate::files::mapped::Mapped;
+use crate::files::mapped::{Identity, Mapped};
 use crate::process::Process;
 use crate::process::moving::Recall;
 use crate::process::moving::urgency::SIGNAL_POLL;
 
 pub const STALE: &str = "it maps a file that has changed";
 
+/// Whether an `mmap` with these arguments lets its caller change a file without a call.
+pub fn maps_for_stores(&[_, _, protection, flags, ..]: &[u64; 6]) -> bool {
+    protection as i32 & libc::PROT_WRITE != 0
+        && flags as i32 & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED
+}
+
 impl Process {
+    /// The thread has just made such a mapping of this descriptor. Those who have a copy of the file come home.
+    pub fn note_storing(&mut self, tid: Pid, descriptor: i32) -> io::Result<()> {
+        let file = Identity::of(&self.thread(tid)?.tracee.task()?.descriptor_status(descriptor)?);
+        self.job.files.stores.note(file, || self.pids_of_job());
+        self.job.files.watches.end(file);
+        Ok(())
+    }
+
+    pub fn check_for_stores(&self, file: &Mapped) -> anyhow::Result<()> {
+        let may_change = self.job.files.stores.may_reach(file.identity, || self.pids_of_job());
+        ensure!(!may_change, "it maps {}, which its job also has mapped for writing", file.name().display());
+        Ok(())
+    }
+
+    fn pids_of_job(&self) -> Vec<Pid> {
+        self.job.processes.all().iter().map(|record| record.pid).collect()
+    }
+
+    /// The body is to have `part` of this region. If it can change those pages, a return must know which a truncation has taken.
+    pub async fn watch_length(&self, region: &Region, part: &Range<u64>) {
+        let source = self.deputy.as_ref().and_then(|deputy| deputy.copies.source_at(part.start));
+        if let Some(source) = source.filter(|_| !region.shared && region.protection & libc::PROT_WRITE != 0) {
+            let offset = region.offset + part.start.saturating_sub(region.range.start);
+            source.watch_length(offset..offset.saturating_add(part.end - part.start)).await;
+        }
+    }
+
     /// Names a file that the body is to map at `parts`, and watches it from before it is read.
     pub async fn copy_of(&mut self, file: &Mapped, parts: Ranges) -> anyhow::Result<FileId> {
         let (files, since) = (self.job.files.clone(), Instant::now());

@@ -77,10 +77,13 @@ impl Process {
                 return Ok(Backing::Shared(Rights { protection: region.protection, may_write }));
             }
         }
-        let file = self.copy_of(&file, parts).await?;
+        self.check_for_stores(&file)?;
+        let id = self.copy_of(&file, parts).await?;
+        // Such a mapping may have been made before the copy had its watch.
+        self.check_for_stores(&file)?;
         // If a writer has come meanwhile, the copy has another watch, which is no guard.
         ensure!(!guard.is_some_and(|guard| guard.watch.has_changed()), "it maps a file that has changed");
-        Ok(Backing::File { file, offset: region.offset, shared: region.shared })
+        Ok(Backing::File { file: id, offset: region.offset, shared: region.shared })
     }
 
     /// What the body should put where the deputy thread has just mapped `range`, which is part of `region`.
@@ -90,7 +93,9 @@ impl Process {
             region = detailed.context("a mapping that is not there")?;
             obstacles::mapping(&region)?;
         }
-        match self.backing_of(tid, &region, vec![range]).await? {
+        let backing = self.backing_of(tid, &region, vec![range.clone()]).await?;
+        self.watch_length(&region, &range).await;
+        match backing {
             Backing::File { file, .. } => Ok(Outcome::Mapped(file)),
             Backing::Shared(rights) => Ok(Outcome::Shared(rights)),
             Backing::Anonymous => bail!("it maps private memory through its deputy"),

@@ -16,6 +16,8 @@ use roam_protocol::views::View;
 use crate::process::Process;
 use crate::process::thread::Thread;
 use crate::record::{Legacy, Record};
+use crate::trace::signalfd;
+use crate::trace::transfer::Transfer;
 
 const NS_PER_S: u64 = 1_000_000_000;
 
@@ -169,8 +171,9 @@ impl Process {
     }
 
     fn legacy_of(&self, record: &Record) -> Legacy {
-        let shown = record.facts.borrow().shown;
-        Legacy { own: record.away(), children: record.children.borrow_mut().waited_for(), shown }
+        let facts = record.facts.borrow();
+        let (shown, first_thread) = (facts.shown, facts.threads_shown.get(&record.pid).copied().unwrap_or_default());
+        Legacy { own: record.away(), children: record.children.borrow_mut().waited_for(), shown, first_thread }
     }
 
     /// `None` also if it had used nothing away.
@@ -222,11 +225,22 @@ impl Process {
         info
     }
 
+    /// Does the same for a read that has returned `len`, and says whether that was from a signalfd.
+    pub fn amend_signals(&mut self, tid: Pid, nr: u64, args: [u64; 6], len: u64) -> io::Result<bool> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        let is_of_signals = self.filters.has_signalfd && signalfd::is_behind(&tracee, args[0] as i32);
+        if is_of_signals {
+            signalfd::add_child_times(Transfer::new(&tracee, nr, args), len, |child| self.process_away(child))?;
+        }
+        Ok(is_of_signals)
+    }
+
     pub fn on_last_readings(&mut self, readings: &LastReadings) {
         self.record.live().inspect(|body| body.note_usage(readings.process));
         self.clock_at_exec_ns = readings.monotonic_ns;
         if let Some(Thread { slot: Some(slot), used_away, .. }) = self.threads.get_mut(&readings.tid) {
             *used_away += readings.thread - std::mem::replace(&mut slot.usage_on_arrival, readings.thread);
+            self.record.facts.borrow_mut().threads_shown.entry(readings.tid).or_default().0 = *used_away;
         }
     }
 }

@@ -2,11 +2,12 @@
 //!
 //! One with threads has to show its transfers: any can be woken by an ignored signal that another thread then takes (see
 //! `process::ignored_signals`). One with a pidfd has to show the waits that do not block. One in a job that has spread
-//! has to show its opens (see `views`).
+//! has to show its opens (see `views`), and those of its reads that tell of CPU time: from a signalfd, or from a file under
+//! /proc that it keeps open.
 
 use std::io;
 
-use roam_abi::cpu::PAGE;
+use roam_abi::cpu::{PAGE, signal_bit};
 use roam_abi::filter::{self, Instruction, Transfers};
 use roam_image::script::call_at;
 use roam_os::clock::monotonic_ns;
@@ -19,7 +20,8 @@ use crate::process::Process;
 use crate::process::moving::deputy;
 use crate::process::thread::Thread;
 use crate::record::Mail;
-use crate::trace::transfer;
+use crate::trace::views::{is_read, shows_counters};
+use crate::trace::{signalfd, transfer};
 
 #[derive(Clone, Copy, Default)]
 pub struct AddedFilters {
@@ -29,6 +31,14 @@ pub struct AddedFilters {
     shows_polls: bool,
     shows_opens: bool,
     pub has_pidfd: bool,
+    /// It may have a signalfd for SIGCHLD.
+    pub has_signalfd: bool,
+    /// It may have a file under /proc open that shows counters, and is not followed for it.
+    keeps_view: bool,
+    /// The start and the end of the descriptors whose reads it shows for those two reasons.
+    shown_reads: Option<[u64; 2]>,
+    /// Set while those are known to be enough.
+    shows_reads: bool,
     /// It may wait for asynchronous I/O, and would return with too few results if it were woken.
     has_ring: bool,
     /// It can be given no filter. One of its own might kill it for the attempt.
@@ -41,9 +51,13 @@ impl AddedFilters {
         !self.is_barred
     }
 
+    pub fn note_kept_view(&mut self) {
+        (self.keeps_view, self.shows_reads) = (true, false);
+    }
+
     /// For a child, a new program, or a process that has made calls away: filters stay, but descriptors may have changed.
     pub fn inherited(self) -> Self {
-        Self { at_risk: None, ..self }
+        Self { at_risk: None, shows_reads: false, ..self }
     }
 }
 
@@ -53,12 +67,17 @@ impl Process {
         let filters = self.filters;
         let hides_transfers =
             filters.at_risk.is_none_or(|at_risk| at_risk > filters.shown) && self.is_threaded_here(tid);
-        let hides_others = filters.has_pidfd && !filters.shows_polls || self.hides_opens();
+        let hides_others = filters.has_pidfd && !filters.shows_polls || self.hides_opens() || self.hides_reads();
         !filters.is_barred && (hides_transfers || hides_others && self.is_own_thread(tid))
     }
 
     fn hides_opens(&self) -> bool {
         self.job.has_spread.get() && self.deputy.is_none() && !self.filters.shows_opens
+    }
+
+    fn hides_reads(&self) -> bool {
+        let AddedFilters { has_signalfd, keeps_view, shows_reads, .. } = self.filters;
+        self.job.has_spread.get() && self.deputy.is_none() && (has_signalfd || keeps_view) && !shows_reads
     }
 
     /// A process has left home. If it is the job's first, the others need a filter.
@@ -96,11 +115,33 @@ impl Process {
             libc::SYS_prctl => matches!(args[0] as i32, libc::PR_SET_SECCOMP | PR_SET_SYSCALL_USER_DISPATCH),
             _ => false,
         };
+        self.thread(tid)?.needs_exit_stop |= self.note_for_reads(tid, nr, args)? && self.deputy.is_none();
         let (is_threaded, thread) = (self.is_threaded_here(tid), self.thread(tid)?);
         if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() {
             (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
         }
         Ok(())
+    }
+
+    /// For a thread that is entering or leaving a call. Says whether that makes, duplicates or reads a descriptor which tells
+    /// of CPU time.
+    pub fn note_for_reads(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> io::Result<bool> {
+        let (filters, tracee, descriptor) = (&mut self.filters, &self.threads.at(tid)?.tracee, args[0] as i32);
+        let tells_time = || {
+            filters.has_signalfd && signalfd::is_behind(tracee, descriptor)
+                || filters.keeps_view && shows_counters(tracee, descriptor)
+        };
+        let adds_one = match nr as i64 {
+            libc::SYS_signalfd | libc::SYS_signalfd4 => {
+                let takes_children = tracee.read_words(args[1]).is_ok_and(|[set]| set & signal_bit(libc::SIGCHLD) != 0);
+                filters.has_signalfd |= takes_children;
+                takes_children
+            }
+            libc::SYS_dup | libc::SYS_dup2 | libc::SYS_dup3 | libc::SYS_fcntl => tells_time(),
+            _ => return Ok(is_read(nr) && tells_time()),
+        };
+        filters.shows_reads &= !adds_one;
+        Ok(adds_one)
     }
 
     /// The thread is parked. A process that refuses a filter is left with the tracing that follows signs of ignored signals.
@@ -124,6 +165,10 @@ impl Process {
         if self.hides_opens() {
             wear(thread, &filter::opens(ZONE)).await?;
             self.filters.shows_opens = true;
+            self.filters.note_kept_view();
+        }
+        if self.hides_reads() {
+            self.show_reads(thread).await?;
         }
         if self.is_threaded_here(tid) {
             let at_risk = self.filters.at_risk.map_or_else(|| transfer::at_risk(thread), Ok)?;
@@ -133,6 +178,21 @@ impl Process {
             }
             self.filters.at_risk = Some(at_risk);
         }
+        Ok(())
+    }
+
+    async fn show_reads(&mut self, thread: &Tracee) -> anyhow::Result<()> {
+        let (filters, all) = (&mut self.filters, Vec::from_iter(thread.task()?.descriptors()?));
+        let signalfds: Vec<_> =
+            all.iter().filter(|it| filters.has_signalfd && signalfd::is_behind(thread, **it)).collect();
+        let views: Vec<_> = all.iter().filter(|it| filters.keeps_view && shows_counters(thread, **it)).collect();
+        (filters.has_signalfd, filters.keeps_view) = (!signalfds.is_empty(), !views.is_empty());
+        let needed = signalfds.into_iter().chain(views).map(|number| [*number as u64, *number as u64 + 1]);
+        let hull = needed.chain(filters.shown_reads).reduce(|[start, end], it| [start.min(it[0]), end.max(it[1])]);
+        if let Some([start, end]) = hull.filter(|_| hull != filters.shown_reads) {
+            wear(thread, &filter::reads(start..end, ZONE)).await?;
+        }
+        (filters.shown_reads, filters.shows_reads) = (hull, true);
         Ok(())
     }
 

@@ -9,15 +9,16 @@ pub mod filters;
 mod leak_checks;
 mod parking;
 pub mod recipients;
+mod strict_mode;
 pub mod views;
 
 use crate::calls::duplicate::Affected;
-use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
+use roam_abi::cpu::{PAGE, Registers, SignalInfo, bytes_of, signal_bit, words_of};
 use roam_abi::table::{self, Route};
 use roam_abi::{filter, waits};
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
-use roam_os::tracee::Status;
+use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_stub::code;
 
@@ -25,10 +26,12 @@ use crate::calls::slot::Review;
 use crate::process::Process;
 use crate::process::kills::{Kill, overdue_signal};
 use crate::process::life::deaths::FatalSignal;
+use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::State;
 use crate::trace::disposition::{Action, Disposition, ignored_signals};
 use crate::trace::fuse;
 use crate::trace::interrupted::{Entry, Interrupted};
+use crate::trace::substitution::Substitution;
 
 const SYS_IO_PGETEVENTS: i64 = 333;
 
@@ -79,8 +82,11 @@ impl Process {
             Status::Signal(signal) if thread.slot.is_some() => self.on_deputy_signal(tid, signal).await,
             Status::Signal(libc::SIGSEGV) if self.is_at_cpuid(tid) => self.on_cpuid(tid).await,
             Status::Signal(signal) => self.on_signal(tid, signal),
-            Status::Seccomp if thread.tracee.filter_data()? != filter::OWN_STOP => self.deny_call(tid),
-            Status::Seccomp => self.on_watched_call(tid).await,
+            Status::Seccomp => match thread.tracee.filter_data()? {
+                filter::OWN_STOP => self.on_watched_call(tid).await,
+                filter::STRICT_STOP => self.on_forbidden_call(tid),
+                _ => self.deny_call(tid),
+            },
             Status::Syscall if thread.tracee.is_entering_call()? => {
                 self.trace_budget.spent_calls += u64::from(self.is_followed());
                 self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
@@ -185,6 +191,9 @@ impl Process {
             self.pin(format!("it called {}, which {reason}", table::name(nr)));
             // It may want a userfaultfd of its own on the same pages.
             self.stop_precopy();
+            self.stand_in_for_strict_mode(tid, registers)?;
+        } else if nr == libc::SYS_mmap as u64 && maps_for_stores(&args) {
+            thread.needs_exit_stop |= thread.slot.is_none();
         } else if nr == libc::SYS_mmap as u64 {
             self.before_allocation(tid, registers)?;
         } else if nr == libc::SYS_prctl as u64 {
@@ -205,6 +214,8 @@ impl Process {
         } else if nr == libc::SYS_clone as u64 && thread.slot.is_none() {
             // The child inherits the filters, and without a tracer every call that they show would fail.
             thread.tracee.set_registers(Registers { rdi: args[0] & !(libc::CLONE_UNTRACED as u64), ..registers })?;
+        } else if nr == libc::SYS_clone3 as u64 && thread.slot.is_none() {
+            thread.substitution = without_untraced(&thread.tracee, registers).await?;
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         }
@@ -293,7 +304,7 @@ impl Process {
             thread.tracee.set_registers(Registers { r10, ..thread.tracee.registers()? })?;
         }
         let resumed = thread.resumed.take();
-        let was_native = resumed.is_none();
+        let (was_native, done_before) = (resumed.is_none(), resumed.as_ref().map_or(0, |resumed| resumed.done));
         if let Some(resumed) = resumed {
             if resumed.is_expired {
                 thread.tracee.interrupt()?;
@@ -324,7 +335,9 @@ impl Process {
         let must_park = self.must_trap(tid) || was_native && self.record.is_held_here();
         let (thread, registers) = (self.thread(tid)?, tracee.registers()?);
         thread.entry.began_ns.get_or_insert_with(monotonic_ns);
-        match Interrupted::of(&tracee, &registers, thread.entry).filter(|_| !thread.is_idling(&registers)) {
+        let interrupted = Interrupted::of(&tracee, &registers, thread.entry).filter(|_| !thread.is_idling(&registers));
+        thread.entry.timed_bytes = interrupted.map_or(0, |_| done_before);
+        match interrupted {
             None if thread.slot.is_none() => thread.entry.began_ns = None,
             Some(interrupted) if !must_park => {
                 if interrupted.explains(&registers) {
@@ -375,8 +388,19 @@ impl Process {
     }
 }
 
+/// Hands the kernel a copy of the arguments of a `clone3` that asks for an untraced child, without that flag.
+async fn without_untraced(thread: &Tracee, registers: Registers) -> std::io::Result<Option<Box<Substitution>>> {
+    const UNTRACED: u64 = libc::CLONE_UNTRACED as u64;
+    let (address, len) = (registers.rdi, registers.rsi.min(PAGE));
+    thread.fault_in(address, len).await;
+    let mut words: Vec<_> = words_of(&thread.peek(address, len as usize).unwrap_or_default()).collect();
+    let Some(flags) = words.first_mut().filter(|flags| **flags & UNTRACED != 0) else { return Ok(None) };
+    *flags &= !UNTRACED;
+    Substitution::make(thread, &bytes_of(&words), |rdi| Registers { rdi, ..registers })
+}
+
 /// A CPU timer that expired on a host is raised by the keeper, but the program must see it come from the kernel.
-pub fn disguise_cpu_timer(thread: &roam_os::tracee::Tracee, signal: i32) -> std::io::Result<()> {
+pub fn disguise_cpu_timer(thread: &Tracee, signal: i32) -> std::io::Result<()> {
     if matches!(signal, libc::SIGVTALRM | libc::SIGPROF | libc::SIGXCPU)
         && thread.signal_info()?.sender() == std::process::id() as i32
     {

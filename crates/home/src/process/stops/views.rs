@@ -2,7 +2,7 @@
 //!
 //! The keeper sees every call of a deputy. At home it sees opens and reads only while it *follows* a process, stopping
 //! it at each call. That is dear, so it follows one for a few calls after it has opened a file that shows counters, which
-//! a filter tells. Beyond that, it follows only those that have computed away or have opened such a file, and within a budget.
+//! a filter tells. If the file stays open, another filter shows its reads. Beyond that, it follows only those that have computed away or have opened such a file, and within a budget.
 
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use super::cpus::{CALLS_TO_READ, short_path};
 use crate::process::Process;
+use crate::process::serving::mapped_files::maps_for_stores;
 use crate::record::{Legacy, Mail, MoveOrder, Record};
 use crate::trace::views::{self, ProcFile, Read, Unread};
 
@@ -41,12 +42,18 @@ impl TraceBudget {
     }
 }
 
-fn stat_of_zombie(reader: Pid, file: &ProcFile, legacy: Legacy) -> anyhow::Result<Vec<u8>> {
-    let own = Counts::Added { away: legacy.own, at_least: legacy.shown };
-    let amendment = Amendment { own, children_away: legacy.children, ..Amendment::default() };
+fn view_of_zombie(reader: Pid, file: &ProcFile, view: View, legacy: Legacy) -> anyhow::Result<Vec<u8>> {
+    let [process, thread] =
+        [(legacy.own, legacy.shown), legacy.first_thread].map(|(away, at_least)| Counts::Added { away, at_least });
+    let amendment = Amendment {
+        own: if file.is_of_thread { thread } else { process },
+        thread,
+        children_away: if file.is_of_thread && view == View::Io { Usage::default() } else { legacy.children },
+        ..Amendment::default()
+    };
     // It is no tracee any more, so there is no handle on it.
     let text = FileCredentials::of(reader.0)?.exercise(|| std::fs::read(&file.path))??;
-    Ok(View::Stat.compose(text, None, &amendment, &ZONE))
+    Ok(view.compose(text, None, &amendment, &ZONE))
 }
 
 impl Process {
@@ -79,6 +86,9 @@ impl Process {
     pub async fn amend_native_call(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
         let registers = tracee.registers()?;
+        if self.views.calls_to_follow <= 1 && std::mem::take(&mut self.views.may_keep_one) {
+            self.filters.note_kept_view();
+        }
         let Some(nr) = registers.call() else { return Ok(()) };
         // The kernel's own answer is the best that is left.
         let amended = self.amend_call(tid, nr, registers.args(), registers.result()).await;
@@ -97,7 +107,9 @@ impl Process {
                 Some(ProcFile { view: Some(view), .. }) => {
                     self.views.is_reader = true;
                     if view.has_counters() && self.deputy.is_none() {
-                        self.views.calls_to_follow = CALLS_TO_READ;
+                        (self.views.calls_to_follow, self.views.may_keep_one) = (CALLS_TO_READ, true);
+                    } else if view.has_counters() {
+                        self.filters.note_kept_view();
                     }
                 }
                 Some(ProcFile { pid, .. }) => self.force_home(pid, REACHED).await,
@@ -107,12 +119,14 @@ impl Process {
                 let target = views::process_of(Pid(args[0] as i32)).and_then(|pid| self.job.record(pid));
                 target.inspect(|target| target.post(Mail::Limited));
             }
+            libc::SYS_mmap if maps_for_stores(&args) => self.note_storing(tid, args[4] as i32)?,
+            _ if views::is_read(nr) && self.amend_signals(tid, nr, args, result as u64)? => {}
             _ if may_read && views::is_read(nr) => {
                 if let Some(file) = ProcFile::behind(tid, args[0] as i32) {
                     return Ok(self.amend_read(tid, file, nr, args, result as u64).await?.unwrap_or(result));
                 }
             }
-            _ => {}
+            _ => _ = self.note_for_reads(tid, nr, &args)?,
         }
         Ok(result)
     }
@@ -214,9 +228,8 @@ impl Process {
             Some(rest) => rest,
             None => {
                 let begins_counters = view.has_counters() && read.position == 0;
-                let may_be_zombie = begins_counters && view == View::Stat && !file.is_of_thread;
-                let text = match (may_be_zombie.then(|| self.legacy_of_zombie(file.pid)).flatten(), subject) {
-                    (Some(legacy), _) => stat_of_zombie(tid, &file, legacy),
+                let text = match (begins_counters.then(|| self.legacy_of_zombie(file.pid)).flatten(), subject) {
+                    (Some(legacy), _) => view_of_zombie(tid, &file, view, legacy),
                     (None, Some(subject)) if subject.is_away() || begins_counters => {
                         self.compose(tid, &subject, &file, view).await
                     }

@@ -1,0 +1,20 @@
+# A reader that kept `/proc/PID/stat` open, and a zombie's other files, lacked the time away
+
+## How it showed
+A monitor at home that opened the file once, and made more than 32 calls between reads, saw the deputy's CPU time. So did any reader of a zombie's `schedstat`, `status`, `io` or files under `task`.
+
+## Cause
+A reader was [followed](bug-proc-cpu-time.md) only for those calls, and [only `stat`](bug-zombie-cpu-time.md) was amended for a zombie.
+
+## Fix
+When the following ends, and when the job first spreads, the keeper looks for such files among the process's descriptors. Reads of those are shown by the filter that [signalfds](bug-signalfd-cpu-time.md) use.
+A dead child's account has its first thread's share too, and all its files with counters are amended from that.
+
+## Test
+`tests/cases/kept-stat-file`.
+
+## Cost
+One more stop and a look at each descriptor, 32 calls after a read of such a file. For a process that keeps one open, the same as for a signalfd.
+
+## What is left
+A reader with a seccomp filter of its own is followed only within its budget. The share of a zombie's first thread lacks its last stay away, unless that thread itself ended the process.

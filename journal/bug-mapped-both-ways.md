@@ -1,0 +1,21 @@
+# A private mapping missed stores through a shared one
+
+## How it showed
+A process mapped one file both ways. Away, the untouched pages of the private mapping kept the old contents.
+
+## Cause
+The body has a copy of the file, and inotify does not tell of stores.
+
+## Fix
+The job's filter shows each `mmap` of a file that is shared and writable. The keeper then counts that file as changed, so whoever has a copy comes home. While a process of the job still has such a mapping,
+no copy of the file is made (`home/src/files/stores.rs`). Once it has gone, as after a linker has written a program, the file is copied as any other.
+
+## Test
+`tests/cases/mapped-both-ways`.
+
+## Cost
+Two stops for such an `mmap`. A process with a private mapping of a file stays at home while its job also has that mapped for writing.
+
+## What is left
+The keeper does not hear of a mapping outside the job (`tests/cases/stored-from-outside`), nor of one that `mprotect` makes writable. A guard on every mapped file would hear of those, but it would keep at home every process whose file
+is merely open for writing, and its looks for writers [can fail others' opens](bug-nonblocking-open.md).

@@ -1,0 +1,16 @@
+# An untraced child of `clone3` got ENOSYS
+
+## How it showed
+Its sleeps and other watched calls failed, as those of [`clone`'s](bug-untraced-child.md) had.
+
+## Cause
+A filter cannot read the flags of `clone3`, so the keeper did not clear `CLONE_UNTRACED`.
+
+## Fix
+Every `clone3` stops. If it has that flag, the kernel is handed a copy of the arguments without it.
+
+## Test
+`tests/cases/untraced-clone3`.
+
+## Cost
+One more stop (some 60 µs) for each thread or `posix_spawn` at home.
