@@ -33,6 +33,11 @@ pub fn hides_mapped_writes(file: impl AsFd) -> bool {
     rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC)
 }
 
+/// Whether a write may go to a new copy of the file, and leave the old one to those who had it mapped.
+pub fn copies_up(file: impl AsFd) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == libc::OVERLAYFS_SUPER_MAGIC)
+}
+
 /// Whether the next write through a mapping will change the file's times, unless it `hides_mapped_writes`.
 ///
 /// Only the first write to a clean page does. So the file must have no writer, or where that cannot be known, be written back.

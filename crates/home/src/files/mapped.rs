@@ -119,7 +119,11 @@ impl Version {
     }
 
     pub fn is_settled(&self) -> bool {
-        SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_secs() as i64 - self.changed.0 > SETTLED_S)
+        self.was_settled_at(SystemTime::now())
+    }
+
+    pub fn was_settled_at(&self, time: SystemTime) -> bool {
+        time.duration_since(SystemTime::UNIX_EPOCH).is_ok_and(|it| it.as_secs() as i64 - self.changed.0 > SETTLED_S)
     }
 }
 

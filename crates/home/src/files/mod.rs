@@ -4,6 +4,7 @@ mod audience;
 pub mod copies;
 pub mod inotify;
 pub mod mapped;
+mod overlays;
 mod server;
 pub mod sources;
 pub mod stores;
@@ -14,8 +15,10 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::hash::Hash;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use roam_abi::cpu::PAGE;
@@ -50,6 +53,7 @@ pub struct Files {
     /// What is in memory: the invented files, and the snapshots, which their families keep.
     registry: BlobRegistry,
     pub audiences: Audiences,
+    began: SystemTime,
 }
 
 /// The hash of a file that has been watched since before it was read. It holds no descriptor.
@@ -63,7 +67,17 @@ struct Known {
 impl Files {
     pub fn new(inotify: Arc<Inotify>) -> Self {
         let (servers, known, sources, stores, invented, registry, audiences) = Default::default();
-        Self { watches: Watches::new(inotify), servers, known, sources, stores, invented, registry, audiences }
+        Self {
+            watches: Watches::new(inotify),
+            servers,
+            known,
+            sources,
+            stores,
+            invented,
+            registry,
+            audiences,
+            began: SystemTime::now(),
+        }
     }
 
     pub fn behind(&self, thread: &Tracee, region: &Region) -> io::Result<Mapped> {
@@ -122,6 +136,20 @@ impl Files {
             && (is_constant || needs_guard || self.unchanged(&version).is_some() || is_shown().await?);
         let known = is_lasting.then(|| self.unchanged(&version).unwrap_or_else(|| self.remember(version, &held.watch)));
         Ok((known.unwrap_or_default(), held, version.len))
+    }
+
+    /// Fails if the thread's mapping at `part`, from that offset, is of a file that an overlay has since replaced by a copy.
+    pub async fn check_overlay(
+        &self,
+        file: &Mapped,
+        thread: &Tracee,
+        part: Range<u64>,
+        offset: u64,
+    ) -> anyhow::Result<()> {
+        let is_suspect = file.server.copies_up() && !file.version().await?.was_settled_at(self.began);
+        let is_same = !is_suspect || overlays::shows_file(file, thread, part, offset).await?;
+        ensure!(is_same, "it maps {} as it was before an overlay copied it", file.name().display());
+        Ok(())
     }
 
     /// Serves bytes that are in no file.

@@ -40,6 +40,7 @@ pub struct FileServer {
 struct Kind {
     is_local: bool,
     hides_mapped_writes: bool,
+    copies_up: bool,
 }
 
 /// Holds an open file.
@@ -112,12 +113,17 @@ impl FileServer {
         self.kind.get().is_some_and(|kind| kind.hides_mapped_writes)
     }
 
+    /// See `writers::copies_up`.
+    pub fn copies_up(&self) -> bool {
+        self.kind.get().is_some_and(|kind| kind.copies_up)
+    }
+
     /// Asks the file system what it is, the first time. For use inside `run`.
     pub fn learn_kind(&self, file: impl std::os::fd::AsFd) {
         if self.kind.get().is_none() {
             let is_local = writers::is_changed_only_here(&file);
-            let _ =
-                self.kind.set(Kind { is_local, hides_mapped_writes: is_local && writers::hides_mapped_writes(&file) });
+            let hides_mapped_writes = is_local && writers::hides_mapped_writes(&file);
+            let _ = self.kind.set(Kind { is_local, hides_mapped_writes, copies_up: writers::copies_up(&file) });
         }
     }
 }

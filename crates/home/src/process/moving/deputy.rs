@@ -349,7 +349,7 @@ impl Process {
         let backing =
             if is_anonymous { Backing::Anonymous } else { self.backing_of(self.pid, &regions[0], parts).await? };
         for region in regions.iter().filter(|_| !is_anonymous) {
-            self.watch_length(region, &region.range).await;
+            self.check_part(self.pid, region, &region.range).await?;
         }
         let describe = |region: &Region| match backing {
             Backing::File { file, shared, .. } => {

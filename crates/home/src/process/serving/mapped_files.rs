@@ -44,13 +44,16 @@ impl Process {
         self.job.processes.all().iter().map(|record| record.pid).collect()
     }
 
-    /// The body is to have `part` of this region. If it can change those pages, a return must know which a truncation has taken.
-    pub async fn watch_length(&self, region: &Region, part: &Range<u64>) {
+    /// The body is to have a copy at `part` of this region. If it can change those pages, a return must know which of them a
+    /// truncation has taken.
+    pub async fn check_part(&self, tid: Pid, region: &Region, part: &Range<u64>) -> anyhow::Result<()> {
         let source = self.deputy.as_ref().and_then(|deputy| deputy.copies.source_at(part.start));
-        if let Some(source) = source.filter(|_| !region.shared && region.protection & libc::PROT_WRITE != 0) {
-            let offset = region.offset + part.start.saturating_sub(region.range.start);
+        let (Some(source), Some(thread)) = (source, self.threads.get(&tid)) else { return Ok(()) };
+        let offset = region.offset + part.start.saturating_sub(region.range.start);
+        if !region.shared && region.protection & libc::PROT_WRITE != 0 {
             source.watch_length(offset..offset.saturating_add(part.end - part.start)).await;
         }
+        self.job.files.check_overlay(source.file(), &thread.tracee, part.clone(), offset).await
     }
 
     /// Names a file that the body is to map at `parts`, and watches it from before it is read.

@@ -94,7 +94,7 @@ impl Process {
             obstacles::mapping(&region)?;
         }
         let backing = self.backing_of(tid, &region, vec![range.clone()]).await?;
-        self.watch_length(&region, &range).await;
+        self.check_part(tid, &region, &range).await?;
         match backing {
             Backing::File { file, .. } => Ok(Outcome::Mapped(file)),
             Backing::Shared(rights) => Ok(Outcome::Shared(rights)),
