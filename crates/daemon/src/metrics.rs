@@ -86,6 +86,10 @@ impl Daemon {
         let mut page = Page::default();
         self.describe_node(&mut page, cache_free_bytes);
         self.describe_jobs(&mut page);
+        // The page asks for no password, so only the administrator can choose to show this.
+        if self.settings.metrics_by_user {
+            self.describe_users(&mut page);
+        }
         page.text
     }
 
@@ -128,7 +132,7 @@ impl Daemon {
 
     fn describe_jobs(&self, page: &mut Page) {
         let (demands, history) = (self.own_report().demands, self.history.borrow());
-        let Totals { moves, refusals, losses, jobs, ended, by_user } = &history.totals;
+        let Totals { moves, refusals, losses, jobs, ended, .. } = &history.totals;
         page.begin("jobs", "Running jobs whose home this is.").value(self.keepers.borrow().rows().count());
         page.begin("job_cores", "Cores that they use, here and away.");
         page.value(demands.iter().map(|demand| demand.cores).sum::<u32>());
@@ -143,8 +147,11 @@ impl Daemon {
         page.sample(r#"place="home""#, ended.cpu_seconds).sample(r#"place="away""#, ended.cpu_seconds_away);
         page.begin("ended_job_calls_total", "Their calls away, by where they were answered.");
         page.sample(r#"place="home""#, ended.calls_forwarded).sample(r#"place="away""#, ended.calls_local);
+    }
+
+    fn describe_users(&self, page: &mut Page) {
         page.begin("user_cpu_seconds_total", "CPU time of each user's jobs whose home this is. 3600 make a core-hour.");
-        for (user, [at_home, away]) in by_user {
+        for (user, [at_home, away]) in &self.history.borrow().totals.by_user {
             let user = printable(user).replace('\\', r"\\").replace('"', "\\\"");
             page.sample(&format!(r#"user="{user}",place="home""#), at_home);
             page.sample(&format!(r#"user="{user}",place="away""#), away);

@@ -63,6 +63,9 @@ pub struct Settings {
     /// Where Prometheus finds /metrics, or `off` [default: 127.0.0.1:7627]
     #[arg(long, value_name = "ADDRESS:PORT")]
     pub metrics: Option<Listening>,
+    /// Name users in the metrics, with the CPU time of their jobs
+    #[arg(long)]
+    pub metrics_by_user: bool,
     /// The CPU features that this home's jobs are shown, so that they can run on weaker and stronger CPUs: a level and
     /// changes to it, like x86-64-v3,+aes [default: all that it has]
     #[arg(long, value_name = "FEATURES")]
@@ -145,6 +148,7 @@ impl Settings {
             hours: if self.hours.is_empty() { file.hours } else { self.hours },
             yield_to: self.yield_to.or(file.yield_to),
             metrics: self.metrics.or(file.metrics),
+            metrics_by_user: self.metrics_by_user || file.metrics_by_user,
             baseline: self.baseline.or(file.baseline),
             cpu_features: self.cpu_features.or(file.cpu_features),
             manual: self.manual || file.manual,

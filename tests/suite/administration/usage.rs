@@ -2,10 +2,12 @@
 
 use roam_tests::{Job, Lab, Node, PATIENCE, Value, program, wait_until};
 
+use super::set;
 use crate::membership::restart_daemon;
 
 const ALICE: u32 = 1001;
 const MALLORY: u32 = 1002;
+const FETCH: &str = "import urllib.request as u; print(u.urlopen('http://127.0.0.1:7627/metrics').read().decode())";
 
 fn start_on(home: Node, host: &str, script: &str) -> Job {
     let job = home.command_as(ALICE, &["roam", "run", "--on", host, "sh", "-c", script, "secret"]).spawn();
@@ -60,10 +62,20 @@ fn every_homes_jobs_are_listed_and_command_lines_go_only_to_their_user_and_to_tr
 }
 
 #[test]
+fn the_metrics_name_no_user_by_default() {
+    let lab = Lab::with_nodes(1);
+    let home = lab.node(0);
+    home.command_as(ALICE, &["roam", "run", "true"]).finish().ok();
+    home.exec(&["roam", "wait", "1"]).ok();
+    let page = home.exec(&["python3", "-c", FETCH]).ok();
+    assert!(page.contains("roam_ended_jobs_total 1") && !page.contains("user="), "{page}");
+}
+
+#[test]
 fn the_metrics_count_each_users_cpu_time_while_the_job_runs_and_only_once() {
-    const FETCH: &str = "import urllib.request as u; print(u.urlopen('http://127.0.0.1:7627/metrics').read().decode())";
     let lab = Lab::with_nodes(2);
     let home = lab.node(0);
+    set(home, "metrics_by_user = true");
     home.install(&program("spin"));
     let _job = start_on(home, "n1", "spin; true");
     let counted = || {
