@@ -7,7 +7,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
+use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES, SYNCED_AGE};
 use roam_protocol::listing::{Event, JobRow};
 use roam_protocol::timeline::Timeline;
 
@@ -36,8 +36,12 @@ pub fn create(state: &Path, User { uid, account }: User, row: JobRow) -> io::Res
     let file = File::options().append(true).create_new(true).mode(0o600).open(path(state, row.job))?;
     file.try_lock()?;
     roam_os::disk::reserve_after_end(&file, 2 * ROOM_FOR_END_BYTES)?;
-    append(&file, Entry::Owner { uid, account })?;
+    append(&file, Entry::Owner { uid, account, boot: boot_id() })?;
     append(&file, Entry::Job(row)).map(|()| file)
+}
+
+fn boot_id() -> Option<String> {
+    Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
 /// For a job whose keeper could not write its end.
@@ -85,7 +89,9 @@ pub fn read(file: File) -> Option<SavedJob> {
     // Asked first, since a keeper that has gone by now has written all that it ever will.
     let (has_keeper, status) = (has_keeper(&file), file.metadata().ok()?);
     let mut entries = entries(file);
-    let (Entry::Owner { uid, account }, Entry::Job(mut row)) = (entries.next()?, entries.next()?) else { return None };
+    let (Entry::Owner { uid, account, boot }, Entry::Job(mut row)) = (entries.next()?, entries.next()?) else {
+        return None;
+    };
     let mut losses = Vec::new();
     while row.running
         && let Some(entry) = entries.next()
@@ -97,8 +103,10 @@ pub fn read(file: File) -> Option<SavedJob> {
         }
     }
     row.lost = row.lost.max(losses.len() as u64);
+    let may_lack_end = status.mode() & 0o777 == UNWRITTEN_END
+        || !has_keeper && row.progress.seconds < SYNCED_AGE.as_secs_f64() && boot != boot_id();
     let row = match has_keeper {
-        _ if row.running && status.mode() & 0o777 == UNWRITTEN_END => JobRow { status: None, ..without_keeper(row) },
+        _ if row.running && may_lack_end => JobRow { status: None, ..without_keeper(row) },
         true => row,
         false => without_keeper(row),
     };

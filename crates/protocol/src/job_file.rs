@@ -5,6 +5,9 @@
 //! Each begins with its newline, so that one which a full disk has cut short spoils no other.
 //!
 //! A file without an end is that of a job which was killed. So no other entry is written unless room for the end is reserved behind it.
+//! The exception is a short job's file after a power cut, which may have lost its end.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +16,8 @@ use crate::timeline::Timeline;
 
 /// Enough for the last row of a job that has had a thousand hosts.
 pub const ROOM_FOR_END_BYTES: u64 = 32 << 10;
+/// The end of a job that has run for this long is forced to the disk before it is reported. Others are too many for that.
+pub const SYNCED_AGE: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -21,6 +26,9 @@ pub enum Entry {
     Owner {
         uid: u32,
         account: u32,
+        /// The kernel's boot ID. While that is the same, nothing that was written has been lost.
+        #[serde(default)]
+        boot: Option<String>,
     },
     /// Each replaces the one before.
     Job(JobRow),

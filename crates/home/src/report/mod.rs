@@ -11,6 +11,7 @@ use std::io;
 use std::time::Duration;
 
 use roam_os::tracer::Tracer;
+use roam_protocol::job_file::SYNCED_AGE;
 use roam_protocol::listing::JobRow;
 use roam_protocol::local::KeeperSpec;
 use roam_protocol::timeline::Timeline;
@@ -24,7 +25,7 @@ pub use self::timeline::{JobTimeline, unix_seconds};
 use crate::record::{Processes, Record};
 
 const NS_PER_S: f64 = 1e9;
-/// A job that has taken this long ends with a summary, and waits until its record is safe on the disk.
+/// A job that has taken this long ends with a summary.
 const LONG: Duration = Duration::from_secs(60);
 
 pub struct Reports {
@@ -102,7 +103,8 @@ impl Reports {
         if self.is_long() {
             self.sum_up(&row);
         }
-        let file_bytes = self.file.finish(row.clone(), self.whole_timeline(processes), self.is_long()).await;
+        let must_sync = self.timeline.borrow().age() >= SYNCED_AGE;
+        let file_bytes = self.file.finish(row.clone(), self.whole_timeline(processes), must_sync).await;
         (row, file_bytes)
     }
 
