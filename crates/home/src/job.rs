@@ -207,7 +207,7 @@ impl Job {
         let loss = Event {
             command: record.arguments().and_then(|all| Some(all.exact()?.map(quoted).collect::<Vec<_>>().join(" "))),
             directory: directory.and_then(|path| path.into_os_string().into_string().ok()),
-            ..self.event(EventKind::Lost, record.pid, record.host(), None, reason)
+            ..self.event(EventKind::Lost, record.pid, Some(self.node_of(record)), None, reason)
         };
         self.reports.file.add_loss(&loss);
         self.daemon.send(FromKeeper::Event(loss));

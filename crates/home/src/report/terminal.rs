@@ -15,7 +15,7 @@ use roam_os::task::{Task, cached_status, reopen};
 use roam_protocol::link::News;
 use roam_protocol::listing::printable;
 use roam_protocol::{NodeId, Pid};
-use rustix::fs::{FileType, Mode, OFlags, major, makedev, minor};
+use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, major, makedev, minor};
 
 use crate::record::{Mail, Processes, Record};
 
@@ -75,16 +75,16 @@ impl Terminal {
     }
 
     /// To be called while the process is still listed on its host.
-    pub fn tell_of_loss(&self, processes: &Processes, record: &Record, reason: &str) {
-        let (mut told, Some(host)) = (self.told.borrow_mut(), record.host()) else { return };
-        let is_told = told.iter().any(|(node, when)| *node == host && when.elapsed() < SAME_EVENT);
+    pub fn tell_of_loss(&self, processes: &Processes, record: &Record, host: &NodeId, reason: &str) {
+        let mut told = self.told.borrow_mut();
+        let is_told = told.iter().any(|(node, when)| node == host && when.elapsed() < SAME_EVENT);
         if self.is_quiet || is_told || told.len() == LINE_LIMIT {
             return;
         }
         told.push((host.clone(), Instant::now()));
         let is_next = |other: &Record| {
             let has_died = |mail: &Mail| matches!(mail, Mail::News(_, News::Died(_)));
-            other.pid != record.pid && other.host().as_ref() == Some(&host) && other.inbox.borrow().iter().any(has_died)
+            other.pid != record.pid && other.host().as_ref() == Some(host) && other.inbox.borrow().iter().any(has_died)
         };
         let others = match processes.all().iter().filter(|other| is_next(other)).count() {
             0 => String::new(),
@@ -129,7 +129,9 @@ fn find(pid: Pid) -> io::Result<OwnedFd> {
         CONSOLES => format!("/dev/tty{}", minor(device)),
         _ => return Err(io::ErrorKind::NotFound.into()),
     };
-    let found = rustix::fs::openat(task.follow("root")?, &path[1..], OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    // A link would lead from the keeper's root, where a terminal with the same number is another one.
+    let (root, flags) = (task.follow("root")?, OFlags::PATH | OFlags::CLOEXEC);
+    let found = rustix::fs::openat2(root, &path[1..], flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
     let status = cached_status(&found, "")?;
     let is_device = FileType::from_raw_mode(status.stx_mode.into()) == FileType::CharacterDevice;
     if !is_device || makedev(status.stx_rdev_major, status.stx_rdev_minor) != device {

@@ -46,6 +46,8 @@ impl Process {
                 let _ = thread.tracee.resume_to_trap(0);
             }
         } else {
+            // Its memory or registers may be half made. Only SIGKILL is sure to come before its next instruction.
+            self.report_loss(format!("it was killed after an error of roam's: {error:#}"));
             self.kill();
         }
     }
@@ -53,10 +55,7 @@ impl Process {
     /// The body is gone, or out of reach for good.
     pub fn lose(&mut self, reason: String) {
         self.order(Order::End(self.pid));
-        self.job.reports.terminal.tell_of_loss(&self.job.processes, &self.record, &reason);
-        self.job.announce_loss(&self.record, reason.clone());
-        self.job.reports.count(|totals| totals.lost += 1);
-        self.record.facts.borrow_mut().lost = Some(reason);
+        self.report_loss(reason);
         self.record.hold.set(None);
         self.drop_body();
         self.fatal_signal = Some(FatalSignal(self.pid, libc::SIGPWR));
@@ -65,6 +64,14 @@ impl Process {
             parent.facts.borrow_mut().has_lost_child = true;
             parent.post(Mail::Holding);
         }
+    }
+
+    fn report_loss(&self, reason: String) {
+        let node = self.job.node_of(&self.record);
+        self.job.reports.terminal.tell_of_loss(&self.job.processes, &self.record, &node, &reason);
+        self.job.announce_loss(&self.record, reason.clone());
+        self.job.reports.count(|totals| totals.lost += 1);
+        self.record.facts.borrow_mut().lost = Some(reason);
     }
 
     /// Returns when the victim has ended. A wait that no signal ends, as for a frozen disk, may take any time.
