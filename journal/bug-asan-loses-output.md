@@ -9,7 +9,7 @@ The leak check starts a child in the same memory, which attaches to each thread 
 ## Fix
 The keeper answers the child's requests itself: attach, wait, read the registers and detach (`home/src/process/stops/leak_checks.rs`).
 A default of `detect_leaks=0` was not chosen. It would change every job's environment, and a program that leaks would exit 0.
-A confined job is still ended by the leak check, whose child asks to be untraced (`tests/cases/asan-confined`).
+A confined job needed [a further fix](bug-asan-confined.md), since the child asks to be untraced.
 
 ## Test
 `tests/cases/asan-loses-output`, and `asan-finds-leaks` for threads and a real leak.

@@ -182,9 +182,13 @@ fn asks_own_usage(nr: u32, yes: Decision, no: Decision) -> Decision {
 /// Worn as well by a confined job. It refuses the ways out that no namespace closes: typing into the terminal, which the
 /// user's shell would then read; the keys of the user's session; and other processes' limits, by which they can be made to dump core.
 /// It ends a process that asks for a child of which the keeper would not hear, and which would outlive the job and `roam kill`.
+/// A leak check asks for one in its own memory. That raises SIGSYS instead, on which the keeper has it ask for a traced child.
+/// A stop for the tracer would not do, since a filter of the job's own could overrule that and let the call through.
 pub fn confined() -> Vec<Instruction> {
     let refuse = Decision::Verdict(libc::SECCOMP_RET_ERRNO | libc::EPERM as u32);
     let kill = Decision::Verdict(libc::SECCOMP_RET_KILL_PROCESS);
+    let trap = Decision::Verdict(libc::SECCOMP_RET_TRAP | OWN_STOP as u32);
+    let untraced = Decision::when(is!(0 & (CLONE_VM | CLONE_THREAD | CLONE_VFORK) => CLONE_VM), trap, kill);
     // In a namespace of its own it could mount its cgroup, and freeze or kill what else of its user's is there.
     let unless_cgroups = Decision::when(has!(0: CLONE_NEWCGROUP), refuse.clone(), ALLOW);
     compile(refuse.clone(), |nr| match nr {
@@ -192,7 +196,7 @@ pub fn confined() -> Vec<Instruction> {
         _ if nr == __NR_prlimit64 => {
             Decision::when(is!(0: 0), ALLOW, Decision::when(null(2, "no new limit"), ALLOW, refuse.clone()))
         }
-        _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), kill.clone(), unless_cgroups.clone()),
+        _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), untraced.clone(), unless_cgroups.clone()),
         _ if nr == __NR_unshare => unless_cgroups.clone(),
         // A filter cannot read its flags. Libraries fall back to `clone`.
         _ if nr == __NR_clone3 => Decision::Verdict(libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32),

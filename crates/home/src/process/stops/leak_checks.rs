@@ -7,6 +7,7 @@
 use std::io;
 
 use roam_abi::cpu::{Registers, bytes_of};
+use roam_abi::filter;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 
@@ -14,6 +15,7 @@ use crate::process::Process;
 use crate::process::thread::{State, Thread};
 
 const NT_X86_XSTATE: i32 = 0x202;
+const SYS_SECCOMP: i32 = 1;
 /// The part of an XSAVE area that `NT_PRFPREG` names.
 const LEGACY_AREA_BYTES: usize = 512;
 
@@ -51,6 +53,14 @@ impl Process {
         self.proceed(tid, 0).map(|()| true)
     }
 
+    /// Has a thread repeat its refused `clone` for a child that is traced, in place of taking the signal.
+    pub fn clone_traced(&mut self, tid: Pid) -> anyhow::Result<()> {
+        let tracee = &self.thread(tid)?.tracee;
+        let registers = tracee.registers()?.before_call(libc::SYS_clone as u64);
+        tracee.set_registers(Registers { rdi: registers.rdi & !(libc::CLONE_UNTRACED as u64), ..registers })?;
+        self.proceed(tid, 0)
+    }
+
     /// A child whose `PTRACE_ATTACH` can return, since the thread has stopped or is gone.
     pub fn next_attached(&mut self) -> Option<Pid> {
         let has_stopped = |target| self.threads.get(&target).is_none_or(Thread::is_parked);
@@ -72,6 +82,12 @@ impl Process {
         let is_written = status == 0 || tracee.write(status, &libc::W_STOPCODE(libc::SIGSTOP).to_ne_bytes()).is_ok();
         skip_call(&tracee, registers, if is_written { target.0.into() } else { -libc::EFAULT as i64 })
     }
+}
+
+/// Whether the SIGSYS for which a thread has stopped is that of `filter::confined`.
+pub fn is_refused_clone(thread: &Tracee) -> io::Result<bool> {
+    let info = thread.signal_info()?;
+    Ok(info.code() == SYS_SECCOMP && info.errno() == u32::from(filter::OWN_STOP))
 }
 
 /// Fills the buffer of the caller's `iovec` at `vector`. Returns the result of the call.
