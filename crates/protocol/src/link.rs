@@ -1,7 +1,7 @@
 //! What a keeper and a runner say to each other. Each direction is in order.
 
 use roam_abi::cpu::SignalInfo;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::access::Access;
@@ -20,6 +20,8 @@ pub const FILE_PIECE_BYTES: u64 = 256 << 10;
 pub const FILE_HAS_CHANGED: &str = "it has changed at home since it was named";
 /// A call that carries more than this, either way, waits for room in its job's budget at home.
 pub const LARGE_CALL_BYTES: u64 = 2 << 20;
+/// Home cuts a host's reasons at this, since they go into events and listings, and a message to the daemon has a limit.
+const REASON_LIMIT_BYTES: usize = 8 << 10;
 
 /// The first message on a connection to a runner.
 #[derive(Debug, Serialize, Deserialize)]
@@ -93,7 +95,7 @@ pub enum ToHome {
         entries: Entries,
         positions: Vec<(i32, u64)>,
     },
-    ImageKept(Epoch, Result<FileId, String>),
+    ImageKept(Epoch, #[serde(deserialize_with = "outcome")] Result<FileId, String>),
     /// The next message is a call that carries this many bytes. It and all that follows are sent after `Room` has come.
     WantsRoom(u64),
     /// What each body has used by now. Unlike a report it is no sample for placement, which needs even intervals.
@@ -225,13 +227,13 @@ pub enum News {
     Step(Epoch, Step),
     Ended(Usage),
     /// The body is gone, and home did not ask for that.
-    Died(String),
+    Died(#[serde(deserialize_with = "reason")] String),
     /// Its replay needs the next part of the log.
     WantsLog,
     /// It has done all that is in the log, and goes on as usual.
     Replayed,
     /// Its replay has failed for this reason, and the body is gone.
-    Diverged(String, Progress),
+    Diverged(#[serde(deserialize_with = "reason")] String, Progress),
     /// Answers `Outcome::Born`. If the host's kernel has refused the child, the parent's call has not been made.
     Forked {
         child: Pid,
@@ -260,7 +262,7 @@ pub enum Step {
         bytes: u64,
     },
     /// The old copy is unharmed.
-    Failed(String),
+    Failed(#[serde(deserialize_with = "reason")] String),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -296,13 +298,14 @@ pub enum Request {
     /// An instruction touches shared memory.
     Access(Access),
     /// It does so in a way that works only at home, for this reason, and is likely to again.
-    CannotShare(String),
+    CannotShare(#[serde(deserialize_with = "reason")] String),
     /// An instruction raised this signal.
     Fault(SignalInfo),
     /// The thread does not go on without the signals that are pending for it, since one may be a CPU timer's.
     TakeSignals,
     /// The next instruction, a call if `is_call`, cannot be carried out exactly on a host.
     GoHome {
+        #[serde(deserialize_with = "reason")]
         reason: String,
         is_call: bool,
         buffer: Option<EmptyBuffer>,
@@ -378,4 +381,39 @@ pub struct Report {
 pub enum Transfer {
     Put(Epoch),
     Get(Epoch),
+}
+
+fn reason<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    String::deserialize(deserializer).map(cut)
+}
+
+fn outcome<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Result<FileId, String>, D::Error> {
+    Result::deserialize(deserializer).map(|outcome| outcome.map_err(cut))
+}
+
+fn cut(reason: String) -> String {
+    reason[..reason.floor_char_boundary(REASON_LIMIT_BYTES)].to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hosts_reasons_are_cut_as_they_arrive() {
+        let long = || "é".repeat(1 << 20);
+        let call = |request| News::Call(Call::new(Pid(1), (0, 0), request));
+        let news = [
+            News::Died(long()),
+            News::Diverged(long(), Progress::default()),
+            News::Step(Epoch(1), Step::Failed(long())),
+            call(Request::CannotShare(long())),
+            call(Request::GoHome { reason: long(), is_call: true, buffer: None }),
+        ];
+        let messages = news.into_iter().map(|news| ToHome::News(Epoch(1), news));
+        for message in messages.chain([ToHome::ImageKept(Epoch(1), Err(long()))]) {
+            let arrived: ToHome = postcard::from_bytes(&postcard::to_allocvec(&message).unwrap()).unwrap();
+            assert!(postcard::to_allocvec(&arrived).unwrap().len() < 2 * REASON_LIMIT_BYTES);
+        }
+    }
 }
