@@ -7,6 +7,7 @@ mod pieces;
 
 use std::collections::HashMap;
 use std::io;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -45,13 +46,32 @@ struct Shared {
     threads: [OnceLock<Handle>; THREADS],
     transfers: AtomicUsize,
     gentle: AtomicBool,
+    shuns_loopback: AtomicBool,
     kept: Mutex<HashMap<NodeId, Vec<(Instant, Stream)>>>,
+}
+
+impl Shared {
+    async fn dial(&self, peer: &Peer) -> io::Result<Stream> {
+        if self.shuns_loopback.load(Ordering::Relaxed) && is_loopback(peer.address.ip()) {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                format!("{} is no other node's address", peer.address),
+            ));
+        }
+        link::dial(&self.identity, peer, Door::Runner(self.key)).await
+    }
+}
+
+/// The kernel takes the unspecified address for the loopback too.
+fn is_loopback(address: IpAddr) -> bool {
+    let address = address.to_canonical();
+    address.is_loopback() || address.is_unspecified()
 }
 
 impl PageTransport {
     pub fn new(identity: Identity, key: JobKey) -> Self {
-        let (threads, transfers, gentle, kept) = Default::default();
-        Self(Arc::new(Shared { identity, key, threads, transfers, gentle, kept }))
+        let (threads, transfers, gentle, shuns_loopback, kept) = Default::default();
+        Self(Arc::new(Shared { identity, key, threads, transfers, gentle, shuns_loopback, kept }))
     }
 
     /// While this is set, sending takes under 2% of the cores, since the node's owner needs all of them.
@@ -61,6 +81,12 @@ impl PageTransport {
 
     pub fn is_gentle(&self) -> bool {
         self.0.gentle.load(Ordering::Relaxed)
+    }
+
+    /// For a runner, whose peers are named by the job's home at this address. A home on another machine must not learn from
+    /// the errors what listens on this one's loopback.
+    pub fn serve_home_at(&self, address: IpAddr) {
+        self.0.shuns_loopback.store(!is_loopback(address), Ordering::Relaxed);
     }
 
     /// Returns the bytes carried. Dropping the future ends the transfer, though a piece may still be landing.
@@ -94,8 +120,7 @@ impl PageTransport {
     pub async fn draw(&self, peer: Peer, blob: Arc<Blob>) -> io::Result<()> {
         let (shared, mut task) = (self.0.clone(), JoinSet::new());
         let draw = async move {
-            let dial = link::dial(&shared.identity, &peer, Door::Runner(shared.key));
-            let mut stream = tokio::time::timeout(relay::SILENCE, dial).await??;
+            let mut stream = tokio::time::timeout(relay::SILENCE, shared.dial(&peer)).await??;
             frame::write(&mut stream, &Purpose::Relay(blob.id, blob.filled())).await?;
             relay::draw(stream, &blob).await
         };
@@ -116,7 +141,7 @@ impl PageTransport {
                 outcome => return outcome,
             }
         }
-        let mut stream = link::dial(&self.0.identity, peer, Door::Runner(self.0.key)).await?;
+        let mut stream = self.0.dial(peer).await?;
         frame::write(&mut stream, &Purpose::Pages).await?;
         link::widen(&mut stream)?;
         self.ask_on(stream, peer, transfer, memory).await

@@ -6,8 +6,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use roam_net::identity::Identity;
 use roam_net::link::{self, Door, JobTag, Knock, Stream};
+use roam_net::pages::{Memory, PageTransport};
 use roam_net::{charter::SignedCharter, frame};
-use roam_protocol::{JobKey, NodeId, Peer};
+use roam_protocol::link::Transfer;
+use roam_protocol::{Epoch, JobKey, NodeId, Peer};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::net::TcpListener;
@@ -109,4 +111,19 @@ fn only_a_later_charter_of_the_clusters_own_authority_is_taken_up() {
     n1.register().adopt(old).unwrap();
     let restarted = Identity::load(&ours.folder_of("n1")).unwrap();
     assert_eq!([n1, restarted].map(|identity| identity.register().current().edition()), [1, 1]);
+}
+
+#[tokio::test]
+async fn a_home_elsewhere_cannot_have_a_runner_knock_at_its_own_loopback() {
+    let (cluster, listener) = (Cluster::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let transport = PageTransport::new(cluster.first.clone(), KEY);
+    transport.serve_home_at([192, 0, 2, 1].into());
+    for host in ["127.0.0.1", "0.0.0.0", "[::ffff:127.0.0.1]"] {
+        let address = format!("{host}:{}", listener.local_addr().unwrap().port()).parse().unwrap();
+        let memory = Memory::new(std::fs::File::open("/dev/null").unwrap(), Vec::new());
+        let carried = transport.carry(Peer { node: name("n1"), address }, Transfer::Put(Epoch(1)), memory.into()).await;
+        assert_eq!(carried.unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }

@@ -1,0 +1,19 @@
+# A home could learn what listens on a host's loopback
+
+## How it showed
+By reading. Home names the address to which a runner sends pages, or from which it fetches a file, and is told why that has failed. An open port fails in another way than a closed one.
+
+## Cause
+The runner connected to any address.
+
+## Fix
+It refuses loopback and unspecified addresses, unless home's own link came from one.
+
+## Test
+`links::a_home_elsewhere_cannot...` in `crates/net`.
+
+## Cost
+None.
+
+## What is left
+A member can still have another knock at any other address, by such an order or by gossip, and so learn of a port that a firewall opens only to that node. It cannot choose what is sent there.
