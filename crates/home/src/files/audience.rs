@@ -55,5 +55,32 @@ fn is_open_to_all(path: &Path, rights: Access) -> io::Result<bool> {
     access(path, rights)?;
     let for_all = rights.bits() * 0o111;
     let acl = getxattr(path, "system.posix_acl_access", &mut [0u8; 0]);
-    Ok(fs::metadata(path)?.mode() & for_all == for_all && matches!(acl, Err(Errno::NODATA | Errno::OPNOTSUPP)))
+    Ok(fs::metadata(path)?.mode() & for_all == for_all
+        && matches!(acl, Err(Errno::NODATA | Errno::OPNOTSUPP))
+        && passes_nfs4_acl(path, rights))
+}
+
+/// On NFSv4 every file has an ACL, so its entries have to be read. One that is too long for that counts as a bar.
+fn passes_nfs4_acl(path: &Path, rights: Access) -> bool {
+    let mut acl = [0; 4096];
+    match getxattr(path, "system.nfs4_acl", &mut acl) {
+        Ok(len) => denied_rights(&acl[..len]).is_some_and(|denied| !denied.intersects(rights)),
+        Err(error) => matches!(error, Errno::NODATA | Errno::OPNOTSUPP),
+    }
+}
+
+/// What any entry denies to anyone. The layout is that of `nfsace4` in RFC 7530.
+fn denied_rights(acl: &[u8]) -> Option<Access> {
+    const DENY: u32 = 1;
+    const READ_DATA: u32 = 0x1;
+    const EXECUTE: u32 = 0x20;
+    let mut words = acl.as_chunks().0.iter().map(|word| u32::from_be_bytes(*word));
+    let mut denied = 0;
+    for _ in 0..words.next()? {
+        let [kind, _flags, mask, name_len] = [words.next()?, words.next()?, words.next()?, words.next()?];
+        words.nth(name_len.div_ceil(4).checked_sub(1)? as usize)?;
+        denied |= if kind == DENY { mask } else { 0 };
+    }
+    let rights = [(READ_DATA, Access::READ_OK), (EXECUTE, Access::EXEC_OK)];
+    Some(rights.into_iter().filter(|(bit, _)| denied & bit != 0).map(|(_, right)| right).collect())
 }
