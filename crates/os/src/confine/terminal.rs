@@ -64,6 +64,7 @@ struct Relay<'a> {
     size: Winsize,
     input_since: Option<Instant>,
     last_passed: Instant,
+    last_input: Vec<u8>,
 }
 
 /// `numbers` are the job's descriptors for it.
@@ -94,6 +95,7 @@ pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &PipeWriter) -> io::Re
         size,
         input_since: None,
         last_passed: Instant::now(),
+        last_input: Vec::new(),
     };
     relay.set_inner_modes(modes)?;
     // A killed relay would leave the job with an end of file that nobody has typed, or without its last output.
@@ -145,9 +147,8 @@ impl Relay<'_> {
 
     /// Processes that outlive the first can still write, and read an end of file.
     fn finish(self, tie: Tie) -> io::Result<()> {
-        // The shell must not run the rest of what was typed ahead without its first line.
-        if self.is_in_front() && ioctl_fionread(&self.inner)? > 0 && self.modes.has_lines() {
-            tcflush(&self.outer, QueueSelector::IFlush)?;
+        if self.is_in_front() && self.modes.has_lines() {
+            self.return_unread()?;
         }
         let Self { outer, master, inner, .. } = self;
         drop((tie, inner));
@@ -159,6 +160,17 @@ impl Relay<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Only a whole line goes back, or the job could choose which part of it the shell runs.
+    fn return_unread(&self) -> io::Result<()> {
+        let unread = ioctl_fionread(&self.inner)? as usize;
+        if unread == 0 {
+            return Ok(());
+        }
+        let is_back = unread == self.last_input.len() && tty::put_back(self.outer.as_fd(), &self.last_input).is_ok();
+        // The line is for one reader, and the shell must not run the rest of what was typed ahead without it.
+        Ok(tcflush(if is_back { &self.inner } else { &self.outer }, QueueSelector::IFlush)?)
     }
 
     fn is_in_front(&self) -> bool {
@@ -246,12 +258,13 @@ impl Relay<'_> {
         self.last_passed = Instant::now();
         let mut input = [0; INPUT_BYTES];
         match read(&self.outer, &mut input) {
-            Ok(0) if self.modes.has_lines() => _ = write(self.master, &[self.modes.end_of_file()])?,
-            Ok(count) => _ = write(self.master, &input[..count])?,
+            Ok(0) if self.modes.has_lines() => self.last_input = vec![self.modes.end_of_file()],
+            Ok(count) => self.last_input = input[..count].to_vec(),
             // Another reader was quicker, or the shell has just taken the terminal back.
-            Err(Errno::AGAIN | Errno::IO) => {}
+            Err(Errno::AGAIN | Errno::IO) => return Ok(()),
             Err(error) => return Err(error.into()),
         }
+        write(self.master, &self.last_input)?;
         Ok(())
     }
 }

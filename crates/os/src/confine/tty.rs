@@ -1,10 +1,10 @@
 //! The requests that a relay makes of a terminal.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use rustix::fs::OFlags;
-use rustix::io::Errno;
+use rustix::io::{Errno, ioctl_fionread};
 
 /// The kernel's `termios`.
 #[repr(C)]
@@ -41,6 +41,10 @@ impl Modes {
         self.local & libc::ICANON != 0
     }
 
+    fn without(self, local: u32) -> Self {
+        Self { local: self.local & !local, ..self }
+    }
+
     pub fn adds_returns(self) -> bool {
         self.output & (libc::OPOST | libc::ONLCR) == libc::OPOST | libc::ONLCR
     }
@@ -69,6 +73,34 @@ pub fn is_in_front(terminal: impl AsFd) -> io::Result<bool> {
 /// Whether some process waits in a `read`. It holds a lock meanwhile, which a read of nothing tries for if it must not block.
 pub fn has_reader(terminal: impl AsFd) -> bool {
     rustix::io::read(terminal, &mut [0u8; 0]) == Err(Errno::AGAIN)
+}
+
+/// Puts a line that was read from the controlling terminal back in front of what has been typed since. Many kernels refuse that.
+/// After an error the input may be garbled, and has to be thrown away.
+pub fn put_back(terminal: BorrowedFd, line: &[u8]) -> io::Result<()> {
+    let modes = Modes::of(terminal)?;
+    let outcome = retype(terminal, modes.without(libc::ECHO | libc::ECHONL), line);
+    modes.set(terminal, false).and(outcome)
+}
+
+fn retype(terminal: BorrowedFd, silent: Modes, line: &[u8]) -> io::Result<()> {
+    // Only so can a line be read that is not finished.
+    silent.without(libc::ICANON).set(terminal, false)?;
+    let mut later = vec![0; ioctl_fionread(terminal)? as usize];
+    let count = if later.is_empty() { 0 } else { rustix::io::read(terminal, &mut later)? };
+    let text = [line, &later[..count]].concat();
+    // A key that was quoted would now edit the line.
+    if text.iter().any(|byte| byte.is_ascii_control() && !b"\t\n".contains(byte)) || !line.ends_with(b"\n") {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    silent.set(terminal, false)?;
+    for byte in &text {
+        // SAFETY: the request reads one byte.
+        unsafe { ioctl(terminal, libc::TIOCSTI, *byte) }?;
+    }
+    // The kernel counts only whole lines. Keys that have come in between, as of a long paste, change the count.
+    let whole = text.iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
+    if ioctl_fionread(terminal)? == whole as u64 { Ok(()) } else { Err(io::ErrorKind::InvalidData.into()) }
 }
 
 /// The master of a new pseudo-terminal, and its slave's number. Each read of it begins with a byte of `TIOCPKT` flags.

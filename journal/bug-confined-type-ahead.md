@@ -1,0 +1,20 @@
+# Lines that were typed ahead during a confined job were lost
+
+## How it showed
+The shell never got a command that was typed while the job ran, although the job had not read it.
+
+## Cause
+The relay cannot see whether the job waits in `poll`, so it passes one line on. If that was unread at the end, it threw away the later ones too.
+
+## Fix
+In part. The relay now puts the line back with `TIOCSTI`, in front of what has been typed since, and with the echo off (`put_back` in `os/src/confine/tty.rs`). It uses its own copy, and only if the job has read none of it,
+so the job cannot choose what the shell runs. If keys come in meanwhile, or the text has control characters, all is thrown away as before.
+
+**Still open** where `dev.tty.legacy_tiocsti` is 0, as many distributions have it. A terminal has no other way to take input back, and none to show input without giving it up.
+The keeper's privilege would override the setting, but must not be used against an administrator's choice. Passing a line on only when the job is seen in `read` would leave each program that polls without input.
+
+## Test
+`tests/cases/returned-line`. `tests/cases/confined-type-ahead` passes where the setting is 1, and keeps its mark for the other kernels.
+
+## Cost
+A key that is pressed just as the job ends may not be echoed.
