@@ -30,3 +30,6 @@ A link to a *folder* passed the check, so `>data/config` and `<data/key` still r
 A `cd` through a planted link cannot be told from any other. Listing 100,000 files took 23 ms from the cache.
 
 Landlock's `MAKE_SYM` was tried as a cure. It kept the link from being made, but `tar x` and `python3 -m venv` failed under it.
+
+One narrower rule would hold whatever is renamed later: allow a link only if its target has no `..`, and is relative or lies in the job's or the system's folders. It was not built.
+It refuses the links of `node_modules/.bin` and of many archives. And a filter cannot read a target, so the keeper would have to make every link itself, or a second thread could change the target after the check.

@@ -28,4 +28,4 @@ A shell inside the job has no job control, `/dev/tty` does not follow a session 
 SIGKILL of the relay gave the job an end of file, and status 0. Now the kernel sends the command SIGPWR first (`Alarm` in `relay.rs`; `terminal::a_confined_job_whose_relay_is_killed...`). The keeper records only that signal, not why it came.
 
 Compared with a native run under bash: Python's prompt with Ctrl-Z and `fg`, Ctrl-Z with the echo off, `read -n`, and 200 pasted lines were the same. A quoted Ctrl-D that is sent alone reads as an end of file.
-Open: `tests/cases/confined-type-ahead` and `confined-job-control`.
+Open: [confined-type-ahead](bug-confined-type-ahead.md), on some kernels, and [confined-job-control](bug-confined-job-control.md).
