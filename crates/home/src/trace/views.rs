@@ -14,7 +14,7 @@ use std::rc::Rc;
 use roam_abi::cpu::words_of;
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs::{self, Fields};
-use roam_os::task::{Task, borrow_descriptor, cached_status};
+use roam_os::task::{Task, borrow_descriptor, cached_status, path_of};
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::views::{LIMIT_BYTES, View};
@@ -44,11 +44,7 @@ impl ProcFile {
     pub fn behind(reader: Pid, descriptor: i32) -> Option<Self> {
         let task = Task::of(reader.0).ok()?;
         let file = Self::at(task.read_link(&format!("fd/{descriptor}")).ok()?)?;
-        // In another mount namespace, any file can have that name.
-        let mount = task.descriptor_status(descriptor).ok()?.stx_mnt_id;
-        let is_of_proc = cached_status(&task, "").is_ok_and(|own| own.stx_mnt_id == mount)
-            || procfs::mounts(reader.0).ok()?.any(|seen| seen.id == mount && seen.kind == "proc" && seen.is_whole);
-        is_of_proc.then_some(file)
+        is_proc(&task, task.descriptor_status(descriptor).ok()?.stx_mnt_id).then_some(file)
     }
 
     /// The home kernel's text, as `reader` would get it.
@@ -79,6 +75,13 @@ impl ProcFile {
 
 pub fn shows_counters(reader: &Tracee, descriptor: i32) -> bool {
     ProcFile::behind(Pid(reader.tid()), descriptor).and_then(|file| file.view).is_some_and(View::has_counters)
+}
+
+/// In another mount namespace, any file can have the name of one under /proc.
+fn is_proc(reader: &Task, mount: u64) -> bool {
+    let is_it = |seen: procfs::Mount| seen.id == mount && seen.kind == "proc" && seen.is_whole;
+    cached_status(reader, "").is_ok_and(|own| own.stx_mnt_id == mount)
+        || procfs::mounts(reader.tid()).is_ok_and(|mut mounts| mounts.any(is_it))
 }
 
 /// The process whose folder `task` this descriptor is of.
@@ -164,7 +167,8 @@ impl Views {
 
     /// For a parked process that is about to leave: takes over the reads that it has begun natively.
     pub fn take_over(&mut self, pid: Pid) -> io::Result<()> {
-        for descriptor in Task::of(pid.0)?.descriptors()? {
+        let task = Task::of(pid.0)?;
+        for descriptor in task.descriptors()? {
             let Some(ProcFile { path, tid, view: Some(view), .. }) = ProcFile::behind(pid, descriptor) else {
                 continue;
             };
@@ -174,6 +178,10 @@ impl Views {
                 continue;
             }
             let mut file = File::from(borrow_descriptor(pid.0, descriptor)?);
+            // A process that shares its descriptors may have swapped it for a file that shows more to the keeper than to them.
+            if std::fs::read_link(path_of(&file))? != path || !is_proc(&task, cached_status(&file, "")?.stx_mnt_id) {
+                return Err(io::Error::other("another process is changing its descriptors"));
+            }
             let position @ 1.. = file.stream_position().unwrap_or(0) else { continue };
             let rest = self.resume(descriptor, &path, position).map_or_else(|| Unread::read(&file, position), Ok)?;
             self.mark(Bookmark { descriptor, path, position, rest });
