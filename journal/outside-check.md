@@ -35,6 +35,20 @@ Each run had six cores of its own, so that each node had 0.9 of one. Nothing was
 | 4007 | the kernel killed a held process at home, 3 s after the start. Two jobs had grown there at once by touching memory that they had reserved, a guest of 193 MB had to come home, and a held process ran for each of its signals | **open**, and without a case of its own. It is an instance of a known issue: such growth at home is seen only by samples. Natively the two jobs would have needed twice home's memory |
 | 4003 `--recover` | a job outlived the killing of its keeper | a flaw of the recorder. It reads the keeper's PID from a file that the job's user keeps rewriting, and does not check its `kill`. The user's log has a rewrite within the 18 ms of that `kill`, and the keeper went on to move the job's processes and to record its end |
 
+Nine rows that the check does not reach were tried once each by hand, at 405041b, and held.
+
+| row | trial |
+|---|---|
+| R6 | the owner's loop got 0.99 of its core alone, and 0.96 beside a guest. Memory was not tried |
+| L5 | a process that grew to 900 MB on hosts of 600 MB came home and ended rightly, under `--on` and under `--shuffle` |
+| C6 | a process of 100 MB read its own `status`, `statm`, `stat` and `maps` away. Sizes were within 2 MB of a native run's, `stat` agreed with its CPU clock, and no mapping was roam's |
+| S1 | 20 connections and datagrams of junk got no byte. A mark that filled a moving process's memory was in none of 9,962 frames, and one that was sent in clear was seen |
+| S3 | a crashed node's datagrams were repeated 723 times in 15 s, half of them with a bit changed, and it was then listed as down |
+| S5 | another user's `move`, `why`, `trace` and `kill` were refused, and no listing at home or on a host showed the arguments |
+| S9 | in 21 moves under `--hosts`, the node that was left out had no process and no file of the job, and a move to it was refused |
+| S10 | a private program left nothing in its host's cache, and a public one did |
+| S13 | the stored copy of a later image did not hold that mark. A changed copy was not tried |
+
 ## At a00c126
 Each run had seven cores of its own, nothing was left out, and none was repeated. In all: 16 runs, 387 faults, 3,523 processes, 2,331 moves seen. The last column names rows of the list.
 
