@@ -35,6 +35,9 @@ Each run had six cores of its own, so that each node had 0.9 of one. Nothing was
 | 4007 | the kernel killed a held process at home, 3 s after the start. Two jobs had grown there at once by touching memory that they had reserved, a guest of 193 MB had to come home, and a held process ran for each of its signals | **open**, and without a case of its own. It is an instance of a known issue: such growth at home is seen only by samples. Natively the two jobs would have needed twice home's memory |
 | 4003 `--recover` | a job outlived the killing of its keeper | a flaw of the recorder. It reads the keeper's PID from a file that the job's user keeps rewriting, and does not check its `kill`. The user's log has a rewrite within the 18 ms of that `kill`, and the keeper went on to move the job's processes and to record its end |
 
+Seeds 4002 and 4006 were run again after the fixes, on three cores that were over 90% busy, and no process hung. The judge reported three things, all by flaws of its own or of the recorder's:
+that `kill` again; a handler that was late because its process still had the signal blocked; and 2.5 ms of CPU time that a process had used just before its host was lost.
+
 Nine rows that the check does not reach were tried once each by hand, at 405041b, and held.
 
 | row | trial |
