@@ -105,12 +105,12 @@ pub struct Manner {
     pub signals_early: bool,
     /// How much of each `Entry::Computed` is waited for.
     pub pace_percent: u64,
-    /// How far the try at the next higher pace had got.
-    entries_before: u64,
+    /// How the try at the next higher pace had ended.
+    before: Progress,
 }
 
 /// How a replay stood when it diverged.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// How many entries it had taken.
     pub entries: u64,
@@ -118,8 +118,12 @@ pub struct Progress {
     pub was_ahead: bool,
 }
 
+impl Progress {
+    pub const NONE: Self = Self { entries: 0, was_ahead: false };
+}
+
 impl Manner {
-    pub const FIRST: Self = Self { signals_early: false, pace_percent: 100, entries_before: 0 };
+    pub const FIRST: Self = Self { signals_early: false, pace_percent: 100, before: Progress::NONE };
     const LEAST_PACE_PERCENT: u64 = 25;
 
     /// For another host, which may be no faster than the one that was lost.
@@ -129,12 +133,13 @@ impl Manner {
 
     /// For the try after one that has diverged. Work that is ended by time must get as far as it had. So the pace falls only
     /// while the host shows itself too fast for it, and in steps so small that they take little more than the host's lead.
-    pub fn next(self, Progress { entries, was_ahead }: Progress) -> Option<Self> {
+    pub fn next(self, progress: Progress) -> Option<Self> {
         if !self.signals_early {
             return Some(Self { signals_early: true, ..self });
         }
-        let slower = Self { pace_percent: self.pace_percent * 85 / 100, entries_before: entries, ..self };
-        let may_help = was_ahead || entries > self.entries_before;
+        let slower = Self { pace_percent: self.pace_percent * 85 / 100, before: progress, ..self };
+        // A step may leave a lead that is too short to be seen, and yet long enough to change a request.
+        let may_help = progress.was_ahead || self.before.was_ahead || progress.entries > self.before.entries;
         (may_help && slower.pace_percent >= Self::LEAST_PACE_PERCENT).then_some(slower)
     }
 }
@@ -248,9 +253,14 @@ mod tests {
     #[test]
     fn the_pace_of_a_replay_falls_only_while_that_may_help() {
         let all = [100, 100, 85, 72, 61, 51, 43, 36, 30, 25];
-        assert_eq!(paces(|_| Progress::default()), all[..2]);
+        assert_eq!(paces(|_| Progress::NONE), all[..2]);
         assert_eq!(paces(|_| Progress { entries: 9, was_ahead: false }), all[..3]);
         assert_eq!(paces(|_| Progress { entries: 9, was_ahead: true }), all);
         assert_eq!(paces(|pace| Progress { entries: 900 / pace, was_ahead: false }), all);
+    }
+
+    #[test]
+    fn the_pace_falls_once_more_when_a_lead_can_no_longer_be_seen() {
+        assert_eq!(paces(|pace| Progress { entries: 9, was_ahead: pace > 85 }), [100, 100, 85, 72]);
     }
 }

@@ -123,7 +123,7 @@ impl Replay {
     pub fn progress(&self) -> Progress {
         let progress =
             Progress { entries: self.received - self.entries.len() as u64, was_ahead: self.pacer.is_ahead() };
-        if self.check.1 <= self.cpu_limit_ns { progress } else { Progress::default() }
+        if self.check.1 <= self.cpu_limit_ns { progress } else { Progress::NONE }
     }
 
     pub fn keeps_parked(&self, tid: Pid) -> bool {
