@@ -6,6 +6,7 @@
 mod calls;
 mod cpu_timers;
 mod in_process;
+mod library;
 mod log;
 mod moves;
 mod paging;
@@ -38,7 +39,7 @@ use roam_protocol::usage::Usage;
 use self::calls::allocations::Allocations;
 use self::calls::descriptors::Descriptors;
 use self::in_process::InProcess;
-use self::log::{Kept, Log};
+use self::log::{Kept, Log, PollingSites};
 use self::moves::Departure;
 pub use self::moves::build;
 use self::paging::PageFile;
@@ -65,6 +66,7 @@ struct Body {
     in_process: InProcess,
     phase: Phase,
     log: Log,
+    polling_sites: PollingSites,
     departure: Option<Box<Departure>>,
     /// Where it maps files that have changed, while it runs on its way home.
     covered: Vec<Range<u64>>,
@@ -97,6 +99,7 @@ impl Body {
         let (session, threads) = (handle.session.clone(), BTreeMap::from([(pid, leader)]));
         Ok(Self {
             log,
+            polling_sites: PollingSites::default(),
             handle,
             session,
             pid,

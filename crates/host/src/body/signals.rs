@@ -123,7 +123,7 @@ impl Body {
                 [0x0f, 0x01, 0xf9] => (3, 0), // rdtscp
                 _ => return self.ask(tid, Request::Fault(info), Then::Nothing),
             };
-            let Some(cycles) = self.given_cycles(tid)? else { return Ok(()) };
+            let Some(cycles) = self.given_cycles(tid, registers.rip)? else { return Ok(()) };
             let (rax, rdx, rip) = (cycles & 0xffff_ffff, cycles >> 32, registers.rip + len);
             return Ok(tracee.set_registers(Registers { rax, rdx, rcx, rip, ..registers })?);
         }

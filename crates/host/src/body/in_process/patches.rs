@@ -20,11 +20,13 @@
 use std::io;
 use std::ops::Range;
 
-use roam_abi::cpu::{PAGE, Registers, words_of};
+use roam_abi::cpu::{PAGE, Registers};
 use roam_os::maps::{Index, Region};
 use roam_os::tracee::Tracee;
 use roam_stub::code;
 use roam_stub::layout::CODE;
+
+use crate::body::library::Library;
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 const TRAMPOLINE_LEN: u64 = 32;
@@ -205,33 +207,10 @@ fn distance(from: u64, to: u64) -> Option<[u8; 4]> {
 /// The address at which the executable segment that is mapped as `code` ends, if that is the C library's. Nothing uses the rest of that page.
 fn end_of_code(thread: &Tracee, regions: &Index, code: &Region) -> Option<u64> {
     const EXECUTABLE_LOAD: u64 = 1 | 5 << 32;
-    const HEADER_LEN: usize = 56;
-    /// Linkers leave no larger gap between segments.
-    const LARGEST_GAP: u64 = 2 << 20;
-    let before = code.range.start.saturating_sub(code.offset.saturating_add(LARGEST_GAP))..code.range.start + 1;
-    let first = regions.overlapping(before).filter(|region| region.inode == code.inode && region.offset == 0).last()?;
-    let page = thread.peek(first.range.start, PAGE as usize).ok()?;
-    page.starts_with(b"\x7fELF\x02").then_some(())?;
-    let (start, count) = (words_of(&page).nth(4)? as usize, words_of(&page).nth(7)? as u16);
-    let headers = page.get(start..)?.chunks_exact(HEADER_LEN).take(count.into());
-    let mut headers = headers.filter_map(|header| <[u64; 7]>::try_from(words_of(header).collect::<Vec<_>>()).ok());
-    let [_, _, dynamic, _, len, ..] = headers.clone().find(|[kind, ..]| *kind as u32 == libc::PT_DYNAMIC)?;
-    is_c_library(thread, first.range.start, dynamic, len)?.then_some(())?;
-    headers.find_map(|[kind, offset, _, _, len, len_in_memory, _]| {
+    let library = Library::of(thread, regions, code).filter(|library| library.name.starts_with("libc.so"))?;
+    library.headers.into_iter().find_map(|[kind, offset, _, _, len, len_in_memory, _]| {
         let end = offset.checked_add(len)?.checked_sub(code.offset)?.checked_add(code.range.start)?;
         let is_this = kind == EXECUTABLE_LOAD && len == len_in_memory && offset & !(PAGE - 1) <= code.offset;
         (is_this && code.range.contains(&end)).then_some(end)
     })
-}
-
-/// Goes by the name in the dynamic section, which is at this offset from `base`. A host knows files only by their hashes.
-fn is_c_library(thread: &Tracee, base: u64, offset: u64, len: u64) -> Option<bool> {
-    const DT_STRTAB: u64 = 5;
-    const DT_SONAME: u64 = 14;
-    const NAME: &[u8] = b"libc.so";
-    let words: Vec<_> = words_of(&thread.peek(base.checked_add(offset)?, len.min(PAGE) as usize).ok()?).collect();
-    let value = |wanted| words.as_chunks().0.iter().find(|[tag, _]| *tag == wanted).map(|[_, value]| *value);
-    // The loader has turned the offset of the strings into their address.
-    let name = value(DT_STRTAB)?.checked_add(value(DT_SONAME)?)?;
-    Some(thread.peek(name, NAME.len()).ok()? == NAME)
 }

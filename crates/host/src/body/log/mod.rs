@@ -4,6 +4,7 @@
 //! the runner as the first run did.
 
 mod computing;
+mod polling;
 mod replay;
 mod rest;
 
@@ -21,6 +22,7 @@ use roam_protocol::usage::Usage;
 use rustix::rand::{GetRandomFlags, getrandom};
 
 pub(super) use self::computing::{Kept, Pacer};
+pub(super) use self::polling::PollingSites;
 pub(super) use self::replay::Replay;
 use super::Body;
 
@@ -147,8 +149,12 @@ impl Body {
         Ok(*usage)
     }
 
-    /// `None` if the thread has to wait for its turn in a replay.
-    pub(super) fn given_cycles(&mut self, tid: Pid) -> anyhow::Result<Option<u64>> {
+    /// For the instruction at `site`. `None` if the thread has to wait for its turn in a replay.
+    pub(super) fn given_cycles(&mut self, tid: Pid, site: u64) -> anyhow::Result<Option<u64>> {
+        let tracee = self.tracee(tid)?;
+        if !self.log.is_on() || self.polling_sites.contains(&tracee, &self.regions, site) {
+            return Ok(Some(self.session.clock.read_cycles()));
+        }
         if let Log::Replayed(replay) = &mut self.log
             && replay.must_wait_for_cycles(tid)
         {
