@@ -1,10 +1,9 @@
-//! Where a replay is made: on a host that is open to guests, or else at home. It waits for room that can come.
+//! Where a replay is made: on a host that is open to guests, or else at home. It waits for room.
 
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::bail;
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::{NoRoom, Wish};
 use roam_protocol::{NodeId, Pid};
@@ -21,7 +20,7 @@ const MOST_TROUBLES: u32 = 7;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// Between two looks for room, and before a node that has failed is tried again.
 const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(8));
-/// When no node that is up could ever take the replay, the lost one has this long to come back.
+/// When no node that is up could ever take the replay, the lost one has this long to come back before the user is warned.
 const HOPELESS_WAIT: Duration = Duration::from_secs(20);
 /// The node that is wanted may have yet to free the memory of the last try.
 const WANTED_TRIES: u32 = 4;
@@ -60,26 +59,20 @@ impl Search {
     }
 
     /// Waits like a process that is held for memory: it has lost nothing, and its user is told and can end it.
-    pub async fn run(
-        self,
-        job: &Rc<Job>,
-        pid: Pid,
-        wanted: Option<NodeId>,
-        memory_bytes: u64,
-    ) -> anyhow::Result<ReservedHost> {
+    pub async fn run(self, job: &Rc<Job>, pid: Pid, wanted: Option<NodeId>, memory_bytes: u64) -> ReservedHost {
         let ask = async |node, avoid: &[NodeId]| {
             hosts::reserve_as(job, Wish { node, avoid: avoid.to_vec(), memory_bytes, yields_to_owner: true }).await
         };
         for _ in (0..WANTED_TRIES).filter(|_| wanted.is_some()) {
             match ask(wanted.clone(), &[]).await {
-                Ok(host) => return Ok(host),
+                Ok(host) => return host,
                 Err(_) => sleep(FIRST_PAUSE).await,
             }
         }
         let forgiven = Instant::now() + (FIRST_PAUSE * 2u32.saturating_pow(self.failures)).min(LONGEST_PAUSES.1);
         let spent = self.troubles.iter().filter(|(_, troubles)| **troubles >= MOST_TROUBLES);
         let spent: Vec<_> = spent.map(|(node, _)| node.clone()).collect();
-        let (mut pause, mut is_announced, mut last_hope) = (FIRST_PAUSE, false, forgiven);
+        let (mut pause, mut is_announced, mut is_warned, mut last_hope) = (FIRST_PAUSE, false, false, forgiven);
         loop {
             let is_forgiven = Instant::now() >= forgiven;
             let avoid = if is_forgiven { &spent } else { &self.avoid };
@@ -91,7 +84,7 @@ impl Search {
             let mut refusals = Vec::new();
             for place in places {
                 match ask(place, avoid).await {
-                    Ok(host) => return Ok(host),
+                    Ok(host) => return host,
                     Err(refusal) => refusals.push(refusal),
                 }
             }
@@ -99,8 +92,10 @@ impl Search {
                 last_hope = Instant::now().max(forgiven);
             }
             let refusals = Vec::from_iter(refusals.iter().map(|refusal| format!("{refusal:#}"))).join("; ");
-            if last_hope.elapsed() >= HOPELESS_WAIT {
-                bail!("no node that is left could ever take it: at home, {refusals}");
+            if last_hope.elapsed() >= HOPELESS_WAIT && !std::mem::replace(&mut is_warned, true) {
+                let reason = format!("its replay waits for a larger node than any that is up: at home, {refusals}");
+                job.announce(EventKind::Held, pid, Some(job.home().clone()), None, reason);
+                job.reports.terminal.warn_of_memory(&job.processes);
             } else if is_forgiven && !std::mem::replace(&mut is_announced, true) {
                 let reason = format!("its replay waits for room: at home, {refusals}");
                 job.announce(EventKind::Held, pid, Some(job.home().clone()), None, reason);
