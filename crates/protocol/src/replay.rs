@@ -104,7 +104,10 @@ pub struct Manner {
     /// A signal that came between two calls is given after the first, instead of at the second.
     pub signals_early: bool,
     /// How much of each `Entry::Computed` is waited for.
-    pub pace_percent: u64,
+    pace_percent: u64,
+    /// Where the pace applies, if not to the whole log: from the first of these entries until every thread has met the log
+    /// after the second.
+    stretch: Option<(u64, u64)>,
     /// How the try at the next higher pace had ended.
     before: Progress,
 }
@@ -114,16 +117,18 @@ pub struct Manner {
 pub struct Progress {
     /// How many entries it had taken.
     pub entries: u64,
+    /// The entry since which some thread had run without meeting the log. No thread's lead is older than that.
+    pub unchecked_since: u64,
     /// Its threads had run out of work sooner than the first time.
     pub was_ahead: bool,
 }
 
 impl Progress {
-    pub const NONE: Self = Self { entries: 0, was_ahead: false };
+    pub const NONE: Self = Self { entries: 0, unchecked_since: 0, was_ahead: false };
 }
 
 impl Manner {
-    pub const FIRST: Self = Self { signals_early: false, pace_percent: 100, before: Progress::NONE };
+    pub const FIRST: Self = Self { signals_early: false, pace_percent: 100, stretch: None, before: Progress::NONE };
     const LEAST_PACE_PERCENT: u64 = 25;
 
     /// For another host, which may be no faster than the one that was lost.
@@ -131,12 +136,38 @@ impl Manner {
         Self { signals_early: self.signals_early, ..Self::FIRST }
     }
 
+    pub fn is_slowed(&self) -> bool {
+        self.pace_percent < Self::FIRST.pace_percent
+    }
+
+    /// For a replay that has got so far.
+    pub fn pace_percent_at(&self, Progress { entries, unchecked_since, .. }: Progress) -> u64 {
+        let is_within = self.stretch.is_none_or(|(from, until)| entries >= from && unchecked_since < until);
+        if is_within { self.pace_percent } else { Self::FIRST.pace_percent }
+    }
+
     /// For the try after one that has diverged. Work that is ended by time must get as far as it had. So the pace falls only
-    /// while the host shows itself too fast for it, and in steps so small that they take little more than the host's lead.
+    /// while the host shows itself too fast for it, in steps so small that they take little more than the host's lead, and
+    /// only in the stretch that led to the difference, unless that does not help.
     pub fn next(self, progress: Progress) -> Option<Self> {
-        if !self.signals_early {
-            return Some(Self { signals_early: true, ..self });
+        let Progress { entries, unchecked_since, .. } = progress;
+        match self.stretch {
+            _ if !self.signals_early => Some(Self { signals_early: true, ..self }),
+            None if self.is_slowed() => self.slower(progress),
+            None => {
+                let stretch = (unchecked_since < entries).then_some((unchecked_since, entries));
+                Self { stretch, ..self }.slower(progress)
+            }
+            // A second race, of which there may be any number.
+            Some((from, until)) if unchecked_since >= until => {
+                Some(Self { stretch: Some((from, u64::MAX)), before: progress, ..self })
+            }
+            // A thread may show only later what it had seen of another's lead.
+            Some(_) => self.slower(progress).or_else(|| self.at_full_pace().slower(progress)),
         }
+    }
+
+    fn slower(self, progress: Progress) -> Option<Self> {
         let slower = Self { pace_percent: self.pace_percent * 85 / 100, before: progress, ..self };
         // A step may leave a lead that is too short to be seen, and yet long enough to change a request.
         let may_help = progress.was_ahead || self.before.was_ahead || progress.entries > self.before.entries;
@@ -250,17 +281,42 @@ mod tests {
         tries.map(|it| it.pace_percent).collect()
     }
 
+    /// With every thread at the log.
+    fn at(entries: u64, was_ahead: bool) -> Progress {
+        Progress { entries, unchecked_since: entries, was_ahead }
+    }
+
+    fn racing(unchecked_since: u64, entries: u64) -> Progress {
+        Progress { entries, unchecked_since, was_ahead: true }
+    }
+
     #[test]
     fn the_pace_of_a_replay_falls_only_while_that_may_help() {
         let all = [100, 100, 85, 72, 61, 51, 43, 36, 30, 25];
         assert_eq!(paces(|_| Progress::NONE), all[..2]);
-        assert_eq!(paces(|_| Progress { entries: 9, was_ahead: false }), all[..3]);
-        assert_eq!(paces(|_| Progress { entries: 9, was_ahead: true }), all);
-        assert_eq!(paces(|pace| Progress { entries: 900 / pace, was_ahead: false }), all);
+        assert_eq!(paces(|_| at(9, false)), all[..3]);
+        assert_eq!(paces(|_| at(9, true)), all);
+        assert_eq!(paces(|pace| at(900 / pace, false)), all);
     }
 
     #[test]
     fn the_pace_falls_once_more_when_a_lead_can_no_longer_be_seen() {
-        assert_eq!(paces(|pace| Progress { entries: 9, was_ahead: pace > 85 }), [100, 100, 85, 72]);
+        assert_eq!(paces(|pace| at(9, pace > 85)), [100, 100, 85, 72]);
+    }
+
+    #[test]
+    fn work_outside_a_race_keeps_its_pace() {
+        let places = [at(9, false), racing(10, 10), racing(10, 25), at(26, false)];
+        let third = Manner::FIRST.next(racing(10, 20)).and_then(|it| it.next(racing(10, 20))).unwrap();
+        assert_eq!(places.map(|place| third.pace_percent_at(place)), [100, 85, 85, 100]);
+        let fourth = third.next(racing(30, 40)).unwrap();
+        assert_eq!(places.map(|place| fourth.pace_percent_at(place)), [100, 85, 85, 85]);
+    }
+
+    #[test]
+    fn the_whole_log_is_slowed_if_its_last_stretch_is_not_enough() {
+        let tries: Vec<_> = std::iter::successors(Some(Manner::FIRST), |it| it.next(racing(10, 20))).collect();
+        let paces_before = Vec::from_iter(tries.iter().map(|it| it.pace_percent_at(at(9, false))));
+        assert_eq!(paces_before, [&[100; 10][..], &[85, 72, 61, 51, 43, 36, 30, 25]].concat());
     }
 }

@@ -321,7 +321,7 @@ impl Process {
             (News::Diverged(why, progress), Stage::Replaying(_)) => match attempt.manner.next(progress) {
                 Some(manner) => {
                     tracing::info!(pid = %self.pid, ?progress, next = ?manner, "its replay begins again: {why}");
-                    attempt.wanted = self.record.host().filter(|_| manner.pace_percent < attempt.manner.pace_percent);
+                    attempt.wanted = self.record.host().filter(|_| manner.is_slowed());
                     attempt.manner = manner;
                     self.look_for_host()
                 }

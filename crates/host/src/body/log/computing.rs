@@ -112,17 +112,16 @@ impl Pacer {
         self.look.map(|(at_ns, _)| at_ns)
     }
 
-    /// Whether the body has computed as much as an entry says, or can do no more before it has the next.
+    /// Whether the body has computed as much as an entry asks at its pace, or can do no more before it has the next.
     /// `free_threads` are those that do not wait for the log. They may all be waiting for each other.
     pub fn has_computed(
         &mut self,
-        logged_ns: u64,
+        paced_ns: u64,
         free_threads: u64,
         is_any_asking: bool,
         is_runnable: impl FnOnce() -> bool,
     ) -> bool {
         let (used_ns, now_ns) = (cpu_ns(&self.leader), monotonic_ns());
-        let paced_ns = logged_ns.saturating_mul(self.manner.pace_percent) / 100;
         let wanted_ns = self.counted_ns.saturating_add(paced_ns);
         let left_ns = wanted_ns.saturating_sub(used_ns);
         if is_any_asking {

@@ -47,6 +47,8 @@ pub struct Replay {
     first_since_ns: u64,
     /// The thread that the entry before it was for.
     previous: Option<Pid>,
+    /// For each thread that has computed since its last entry, or the last rest: the first entry that paid for that.
+    unchecked: HashMap<Pid, u64>,
     /// Threads that wait for their turn.
     waiting: HashMap<Pid, Asking>,
     /// The requests that would have gone home. One counts for as long as its thread has a call.
@@ -99,6 +101,7 @@ impl Replay {
             supply,
             first_since_ns,
             previous: None,
+            unchecked: HashMap::new(),
             has_timer_expired: Cell::new(false),
             trouble: None,
             waiting,
@@ -121,9 +124,17 @@ impl Replay {
 
     /// None counts for one that has used all its CPU time, since that is not for being too fast.
     pub fn progress(&self) -> Progress {
-        let progress =
-            Progress { entries: self.received - self.entries.len() as u64, was_ahead: self.pacer.is_ahead() };
-        if self.check.1 <= self.cpu_limit_ns { progress } else { Progress::NONE }
+        if self.check.1 <= self.cpu_limit_ns { self.position() } else { Progress::NONE }
+    }
+
+    fn position(&self) -> Progress {
+        let entries = self.taken();
+        let unchecked_since = self.unchecked.values().copied().min().unwrap_or(entries);
+        Progress { entries, unchecked_since, was_ahead: self.pacer.is_ahead() }
+    }
+
+    fn taken(&self) -> u64 {
+        self.received - self.entries.len() as u64
     }
 
     pub fn keeps_parked(&self, tid: Pid) -> bool {
@@ -183,6 +194,7 @@ impl Replay {
     fn pop(&mut self) -> Option<Entry> {
         self.note_progress();
         self.previous = self.entries.front().and_then(Entry::thread);
+        self.previous.and_then(|tid| self.unchecked.remove(&tid));
         self.entries.pop_front()
     }
 
@@ -334,10 +346,14 @@ impl Body {
         }
         let Log::Replayed(replay) = &mut self.log else { return Ok(false) };
         let is_runnable = || self.handle.meter.borrow().as_ref().is_some_and(Meter::is_runnable);
-        Ok(match replay.entries.front() {
-            Some(&Entry::Computed(ns)) => replay.pacer.has_computed(ns, free.len() as u64, is_any_asking, is_runnable),
-            _ => replay.pacer.has_rested(&free),
-        })
+        let Some(&Entry::Computed(ns)) = replay.entries.front() else {
+            replay.unchecked.clear();
+            return Ok(replay.pacer.has_rested(&free));
+        };
+        let (taken, unheld) = (replay.taken(), self.threads.iter().filter(|(_, thread)| !thread.is_held()));
+        replay.unchecked = unheld.map(|(tid, _)| (*tid, *replay.unchecked.get(tid).unwrap_or(&taken))).collect();
+        let paced_ns = ns.saturating_mul(replay.pacer.manner.pace_percent_at(replay.position())) / 100;
+        Ok(replay.pacer.has_computed(paced_ns, free.len() as u64, is_any_asking, is_runnable))
     }
 
     /// The runner has parked the threads, or puts their calls off. So it means nothing if they stand still.
