@@ -12,6 +12,7 @@ use anyhow::{Context, ensure};
 use roam_net::random_bytes;
 use roam_protocol::Epoch;
 use roam_protocol::image::{Image, Limits};
+use roam_protocol::listing::EventKind;
 use roam_protocol::replay::ImageKey;
 use tokio::time::Instant;
 
@@ -83,6 +84,7 @@ impl Process {
     }
 
     pub async fn consider_image(&mut self) -> anyhow::Result<()> {
+        self.tell_of_unwritten_logs();
         self.sweep_pinned_files();
         let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else { return Ok(()) };
         let (report, period, waited) = (body.report.get(), start.schedule.period, start.schedule.last_tried.elapsed());
@@ -105,6 +107,16 @@ impl Process {
         }
         start.schedule.note_try();
         if self.reason_to_stay().is_some() { Ok(()) } else { self.begin_image().await }
+    }
+
+    /// The user counts on recovery, and can still make room on the disk before a host is lost.
+    fn tell_of_unwritten_logs(&self) {
+        if let Some(error) = self.job.store.get().and_then(|store| store.take_failure()) {
+            let reason =
+                format!("a log for --recover could not be written, so a loss is final until the next image: {error}");
+            self.job.reports.terminal.warn(&self.job.processes, &format!("is at risk: {reason}."));
+            self.job.announce(EventKind::Refused, self.pid, self.record.host(), None, reason);
+        }
     }
 
     /// The body is frozen, and will be thawed next.

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use parking_lot::Mutex;
 use roam_abi::cpu::PAGE;
@@ -23,6 +23,7 @@ const SPARED_BYTES: u64 = 1 << 30;
 pub struct Store {
     disk: Arc<Disk>,
     work: mpsc::Sender<Work>,
+    is_failure_taken: AtomicBool,
 }
 
 struct Disk {
@@ -31,6 +32,8 @@ struct Disk {
     used_bytes: AtomicU64,
     queued_bytes: AtomicU64,
     refused_bytes: AtomicU64,
+    /// Why a part of a log was first lost.
+    failure: OnceLock<String>,
 }
 
 /// Some bytes of a log, which the store keeps for as long as this lasts.
@@ -57,19 +60,24 @@ impl Store {
     pub fn open(folder: &Path) -> io::Result<Arc<Self>> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         let file = as_node(|| rustix::fs::open(folder, flags, Mode::empty()))?.into();
-        let (end, used_bytes, queued_bytes, refused_bytes) = Default::default();
-        let disk = Arc::new(Disk { file, end, used_bytes, queued_bytes, refused_bytes });
+        let (end, used_bytes, queued_bytes, refused_bytes, failure) = Default::default();
+        let disk = Arc::new(Disk { file, end, used_bytes, queued_bytes, refused_bytes, failure });
         let ((work, queue), own) = (mpsc::channel(), disk.clone());
         let serve = move || queue.into_iter().for_each(|work| own.serve(work));
         std::thread::Builder::new().name("roam-logs".to_owned()).spawn(serve)?;
-        Ok(Arc::new(Self { disk, work }))
+        Ok(Arc::new(Self { disk, work, is_failure_taken: false.into() }))
+    }
+
+    /// Why a part of a log has been lost. It is given only once, so that the job is told only once.
+    pub fn take_failure(&self) -> Option<&str> {
+        self.disk.failure.get().filter(|_| !self.is_failure_taken.swap(true, Relaxed)).map(String::as_str)
     }
 
     /// Never waits for the disk. If that fails later, so does a read of the segment.
     pub fn keep(self: &Arc<Self>, bytes: Vec<u8>) -> io::Result<Arc<Segment>> {
         let len = bytes.len() as u64;
         if self.disk.queued_bytes.load(Relaxed) > MOST_QUEUED_BYTES {
-            return Err(io::Error::other("home's disk is too slow"));
+            return Err(self.disk.note_failure(io::Error::other("home's disk is too slow")));
         }
         self.disk.queued_bytes.fetch_add(len, Relaxed);
         let segment = Arc::new(Segment { place: Place::Memory(bytes.into()).into(), len, store: self.clone() });
@@ -79,12 +87,17 @@ impl Store {
 
     /// Waits for the disk.
     pub fn write(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Arc<Segment>> {
-        let place = Place::Disk(self.disk.write(bytes)?).into();
+        let place = Place::Disk(self.disk.write(bytes).map_err(|error| self.disk.note_failure(error))?).into();
         Ok(Arc::new(Segment { place, len: bytes.len() as u64, store: self.clone() }))
     }
 }
 
 impl Disk {
+    fn note_failure(&self, error: io::Error) -> io::Error {
+        self.failure.get_or_init(|| error.to_string());
+        error
+    }
+
     fn serve(&self, work: Work) {
         match work {
             Work::Write(segment, len) => {
@@ -97,7 +110,7 @@ impl Disk {
                             self.refused_bytes.fetch_add(len, Relaxed);
                             Place::Refused(bytes)
                         }
-                        Err(error) => Place::Lost(error.kind()),
+                        Err(error) => Place::Lost(self.note_failure(error).kind()),
                     };
                     *segment.place.lock() = place;
                 }

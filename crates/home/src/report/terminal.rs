@@ -106,13 +106,15 @@ impl Terminal {
 
     /// Tells the job's terminal that the job needs more memory than any node has for it.
     pub fn warn_of_memory(&self, processes: &Processes) {
-        let line = format!(
-            "\rroam: job {} does not fit: no node has the memory that its processes need. See `roam why`.\r\n",
-            self.job
-        );
+        self.warn(processes, "does not fit: no node has the memory that its processes need. See `roam why`.");
+    }
+
+    /// `words` go on from "job N".
+    pub fn warn(&self, processes: &Processes, words: &str) {
+        let line = format!("\rroam: job {} {words}\r\n", self.job);
         let first = processes.all().first().map(|record| record.pid).filter(|_| !self.is_quiet);
         if let Some(Err(error)) = first.map(|pid| self.open_for(pid)?.write(line.as_bytes())) {
-            tracing::debug!(%error, "no terminal was told of a lack of memory");
+            tracing::debug!(%error, "no terminal was told that the job {words}");
         }
     }
 }
