@@ -16,7 +16,7 @@ The end of a link often follows the death of its body. That was counted as a sec
 `tests/cases/recovery-without-room`, and `recovery::one_failure_is_one_loss`.
 
 ## Cost
-A process that was larger than every node that was left then waited for ever, which [has been fixed](bug-replay-too-large.md).
+A process that was larger than every node that was left waits for a larger one, and [its user is told](bug-replay-too-large.md).
 
 ## Attacks
 Three of five nodes crashed at once under eight processes of 250 MB, with no room for all. The six that were lost were recovered, with the right answers.

@@ -1,4 +1,4 @@
-# Plain numpy with two BLAS threads is not recovered (**open**)
+# Plain numpy with two BLAS threads was not recovered
 
 ## How it showed
 Its replay spun until it had used twice the CPU time of the first run, although its requests are the same in every run.
@@ -14,7 +14,17 @@ A second version repeated a reading only for a thread that had come round to `rd
 numpy then failed once in eight runs, until every thread counted as spinning in a replay that was 5 s over its time. And a thread that both spins and times its work could still get a wrong timing.
 Repeating only inside the loop does not do for numpy, whose worker also reads the counter just before it.
 
-A SIGPWR with a reason is better than a wrong answer, so all of it has been removed. Not tried: keeping OpenBLAS's workers from polling in jobs with `--recover`, by `OPENBLAS_THREAD_TIMEOUT`.
+A SIGPWR with a reason is better than a wrong answer, so all of that was removed.
+
+## Fix
+OpenBLAS's own readings are no longer logged, and a replay gives them afresh (`host/src/body/log/polling.rs`). The library uses the counter only to decide when an idle thread stops polling,
+so no result depends on them. It is known by the name in its dynamic section. Every other reading is logged and replayed as before, and none is repeated.
+
+Two wider rules were thought through and rejected. Fresh readings for any thread that is stuck would disagree with the logged clocks, against which programs calibrate the counter.
+`OPENBLAS_THREAD_TIMEOUT` can be seen by the program, and only narrows the race.
 
 ## Test
-`tests/cases/replay-numpy-threads`, which is expected to fail.
+`tests/cases/replay-numpy-threads`. `replay-timed-threads` and `replay-timed-spinners` show that other readings stay true.
+
+## Cost
+One look at the mappings for each `rdtsc` instruction of a logged body. Other libraries that poll by the counter, and an OpenBLAS that is linked statically, can still cost a recovery.

@@ -38,6 +38,5 @@ CPU time is no exact measure of work. A run that is ended by time gets another c
   chance may succeed at a lower pace. A host over four times as fast can lose the recovery of a process whose requests depend on such a race.
 - `NeverHangs` and `SignalsArrive` can show in runs with planted bugs, which wait only 5 s for the end of a job. A loss can take 7 s, and its replay more.
 
-## Open again
-`tests/cases/replay-keeps-pace` passed at 9dfbfdc, and failed in the next run of all cases: the replay of `faster` differed in a `write`, and the process ended by SIGPWR. No answer was wrong.
-The cause is not known, and there was no time to look. The case is unchanged, and marked as expected to fail.
+## Later
+[A lead that was too short to see](bug-replay-keeps-pace.md) ended the tries too soon, and the pace now holds for [a stretch of the log](bug-replay-slow-phase.md).

@@ -15,3 +15,11 @@ A refusal says whether any node that is up and allowed reaches that. If none has
 
 ## Cost
 Protocol: a node's report and the daemon's refusal each have a new field. A process that only its lost host could hold ends by SIGPWR if that stays away for over 20 s.
+
+## Changed again: it waits, and says so
+A desktop takes more than 20 s to reboot, so that limit threw away work that could have been recovered. The process now waits for as long as its user likes, as one that is
+held for memory does. After the 20 s, its terminal is told that the job does not fit, and an event says that it needs a larger node. It can be ended by any fatal signal.
+
+The case asked for the SIGPWR, so it has been replaced. The new one asks that the user be told within the same minute, and that the process be recovered when its host is back.
+
+The cost is that a parent waits for such a child until a large enough node is up, or somebody ends it.

@@ -38,7 +38,7 @@ The same comparison after the fixes to calls, placement, stalls and recovery:
 ## Availability
 - Held processes' turns take up to a quarter of home's cores, and a large process waits 2 s or more for home's last memory.
 - While a file server is mounted, each deputy has one more thread.
-- [recovery.md](../docs/recovery.md#what-is-not-recovered) now says that a process which is larger than every remaining node is not recovered. It was not before either, but the document had implied so.
+- A lost process that is larger than every remaining node [waits for a larger one](bug-replay-too-large.md), and so does its parent.
 
 ## Protocol
 The protocol's digest has changed, so a node with these fixes exchanges no work with one without. The upgrade waits for a node's jobs to end, as any such upgrade does.

@@ -1,0 +1,22 @@
+# A slowed replay did less of other work that a timer ends (**partly open**)
+
+## How it showed
+A program sampled for a second, and then found that a worker was late. Its replay had to go at 43% of the pace for the worker to be late again, and so took only about that part of the samples.
+
+## Cause
+One pace served the whole log, although only a part of the first run had been slow.
+
+## Fix
+A thread's lead cannot be older than its last entry in the log, or the last moment at which all were at rest. The runner keeps track of that (`Progress::unchecked_since`), and the lower pace holds
+only from there until every thread has met the log again after the difference. The program now gets all of its samples.
+
+A second race extends the stretch to the end of the log, since there may be any number more. If no pace for the stretch helps, the whole log is slowed as before, so that no recovery is lost that used to work.
+
+## What is left
+Work between two races, or during one, is still slowed. A pace for each race would take up to eight replays for each. An exact answer needs a count of each thread's instructions, which hosts cannot be relied on to have.
+
+## Test
+`work_outside_a_race_keeps_its_pace`. `tests/cases/replay-slow-phase` has the program, and also the one with two races, for which it is expected to fail.
+
+## Cost
+Protocol: a replay's plan and its progress each have a new field. A replay that cannot be exact may be made up to 19 times instead of ten.

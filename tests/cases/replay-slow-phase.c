@@ -1,0 +1,67 @@
+// The first line is its PID, and the second the address of `is_slowed`. It takes its steps when the file `go` is there. Once `end`
+// is, it prints its samples as a percentage of those that it had taken in a second before its first line.
+//
+//   sample   samples until an alarm, for a second
+//   race     says after half a second whether a worker is done. That needs half as long, but is not done while `is_slowed`
+#include <pthread.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+static volatile char is_over, is_slowed, is_done;
+static volatile uint64_t result;
+static uint64_t native;
+
+static void on_alarm(int signal) { is_over = 1; }
+
+static uint64_t sample(uint64_t most) {
+    uint64_t state = 88172645463325252u, count = 0;
+    for (; !is_over && count < most; count++) state ^= state << 13, state ^= state >> 7, state ^= state << 17;
+    result = state;
+    return count;
+}
+
+static uint64_t sample_for_a_second(void) {
+    is_over = 0;
+    alarm(1);
+    return sample(UINT64_MAX);
+}
+
+static void *work(void *unused) {
+    sample(native / 4);
+    while (is_slowed && !is_over) continue;
+    is_done = 1;
+    return NULL;
+}
+
+static void race(void) {
+    pthread_t worker;
+    is_over = is_done = 0;
+    pthread_create(&worker, NULL, work, NULL);
+    usleep(500000);
+    printf("done: %d\n", is_done);
+    is_over = 1;
+    pthread_join(worker, NULL);
+}
+
+static void await(const char *file) {
+    while (access(file, F_OK)) usleep(20000);
+}
+
+int main(int count, char **arguments) {
+    signal(SIGALRM, on_alarm);
+    native = sample_for_a_second();
+    setlinebuf(stdout);
+    printf("%d\n%lu\n", getpid(), (unsigned long)&is_slowed);
+    await("go");
+    uint64_t samples = 0;
+    for (int at = 1; at < count; at++) {
+        if (!strcmp(arguments[at], "race")) race();
+        else samples = sample_for_a_second();
+    }
+    puts("ready");
+    await("end");
+    printf("%lu\n", samples * 100 / native);
+}
