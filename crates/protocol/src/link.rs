@@ -405,7 +405,7 @@ mod tests {
         let call = |request| News::Call(Call::new(Pid(1), (0, 0), request));
         let news = [
             News::Died(long()),
-            News::Diverged(long(), Progress::default()),
+            News::Diverged(long(), Progress::NONE),
             News::Step(Epoch(1), Step::Failed(long())),
             call(Request::CannotShare(long())),
             call(Request::GoHome { reason: long(), is_call: true, buffer: None }),
