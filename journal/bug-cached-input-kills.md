@@ -22,7 +22,14 @@ On a host that is short of memory, more reads go home. `FromRunner` and `Terms` 
 ## Attacks
 Two readers that started together in the cgroup v2 machine never finished, before this fix too. That was another bug: [starved-calls](bug-starved-calls.md).
 
-## Open again
-The case had passed four times running. On another boot of the machine it failed at 9dfbfdc, because the readers had not finished after 60 s. Nobody was killed.
-In a copy of the case that also sampled both nodes, a00c126 was as slow: one reader finished every 4 or 5 s, the rest slept, and the host used 230 MB of its 1 GB.
-The suspect is the pacing of a runner's calls beside another user's guest (`host/src/session/pace.rs`). That is not confirmed, and there was no time to try a fix. The case is unchanged, and marked as expected to fail.
+## The readers then took minutes
+Nobody was killed, but one reader finished every 4 or 5 s, and the host was idle for most of the time. With all jobs under one user, the same work took 11 s.
+
+Beside another user's guest, a runner is held to a part of the CPU. That part was worked out as if each other job's demand were its weight. The job that had the host's core, and the
+other user's job, each wanted 4% of it, which outweighed all 23 jobs that had no core. Demand was also taken as four times the use, so the chores of idle runners claimed the whole core.
+
+The cores are now divided by weight among those that want more than they get, after the others have had what they want (`cpu_limits` in `daemon/src/guests.rs`). That is done first for users,
+and then for each user's jobs, whose demand is taken as only a quarter more than their use. `light_jobs_get_the_cpu_time_that_a_heavy_one_leaves_and_no_more` in `crates/daemon` tests it.
+
+On a machine that was so busy that the readers took 27 s with no pacing, they took 30 s with it. What is left is the host's one core, of which the 25 runners' looks at memory take a quarter or more.
+The case has passed in every run since, but took up to 53 s on an overloaded machine, and allows the readers 60 s. So it keeps its mark.

@@ -3,7 +3,7 @@
 //! Weights alone do not share several cores fairly: jobs of equal weight with four and two processes got 3.2 and 0.8 of four
 //! cores. So jobs that share a node are each given cores of their own, besides those that are granted to nobody.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -26,8 +26,10 @@ const LEAST_ROOM_BYTES: u64 = 32 << 20;
 /// often, and might still be too late for an honest guest.
 const AMPLE_ROOM_BYTES: u64 = 512 << 20;
 
-/// A job may want this many times the CPU time that it has had lately, since others may have been keeping it from more.
+/// A user may want this many times the CPU time that he has had lately, since others may have been keeping him from more.
 const GROWTH: f32 = 4.0;
+/// The same for one of his jobs, against his others. With much more, the chores of his idle runners would claim all of his part.
+const SIBLING_GROWTH: f32 = 1.25;
 /// A job's use of the CPU is remembered for about this long, and is taken for none below this part of a core.
 const USE_MEMORY: Duration = Duration::from_millis(500);
 const LEAST_USE_CORES: f32 = 0.001;
@@ -188,26 +190,31 @@ impl Guests {
         self.uses.get(job).map_or(0.0, |used| used.latest_cores)
     }
 
-    /// What each job's runner may use, if that is less than a core and another user's job is computing: the job's part
-    /// by weight, and its part of what the others leave unused.
+    /// What each job's runner may use, if that is less than a core and another user's job is computing. The cores are
+    /// divided among users, and then each user's part among his jobs.
     pub fn runner_cores<'a>(&self, jobs: &[GuestJob<'a>]) -> HashMap<&'a JobCgroup, f32> {
-        let weights: Vec<f32> = weights(jobs).into_iter().map(|weight| weight.max(1) as f32).collect();
-        let cores_per_weight = self.cores() / weights.iter().sum::<f32>();
-        let demand = |(job, weight): (&GuestJob<'a>, &f32)| {
+        let mut users = BTreeMap::<_, Vec<(&JobCgroup, Demand)>>::new();
+        for (job, weight) in jobs.iter().zip(weights(jobs)) {
             let used = self.uses.get(job.cgroup).map(|used| used.recent_cores).filter(|&used| used >= LEAST_USE_CORES);
-            (weight * cores_per_weight, (GROWTH * used.unwrap_or(0.0)).min(weight * cores_per_weight))
+            let demand = Demand { weight: weight.max(1), cores: used.unwrap_or(0.0) };
+            users.entry(job.user).or_default().push((job.cgroup, demand));
+        }
+        let together = |jobs: &Vec<(_, Demand)>| Demand {
+            weight: jobs.iter().map(|(_, demand)| demand.weight).sum(),
+            cores: GROWTH * jobs.iter().map(|(_, demand)| demand.cores).sum::<f32>(),
         };
-        let demands: Vec<_> = jobs.iter().zip(&weights).map(demand).collect();
-        let all_wanted: f32 = demands.iter().map(|(_, wanted)| wanted).sum();
-        let busy_users: HashSet<_> =
-            jobs.iter().zip(&demands).filter(|(_, (_, wanted))| *wanted > 0.0).map(|(job, _)| job.user).collect();
-        let limit = |(job, (due, wanted)): (&GuestJob<'a>, &(f32, f32))| {
-            let cores = self.cores() * due / (due + (all_wanted - wanted).max(0.0));
+        let demands: Vec<_> = users.values().map(together).collect();
+        let busy_users = demands.iter().filter(|demand| demand.cores > 0.0).count();
+        let mut limits = HashMap::new();
+        for ((jobs, demand), cores) in users.values().zip(&demands).zip(cpu_limits(&demands, self.cores())) {
+            let has_rival = busy_users > usize::from(demand.cores > 0.0);
+            let wanted = |(_, demand): &(_, Demand)| Demand { cores: SIBLING_GROWTH * demand.cores, ..*demand };
+            let parts = cpu_limits(&jobs.iter().map(wanted).collect::<Vec<_>>(), cores);
             // Rounded, so that the runner is not told of every flicker.
-            let cores = ((cores.log2() * 4.0).round() / 4.0).exp2();
-            (cores < 1.0 && busy_users.iter().any(|user| *user != job.user)).then_some((job.cgroup, cores))
-        };
-        jobs.iter().zip(&demands).filter_map(limit).collect()
+            let parts = parts.into_iter().map(|cores| ((cores.log2() * 4.0).round() / 4.0).exp2());
+            limits.extend(jobs.iter().map(|(job, _)| *job).zip(parts).filter(|(_, cores)| has_rival && *cores < 1.0));
+        }
+        limits
     }
 
     fn cores(&self) -> f32 {
@@ -313,6 +320,38 @@ fn weights(jobs: &[GuestJob]) -> Vec<u32> {
     jobs.iter().map(|job| (cores(job) / most * MOST_WEIGHT as f32) as u32).collect()
 }
 
+/// The CPU time that a user or a job may want, and its right to it.
+#[derive(Clone, Copy)]
+struct Demand {
+    weight: u32,
+    cores: f32,
+}
+
+/// The most that each may use of `cores`. Those that want less than their part by weight take only what they want, and the
+/// others divide the rest by weight. So a heavy job that hardly runs costs the light ones hardly anything.
+fn cpu_limits(demands: &[Demand], cores: f32) -> Vec<f32> {
+    let per_weight = |demand: &Demand| demand.cores / demand.weight as f32;
+    let mut modest_first = demands.to_vec();
+    modest_first.sort_by(|one, other| per_weight(one).total_cmp(&per_weight(other)));
+    let all_weight: u32 = demands.iter().map(|demand| demand.weight).sum();
+    let (mut left_cores, mut unmet_weight, mut most_met) = (cores, all_weight, 0.0);
+    for demand in &modest_first {
+        if per_weight(demand) > left_cores / unmet_weight as f32 {
+            break;
+        }
+        (left_cores, unmet_weight) = (left_cores - demand.cores, unmet_weight - demand.weight);
+        most_met = per_weight(demand);
+    }
+    let limit = |demand: &Demand| {
+        // One that has all it wants may come to want more, and then joins those that divide the rest.
+        let (own_cores, own_weight) =
+            if per_weight(demand) <= most_met { (demand.cores, demand.weight) } else { (0.0, 0) };
+        let cores_per_weight = (left_cores + own_cores) / (unmet_weight + own_weight) as f32;
+        demand.weight as f32 * cores_per_weight.max(cores / all_weight as f32)
+    };
+    demands.iter().map(limit).collect()
+}
+
 /// Divides `total_bytes` among users, or among one user's jobs.
 ///
 /// A runner pauses its job soon after that has passed its grant, but cannot stop a call that fills memory, nor a hostile guest.
@@ -369,6 +408,17 @@ fn most_tasks() -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn light_jobs_get_the_cpu_time_that_a_heavy_one_leaves_and_no_more() {
+        for (heavy_cores, left_cores) in [(0.0, 1.0), (0.04, 0.96), (0.5, 0.5), (4.0, 0.05)] {
+            let mut demands = vec![Demand { weight: 25, cores: 0.2 }; 20];
+            demands.push(Demand { weight: 9500, cores: heavy_cores });
+            let limits = cpu_limits(&demands, 1.0);
+            assert!((limits[..20].iter().sum::<f32>() - left_cores).abs() < 0.001, "{limits:?}");
+            assert!(limits[20] > 0.949, "{limits:?}");
+        }
+    }
 
     #[test]
     fn limits_leave_everyone_his_grant_and_add_up_to_no_more_than_the_total() {
