@@ -1,25 +1,34 @@
 # An owner who takes memory at the machine's speed kills a guest
 
-This is still open.
+This is mended where the disk is fast enough, and otherwise still open.
 
-## How it shows
-An owner takes 1,500 MB of 2 GB beside a guest of 800 MB. The guest is killed, though its home and another node have room for it.
+## How it showed
+An owner takes 1,500 MB of 2 GB beside a guest of 800 MB. The guest was killed, though its home and another node had room for it.
 
 ## Cause
-Without swap the kernel cannot reclaim a guest's memory, so roam has to free it first. The owner leaves under a second for that, in which a link of 1 Gbit/s carries about 100 MB.
-The disk would have to take over 300 MB, from a runner that shares the owner's core.
+Without swap the kernel cannot reclaim a guest's memory, so roam has to free it first. The owner leaves about a second for that, in which a link of 1 Gbit/s carries about 100 MB.
+The disk can do it, but was begun too late and went too slowly:
+- The owner's growth counted only once it had lasted for two periods of a second.
+- The guest has to run for each step of 16 MB. Beside a busy owner, each step waited 200 to 400 ms until the guests' idle priority was lifted.
 
-## What was weighed
-None of these was built.
+## Fix
+Growth in two ticks running, which is 200 ms, counts too (`surge` in `sched/src/node/capacity.rs`). If half of the reserve would be in use within a second at that pace, guests go to the disk.
+For as long as one is on its way there for that reason, the idle priority is lifted at once, within the usual ration (`Terms::is_urgent`, `Watchdog::rush`).
+
+## What is left
+The guest dies if the disk cannot take the missing memory in the time that the owner leaves, or if he fills the machine within two ticks. Ticks are 500 ms apart while he uses every core.
 
 | way | why not |
 |---|---|
-| Notice the owner sooner | The disk is too slow even so |
+| Give up each step's memory before the disk has it | The kernel soon holds a writer to the disk's speed, the sooner the less is free. And a failing disk would lose the memory |
 | Make the owner wait | It takes a limit on his cgroup, and he comes first |
 | Keep guests' memory in shared mappings of a file, which the kernel can write out | `fork`, `madvise` and `mremap` would then give other results |
 | Keep a copy of every guest on the disk | It writes for as long as guests compute, and still loses one that writes faster |
 
-A swap file for guests alone would let the kernel do it at any speed. That is a setting of the whole machine.
+None of these was built. A swap file for guests alone would let the kernel do it at any speed. That is a setting of the whole machine.
 
 ## Test
-`tests/cases/fast-owner`, which is expected to fail.
+`crates/sched/tests/owner.rs`, and `tests/cases/fast-owner`. The case has passed four times in four, on cgroup v1 with a disk of 1.2 GB/s. It keeps its mark, since it depends on the speed of the disk.
+
+## Cost
+An owner who grows fast, and then stops, can send guests to the disk that would have fitted. They come back or move. He shares his cores with guests while they go there. `Terms` has changed, and stays on one node.

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use roam_protocol::local::{FromRunner, Terms};
 
+use crate::runner::Rush;
 use crate::session::{Arrival, LONG_PAUSE, Session, Slot, Waking};
 
 /// One core that fills huge pages, and many.
@@ -44,6 +45,8 @@ struct Guard<'a> {
     used_bytes: u64,
     /// Since when it has not grown beyond this size.
     steady: (Instant, u64),
+    /// While a body goes to the disk for an owner who is about to run out of memory. It has to run for each step.
+    rush: Option<Rush<'a>>,
 }
 
 pub async fn guard(session: &Session) -> anyhow::Result<()> {
@@ -56,6 +59,7 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
         over_since: None,
         used_bytes: 0,
         steady: (Instant::now(), 0),
+        rush: None,
     };
     let mut terms = session.runner.terms.subscribe();
     loop {
@@ -113,6 +117,8 @@ impl Guard<'_> {
         if !slots.iter().any(|slot| slot.is_paging_out()) {
             self.victim(&slots, terms.must_page_out).inspect(|slot| slot.page_out());
         }
+        let is_urgent = terms.is_urgent && !terms.has_spent_lifts && slots.iter().any(|slot| slot.is_paging_out());
+        self.rush = is_urgent.then(|| self.rush.take().unwrap_or_else(|| self.session.runner.watchdog.rush()));
         let has_room = |why| {
             let allowed_bytes = if why == Waking::ForLostChild { LOST_CHILD_BYTES } else { HANDLERS_BYTES };
             used_bytes.saturating_sub(limit_bytes) < allowed_bytes

@@ -339,6 +339,8 @@ pub struct Terms {
     pub cache_bytes: u64,
     /// The node's owner cannot wait for the bodies to be moved, so they go to the disk.
     pub must_page_out: bool,
+    /// That is because he is about to run out of memory, so it cannot wait for an idle core either.
+    pub is_urgent: bool,
     /// The node's owner is using every core, so that even sending guests away must take little.
     pub is_gentle: bool,
     /// Its user's runners have together lifted the guests' idle priority for as long as they may.

@@ -16,8 +16,8 @@ use roam_protocol::local::{FromRunner, RunnerSpec, Terms};
 use tokio::sync::watch;
 
 use self::ports::Ports;
-pub use self::watchdog::TakenOver;
 use self::watchdog::Watchdog;
+pub use self::watchdog::{Rush, TakenOver};
 
 pub struct Runner {
     pub spec: RunnerSpec,

@@ -37,8 +37,9 @@ const SCRIPT_USER_NS: u64 = 2_000_000_000;
 
 pub struct Watchdog(Arc<Shared>);
 
-#[derive(Default)]
 struct Shared {
+    /// The cgroup of all the node's guests.
+    guests: Cgroup,
     /// Counts the hurried steps that are overdue.
     overdue: AtomicUsize,
     must_rest: AtomicBool,
@@ -46,7 +47,6 @@ struct Shared {
 
 /// The watchdog's own thread.
 struct Lifter {
-    guests: Cgroup,
     daemon: LineSender<FromRunner>,
     terms: watch::Receiver<Terms>,
     shared: Arc<Shared>,
@@ -59,6 +59,9 @@ struct Lifter {
 
 struct Overdue<'a>(&'a AtomicUsize);
 
+/// A lift that has begun without waiting, and lasts until this is dropped or the ration is used up.
+pub struct Rush<'a>(&'a Cgroup, #[expect(dead_code)] Overdue<'a>);
+
 /// A guest has replaced the stub's code, and has been killed for it.
 #[derive(Debug)]
 pub struct TakenOver;
@@ -67,9 +70,9 @@ impl Watchdog {
     /// Watches the calling runtime. `guests` is the cgroup of all the node's guests.
     pub fn start(guests: Cgroup, daemon: LineSender<FromRunner>, terms: watch::Receiver<Terms>) -> Self {
         let (runtime, tid) = (Handle::current(), rustix::thread::gettid().as_raw_pid());
-        let watchdog = Self(Arc::default());
+        let watchdog = Self(Arc::new(Shared { guests, overdue: 0.into(), must_rest: false.into() }));
         let (shared, for_blocked, for_steps) = (watchdog.0.clone(), LiftBudget::default(), LiftBudget::default());
-        let mut lifter = Lifter { guests, daemon, terms, shared, tid, for_blocked, for_steps };
+        let mut lifter = Lifter { daemon, terms, shared, tid, for_blocked, for_steps };
         std::thread::spawn(move || {
             loop {
                 lifter.await_runner(&runtime);
@@ -92,6 +95,13 @@ impl Watchdog {
         self.0.overdue.fetch_add(1, Relaxed);
         let _overdue = Overdue(&self.0.overdue);
         step.await
+    }
+
+    /// For steps that cannot wait until they are overdue.
+    pub fn rush(&self) -> Rush<'_> {
+        self.0.overdue.fetch_add(1, Relaxed);
+        let _ = self.0.guests.set_idle(false);
+        Rush(&self.0.guests, Overdue(&self.0.overdue))
     }
 
     /// The same for a script in a body that has run, and may have overwritten the stub.
@@ -123,9 +133,9 @@ impl Lifter {
             let is_hurried = !is_silent && self.shared.overdue.load(Relaxed) > 0;
             let hurries = is_hurried && !terms.has_spent_lifts && !self.for_steps.is_spent(began);
             let was_lifted = is_lifted;
-            is_lifted = (frees || hurries) && self.guests.set_idle(false).is_ok();
+            is_lifted = (frees || hurries) && self.shared.guests.set_idle(false).is_ok();
             if was_lifted && !is_lifted {
-                let _ = self.guests.set_idle(true);
+                let _ = self.shared.guests.set_idle(true);
                 self.tell(&mut untold);
             }
             if !is_lifted && !is_silent {
@@ -170,6 +180,12 @@ async fn await_takeover(thread: &Tracee) -> io::Result<()> {
 impl Drop for Overdue<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Rush<'_> {
+    fn drop(&mut self) {
+        let _ = self.0.set_idle(true);
     }
 }
 

@@ -48,15 +48,38 @@ pub(super) struct Capacity {
     other_load: f32,
     cores_taken: u32,
     swamped_for: Duration,
-    /// The time since the present period of the trend began, and the memory that was not the owner's then.
+    trend: Growth,
+    /// The same from tick to tick. A virtual machine or a large array can fill the node before there is a trend.
+    surge: Growth,
+}
+
+/// Of the owner's memory.
+#[derive(Default)]
+struct Growth {
+    /// The time since the present period began, and the memory that was not the owner's then.
     period: (Duration, u64),
-    /// How fast the owner's memory grew in the last two periods, in bytes a second.
-    growth: [f32; 2],
+    /// In the last two periods.
+    bytes_per_second: [f32; 2],
+}
+
+impl Growth {
+    fn observe(&mut self, interval: Duration, unowned_bytes: u64, least_period: Duration) {
+        self.period.0 += interval;
+        if self.period.0 >= least_period {
+            let latest = self.period.1.saturating_sub(unowned_bytes) as f32 / self.period.0.as_secs_f32();
+            self.bytes_per_second = [self.bytes_per_second[1], latest];
+            self.period = (Duration::ZERO, unowned_bytes);
+        }
+    }
+
+    fn bytes_in(&self, seconds: f32) -> u64 {
+        (self.bytes_per_second[0].min(self.bytes_per_second[1]) * seconds) as u64
+    }
 }
 
 impl Capacity {
     pub fn new(limits: Limits) -> Capacity {
-        let (guest_bytes, users, other_load, cores_taken, swamped_for, period, growth) = Default::default();
+        let (guest_bytes, users, other_load, cores_taken, swamped_for, trend, surge) = Default::default();
         let (available_bytes, most_unowned_bytes) = (limits.total_bytes, 0);
         Capacity {
             limits,
@@ -67,8 +90,8 @@ impl Capacity {
             other_load,
             cores_taken,
             swamped_for,
-            period,
-            growth,
+            trend,
+            surge,
         }
     }
 
@@ -91,12 +114,9 @@ impl Capacity {
         self.cores_taken = self.cores_taken.clamp(fewest, most);
         self.swamped_for = if self.cores() == 0 { self.swamped_for + interval } else { Duration::ZERO };
 
-        let (elapsed, unowned_bytes) = (self.period.0 + interval, self.available_bytes + self.guest_bytes);
-        self.period.0 = elapsed;
-        if elapsed >= TREND_PERIOD {
-            self.growth = [self.growth[1], self.period.1.saturating_sub(unowned_bytes) as f32 / elapsed.as_secs_f32()];
-            self.period = (Duration::ZERO, unowned_bytes);
-        }
+        let unowned_bytes = self.available_bytes + self.guest_bytes;
+        self.trend.observe(interval, unowned_bytes, TREND_PERIOD);
+        self.surge.observe(interval, unowned_bytes, Duration::ZERO);
     }
 
     pub fn limits(&self) -> Limits {
@@ -124,11 +144,12 @@ impl Capacity {
 
     /// Whether half of the reserve will be in use within a second. Moves have then been too slow, or found no room.
     pub fn owner_is_nearly_out(&self) -> bool {
-        self.available_in(1.0) < self.limits.reserve_bytes / 2
+        let coming_bytes = self.trend.bytes_in(1.0).max(self.surge.bytes_in(1.0));
+        self.available_bytes.saturating_sub(coming_bytes) < self.limits.reserve_bytes / 2
     }
 
     pub fn available_in(&self, seconds: f32) -> u64 {
-        self.available_bytes.saturating_sub((self.growth[0].min(self.growth[1]) * seconds) as u64)
+        self.available_bytes.saturating_sub(self.trend.bytes_in(seconds))
     }
 
     /// What guests may yet be granted. A tenth of their limit never is, which leaves time to pause one that grows.

@@ -243,6 +243,7 @@ impl Ledger {
             limit_bytes: reserved.fold(granted, u64::saturating_add),
             harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
             must_page_out: self.capacity.owner_is_nearly_out() || must_leave || self.needed_for >= TIME_TO_MAKE_ROOM,
+            is_urgent: self.capacity.owner_is_nearly_out(),
             is_gentle: self.owner_needs_every_core(),
             ..Terms::default()
         }
