@@ -16,7 +16,7 @@ Every `mmap` that can hold a huge page, which is one of 2 MB or more, is now gra
 A stop and a sample for each private `mmap` of 2 to 16 MB at home.
 
 ## What is left
-Growth by `brk`, `mremap` or `mprotect` is still seen only by samples.
+Growth by `brk` or `mprotect` is [still seen only by samples](bug-late-sampled-growth.md).
 
 ## Attacks
 A second reader only read this fix, and found nothing.

@@ -145,6 +145,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                     Decision::when(is_plain, if_large, Decision::when(is_of_shared_file, TRACE, by_row.clone()));
                 Decision::when(has!(2: PROT_WRITE), if_writable, by_row)
             }
+            _ if nr == __NR_mremap => Decision::at_least(2, LARGE_ALLOCATION_BYTES, TRACE, by_row),
             _ if nr == __NR_rt_sigaction => {
                 Decision::when(is!(0: SIGCHLD), Decision::when(null(1, "no new action"), ALLOW, TRACE), by_row)
             }

@@ -168,6 +168,7 @@ fn home_stops_only_what_the_keeper_must_see() {
                 let is_large = kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && call.args[1] >= 2 << 20;
                 is_writable && (is_large || kind & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED)
             }
+            Some(mremap) => call.args[2] >= 2 << 20,
             Some(rt_sigaction) => call.args[0] as i32 == libc::SIGCHLD && call.args[1] != 0,
             Some(timer_settime) => call.args[1] as i32 & libc::TIMER_ABSTIME != 0,
             Some(clock_nanosleep) if matches!(call.args[0] as i32, ..0 | 2 | 3) => true,
