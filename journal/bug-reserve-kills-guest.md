@@ -10,7 +10,7 @@ The new daemon at once wrote the guests' lower hard limit. On v1 a limit below t
 No hard limit falls to less than 32 MB above what its cgroup uses. It follows the guests down as they leave or go to the disk, and never rises for that (`daemon/src/guests.rs`).
 
 ## Test
-`tests/cases/reserve-kills-guest`, which runs on cgroup v2. It has passed in its one run since, and keeps its mark until it has passed three times.
+`tests/cases/reserve-kills-guest`, which runs on cgroup v2. It has passed five times in five.
 
 ## Cost
 A few more files are read whenever a limit falls. Until guests have left, the limits can add up to more than the new total.
