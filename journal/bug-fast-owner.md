@@ -28,7 +28,7 @@ The guest dies if the disk cannot take the missing memory in the time that the o
 None of these was built. A swap file for guests alone would let the kernel do it at any speed. That is a setting of the whole machine.
 
 ## Test
-`crates/sched/tests/owner.rs`, and `tests/cases/fast-owner`. The case has passed four times in four, on cgroup v1 with a disk of 1.2 GB/s. It keeps its mark, since it depends on the speed of the disk.
+`crates/sched/tests/owner.rs`, and `tests/cases/fast-owner`. The case has passed five times in five, on cgroup v1 with a disk of 1.2 GB/s. It keeps its mark, since it depends on the speed of the disk.
 
 ## Cost
 An owner who grows fast, and then stops, can send guests to the disk that would have fitted. They come back or move. He shares his cores with guests while they go there. `Terms` has changed, and stays on one node.

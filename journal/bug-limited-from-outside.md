@@ -16,7 +16,8 @@ The keeper already stopped each `prlimit` for another process. If the new limit 
 Such a call asks the host for the size of its target.
 
 ## What is left
-A process outside the job is not traced, so `prlimit --pid` from a shell still has that effect.
+A process outside the job is not traced, so `prlimit --pid` from a shell still has that effect. `tests/cases/limited-from-shell` shows it.
+The limit is set on the deputy with no stop, and only `CAP_SYS_RESOURCE` could raise it again.
 
 ## Attacks
 A second reader only read this fix, and found nothing.

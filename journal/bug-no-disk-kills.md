@@ -11,13 +11,13 @@ Coming back from the disk adds no mapping and no size, so neither `max_map_count
 Under strict overcommit, a step is made only while 256 MB are left to commit, and is otherwise tried again later.
 
 ## Test
-`tests/cases/no-disk-kills`, which has passed in its one run since, and keeps its mark until it has passed three times. Strict overcommit has none, since it is a setting of the whole machine.
+`tests/cases/no-disk-kills`, which has passed five times in five. Strict overcommit has none, since it is a setting of the whole machine.
 
 ## Cost
 Two files of `/proc/sys` are read for each step of 16 MB.
 
 ## What is left
-A cache on tmpfs is no disk, so its host still has none for guests.
+A cache on tmpfs is no disk, so its host still has none for guests. `tests/cases/cache-in-memory` shows that.
 
 ## Attacks
 A second reader only read this fix, and found nothing.
