@@ -92,6 +92,20 @@ fn a_move_that_is_stuck_does_not_keep_a_core_from_other_processes() {
 }
 
 #[test]
+fn a_held_parent_hears_of_a_lost_child_while_its_own_move_to_that_host_is_stuck() {
+    let mut job = Job::new(1 << 20, None);
+    job.run(5, COMPUTING).expect("a move");
+    job.scheduler.exec(job.now, Pid(3), None, "program", Duration::ZERO);
+    job.scheduler.exec(job.now, Pid(4), None, "program", Duration::ZERO);
+    let (parent, _) = job.run(15, COMPUTING).expect("another move");
+    assert!(job.scheduler.is_held(parent));
+    job.scheduler.lost_child(job.now, parent);
+    assert!(!job.scheduler.is_held(parent) && job.scheduler.is_to_move(parent));
+    job.scheduler.move_failed(job.now, parent);
+    assert!(!job.scheduler.is_held(parent));
+}
+
+#[test]
 fn work_reaches_a_host_within_seconds_of_the_end_of_a_long_cut() {
     let mut job = Job::new(1 << 20, None);
     while job.now < Duration::from_secs(120) {

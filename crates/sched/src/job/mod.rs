@@ -316,9 +316,16 @@ impl Scheduler {
     }
 
     /// A held process runs again without an order, since it has a signal to deal with. It may be held anew.
+    /// If it was ordered to move it still is, but it does not wait for that: its host may have just died.
     pub fn woken(&mut self, pid: Pid) {
-        if let Some((process, kinds)) = self.table.get_mut(pid).filter(|(process, _)| process.held_for().is_some()) {
-            process.run(kinds);
+        let Some((process, kinds)) = self.table.get_mut(pid) else { return };
+        match process.state.clone() {
+            State::Held { .. } => process.run(kinds),
+            State::Moving { to, since, held_for: Some(_) } => {
+                process.run(kinds);
+                process.state = State::Moving { to, since, held_for: None };
+            }
+            State::Running | State::Moving { .. } => {}
         }
     }
 
