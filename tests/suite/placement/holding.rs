@@ -1,7 +1,10 @@
 //! Jobs with more processes than there are cores or memory.
 
+use std::time::Duration;
+
 use roam_tests::{Lab, PATIENCE, SIGTERM, program, seconds, wait_until};
 
+use super::memory::assert_no_kills;
 use super::{spinners, start_spinners, total};
 
 /// `arguments` are those of `grow` after its name.
@@ -104,15 +107,16 @@ signal.pause()
     assert_eq!(job.next_line(), format!("from {sender} set()"));
 }
 
-/// Ten parents, each with a sleeping child. Once there is a file `go`, they compute, take more memory than their home has
-/// for all of them, and look out for its end.
+/// `parents.py COUNT`: that many parents, each with a sleeping child. Once there is a file `go`, they compute, take more memory than
+/// their home has for all of them, and look out for its end. `io_setup` pins them, or on a slow core most would leave before they had grown.
 const BUSY_PARENTS: &str = r#"
-import os, time
-for _ in range(10):
+import ctypes, os, sys, time
+for _ in range(int(sys.argv[1])):
     if os.fork() == 0:
         child = os.fork()
         if child == 0:
             time.sleep(1000)
+        assert ctypes.CDLL(None).syscall(206, 1, ctypes.byref(ctypes.c_long())) == 0
         os.write(1, f"ready {child}\n".encode())
         while not os.path.exists("go"):
             time.sleep(0.05)
@@ -126,23 +130,35 @@ for _ in range(10):
 time.sleep(1000)
 "#;
 
-#[test]
-fn a_parent_that_is_held_sees_a_lost_child_in_time() {
+/// The children's host crashes as soon as `least_held` of the parents are held.
+fn held_parents_see_lost_children(count: usize, least_held: usize, limit: Duration) {
     let lab = Lab::builder(2).memory("1G").automatic().up();
     let home = lab.node(0);
     home.write("parents.py", BUSY_PARENTS);
-    let job = home.run("", "/usr/bin/python3 parents.py");
-    let children: Vec<_> = (0..10).map(|_| job.ready()).collect();
+    let job = home.run("", &format!("/usr/bin/python3 parents.py {count}"));
+    let children: Vec<_> = (0..count).map(|_| job.ready()).collect();
     for child in children.into_iter().filter(|child| home.place_of(*child).as_deref() != Some("n1")) {
         home.move_to(child, "n1");
     }
     home.write("go", "");
     let held = || home.ps().into_iter().filter(|row| row["state"] == "held" && row["node"] == "n0").collect::<Vec<_>>();
-    let held = roam_tests::wait_for("parents to be held", PATIENCE, || Some(held()).filter(|held| held.len() >= 3));
+    let held =
+        roam_tests::wait_for("parents to be held", PATIENCE, || Some(held()).filter(|held| held.len() >= least_held));
     lab.node(1).crash();
-    wait_until("every held parent to see SIGPWR", roam_tests::seconds(10), || {
+    wait_until("every held parent to see SIGPWR", limit, || {
         held.iter().all(|row| job.stdout().contains(&format!("{} saw 30\n", row["pid"])))
     });
+    assert_no_kills(&lab);
+}
+
+#[test]
+fn a_parent_that_is_held_sees_a_lost_child_in_time() {
+    held_parents_see_lost_children(10, 3, seconds(10));
+}
+
+#[test]
+fn parents_that_all_wake_for_lost_children_do_not_overfill_their_home() {
+    held_parents_see_lost_children(24, 20, PATIENCE);
 }
 
 #[test]

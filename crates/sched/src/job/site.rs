@@ -5,6 +5,7 @@ use std::time::Duration;
 use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Pressure};
 
+use super::Reason;
 use super::kinds::Kinds;
 use super::process::{Process, Role};
 use super::table::Lengths;
@@ -24,6 +25,8 @@ const IDLE_CORE_KEPT: Duration = Duration::from_millis(300);
 const LINK_BYTES: u64 = 32 << 20;
 /// A job always asks for this much more than it has, or a guest would be paused for every page that it touches.
 const SLACK_BYTES: u64 = 4 << 20;
+/// No hold stops a parent that has lost a child, so a full home keeps this much for each that may have to run for that.
+const LOOK_BYTES: u64 = 8 << 20;
 /// Other jobs hear of a job's pledges once they are this part of what is left, which spares the daemon on a roomy node.
 const NOTABLE_PLEDGE_DIVISOR: u64 = 8;
 /// A grant is not believed once the processes there have had less than this part of it for this long.
@@ -83,6 +86,8 @@ pub(super) struct Usage {
     bytes: u64,
     /// What those on their way will bring, or will fill with the call that they have come for. No hold can stop either.
     arriving_bytes: u64,
+    /// See [`LOOK_BYTES`].
+    look_bytes: u64,
     /// What the busy ones are expected to add to that, and the sleeping ones.
     growth_bytes: u64,
     sleepers_growth_bytes: u64,
@@ -124,6 +129,9 @@ impl Usage {
         self.pledged_bytes = self.pledged_bytes.saturating_add(process.pledged_bytes());
         if process.is_home() {
             self.arriving_bytes = self.arriving_bytes.saturating_add(process.meter.call.bytes());
+            let may_be_woken =
+                process.children > 0 && (process.is_busy() || process.held_for() == Some(Reason::Memory));
+            self.look_bytes += if may_be_woken { LOOK_BYTES } else { 0 };
         }
         if process.uses_core() {
             let meter = &process.meter;
@@ -305,7 +313,7 @@ impl Site {
     pub fn spare_bytes(&self, is_essential: bool) -> u64 {
         let Usage { bytes, growth_bytes, sleepers_growth_bytes, disk_bytes, .. } = self.usage;
         let (granted, kept) = if is_essential {
-            (self.grant.most_bytes, 0)
+            (self.grant.most_bytes, self.look_bytes())
         } else {
             (self.grant.bytes, sleepers_growth_bytes.saturating_add(disk_bytes))
         };
@@ -323,7 +331,12 @@ impl Site {
     pub fn room_bytes(&self) -> u64 {
         let limit =
             if self.grant.most_bytes == 0 { 0 } else { self.grant.most_bytes.saturating_add(self.granted_on_bytes) };
-        limit.saturating_sub(self.usage.bytes.saturating_add(self.usage.arriving_bytes))
+        [self.usage.bytes, self.usage.arriving_bytes, self.look_bytes()].into_iter().fold(limit, u64::saturating_sub)
+    }
+
+    /// Thousands of parents must not keep all of the job's memory from it.
+    fn look_bytes(&self) -> u64 {
+        self.usage.look_bytes.min(self.grant.most_bytes.saturating_add(self.granted_on_bytes) / 4)
     }
 
     /// The same, unless the node has refused a claim, which says nothing of its memory.
