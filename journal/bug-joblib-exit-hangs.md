@@ -13,6 +13,9 @@ Ordinary turns, even with all of home's idle cores, were not enough.
 
 Workers beyond those limits still start late, so a far wider pool can hang in the same way.
 
+The case still fails in about one run of three, where the native run takes 15 s or more. Letting those first starts go on past the 10 s, until each had had 2 s of CPU time, made no clear difference (2 passes in 3), and was not kept.
+joblib doubles its pause each time that it finds the queue full and never resets it, so one stall of a second uses up ten of its fourteen tries. Any hold of a worker that has the queue's lock can do that.
+
 ## Test
 `tests/cases/joblib-exit-hangs`. It keeps its mark until it has been repeated often enough.
 

@@ -9,7 +9,7 @@ The tests take a process whose `VmRSS` is 0 for no body. Before Linux 6.16 that 
 That is only a guess. A guest that is killed for memory would usually fail the test a step earlier, at `roam why`.
 
 ## Fix
-None.
+The tests now tell a body from a zombie by whether it has a `VmRSS` at all. If the guess is wrong, nothing is fixed.
 
 ## Test
 `placement::disk`.

@@ -84,7 +84,8 @@ impl Node<'_> {
         self.processes().into_iter().find(|process| {
             let status = fs::read_to_string(format!("/proc/{}/status", process.machine_pid)).unwrap_or_default();
             let pids = status.lines().find_map(|line| line.strip_prefix("NSpid:")).unwrap_or_default();
-            pids.split_whitespace().skip(2).last() == Some(&pid.to_string()) && process.resident_bytes > 0
+            // A zombie has no such line. Its figure is no guide, since it is approximate, and can be 0 for a body on the disk.
+            pids.split_whitespace().skip(2).last() == Some(&pid.to_string()) && status.contains("\nVmRSS:")
         })
     }
 

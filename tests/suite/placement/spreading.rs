@@ -1,6 +1,8 @@
 //! Work finds idle cores, and stays put when there are none.
 
-use roam_tests::{Job, Lab, Node, PATIENCE, SIGKILL, Value, program, wait_until};
+use std::time::Instant;
+
+use roam_tests::{Job, Lab, Node, PATIENCE, SIGKILL, Value, program, seconds, wait_until};
 
 use super::{PROMISED, spinners, start_spinners, text, total};
 
@@ -14,8 +16,15 @@ fn crowd_two_nodes(home: Node) -> Vec<(Job, i32)> {
 /// Lets the jobs compute for ten CPU seconds, which takes far longer than any of placement's delays.
 #[track_caller]
 fn assert_nothing_moves(home: Node) {
+    assert_nothing_moves_until(home, || false);
+}
+
+#[track_caller]
+fn assert_nothing_moves_until(home: Node, is_free_to_move: impl Fn() -> bool) {
     let (moves, cpu_seconds) = (total(home, "moves"), total(home, "cpu_seconds"));
-    wait_until("the jobs to compute", PATIENCE, || total(home, "cpu_seconds") > cpu_seconds + 10.0);
+    wait_until("the jobs to compute", PATIENCE, || {
+        total(home, "cpu_seconds") > cpu_seconds + 10.0 || is_free_to_move()
+    });
     assert_eq!(total(home, "moves"), moves, "{:#?}", home.events());
 }
 
@@ -102,12 +111,14 @@ fn a_process_that_turns_to_shifting_bytes_comes_home() {
     let lab = Lab::builder(2).automatic().up();
     let home = lab.node(0);
     home.write("turn.py", "import os\nwhile not os.path.exists('turn'): sum(range(10**6))\nnull = os.open('/dev/null', os.O_WRONLY)\nwhile True: os.write(null, bytes(4096))\n");
+    let began = Instant::now();
     let _job = home.run("", "bash -c 'python3 turn.py & python3 turn.py & wait'");
     let is_away = || home.ps().iter().any(|row| row["node"] == "n1");
     wait_until("one of them to leave", PROMISED, is_away);
     home.write("turn", "");
     wait_until("it to come home", PATIENCE, || !is_away());
-    assert_nothing_moves(home);
+    // After 20 s beside an idle node, one of them has to be tried there. On a shared core, that comes before the ten CPU seconds.
+    assert_nothing_moves_until(home, || began.elapsed() > seconds(18));
 }
 
 #[test]
