@@ -13,6 +13,8 @@ unless they fit beside that. After 10 s they no longer wait for other jobs, so n
 ## Test
 `tests/cases/jobs-fill-home`.
 
+On cgroup v2, in an emulated machine and with longer time limits, it passed its one round.
+
 ## Cost
 A claim for each such allocation.
 

@@ -13,6 +13,8 @@ Under strict overcommit, a step is made only while 256 MB are left to commit, an
 ## Test
 `tests/cases/no-disk-kills`, which has passed five times in five. Strict overcommit has none, since it is a setting of the whole machine.
 
+On cgroup v2, in an emulated machine and with longer time limits, it passed its one run.
+
 ## Cost
 Two files of `/proc/sys` are read for each step of 16 MB.
 

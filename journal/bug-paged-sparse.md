@@ -12,6 +12,8 @@ It grows back in steps of 512 MB.
 ## Test
 `tests/cases/paged-sparse`.
 
+On cgroup v2, in an emulated machine and with longer time limits, it passed its one run.
+
 ## Cost
 One call for each step.
 

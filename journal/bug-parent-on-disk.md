@@ -15,6 +15,8 @@ limit, or 32 MB for a lost child, so the owner keeps his memory.
 `tests/cases/parent-on-disk` and `handler-on-disk`. The tests of `placement::disk` now signal a guest that checks its memory while that is on the disk.
 `tests/cases/fork-on-disk` shows a handler that stands still at a fork, which is still open.
 
+On cgroup v2, in an emulated machine and with longer time limits, `parent-on-disk` and `handler-on-disk` passed in one run each.
+
 ## Cost
 Once a body has run from the disk, it stops at each `brk`, `mprotect` and `madvise` for as long as it stays on that host.
 

@@ -18,6 +18,8 @@ At home, the keeper takes the flag off an allocation that does not fit, and puts
 Four tests of `suite/security` used `MAP_POPULATE` to make the kernel kill, and check that only the culprit dies. They now make the same calls from the stub's gate, as a
 hostile guest can, so that the runner does not see them. Their sizes and assertions are unchanged.
 
+On cgroup v2, in an emulated machine and with longer time limits, both cases passed in one run each.
+
 ## Cost
 Away, each such call stops for the runner, and once more for every 4 MB. Where memory is short, `mincore` can show that not all was filled.
 

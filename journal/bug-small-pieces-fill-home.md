@@ -12,6 +12,8 @@ Every `mmap` that can hold a huge page, which is one of 2 MB or more, is now gra
 ## Test
 `tests/cases/small-pieces-fill-home`.
 
+On cgroup v2, in an emulated machine and with longer time limits, it passed its one round.
+
 ## Cost
 A stop and a sample for each private `mmap` of 2 to 16 MB at home.
 
