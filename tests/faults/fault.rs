@@ -1,8 +1,9 @@
 //! What can be done to a party of a move, and undone.
 
+use std::fs;
 use std::time::Duration;
 
-use roam_tests::{Lab, Process, seconds};
+use roam_tests::{Lab, PATIENCE, Process, seconds, wait_until};
 
 use crate::cases::{DESTINATION, HOME, SOURCE};
 use crate::evidence::is_copy;
@@ -46,7 +47,8 @@ impl Fault {
             Self::KillTracers(node) => {
                 signal(lab, node, "KILL", |process| ["roam-keeper", "roam-runner"].contains(&&*process.name))
             }
-            Self::KillProcesses(node) => signal(lab, node, "KILL", is_witness),
+            Self::KillProcesses(HOME) => signal(lab, HOME, "KILL", is_witness),
+            Self::KillProcesses(node) => kill_witnesses(lab, node),
             Self::StopProcesses => signal(lab, HOME, "STOP", is_witness),
             Self::CutBetweenHosts => lab.partition(&[SOURCE], &[DESTINATION]),
             Self::SuspendHome => [Self::Pause(HOME), Self::Cut(HOME)].iter().for_each(|fault| fault.strike(lab)),
@@ -111,6 +113,18 @@ impl Fault {
 
 fn is_witness(process: &Process) -> bool {
     process.name == "witness" || is_copy(process.machine_pid)
+}
+
+/// A body that has been killed keeps its memory until it gets a core, and meanwhile its move can still be completed.
+fn kill_witnesses(lab: &Lab, node: usize) {
+    let victims: Vec<_> = lab.node(node).processes().into_iter().filter(is_witness).collect();
+    signal(lab, node, "KILL", |process| victims.iter().any(|victim| victim.machine_pid == process.machine_pid));
+    wait_until("the killed witnesses to lose their memory", PATIENCE, || !victims.iter().any(has_memory));
+}
+
+fn has_memory(process: &Process) -> bool {
+    let threads = fs::read_dir(format!("/proc/{}/task", process.machine_pid)).into_iter().flatten().flatten();
+    threads.flat_map(|thread| fs::read_to_string(thread.path().join("statm"))).any(|sizes| !sizes.starts_with("0 "))
 }
 
 fn signal(lab: &Lab, node: usize, name: &str, is_victim: impl Fn(&Process) -> bool) {
