@@ -7,6 +7,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 |---|---|
 | [after-one-giant](bug-after-one-giant.md) | One large run of a program kept all later ones from idle hosts |
 | [aimed-signals](bug-aimed-signals.md) | A signal for one thread went to the first |
+| [asan-confined](bug-asan-confined.md) | The leak check of `-fsanitize=address` ended a confined process |
 | [asan-loses-output](bug-asan-loses-output.md) | A program built with `-fsanitize=address` failed at its exit |
 | [attach-in-return](bug-attach-in-return.md) | Pages on their way home landed in a System V segment |
 | [big-reads](bug-big-reads.md) | Large calls filled home's memory |
@@ -15,6 +16,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [blocked-but-killed](bug-blocked-but-killed.md) | A process died of a signal that it had blocked |
 | [blocked-runner](bug-blocked-runner.md) | A guest that kept blocking its runner took the owner's core |
 | [body-beside-replay](bug-body-beside-replay.md) | A body woke from its host's pause and ran beside its replay |
+| [byte-shifter-test](bug-byte-shifter-test.md) | A test forbade a move that roam has to make |
 | [cached-input-kills](bug-cached-input-kills.md) | Runners' file caches filled a host |
 | [callers-stop-moves](bug-callers-stop-moves.md) | Home was called saturated while its keeper was nearly idle |
 | [cancelled-cpu-timer](bug-cancelled-cpu-timer.md) | A CPU timer's signal came after the timer was cancelled |
@@ -22,9 +24,12 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [child-signal-thread](bug-child-signal-thread.md) | SIGCHLD went to an idle thread |
 | [confined-in-tmp](bug-confined-in-tmp.md) | A confined job lost what it wrote in its working folder |
 | [confined-input-pipe](bug-confined-input-pipe.md) | A confined job could write to its input |
+| [confined-job-control](bug-confined-job-control.md) | A shell inside a confined job has no job control |
 | [confined-outsiders](bug-confined-outsiders.md) | A confined job had a hold on its user's other processes |
+| [confined-type-ahead](bug-confined-type-ahead.md) | Lines that were typed ahead during a confined job were lost |
 | [continued-twice](bug-continued-twice.md) | A process that was stopped just after a SIGCONT ran on |
 | [copied-cpuinfo](bug-copied-cpuinfo.md) | `cp /proc/cpuinfo` failed under `--cpus` |
+| [copied-up-map](bug-copied-up-map.md) | On overlayfs, a mapping switched to the file's new copy |
 | [covered-mapping](bug-covered-mapping.md) | Private memory that was mapped over a file left it mapped at home |
 | [cpu-deadline-late](bug-cpu-deadline-late.md) | A deadline on a CPU clock was late by the time spent away |
 | [cpu-timer-twice](bug-cpu-timer-twice.md) | A one-shot CPU timer fired twice |
@@ -47,13 +52,17 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [fast-owner](bug-fast-owner.md) | An owner who takes memory at the machine's speed kills a guest |
 | [first-departure](bug-first-departure.md) | A job's first move cut short the waits of its other processes |
 | [fork-after-kill](bug-fork-after-kill.md) | A child outlived a signal to its group |
+| [forked-again](bug-forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
 | [full-disk-host](bug-full-disk-host.md) | A host that failed every move was chosen for ever |
 | [granted-core-idle](bug-granted-core-idle.md) | A core that was granted to callers stayed nearly idle |
 | [growth-in-move](bug-growth-in-move.md) | A process that grew during its move got a sibling killed |
 | [guarded-signal-stack](bug-guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
 | [guests-arguments](bug-guests-arguments.md) | A host's users could read guests' command lines |
 | [handler-in-vdso](bug-handler-in-vdso.md) | A handler returned into the middle of a redirected vDSO |
+| [held-cpu-timer](bug-held-cpu-timer.md) | A process that had been held never handled its CPU timer's signal |
+| [held-for-a-dead-host](bug-held-for-a-dead-host.md) | A held process that was to go to a dead host could not be woken |
 | [held-outruns-kill](bug-held-outruns-kill.md) | A held process with threads outran a fatal signal |
+| [held-parent-set-up](bug-held-parent-set-up.md) | A test of held parents waited in vain for parents to be held |
 | [held-state-lock](bug-held-state-lock.md) | Any user could keep the daemon from starting |
 | [held-with-filter](bug-held-with-filter.md) | A program's own seccomp filter killed it when it was held |
 | [home-filled-at-once](bug-home-filled-at-once.md) | Processes that fill their home at one instant were killed |
@@ -63,32 +72,45 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [hung-identity-at-home](bug-hung-identity-at-home.md) | A stall of home's `/etc/roam` froze its jobs |
 | [hung-server-job](bug-hung-server-job.md) | One process that waited for a hung server stalled its whole job |
 | [hung-server-loss](bug-hung-server-loss.md) | A lost process hung for as long as a file server did |
+| [hung-server-return](bug-hung-server-return.md) | A return home waits for a hung file server |
 | [hung-server-signal](bug-hung-server-signal.md) | A process that waited for a hung file server did not die of a fatal signal |
+| [hung-server-status](bug-hung-server-status.md) | A fatal signal cannot end a traced thread's wait with the right status |
 | [image-at-paused-home](bug-image-at-paused-home.md) | A pause of home destroyed the image that home kept |
 | [interruptible-server](bug-interruptible-server.md) | A move or an ignored signal made a FUSE server give a write or a close up |
 | [joblib-exit-hangs](bug-joblib-exit-hangs.md) | A joblib script did not end if some of its workers had been held |
 | [jobs-fill-home](bug-jobs-fill-home.md) | Jobs that filled their home together were killed |
 | [keeper-descriptors](bug-keeper-descriptors.md) | A keeper without descriptors dropped calls |
+| [keeper-error](bug-keeper-error.md) | A process that was killed after an error of the keeper's left no record |
 | [kept-on-server](bug-kept-on-server.md) | A folder on a file server could not be removed |
+| [kept-stat-file](bug-kept-stat-file.md) | A reader that kept `/proc/PID/stat` open, and a zombie's other files, lacked the time away |
 | [kill-misses-child](bug-kill-misses-child.md) | `roam kill` missed a child of `posix_spawn` |
 | [killed-but-succeeds](bug-killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
 | [killed-in-fork](bug-killed-in-fork.md) | A child was killed with a parent that was making it |
+| [lagging-time](bug-lagging-time.md) | `time()` turned to the next second 20 ms late |
 | [last-memory-hang](bug-last-memory-hang.md) | One large simulation was held for ever on an idle home |
 | [late-child-handler](bug-late-child-handler.md) | A threaded parent never got its SIGCHLD |
 | [late-growth](bug-late-growth.md) | A guest that grew fast was killed |
+| [late-sampled-growth](bug-late-sampled-growth.md) | Workers that grow at home by other means than `mmap` can be killed |
 | [limited-from-outside](bug-limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
+| [log-unwritten](bug-log-unwritten.md) | A job was not told that its logs could not be written |
 | [long-options](bug-long-options.md) | Very long options hung `roam run`, or left files behind |
+| [long-reason](bug-long-reason.md) | A host's reason had no limit at home |
+| [loopback-scan](bug-loopback-scan.md) | A home could learn what listens on a host's loopback |
 | [lost-breakpoint](bug-lost-breakpoint.md) | A breakpoint instruction raised no SIGTRAP |
 | [lost-command](bug-lost-command.md) | The command on record for a lost process gave another answer |
 | [main-thread-signal](bug-main-thread-signal.md) | A process's signal went to another thread than Linux would have chosen |
+| [mapped-both-ways](bug-mapped-both-ways.md) | A private mapping missed stores through a shared one |
+| [metrics-name-users](bug-metrics-name-users.md) | The page of metrics named users |
 | [missed-wakeup](bug-missed-wakeup.md) | A process slept through a semaphore that became zero |
 | [move-drives-terminal](bug-move-drives-terminal.md) | An error could carry a user's escape sequences to root's terminal |
 | [mutual-reach](bug-mutual-reach.md) | Two MPI ranks that read each other during their moves hung |
 | [narrow-host-idle](bug-narrow-host-idle.md) | A host with fewer cores than a process's threads was never used |
 | [nested-confine](bug-nested-confine.md) | Confinement or a list of hosts was dropped without a word |
+| [nfs4-acl](bug-nfs4-acl.md) | A file that an NFSv4 ACL denied to one user counted as public |
 | [no-body-on-disk](bug-no-body-on-disk.md) | Two tests of `placement::disk` found no body |
 | [no-disk-kills](bug-no-disk-kills.md) | Guests were not put on the disk of a host with other settings |
 | [no-later-images](bug-no-later-images.md) | A full home refused to keep later images |
+| [nonblocking-open](bug-nonblocking-open.md) | A non-blocking open at home can fail with EAGAIN |
 | [numa-policy-lost](bug-numa-policy-lost.md) | A move dropped the policy that `mbind` had set |
 | [orphan-cpu-time](bug-orphan-cpu-time.md) | A subreaper was not told of the time that its orphans had spent away |
 | [overflow-hangs](bug-overflow-hangs.md) | A process that overflowed its stack never ended |
@@ -96,12 +118,14 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [own-job-kills-guest](bug-own-job-kills-guest.md) | A job's process took its home's last memory from a guest |
 | [paged-sparse](bug-paged-sparse.md) | A guest with a huge, sparse mapping could not come back from the disk |
 | [parent-on-disk](bug-parent-on-disk.md) | A guest on the disk saw no lost child and ran no handler |
+| [partly-regrown-map](bug-partly-regrown-map.md) | Changed pages of a private mapping outlived a truncation that did not empty the file |
 | [patched-code](bug-patched-code.md) | A program crashed after it had copied or dropped patched code |
 | [paused-runner-test](bug-paused-runner-test.md) | A test of a paused host failed once |
 | [pidfd-waitpid](bug-pidfd-waitpid.md) | `waitpid` found nothing although the child's pidfd was readable |
 | [planted-link](bug-planted-link.md) | A link that a confined job has left leads its user's shell outside |
 | [poisoned-cache](bug-poisoned-cache.md) | One home could change a library that another home's job had mapped |
 | [populate-kills](bug-populate-kills.md) | `MAP_POPULATE` got a process killed |
+| [power-cut-status](bug-power-cut-status.md) | A job that had ended well was listed as killed after a power cut |
 | [private-mount](bug-private-mount.md) | A program on a private FUSE mount stays at home |
 | [proc-cpu-time](bug-proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
 | [profile-wrong-thread](bug-profile-wrong-thread.md) | A profiler's signals all went to the main thread |
@@ -124,24 +148,31 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [replay-beside-idle-node](bug-replay-beside-idle-node.md) | A replay starved on a busy host beside an idle home |
 | [replay-cpu-clock](bug-replay-cpu-clock.md) | A recovered process read less CPU time than before |
 | [replay-forgets-return](bug-replay-forgets-return.md) | A recovered process slept in its fork for ever |
+| [replay-keeps-pace](bug-replay-keeps-pace.md) | Now and then, a replay on a faster host was given up one try too soon |
 | [replay-later-limit](bug-replay-later-limit.md) | A replay began under the limits that the process had later |
-| [replay-numpy-threads](bug-replay-numpy-threads.md) | Plain numpy with two BLAS threads is not recovered (**open**) |
+| [replay-lock-order](bug-replay-lock-order.md) | Threads that race for a lock, as Open MPI's do at its start, can cost the recovery (**open**) |
+| [replay-numpy-threads](bug-replay-numpy-threads.md) | Plain numpy with two BLAS threads was not recovered |
 | [replay-of-stored-file](bug-replay-of-stored-file.md) | A replay that could never work was begun again for minutes |
+| [replay-on-dead-link](bug-replay-on-dead-link.md) | A process was counted as lost on a host that it had never been on |
 | [replay-on-slower-host](bug-replay-on-slower-host.md) | A replay on a slower host stopped a worker that had finished in time |
 | [replay-on-small-disk](bug-replay-on-small-disk.md) | A replay was given up if its host had no room for a mapped file |
 | [replay-outgrows-host](bug-replay-outgrows-host.md) | A replay was paused for ever on a host that was too small |
 | [replay-pid-taken](bug-replay-pid-taken.md) | A replay failed on the host where its own child ran |
 | [replay-skips-work](bug-replay-skips-work.md) | A replay left out work that a signal or another thread had ended |
+| [replay-slow-phase](bug-replay-slow-phase.md) | A slowed replay did less of other work that a timer ends (**partly open**) |
 | [replay-timed-threads](bug-replay-timed-threads.md) | Recovered threads reported work that had taken no time |
 | [replay-too-large](bug-replay-too-large.md) | A process that fitted on no node waited for ever |
 | [reserve-kills-guest](bug-reserve-kills-guest.md) | Raising the reserve killed guests |
 | [resized-window](bug-resized-window.md) | The first ignored signal cut a threaded process's call short |
 | [return-at-limit](bug-return-at-limit.md) | A process at its `ulimit -v` could not come home |
 | [rewritten-input](bug-rewritten-input.md) | A program that overwrote its mapped input left it empty |
+| [ring-wait](bug-ring-wait.md) | An ignored signal made a wait for an io_uring fail |
 | [sanitizer-lost](bug-sanitizer-lost.md) | A program built with a sanitizer was lost |
+| [shared-pipe-reopened](bug-shared-pipe-reopened.md) | The writer of a pipe that a confined job shares cannot open it again |
 | [sibling-left-behind](bug-sibling-left-behind.md) | One of three processes on two cores could fall far behind |
 | [sigchld-cpu-time](bug-sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
 | [signal-kills-held](bug-signal-kills-held.md) | A signal killed held processes that would have handled it |
+| [signalfd-cpu-time](bug-signalfd-cpu-time.md) | A SIGCHLD from a `signalfd` left out the time away |
 | [signalled-too-late](bug-signalled-too-late.md) | A test signalled a process that had already ended |
 | [slow-kill-loop](bug-slow-kill-loop.md) | Held processes that were signalled one by one died before they had a handler |
 | [slow-mapped-file](bug-slow-mapped-file.md) | A process was deaf to signals while its keeper read a large mapped file |
@@ -152,6 +183,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [spare-at-limit](bug-spare-at-limit.md) | Spare threads used up a limit on processes |
 | [spare-counted](bug-spare-counted.md) | A guest could notice its spare thread |
 | [stale-cpu-listing](bug-stale-cpu-listing.md) | Fair shares looked unfair in `roam jobs` |
+| [stale-futex](bug-stale-futex.md) | A futex wait gave EFAULT while its process came home |
 | [stale-mapping](bug-stale-mapping.md) | A file that was written through a mapping kept its old hash |
 | [stale-on-the-way](bug-stale-on-the-way.md) | `MADV_POPULATE_READ` failed during a return |
 | [stalled-home-disk](bug-stalled-home-disk.md) | A stalled disk at home could stop a whole job |
@@ -160,10 +192,15 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [starved-calls](bug-starved-calls.md) | A runner with a small part of the CPU never took up a call again |
 | [starved-guests-lost](bug-starved-guests-lost.md) | A busy owner cost honest guests their lease |
 | [starved-on-a-home](bug-starved-on-a-home.md) | A guest on a colleague's busy home got no CPU time for good |
+| [steered-notice](bug-steered-notice.md) | A link could lead word of a loss to another terminal |
 | [stop-seen-early](bug-stop-seen-early.md) | A process ran on after its parent had seen it stop |
+| [strict-seccomp](bug-strict-seccomp.md) | Seccomp's strict mode could not be entered |
 | [stuck-guest](bug-stuck-guest.md) | A guest could take the owner's CPU time |
+| [swapped-descriptor](bug-swapped-descriptor.md) | The keeper could be made to read its own `/proc` for a process |
 | [terminal-read](bug-terminal-read.md) | An ignored signal cut a raw terminal's read short |
 | [timeout-while-held](bug-timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
+| [tiny-stack](bug-tiny-stack.md) | A patched call writes below a very small stack |
+| [trickling-terminal](bug-trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |
 | [truncated-map](bug-truncated-map.md) | A process could not come home to a file that had shrunk |
 | [twin-files](bug-twin-files.md) | Home served a file from its overwritten twin |
 | [twin-snapshots](bug-twin-snapshots.md) | A fork was not recovered after a twin of its snapshot had gone |
@@ -171,11 +208,15 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [unfinished-calls](bug-unfinished-calls.md) | Four calls were not resumed exactly |
 | [unmap-and-fork](bug-unmap-and-fork.md) | A child had a mapping that its deputy lacked |
 | [untraced-child](bug-untraced-child.md) | An untraced child could not write, sleep or exec |
+| [untraced-clone3](bug-untraced-clone3.md) | An untraced child of `clone3` got ENOSYS |
 | [unwaited-cpu-time](bug-unwaited-cpu-time.md) | Children that nobody waited for counted in `RUSAGE_CHILDREN` |
+| [unwoken-futex](bug-unwoken-futex.md) | A long futex wait gave EAGAIN for ETIMEDOUT |
 | [valgrind-killed](bug-valgrind-killed.md) | A program under valgrind was killed when it was to be held |
 | [waiting-mapper](bug-waiting-mapper.md) | Threads stood still while another slept in a mapping call |
 | [waits-for-home](bug-waits-for-home.md) | A process waited for good to come home for a call |
+| [woken-parents-fill-home](bug-woken-parents-fill-home.md) | Parents that were woken for lost children overfilled their home |
 | [workers-go-back-and-forth](bug-workers-go-back-and-forth.md) | Workers that run commands went back and forth |
 | [write-under-timer](bug-write-under-timer.md) | A large write under a timer never returned |
+| [written-memfd](bug-written-memfd.md) | A private mapping of a memfd missed later writes |
 | [young-workers-killed](bug-young-workers-killed.md) | Workers that filled their home in their first moments were killed |
 | [zombie-cpu-time](bug-zombie-cpu-time.md) | A zombie's `stat` left out the time that it had spent away |
