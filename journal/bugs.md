@@ -84,6 +84,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [kept-on-server](bug-kept-on-server.md) | A folder on a file server could not be removed |
 | [kept-stat-file](bug-kept-stat-file.md) | A reader that kept `/proc/PID/stat` open, and a zombie's other files, lacked the time away |
 | [kill-misses-child](bug-kill-misses-child.md) | `roam kill` missed a child of `posix_spawn` |
+| [kill-processes-source](bug-kill-processes-source.md) | In the fault matrix, processes went on whose bodies had been killed |
 | [killed-but-succeeds](bug-killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
 | [killed-in-fork](bug-killed-in-fork.md) | A child was killed with a parent that was making it |
 | [lagging-time](bug-lagging-time.md) | `time()` turned to the next second 20 ms late |
