@@ -18,3 +18,6 @@ The same test, and its twin for the destination.
 
 ## Cost
 The matrix no longer meets, by chance, a move from a body that is dying.
+
+## Second reader
+As strict: the same processes are killed, the clock starts before the fault, and nothing that is judged has changed. It was read and not run.
