@@ -64,6 +64,7 @@ struct Relay<'a> {
     size: Winsize,
     input_since: Option<Instant>,
     last_passed: Instant,
+    /// What was passed on last, while the user can still be taken to mean it for the shell.
     last_input: Vec<u8>,
 }
 
@@ -115,22 +116,27 @@ fn controls_a_session(device: u32) -> io::Result<bool> {
 impl Relay<'_> {
     /// When it ends, as it does with the outer terminal, the inner one hangs up.
     fn run(mut self, tie: Tie) -> io::Result<()> {
-        let signals = signal_descriptor(&[libc::SIGWINCH, libc::SIGCONT])?;
+        let resizes = signal_descriptor(&[libc::SIGWINCH])?;
+        // The keys that send these throw away what was typed ahead. And during a stop the shell has read later lines.
+        let cancels = signal_descriptor(&[libc::SIGINT, libc::SIGQUIT, libc::SIGTSTP, libc::SIGCONT])?;
         loop {
             let is_awaited = self.is_in_front() && self.input_since.is_none();
             let outer = (self.outer.as_fd(), if is_awaited { PollFlags::IN } else { PollFlags::HUP });
-            let [master, signalled, first] =
-                [self.master, signals.as_fd(), tie.first.as_fd()].map(|it| (it, PollFlags::IN));
+            let [master, resized, cancelled, first] =
+                [self.master, resizes.as_fd(), cancels.as_fd(), tie.first.as_fd()].map(|it| (it, PollFlags::IN));
             let period = match self.input_since {
                 Some(_) => self.last_passed.elapsed().clamp(BUSY_LOOK_PERIOD, OTHERS_TURN),
                 None => LOOK_PERIOD,
             };
-            let events = wait([outer, master, signalled, first], Some(period))?;
+            let events = wait([outer, master, resized, cancelled, first], Some(period))?;
             if events[0].contains(PollFlags::HUP) {
                 return Ok(());
             }
-            let _ = read(&signals, &mut [0; 256]);
-            let has_ended = !events[3].is_empty();
+            let _ = read(&resizes, &mut [0; 256]);
+            if read(&cancels, &mut [0; 512]).is_ok() {
+                self.last_input.clear();
+            }
+            let has_ended = !events[4].is_empty();
             self.pass_size()?;
             for _ in 0..if has_ended { MOST_READS } else { 1 } {
                 self.pass_output()?;
@@ -162,13 +168,14 @@ impl Relay<'_> {
         Ok(())
     }
 
-    /// Only a whole line goes back, or the job could choose which part of it the shell runs.
+    /// Only a whole line goes back, and not after modes of the job's, by which it could split the line or change its bytes.
     fn return_unread(&self) -> io::Result<()> {
         let unread = ioctl_fionread(&self.inner)? as usize;
         if unread == 0 {
             return Ok(());
         }
-        let is_back = unread == self.last_input.len() && tty::put_back(self.outer.as_fd(), &self.last_input).is_ok();
+        let is_untouched = unread == self.last_input.len() && self.jobs_modes.is_none();
+        let is_back = is_untouched && tty::put_back(self.outer.as_fd(), &self.last_input).is_ok();
         // The line is for one reader, and the shell must not run the rest of what was typed ahead without it.
         Ok(tcflush(if is_back { &self.inner } else { &self.outer }, QueueSelector::IFlush)?)
     }
@@ -218,6 +225,8 @@ impl Relay<'_> {
             inner.set(&self.outer, false)?;
             self.jobs_modes = Some(inner);
         } else {
+            // The line would be edited anew in these, which may be another confined job's.
+            self.last_input.clear();
             self.set_inner_modes(outer)?;
         }
         Ok(())

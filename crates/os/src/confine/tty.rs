@@ -6,6 +6,9 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use rustix::fs::OFlags;
 use rustix::io::{Errno, ioctl_fionread};
 
+/// Half of what a terminal holds. A full one drops keys without a word, and has more waiting that would get in front.
+const MOST_RETYPED_BYTES: usize = 2048;
+
 /// The kernel's `termios`.
 #[repr(C)]
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -90,7 +93,8 @@ fn retype(terminal: BorrowedFd, silent: Modes, line: &[u8]) -> io::Result<()> {
     let count = if later.is_empty() { 0 } else { rustix::io::read(terminal, &mut later)? };
     let text = [line, &later[..count]].concat();
     // A key that was quoted would now edit the line.
-    if text.iter().any(|byte| byte.is_ascii_control() && !b"\t\n".contains(byte)) || !line.ends_with(b"\n") {
+    let has_controls = text.iter().any(|byte| byte.is_ascii_control() && !b"\t\n".contains(byte));
+    if has_controls || !line.ends_with(b"\n") || text.len() > MOST_RETYPED_BYTES {
         return Err(io::ErrorKind::InvalidData.into());
     }
     silent.set(terminal, false)?;
