@@ -15,3 +15,7 @@ The kernel still never carries out such a call. A listener of the job's own coul
 
 ## Cost
 If the thread had blocked or ignored SIGSYS, the kernel unblocks it and gives it the default action. The leak check restores its mask at once. The protocol's digest changes.
+
+## Attacks
+A threaded program with and without a leak, and with all signals blocked, had the right status at home, away, under `--shuffle` and under `--recover`.
+By reading: the repeated call passes the filter again, so `CLONE_NEWCGROUP` is still refused. Only a kill overrules a trap, and a deputy's flags never include `CLONE_UNTRACED`.

@@ -18,3 +18,9 @@ The keeper's privilege would override the setting, but must not be used against 
 
 ## Cost
 A key that is pressed just as the job ends may not be echoed.
+
+## Attacks
+A second reader found that [a cancelled line came back, and that the job's modes could change it](bug-cancelled-line.md). Both are fixed.
+In 88 pastes across a job's end the text was exact 24 times. Otherwise its front was lost, as before the fix, and it was never out of order.
+By reading, one race is left, which the kernel gives no way to see: a key that comes in the microseconds in which an *unfinished* line is retyped lands inside that line.
+Before the fix, the start of such a line was always lost. The emulator's [answers](bug-terminal-answer.md) reach the shell with or without it.

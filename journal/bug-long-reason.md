@@ -14,3 +14,6 @@ Each is cut at 8 KiB as the host's message is decoded.
 
 ## Cost
 The protocol's digest changes.
+
+## Attacks
+The test fails if the cut is taken out. By reading, the only other text that a host sends as a reason is its refusal of a link, which has a limit of 4 KiB.

@@ -17,3 +17,6 @@ None.
 
 ## What is left
 A member can still have another knock at any other address, by such an order or by gossip, and so learn of a port that a firewall opens only to that node. It cannot choose what is sent there.
+
+## Attacks
+The test fails if the refusal is taken out. That the runner asks for the refusal was only read.

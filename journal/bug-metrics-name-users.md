@@ -14,3 +14,6 @@ It is shown only if the administrator sets `metrics_by_user`. A number in the pl
 
 ## Cost
 A site that charts its users' core-hours has to add the setting.
+
+## Attacks
+The new test fails with the older program. A second reader found the changed test as strict as before: it only sets the option first.

@@ -14,3 +14,6 @@ A file is private if its `system.nfs4_acl`, or that of a folder above it, denies
 
 ## Cost
 One more request for the file and each folder above it, when it is hashed.
+
+## Attacks
+A second reader only read it. The test server has the new attribute only with `$WITH_ACLS`, so the older cases that use it are unchanged.

@@ -18,3 +18,6 @@ A young job that a power cut has really killed is "unknown" too, and `roam wait`
 
 ## What is left
 A job of over a minute still gets 137 if the disk hangs, or the power fails, between its end and the completion of that write.
+
+## Attacks
+A second reader only read it. A file from an older version names no boot, so a young job without an end is "unknown" there too.

@@ -14,3 +14,6 @@ It follows no link on the way to a terminal.
 
 ## Cost
 None.
+
+## Attacks
+A second reader only read it.

@@ -14,3 +14,6 @@ It checks the duplicate too. If that is of another file, the move is refused.
 
 ## Cost
 None.
+
+## Attacks
+A process that was half-way through its `stat`, `status` or `maps` still moved and read on, whether confined or not.
