@@ -25,20 +25,21 @@ pub(super) fn grant_allocation(now: Duration, table: &mut Table, home: &Site, pi
 
 /// The processes that run at home, and have allocated what those before them leave no room for.
 fn ungranted(now: Duration, table: &Table, home: &Site) -> Vec<Birth> {
-    let Some(mut room_bytes) = home.known_room_bytes() else { return Vec::new() };
+    let Some(room_bytes) = home.known_room_bytes() else { return Vec::new() };
+    let mut earlier_bytes = 0;
     let mut pledged: Vec<_> =
         table.processes.iter().filter(|(_, process)| process.is_home() && process.pledged_bytes() > 0).collect();
     pledged.sort_by_key(|(_, process)| process.meter.pledge.since);
     pledged.retain(|(_, process)| {
         let has_room = match process.state {
-            State::Running => process.meter.pledge.may_run_in(room_bytes, home.others_pledged_bytes()),
+            State::Running => process.meter.pledge.may_run_in(room_bytes, earlier_bytes, home.others_pledged_bytes()),
             // It is not sampled while it moves, so all must fit.
-            State::Moving { .. } => process.pledged_bytes() <= room_bytes,
+            State::Moving { .. } => process.pledged_bytes() <= room_bytes.saturating_sub(earlier_bytes),
             State::Held { .. } => true,
         };
         let goes_on =
             has_room || now < process.awake_until || (process.urgency == Some(Urgency::LastResort) && is_alone(table));
-        room_bytes = room_bytes.saturating_sub(if goes_on { process.pledged_bytes() } else { 0 });
+        earlier_bytes = earlier_bytes.saturating_add(if goes_on { process.pledged_bytes() } else { 0 });
         !goes_on
     });
     pledged.into_iter().map(|(birth, _)| *birth).collect()

@@ -74,12 +74,23 @@ impl Pledge {
         self.untouched_bytes.min(self.reach_bytes)
     }
 
-    /// Whether the process may run in the room that the pledges before it have left. One that does not fit leaves no
-    /// room for the next, so only one process at a time depends on samples. Other jobs cannot keep it waiting for good.
-    pub fn may_run_in(&self, room_bytes: u64, other_jobs_bytes: u64) -> bool {
+    /// A process that has only just allocated much may be about to begin on it, whatever its pace has been.
+    pub fn is_fresh(&self, now: Duration) -> bool {
+        self.untouched_bytes > BRAKING_BYTES && now < self.since + HORIZON
+    }
+
+    /// Whether the process may run in the room that the job's pledges before it leave. One that does not fit leaves no
+    /// room for the next, so only one process at a time depends on samples. Nor does it run beside a large one, since one late
+    /// sample could leave both unable to finish. Neither that nor other jobs can keep it waiting for good.
+    pub fn may_run_in(&self, room_bytes: u64, earlier_bytes: u64, other_jobs_bytes: u64) -> bool {
         let heeds_others = !self.is_overdue && self.bytes() > SMALL_BYTES;
-        let room_bytes = room_bytes.saturating_sub(if heeds_others { other_jobs_bytes } else { 0 });
-        self.bytes() <= room_bytes || room_bytes > if self.is_overdue { 0 } else { BRAKING_BYTES }
+        let taken_bytes = earlier_bytes.saturating_add(if heeds_others { other_jobs_bytes } else { 0 });
+        let room_bytes = room_bytes.saturating_sub(taken_bytes);
+        let may_try = match self.is_overdue {
+            true => room_bytes > 0,
+            false => room_bytes > BRAKING_BYTES && earlier_bytes <= SMALL_BYTES,
+        };
+        self.bytes() <= room_bytes || may_try
     }
 }
 
@@ -146,10 +157,17 @@ mod tests {
     }
 
     #[test]
+    fn one_that_does_not_fit_waits_until_a_large_one_before_it_has_been_touched() {
+        let second = after(&[sample(0, 10, 70)]);
+        assert!(!second.may_run_in(950 * MB, 700 * MB, 0));
+        assert!(second.may_run_in(250 * MB, 0, 0));
+    }
+
+    #[test]
     fn only_a_large_allocation_waits_for_other_jobs_and_not_for_good() {
         let pledge =
             |bytes, is_overdue| Pledge { untouched_bytes: bytes, reach_bytes: bytes, is_overdue, ..Pledge::default() };
-        let may_run = |pledge: Pledge| pledge.may_run_in(1 << 30, u64::MAX);
+        let may_run = |pledge: Pledge| pledge.may_run_in(1 << 30, 0, u64::MAX);
         assert!(may_run(pledge(4 << 20, false)));
         assert!(!may_run(pledge(500 << 20, false)));
         assert!(may_run(pledge(500 << 20, true)));

@@ -347,9 +347,12 @@ impl Site {
     /// Whether a process that is not running there yet could use what it has allocated.
     pub fn has_room_for_pledge(&self, place: &Destination, process: &Process) -> bool {
         let brought_bytes = if process.place == *place { 0 } else { process.bytes_at(place) };
-        let taken_bytes = self.usage.pledged_bytes.saturating_add(brought_bytes);
         self.known_room_bytes().is_none_or(|bytes| {
-            process.meter.pledge.may_run_in(bytes.saturating_sub(taken_bytes), self.others_pledged_bytes())
+            process.meter.pledge.may_run_in(
+                bytes.saturating_sub(brought_bytes),
+                self.usage.pledged_bytes,
+                self.others_pledged_bytes(),
+            )
         })
     }
 

@@ -296,6 +296,7 @@ impl Table {
     pub fn needs_watching(&self, now: Duration) -> bool {
         let is_of_interest = |process: &Process| match process.role {
             Role::OnProbation => true,
+            _ if process.meter.pledge.is_fresh(now) => true,
             _ if process.start.is_advancing() && process.has_heavy_start(&self.kinds) => true,
             Role::Sleeper => process.kind.is_forked() && now < process.since + POOL_WATCH,
             _ => process.meter.is_growing,
