@@ -33,3 +33,6 @@ and then for each user's jobs, whose demand is taken as only a quarter more than
 
 On a machine that was so busy that the readers took 27 s with no pacing, they took 30 s with it. What is left is the host's one core, of which the 25 runners' looks at memory take a quarter or more.
 The case has passed in every run since, but took up to 53 s on an overloaded machine, and allows the readers 60 s. So it keeps its mark.
+
+A second reader put 1, 8 and 16 jobs that make calls, steadily or in bursts, beside another user's spinning guest on one core. None starved. The spinner had 42, 26, 73 and 68% of the core, against 42, 29, 77 and 77% before this change.
+So eight steady callers take more than their user's half, as they did before. The division has no case in which it divides by zero, and gives nobody less than his part by weight.

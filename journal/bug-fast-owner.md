@@ -32,3 +32,10 @@ None of these was built. A swap file for guests alone would let the kernel do it
 
 ## Cost
 An owner who grows fast, and then stops, can send guests to the disk that would have fitted. They come back or move. He shares his cores with guests while they go there. `Terms` has changed, and stays on one node.
+
+## Attacks
+A second reader had an owner take and free 700 MB over and over, on a host of 2 GB with a guest of 600 MB. Nobody was killed, as a plain program or as the host's own job.
+But the guest, which had been told to stay there, stood still on the disk for as long as that went on. Before the fix it kept running, since the reserve was never touched.
+The owner had 79 to 90% of his core, against 91 to 96% before. Such growth looks the same as that of an owner who goes on, and a death is worse than a pause, so the fix stays.
+
+From reading: the first 200 ms of a rush can pass before the watchdog counts it. So while the owner is nearly out of memory and a guest is on its way to the disk, lifts can exceed their ration.

@@ -16,4 +16,4 @@ No hard limit falls to less than 32 MB above what its cgroup uses. It follows th
 A few more files are read whenever a limit falls. Until guests have left, the limits can add up to more than the new total.
 
 ## Attacks
-A second reader only read this fix, and found nothing.
+A second reader only read this fix, and found nothing. Another checked the case's margin: it takes 63 to 66 s of the 150 s that it has, and took 84 s on an overloaded machine. Only the guest's death makes it fail.

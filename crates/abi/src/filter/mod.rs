@@ -47,6 +47,8 @@ pub const STRICT_STOP: u16 = OWN_STOP + 1;
 
 /// The keeper grants allocations of this size at home. Smaller ones get no huge page, and so fill slowly enough for samples.
 pub const LARGE_ALLOCATION_BYTES: u64 = 2 << 20;
+/// The same for `mprotect`. That makes each new thread's stack writable, which is 8 MB as a rule and is hardly touched.
+const LARGER_THAN_STACKS_BYTES: u64 = 16 << 20;
 
 const ALLOW: Decision = Decision::Verdict(SECCOMP_RET_ALLOW);
 const TRACE: Decision = Decision::Verdict(SECCOMP_RET_TRACE | OWN_STOP as u32);
@@ -146,6 +148,10 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 Decision::when(has!(2: PROT_WRITE), if_writable, by_row)
             }
             _ if nr == __NR_mremap => Decision::at_least(2, LARGE_ALLOCATION_BYTES, TRACE, by_row),
+            _ if nr == __NR_mprotect => {
+                let if_writable = Decision::at_least(1, LARGER_THAN_STACKS_BYTES, TRACE, by_row.clone());
+                Decision::when(has!(2: PROT_WRITE), if_writable, by_row)
+            }
             _ if nr == __NR_rt_sigaction => {
                 Decision::when(is!(0: SIGCHLD), Decision::when(null(1, "no new action"), ALLOW, TRACE), by_row)
             }

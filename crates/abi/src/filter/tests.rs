@@ -169,6 +169,7 @@ fn home_stops_only_what_the_keeper_must_see() {
                 is_writable && (is_large || kind & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED)
             }
             Some(mremap) => call.args[2] >= 2 << 20,
+            Some(mprotect) => call.args[1] >= 16 << 20 && call.args[2] as i32 & libc::PROT_WRITE != 0,
             Some(rt_sigaction) => call.args[0] as i32 == libc::SIGCHLD && call.args[1] != 0,
             Some(timer_settime) => call.args[1] as i32 & libc::TIMER_ABSTIME != 0,
             Some(clock_nanosleep) if matches!(call.args[0] as i32, ..0 | 2 | 3) => true,

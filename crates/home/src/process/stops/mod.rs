@@ -199,6 +199,8 @@ impl Process {
             self.before_allocation(tid, registers)?;
         } else if nr == libc::SYS_mremap as u64 && args[2].saturating_sub(args[1]) >= filter::LARGE_ALLOCATION_BYTES {
             self.placing.allocates(args[2] - args[1]);
+        } else if nr == libc::SYS_mprotect as u64 {
+            self.placing.allocates(args[1]);
         } else if nr == libc::SYS_prctl as u64 {
             self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {
