@@ -126,7 +126,6 @@ impl Body {
         let (left_ns, mut look_ns) = (deadline.map_or(0, |deadline| left_ns(clock, deadline)), None);
         if left_ns > SHORT_NS && matches!(command(&args), FUTEX_WAIT | FUTEX_WAIT_BITSET) {
             (args[TIMEOUT], look_ns) = (0, Some(self.plan_look(left_ns)?));
-            args[1] &= !(FUTEX_CLOCK_REALTIME as u64);
         } else if let Some((id, _)) = deadline {
             let mut host_ns = host_span_ns(left_ns);
             if id == libc::CLOCK_REALTIME {
