@@ -87,6 +87,7 @@ impl Source {
     /// A process may change its own pages at these offsets, and would lose those that a truncation reaches.
     pub async fn watch_length(&self, offsets: Range<u64>) {
         if !self.file().local_version().is_some_and(|version| self.file().is_constant(&version)) {
+            let offsets = if self.held.has_many_canaries() { 0..self.id.len } else { offsets };
             self.held.place_canary(offsets.start..offsets.end.min(self.id.len)).await;
         }
     }

@@ -21,6 +21,8 @@ use rustix::fs::inotify::{ReadFlags, WatchFlags};
 
 /// How soon a process that makes no calls is told of a write to a file that has no watch.
 const POLL: Duration = Duration::from_millis(250);
+/// For one file. Further parts of it share one that covers it all.
+const MOST_CANARIES: usize = 64;
 
 pub struct Watches {
     watched: RefCell<HashMap<i32, Weak<Watch>>>,
@@ -78,6 +80,11 @@ impl Held {
                 self.canaries.borrow_mut().entry(offsets).or_insert(canary);
             }
         }
+    }
+
+    /// Each takes a mapping of the keeper's for as long as the file is held, and Linux limits those.
+    pub fn has_many_canaries(&self) -> bool {
+        self.canaries.borrow().len() >= MOST_CANARIES
     }
 
     /// The least length to which it is certain that the file has been cut since then, or to less.
