@@ -43,6 +43,8 @@ pub struct AddedFilters {
     has_ring: bool,
     /// It can be given no filter. One of its own might kill it for the attempt.
     is_barred: bool,
+    /// One of its threads has asked for a filter, and not just for strict mode.
+    pub has_own: bool,
 }
 
 impl AddedFilters {
@@ -113,6 +115,11 @@ impl Process {
         filters.is_barred |= match nr as i64 {
             libc::SYS_seccomp => args[0] as u32 <= libc::SECCOMP_SET_MODE_FILTER,
             libc::SYS_prctl => matches!(args[0] as i32, libc::PR_SET_SECCOMP | PR_SET_SYSCALL_USER_DISPATCH),
+            _ => false,
+        };
+        filters.has_own |= match nr as i64 {
+            libc::SYS_seccomp => args[0] as u32 == libc::SECCOMP_SET_MODE_FILTER,
+            libc::SYS_prctl => args[0] as i32 == libc::PR_SET_SECCOMP && args[1] as u32 == libc::SECCOMP_MODE_FILTER,
             _ => false,
         };
         self.thread(tid)?.needs_exit_stop |= self.note_for_reads(tid, nr, args)? && self.deputy.is_none();
@@ -187,7 +194,13 @@ impl Process {
             all.iter().filter(|it| filters.has_signalfd && signalfd::is_behind(thread, **it)).collect();
         let views: Vec<_> = all.iter().filter(|it| filters.keeps_view && shows_counters(thread, **it)).collect();
         (filters.has_signalfd, filters.keeps_view) = (!signalfds.is_empty(), !views.is_empty());
-        let needed = signalfds.into_iter().chain(views).map(|number| [*number as u64, *number as u64 + 1]);
+        // Linux has room for only about a hundred such filters, so the range grows in large steps.
+        let with_margin = |number: u64| match filters.shown_reads {
+            Some([start, end]) if number < start => [number / 2, end],
+            Some([start, end]) if number >= end => [start, number * 2],
+            _ => [number, number + 1],
+        };
+        let needed = signalfds.into_iter().chain(views).map(|number| with_margin(*number as u64));
         let hull = needed.chain(filters.shown_reads).reduce(|[start, end], it| [start.min(it[0]), end.max(it[1])]);
         if let Some([start, end]) = hull.filter(|_| hull != filters.shown_reads) {
             wear(thread, &filter::reads(start..end, ZONE)).await?;

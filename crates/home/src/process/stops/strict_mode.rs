@@ -20,7 +20,7 @@ impl Process {
             libc::SYS_seccomp => first as u32 == libc::SECCOMP_SET_MODE_STRICT && second as u32 == 0 && third == 0,
             _ => false,
         };
-        if !asks || !self.filters.allow_keepers_calls() {
+        if !asks || self.filters.has_own {
             return Ok(());
         }
         let (filter, thread) = (filter::strict(), self.thread(tid)?);
