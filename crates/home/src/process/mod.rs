@@ -166,6 +166,8 @@ impl Process {
             self.on_status(tid, status).await
         } else if let Some(signal) = self.fatal_signal.take() {
             self.end_by_signal(signal).await
+        } else if let Some(tracee) = self.take_expired() {
+            Ok(tracee.interrupt()?)
         } else if let Some(tid) = self.next_attached() {
             self.release(tid).await
         } else if let Some((tid, result)) = self.threads.finished_call() {
@@ -278,14 +280,18 @@ impl Process {
                 thread.state = State::Running;
                 thread.tracee.resume_to_trap(0)?;
             }
-            // A socket's timeout starts afresh with each go at a call. Once stopped, the thread is given the result.
-            let Some(resumed) = &mut thread.resumed else { continue };
-            if resumed.expiry_ns.take_if(|ns| *ns <= monotonic_ns()).is_some() {
-                resumed.is_expired = true;
-                thread.tracee.interrupt()?;
-            }
         }
         Ok(())
+    }
+
+    /// A socket's or a terminal's timeout starts afresh with each go at a call. Once stopped, the thread is given the result.
+    fn take_expired(&mut self) -> Option<Tracee> {
+        self.threads.values_mut().find_map(|thread| {
+            let resumed = thread.resumed.as_mut()?;
+            resumed.expiry_ns.take_if(|ns| *ns <= monotonic_ns())?;
+            resumed.is_expired = true;
+            Some(thread.tracee.clone())
+        })
     }
 
     /// Returns false if the deadline came first.

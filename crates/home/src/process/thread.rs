@@ -310,8 +310,10 @@ impl Thread {
         let registers = self.tracee.registers()?;
         let (Progress::Done(result), idle) = (slot.progress(&registers), slot.idle(registers)) else { return Ok(()) };
         let Some(leaving) = self.exit_if_cut(idle, result, has_rivals) else { return Ok(()) };
-        // The call has more likely ended by itself.
-        self.entry.timed_bytes = result.max(0) as u64;
+        // Unless this stop has caught it at the exit, the call has more likely ended by itself.
+        if registers.rip != code::served() {
+            self.entry.timed_bytes = result.max(0) as u64;
+        }
         self.tracee.set_registers(leaving)?;
         self.slot.iter().for_each(|slot| slot.mailbox.post(leaving.orig_rax, leaving.args()));
         Ok(())
