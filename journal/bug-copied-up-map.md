@@ -14,3 +14,6 @@ No status tells which of the two a mapping has. So for a file on overlayfs that 
 
 ## Cost
 Such a file is read once more at each mapping and each departure.
+
+## Attacks
+A program that had just been built on overlayfs still spread. The rest was only read, and nothing was found.

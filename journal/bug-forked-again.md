@@ -14,3 +14,6 @@ A process that becomes a deputy takes back `MADV_DONTFORK` and `MADV_DONTDUMP` o
 
 ## Cost
 None.
+
+## Attacks
+This was only read, and nothing was found.

@@ -17,3 +17,6 @@ A round trip for a `time()` in the first few milliseconds of a second, and a sec
 
 ## What is left
 Under `--recover` it lags as before, since a replay could not tell which readings had gone home. The `_COARSE` clocks are still lower bounds.
+
+## Attacks
+A loop of `time()` never went back or passed the fine clock, away, with moves or under `--recover`. The lag that is left has the case `lagging-logged-time`.

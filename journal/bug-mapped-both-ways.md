@@ -19,3 +19,7 @@ Two stops for such an `mmap`. A process with a private mapping of a file stays a
 ## What is left
 The keeper does not hear of a mapping outside the job (`tests/cases/stored-from-outside`), nor of one that `mprotect` makes writable. A guard on every mapped file would hear of those, but it would keep at home every process whose file
 is merely open for writing, and its looks for writers [can fail others' opens](bug-nonblocking-open.md).
+
+## Attacks
+A program that gold had just linked still spread, and so did workers that mapped with numpy's modes `c` and `r` a file that their parent had filled in mode `w+` and closed.
+If the parent keeps that mapping, those in mode `c` stay at home, as the cost says. So do the readers in `stale-mapping`, whose task [another case](bug-stale-mapping.md) has taken over.

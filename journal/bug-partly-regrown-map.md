@@ -19,3 +19,6 @@ Up to 64 pages in the keeper for each such mapping, apart from those of root's f
 In a mapping of over 256 KB the marks are spread evenly, so the pages between the cut and the next mark stay (`tests/cases/widely-regrown-map`). A mark for every page would keep at home as much memory as the mapping has.
 Marks that take no memory were looked for, by reading: a truncation leaves guard and write-protect markers in place, `UFFDIO_POISON` refuses a plain file's mapping, and a page that was only read can be reclaimed.
 A file on a server, and a mapping that is made writable away, have no such marks.
+
+## Attacks
+A guest that mapped one part of a file after another showed that [the marks had no limit](bug-many-windows.md). Workers with numpy's `memmap` in mode `c` still spread.

@@ -17,3 +17,6 @@ A stop for each such wait, and two in a threaded process.
 
 ## What is left
 A call that also submits returns its count early, as it may natively. Its timeout starts again.
+
+## Attacks
+This was only read, and nothing was found.

@@ -19,3 +19,8 @@ Away, its reads go through its task and not just the link thread.
 
 ## What is left
 A signalfd that came from outside the job or over a socket is not known, and a process with a seccomp filter of its own can be given none.
+
+## Attacks
+A second thread that read a duplicate got the right time away, with moves and under `--recover`. The filter that this fix brought could [be added without limit](bug-many-stat-files.md).
+
+`home_stops_only_what_the_keeper_must_see` has had a second reading. It gained exactly the calls that the job's filter now shows, and still requires all others to pass unseen.

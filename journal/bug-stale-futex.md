@@ -14,3 +14,6 @@ A covered range gets the filter that shared memory has, which stops futex calls 
 
 ## Cost
 One more filter in a body that is leaving.
+
+## Attacks
+This was only read, and nothing was found.

@@ -17,3 +17,7 @@ None.
 
 ## What is left
 Unlike the real mode, this does not forbid `rdtsc`, and allows no 32-bit call. A process that has asked for a filter before, even in vain, is still refused.
+
+## Attacks
+Computing children, blocked reads and writes under ignored, handled and stopping signals, and a thread that made a forbidden call all behaved as natively.
+But once one thread was in strict mode, [the others were refused it](bug-strict-threads.md).

@@ -14,3 +14,6 @@ Every `clone3` stops. If it has that flag, the kernel is handed a copy of the ar
 
 ## Cost
 One more stop (some 60 µs) for each thread or `posix_spawn` at home.
+
+## Attacks
+Children with each mix of `CLONE_UNTRACED`, `CLONE_CLEAR_SIGHAND` and `CLONE_VFORK`, and threads, were made under a rain of signals at home, away and with moves. Bad addresses and sizes gave the native errors. Nothing was found.

@@ -17,3 +17,6 @@ The runner wakes once a second for a body with such a wait. It used to stop the 
 
 ## What is left
 A wait is still made again after a move or another stop, as it natively is after `SIGCONT`. It then has to fail, since a wake-up may have come in between.
+
+## Attacks
+Twelve waits of 1 to 2.5 s, beside threads that made calls, allocated and took signals, ended on time away, with moves and under `--recover`. A long wait that Linux refuses [was carried out](bug-refused-futex.md).

@@ -14,3 +14,6 @@ A memfd is polled, as a file is for which no watch can be had. Its times show a 
 
 ## Cost
 Those first seconds at home, and a `statx` before each reply to the job's guests while one maps a memfd privately.
+
+## Attacks
+Workers that mapped a new memfd privately were refused at first, and left home 2 s later.
