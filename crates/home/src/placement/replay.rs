@@ -1,9 +1,10 @@
-//! Where a replay is made: on a host that is open to guests, or else at home. It waits for room.
+//! Where a replay is made: on a host that is open to guests, or else at home. It waits for room that can come.
 
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use anyhow::bail;
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::{NoRoom, Wish};
 use roam_protocol::{NodeId, Pid};
@@ -20,7 +21,8 @@ const MOST_TROUBLES: u32 = 7;
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// Between two looks for room, and before a node that has failed is tried again.
 const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(8));
-/// When no node that is up could ever take the replay, the lost one has this long to come back before the user is warned.
+/// When no node that is up could ever take the replay, the user is warned after this long. If the lost one could not take it
+/// either, the process ends then.
 const HOPELESS_WAIT: Duration = Duration::from_secs(20);
 /// The node that is wanted may have yet to free the memory of the last try.
 const WANTED_TRIES: u32 = 4;
@@ -28,6 +30,7 @@ const WANTED_TRIES: u32 = 4;
 /// What has been learnt about nodes since the loss.
 #[derive(Clone)]
 pub struct Search {
+    lost: NodeId,
     /// They have lost the process or failed its replay, so they are asked only when no other has had room for a while.
     avoid: Vec<NodeId>,
     failures: u32,
@@ -36,7 +39,7 @@ pub struct Search {
 
 impl Search {
     pub fn after_loss_of(host: NodeId) -> Self {
-        Self { avoid: vec![host], failures: 0, troubles: HashMap::new() }
+        Self { lost: host.clone(), avoid: vec![host], failures: 0, troubles: HashMap::new() }
     }
 
     /// The replay could not go on there.
@@ -59,20 +62,27 @@ impl Search {
     }
 
     /// Waits like a process that is held for memory: it has lost nothing, and its user is told and can end it.
-    pub async fn run(self, job: &Rc<Job>, pid: Pid, wanted: Option<NodeId>, memory_bytes: u64) -> ReservedHost {
+    pub async fn run(
+        self,
+        job: &Rc<Job>,
+        pid: Pid,
+        wanted: Option<NodeId>,
+        memory_bytes: u64,
+    ) -> anyhow::Result<ReservedHost> {
         let ask = async |node, avoid: &[NodeId]| {
             hosts::reserve_as(job, Wish { node, avoid: avoid.to_vec(), memory_bytes, yields_to_owner: true }).await
         };
         for _ in (0..WANTED_TRIES).filter(|_| wanted.is_some()) {
             match ask(wanted.clone(), &[]).await {
-                Ok(host) => return host,
+                Ok(host) => return Ok(host),
                 Err(_) => sleep(FIRST_PAUSE).await,
             }
         }
         let forgiven = Instant::now() + (FIRST_PAUSE * 2u32.saturating_pow(self.failures)).min(LONGEST_PAUSES.1);
         let spent = self.troubles.iter().filter(|(_, troubles)| **troubles >= MOST_TROUBLES);
         let spent: Vec<_> = spent.map(|(node, _)| node.clone()).collect();
-        let (mut pause, mut is_announced, mut is_warned, mut last_hope) = (FIRST_PAUSE, false, false, forgiven);
+        let (mut pause, mut is_announced, mut is_warned) = (FIRST_PAUSE, false, false);
+        let (mut last_hope, mut last_hope_in_lost) = (forgiven, forgiven);
         loop {
             let is_forgiven = Instant::now() >= forgiven;
             let avoid = if is_forgiven { &spent } else { &self.avoid };
@@ -84,18 +94,29 @@ impl Search {
             let mut refusals = Vec::new();
             for place in places {
                 match ask(place, avoid).await {
-                    Ok(host) => return host,
+                    Ok(host) => return Ok(host),
                     Err(refusal) => refusals.push(refusal),
                 }
             }
-            if !refusals.iter().all(|refusal| refusal.downcast_ref().is_some_and(|it: &NoRoom| it.is_hopeless)) {
+            if !refusals.iter().all(is_hopeless) {
                 last_hope = Instant::now().max(forgiven);
+            } else if is_forgiven && !spent.contains(&self.lost) {
+                // It may only be rebooting. Nothing is known of a node that is down, so its refusal is never hopeless.
+                match ask(Some(self.lost.clone()), &[]).await {
+                    Ok(host) => return Ok(host),
+                    Err(refusal) if is_hopeless(&refusal) => {}
+                    Err(_) => last_hope_in_lost = Instant::now(),
+                }
             }
             let refusals = Vec::from_iter(refusals.iter().map(|refusal| format!("{refusal:#}"))).join("; ");
-            if last_hope.elapsed() >= HOPELESS_WAIT && !std::mem::replace(&mut is_warned, true) {
+            if last_hope.max(last_hope_in_lost).elapsed() >= HOPELESS_WAIT {
+                bail!("no node could ever take it: at home, {refusals}");
+            } else if last_hope.elapsed() >= HOPELESS_WAIT && !std::mem::replace(&mut is_warned, true) {
                 let reason = format!("its replay waits for a larger node than any that is up: at home, {refusals}");
                 job.announce(EventKind::Held, pid, Some(job.home().clone()), None, reason);
-                job.reports.terminal.warn_of_memory(&job.processes);
+                let words =
+                    format!("waits for {}: no other node can recover process {pid}. See `roam events`.", self.lost);
+                job.reports.terminal.warn(&job.processes, &words);
             } else if is_forgiven && !std::mem::replace(&mut is_announced, true) {
                 let reason = format!("its replay waits for room: at home, {refusals}");
                 job.announce(EventKind::Held, pid, Some(job.home().clone()), None, reason);
@@ -104,4 +125,8 @@ impl Search {
             pause = (2 * pause).min(LONGEST_PAUSES.0);
         }
     }
+}
+
+fn is_hopeless(refusal: &anyhow::Error) -> bool {
+    refusal.downcast_ref().is_some_and(|it: &NoRoom| it.is_hopeless)
 }

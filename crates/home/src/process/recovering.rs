@@ -248,11 +248,11 @@ impl Process {
         }
     }
 
-    pub async fn begin_replay(&mut self, to: ReservedHost) -> anyhow::Result<()> {
+    pub async fn begin_replay(&mut self, to: anyhow::Result<ReservedHost>) -> anyhow::Result<()> {
         if !matches!(self.recovery.attempt, Some(Attempt { stage: Stage::Searching { .. }, .. })) {
             return Ok(());
         }
-        match self.build_again(&to) {
+        match to.and_then(|to| self.build_again(&to)) {
             Ok(()) => self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?,
             Err(why) => self.fail_recovery(&why),
         }

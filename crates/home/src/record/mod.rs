@@ -90,7 +90,7 @@ pub enum Mail {
     /// It, or this vfork child of its own, waits in the kernel although it has this fatal signal.
     Stuck(Pid, i32),
     /// The search for a host on which to replay it has ended.
-    Replay(ReservedHost),
+    Replay(anyhow::Result<ReservedHost>),
     /// The copies of this later image have been made.
     Stored(Epoch, anyhow::Result<StoredPages>),
 }
