@@ -24,8 +24,24 @@ impl PollingSites {
         }
         *self.0.entry(site).or_insert_with(|| {
             let library = regions.at(site).and_then(|code| Library::of(thread, regions, &code));
-            // Python's wheels bring their own, under names like libscipy_openblas64_-ff651d7f.so.
-            library.is_some_and(|library| library.name.contains("openblas"))
+            library.is_some_and(|library| is_openblas(&library.name))
         })
+    }
+}
+
+/// Python's wheels bring their own. A library that only mentions it, as a benchmark might, may time its work by the counter.
+fn is_openblas(name: &str) -> bool {
+    ["libopenblas", "libscipy_openblas"].iter().any(|start| name.starts_with(start))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_openblas;
+
+    #[test]
+    fn only_openblas_itself_is_taken_to_poll() {
+        let own = ["libopenblas.so.0", "libopenblas64_p-r0-0cf96a72.3.23.dev.so", "libscipy_openblas64_-32a4b2a6.so"];
+        assert!(own.into_iter().all(is_openblas));
+        assert!(!is_openblas("libbench_openblas.so"));
     }
 }
