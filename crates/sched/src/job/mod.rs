@@ -469,6 +469,9 @@ impl Scheduler {
         }
         let (cores, home) = (self.sites.values().map(Site::cores).sum(), site_mut(&mut self.sites, &Destination::Home));
         self.stall.check(now, &self.table, cores, room::may_yet_be_found(now, &self.table, home));
+        // The stall is no guide here, since each vain try to move a pinned process ends it.
+        let is_working = |process: &Process| process.is_running() && process.is_busy() && !process.lacks_room();
+        home.waive_look_bytes(now, self.table.processes.values().any(is_working));
         home.needs_guests_memory = room::needs_guests_memory(now, &self.table, home, self.stall.is_asleep());
         let assured_cores = if now < self.started + queue::PASSING_LOAD { self.home_slots } else { 0 };
         let asking_since = self.asking_since.unwrap_or(now);

@@ -7,7 +7,7 @@ use roam_protocol::placement::{Claim, Grant, Pressure};
 
 use super::Reason;
 use super::kinds::Kinds;
-use super::process::{Process, Role};
+use super::process::{Process, Role, State};
 use super::table::Lengths;
 use crate::{RENEWAL, TICK};
 
@@ -27,6 +27,8 @@ const LINK_BYTES: u64 = 32 << 20;
 const SLACK_BYTES: u64 = 4 << 20;
 /// No hold stops a parent that has lost a child, so a full home keeps this much for each that may have to run for that.
 const LOOK_BYTES: u64 = 8 << 20;
+/// It is kept for at least this long, which is well over the time that it takes to notice a loss.
+const LOOK_KEPT: Duration = Duration::from_secs(20);
 /// Other jobs hear of a job's pledges once they are this part of what is left, which spares the daemon on a roomy node.
 const NOTABLE_PLEDGE_DIVISOR: u64 = 8;
 /// A grant is not believed once the processes there have had less than this part of it for this long.
@@ -52,6 +54,9 @@ pub(super) struct Site {
     pub fair_cores: f32,
     /// At home: see `room`.
     pub needs_guests_memory: bool,
+    /// At home: see [`Site::waive_look_bytes`].
+    is_look_waived: bool,
+    stuck_since: Option<Duration>,
     pub usage: Usage,
     idle_since: Option<Duration>,
     oversubscribed_since: Option<Duration>,
@@ -129,8 +134,11 @@ impl Usage {
         self.pledged_bytes = self.pledged_bytes.saturating_add(process.pledged_bytes());
         if process.is_home() {
             self.arriving_bytes = self.arriving_bytes.saturating_add(process.meter.call.bytes());
-            let may_be_woken =
-                process.children > 0 && (process.is_busy() || process.held_for() == Some(Reason::Memory));
+            let lacks_memory = matches!(
+                process.state,
+                State::Held { reason: Reason::Memory, .. } | State::Moving { held_for: Some(Reason::Memory), .. }
+            );
+            let may_be_woken = process.children > 0 && (process.is_busy() || lacks_memory);
             self.look_bytes += if may_be_woken { LOOK_BYTES } else { 0 };
         }
         if process.uses_core() {
@@ -336,7 +344,16 @@ impl Site {
 
     /// Thousands of parents must not keep all of the job's memory from it.
     fn look_bytes(&self) -> u64 {
-        self.usage.look_bytes.min(self.grant.most_bytes.saturating_add(self.granted_on_bytes) / 4)
+        let most_bytes = self.grant.most_bytes.saturating_add(self.granted_on_bytes) / 4;
+        if self.is_look_waived { 0 } else { self.usage.look_bytes.min(most_bytes) }
+    }
+
+    /// Parents that wait for each other may need the very memory that is kept for them. So a job that cannot go on without
+    /// it gets it, until none of them is busy or held.
+    pub fn waive_look_bytes(&mut self, now: Duration, is_any_working: bool) {
+        self.stuck_since = (self.usage.look_bytes > 0 && !is_any_working).then(|| self.stuck_since.unwrap_or(now));
+        let is_needed = self.stuck_since.is_some_and(|since| now >= since + LOOK_KEPT);
+        self.is_look_waived = (self.is_look_waived || is_needed) && self.usage.look_bytes > 0;
     }
 
     /// The same, unless the node has refused a claim, which says nothing of its memory.

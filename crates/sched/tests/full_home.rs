@@ -1,0 +1,52 @@
+//! A job whose processes nearly fill a home that has no host.
+
+use std::time::Duration;
+
+use roam_protocol::Pid;
+use roam_protocol::local::Destination;
+use roam_protocol::placement::Grant;
+use roam_sched::job::{Mode, Order, Sample, Scheduler};
+
+const STEP: Duration = Duration::from_millis(100);
+const CHILDS_WORK: Duration = Duration::from_secs(2);
+const PARENTS: usize = 20;
+const HOME_BYTES: u64 = 1000 << 20;
+const GROWN_BYTES: u64 = 48 << 20;
+
+fn decide(scheduler: &mut Scheduler, now: Duration, cores: u32, most_bytes: u64) {
+    for order in scheduler.poll(now) {
+        if let Order::Claim(place, _) = order {
+            scheduler.answered(now, place, Some(Grant { cores, bytes: most_bytes, most_bytes, ..Grant::default() }));
+        }
+    }
+}
+
+/// Each grows by a megabyte in each step, and then waits for the others. Its child computes for a while, and then sleeps.
+#[test]
+fn parents_that_wait_for_each_other_get_the_memory_that_is_kept_for_their_waking() {
+    let cores = 2 * PARENTS as u32;
+    let mut scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, cores, HOME_BYTES);
+    let (parents, children) = ((1..).map(Pid).take(PARENTS), (101..).map(Pid).take(PARENTS));
+    for (parent, child) in parents.clone().zip(children.clone()) {
+        scheduler.born(Duration::ZERO, parent, Some(Pid(0)), Destination::Home);
+        scheduler.born(Duration::ZERO, child, Some(parent), Destination::Home);
+    }
+    let mut samples = [Sample::default(); PARENTS];
+    for now in (1..1200).map(|step| STEP * step) {
+        for (parent, sample) in parents.clone().zip(&mut samples) {
+            let is_working = sample.resident_bytes < GROWN_BYTES && !scheduler.is_held(parent);
+            if is_working {
+                (sample.cpu, sample.resident_bytes) = (sample.cpu + STEP, sample.resident_bytes + (1 << 20));
+            }
+            (sample.at, sample.runnable, sample.faults) = (now, is_working.into(), sample.resident_bytes / 4096);
+            scheduler.sampled(parent, *sample);
+        }
+        let child =
+            Sample { at: now, cpu: now.min(CHILDS_WORK), runnable: (now < CHILDS_WORK).into(), ..Sample::default() };
+        children.clone().for_each(|pid| scheduler.sampled(pid, child));
+        scheduler.sampled(Pid(0), Sample { at: now, ..Sample::default() });
+        let most_bytes = HOME_BYTES - samples.iter().map(|sample| sample.resident_bytes).sum::<u64>();
+        decide(&mut scheduler, now, cores, most_bytes);
+    }
+    assert_eq!(samples.map(|sample| sample.resident_bytes), [GROWN_BYTES; PARENTS]);
+}
