@@ -15,3 +15,7 @@ The same.
 
 ## Cost
 None.
+
+## Second reading
+On a core of its own the test takes 14 s, so all ten CPU seconds are watched. The 18 s count from before the job's start, so no trial can fall within them.
+On a machine so slow that the process is not home by then, the last check is empty. That it leaves and comes home is still demanded.

@@ -16,3 +16,6 @@ The details are changed only once the signal is going to be delivered.
 
 ## Cost
 None.
+
+## Attacks
+Eighteen Python processes on three cores, with a repeating `ITIMER_PROF`, a repeating `ITIMER_VIRTUAL` or `RLIMIT_CPU`, all ran their handlers, under placement and under `--shuffle 100`.

@@ -15,3 +15,7 @@ If the host has just died it takes up to 7 s, and the move fails at the moment w
 
 ## Cost
 A process that is signalled just before it leaves may run at home for a moment first.
+
+## Attacks
+Only read. A woken process that is ordered to move cannot be held again for growth until that move is over, since `save_memory` looks at running processes. A large allocation is still refused to it.
+So beside a dead host it could grow at home for up to 7 s, where it used to have 3 s. No run has shown that.

@@ -19,3 +19,7 @@ The same. Repeating it then showed two bugs in roam: [woken-parents-fill-home](b
 
 ## Cost
 None.
+
+## Second reading
+The test is as strict as before, and now also forbids kills for memory. With pinned parents it no longer meets one that is ordered to move, for which `crates/sched/tests/moves.rs` has a test.
+The change to `.config/nextest.toml` alters no test's limits or work. It does mean that CI sees placement on shared cores less often. The tests that need the whole machine still get it, since their entry comes first.

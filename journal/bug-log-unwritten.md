@@ -14,3 +14,6 @@ The store keeps its first failure. At the next check for a later image, within a
 
 ## Cost
 The event counts among the refusals in the metrics.
+
+## Attacks
+Only read. The event and the line come once for each job, so a disk that is emptied and fills again is not reported again.

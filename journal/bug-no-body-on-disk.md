@@ -16,3 +16,6 @@ The tests now tell a body from a zombie by whether it has a `VmRSS` at all. If t
 
 ## Cost
 None.
+
+## Second reading
+A zombie has no `VmRSS` line, so it is still not taken for a body. A test that waits for a body to be gone is slightly stricter now.

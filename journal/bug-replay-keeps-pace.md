@@ -17,3 +17,6 @@ A try that shows a lead earns two more steps instead of one (`Manner::slower`). 
 
 ## Cost
 One more try for some replays that cannot be exact. Protocol: a replay's plan has a new field.
+
+## Attacks
+Read, and the case repeated. The extra step cannot go below the least pace, and each try must still make the same requests.

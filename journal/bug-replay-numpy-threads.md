@@ -28,3 +28,8 @@ Two wider rules were thought through and rejected. Fresh readings for any thread
 
 ## Cost
 One look at the mappings for each `rdtsc` instruction of a logged body. Other libraries that poll by the counter, and an OpenBLAS that is linked statically, can still cost a recovery.
+
+## Attacks
+numpy and scipy from their wheels, each with its own OpenBLAS, were recovered with three threads and the right sum.
+Any library with "openblas" anywhere in its name had got fresh readings, so one like `libbench_openblas.so` could have timed its work wrongly in a replay. The name must now begin as OpenBLAS's do
+(`only_openblas_itself_is_taken_to_poll`). A library that takes such a name and times its own work by the counter still could.

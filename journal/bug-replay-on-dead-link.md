@@ -16,3 +16,6 @@ A link is marked as ended when it ends, and no room is reserved on it from then 
 
 ## Cost
 None that is known. A move to such a host is refused at once, and with the link's reason.
+
+## Attacks
+Only read, with its case. On a slow machine the case's first process can be lost twice, which is within the limit, and is not what it checks.

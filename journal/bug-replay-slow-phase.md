@@ -20,3 +20,7 @@ Work between two races, or during one, is still slowed. A pace for each race wou
 
 ## Cost
 Protocol: a replay's plan and its progress each have a new field. A replay that cannot be exact may be made up to 19 times instead of ten.
+
+## Attacks
+If the race's outcome is printed only after the worker has been joined, the stretch is not found and the whole log is slowed. The process is recovered, but with 47% of its samples, against 42% before the fix.
+So the fix does nothing for such a program, and does it no harm.

@@ -23,3 +23,9 @@ held for memory does. After the 20 s, its terminal is told that the job does not
 The case asked for the SIGPWR, so it has been replaced. The new one asks that the user be told within the same minute, and that the process be recovered when its host is back.
 
 The cost is that a parent waits for such a child until a large enough node is up, or somebody ends it.
+
+## Attacks
+SIGTERM, SIGKILL and `roam kill` ended a waiting process at once. One that was stopped while it waited was recovered after its host's return, and went on at SIGCONT.
+Python's Ctrl-C is a handler, so it acts only once the host is back. The wait had no end if the lost host was up and too small, which [has been fixed](bug-replay-fits-nowhere.md).
+
+A second reader checked the replaced case. It has the old set-up and the old minute, and demands more, namely the recovery. Nothing checked any longer that a hopeless wait ends, and `replay-fits-nowhere` now does.

@@ -18,3 +18,6 @@ Parents that need more than that on average to get to their `wait` can still ove
 
 ## Cost
 Such a job is held for memory that much sooner.
+
+## Attacks
+The memory that is kept could hang a job that fits, which [has been fixed](bug-look-memory-hangs.md). It is counted only at home, so it keeps nothing from a host.
