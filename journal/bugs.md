@@ -20,6 +20,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [cached-input-kills](bug-cached-input-kills.md) | Runners' file caches filled a host |
 | [callers-stop-moves](bug-callers-stop-moves.md) | Home was called saturated while its keeper was nearly idle |
 | [cancelled-cpu-timer](bug-cancelled-cpu-timer.md) | A CPU timer's signal came after the timer was cancelled |
+| [cancelled-line](bug-cancelled-line.md) | The shell got a line that had been cancelled, or that a confined job had changed |
 | [chains-never-start](bug-chains-never-start.md) | Processes were held for ever while a script looked at their progress |
 | [child-signal-thread](bug-child-signal-thread.md) | SIGCHLD went to an idle thread |
 | [confined-in-tmp](bug-confined-in-tmp.md) | A confined job lost what it wrote in its working folder |
@@ -55,6 +56,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [forked-again](bug-forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
 | [full-disk-host](bug-full-disk-host.md) | A host that failed every move was chosen for ever |
 | [granted-core-idle](bug-granted-core-idle.md) | A core that was granted to callers stayed nearly idle |
+| [growers-wait](bug-growers-wait.md) | Held processes that would grow get next to no turns |
 | [growth-in-move](bug-growth-in-move.md) | A process that grew during its move got a sibling killed |
 | [guarded-signal-stack](bug-guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
 | [guests-arguments](bug-guests-arguments.md) | A host's users could read guests' command lines |
@@ -91,15 +93,19 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [last-memory-hang](bug-last-memory-hang.md) | One large simulation was held for ever on an idle home |
 | [late-child-handler](bug-late-child-handler.md) | A threaded parent never got its SIGCHLD |
 | [late-growth](bug-late-growth.md) | A guest that grew fast was killed |
+| [late-sample-kills](bug-late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
 | [late-sampled-growth](bug-late-sampled-growth.md) | Workers that grow at home by other means than `mmap` can be killed |
 | [limited-from-outside](bug-limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
 | [log-unwritten](bug-log-unwritten.md) | A job was not told that its logs could not be written |
 | [long-options](bug-long-options.md) | Very long options hung `roam run`, or left files behind |
 | [long-reason](bug-long-reason.md) | A host's reason had no limit at home |
+| [look-memory-hangs](bug-look-memory-hangs.md) | The memory that is kept for waking parents could hang a job that fits |
 | [loopback-scan](bug-loopback-scan.md) | A home could learn what listens on a host's loopback |
 | [lost-breakpoint](bug-lost-breakpoint.md) | A breakpoint instruction raised no SIGTRAP |
 | [lost-command](bug-lost-command.md) | The command on record for a lost process gave another answer |
 | [main-thread-signal](bug-main-thread-signal.md) | A process's signal went to another thread than Linux would have chosen |
+| [many-stat-files](bug-many-stat-files.md) | A monitor used up its room for seccomp filters |
+| [many-windows](bug-many-windows.md) | A keeper's marks in a mapped file had no limit |
 | [mapped-both-ways](bug-mapped-both-ways.md) | A private mapping missed stores through a shared one |
 | [metrics-name-users](bug-metrics-name-users.md) | The page of metrics named users |
 | [missed-wakeup](bug-missed-wakeup.md) | A process slept through a semaphore that became zero |
@@ -114,6 +120,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [nonblocking-open](bug-nonblocking-open.md) | A non-blocking open at home can fail with EAGAIN |
 | [numa-policy-lost](bug-numa-policy-lost.md) | A move dropped the policy that `mbind` had set |
 | [orphan-cpu-time](bug-orphan-cpu-time.md) | A subreaper was not told of the time that its orphans had spent away |
+| [overdue-terminal](bug-overdue-terminal.md) | A terminal's timeout did not end while another thread kept stopping |
 | [overflow-hangs](bug-overflow-hangs.md) | A process that overflowed its stack never ended |
 | [overflowed-stack](bug-overflowed-stack.md) | A SIGSEGV handler without room was started again and again |
 | [own-job-kills-guest](bug-own-job-kills-guest.md) | A job's process took its home's last memory from a guest |
@@ -136,6 +143,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [recovery-on-full-disk](bug-recovery-on-full-disk.md) | A loss was final while home's disk was full |
 | [recovery-without-room](bug-recovery-without-room.md) | A process was not recovered if memory was full for a moment |
 | [recvmmsg-hangs](bug-recvmmsg-hangs.md) | A `recvmmsg` that had timed out was made again |
+| [refused-futex](bug-refused-futex.md) | A long futex wait that Linux refuses was carried out |
 | [regrown-map](bug-regrown-map.md) | Changed pages of a private mapping outlived a truncation |
 | [reload-stops-node](bug-reload-stops-node.md) | A reload with a wrong setting stopped the node |
 | [reload-wrong-cgroup](bug-reload-wrong-cgroup.md) | A reload with a wrong `guests_cgroup` stopped the node |
@@ -148,6 +156,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [replay-beside-dying-runner](bug-replay-beside-dying-runner.md) | A replay could begin before a dying runner's bodies were killed |
 | [replay-beside-idle-node](bug-replay-beside-idle-node.md) | A replay starved on a busy host beside an idle home |
 | [replay-cpu-clock](bug-replay-cpu-clock.md) | A recovered process read less CPU time than before |
+| [replay-fits-nowhere](bug-replay-fits-nowhere.md) | A replay waited for ever, although every node was up |
 | [replay-forgets-return](bug-replay-forgets-return.md) | A recovered process slept in its fork for ever |
 | [replay-keeps-pace](bug-replay-keeps-pace.md) | Now and then, a replay on a faster host was given up one try too soon |
 | [replay-later-limit](bug-replay-later-limit.md) | A replay began under the limits that the process had later |
@@ -196,9 +205,12 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [steered-notice](bug-steered-notice.md) | A link could lead word of a loss to another terminal |
 | [stop-seen-early](bug-stop-seen-early.md) | A process ran on after its parent had seen it stop |
 | [strict-seccomp](bug-strict-seccomp.md) | Seccomp's strict mode could not be entered |
+| [strict-threads](bug-strict-threads.md) | Only one thread of a process could enter seccomp's strict mode |
 | [stuck-guest](bug-stuck-guest.md) | A guest could take the owner's CPU time |
 | [swapped-descriptor](bug-swapped-descriptor.md) | The keeper could be made to read its own `/proc` for a process |
+| [terminal-answer](bug-terminal-answer.md) | A confined job can have the terminal emulator type into the shell |
 | [terminal-read](bug-terminal-read.md) | An ignored signal cut a raw terminal's read short |
+| [threaded-terminal](bug-threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [timeout-while-held](bug-timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
 | [tiny-stack](bug-tiny-stack.md) | A patched call writes below a very small stack |
 | [trickling-terminal](bug-trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |

@@ -27,6 +27,17 @@ The same comparison after the fixes to calls, placement, stalls and recovery:
 
 **The pool has probably lost some six points.** The cause has not been looked for. The others are within the spread of `dc0dbba`'s six runs.
 
+And after the fixes to replays, clocks, mappings and held processes. The end of each run's output was cut off, so the share of CPU time spent away is not on record for these:
+
+| workload | `dc0dbba` | `6286336` |
+|---|---|---|
+| farm | 0.952; 0.889; 0.869 | 1.003; 0.901; 0.991 |
+| sweep | 1.005; 0.897; 1.036 | 0.959; 0.873; 0.916 |
+| pool | 0.920; 0.938; 0.899 | 0.792; 0.818; 0.906 |
+| threads | 0.871; 0.876; 0.889 | 0.951; 0.955; 0.849 |
+
+The pool is lower again, by ten points in the median.
+
 ## Single calls
 | what | cost | for |
 |---|---|---|
@@ -34,11 +45,13 @@ The same comparison after the fixes to calls, placement, stalls and recovery:
 | opening a file to read it at home, in a job that has spread | 110 µs instead of 5 | [proc-cpu-time](bug-proc-cpu-time.md) |
 | a frequent call away, made outside the C library or by a static program | 24 to 76 µs instead of under one | [patched-code](bug-patched-code.md) |
 | a private `mmap` of 2 MB or more at home | a stop | [small-pieces-fill-home](bug-small-pieces-fill-home.md) |
+| at home, a `clone3`, a `signalfd`, a shared writable mapping of a file, a wait for an io_uring, a large `mremap` or `mprotect` | a stop | [untraced-clone3](bug-untraced-clone3.md), [signalfd-cpu-time](bug-signalfd-cpu-time.md), [mapped-both-ways](bug-mapped-both-ways.md), [ring-wait](bug-ring-wait.md), [late-sampled-growth](bug-late-sampled-growth.md) |
 
 ## Availability
 - Held processes' turns take up to a quarter of home's cores, and a large process waits 2 s or more for home's last memory.
 - While a file server is mounted, each deputy has one more thread.
 - A lost process that is larger than every remaining node [waits for a larger one](bug-replay-too-large.md), and so does its parent.
+- Guests go to the disk sooner for an owner who grows fast, sometimes without need. In one trial he kept 79 to 90% of his core meanwhile, against 91 to 96% before ([fast-owner](bug-fast-owner.md)).
 
 ## Protocol
 The protocol's digest has changed, so a node with these fixes exchanges no work with one without. The upgrade waits for a node's jobs to end, as any such upgrade does.
