@@ -6,6 +6,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | bug | what it was |
 |---|---|
 | [after-one-giant](bug-after-one-giant.md) | One large run of a program kept all later ones from idle hosts |
+| [aimed-from-outside](bug-aimed-from-outside.md) | A signal for one thread goes to the first, if its sender is outside the job |
 | [aimed-signals](bug-aimed-signals.md) | A signal for one thread went to the first |
 | [asan-confined](bug-asan-confined.md) | The leak check of `-fsanitize=address` ended a confined process |
 | [asan-loses-output](bug-asan-loses-output.md) | A program built with `-fsanitize=address` failed at its exit |
@@ -70,6 +71,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [home-filled-at-once](bug-home-filled-at-once.md) | Processes that fill their home at one instant were killed |
 | [host-disk-stall](bug-host-disk-stall.md) | A stalled disk on a healthy host cost a job all its guests there |
 | [hung-disk-loss](bug-hung-disk-loss.md) | A loss during a read from a stalled disk was SIGKILL |
+| [hung-disk-signal](bug-hung-disk-signal.md) | A fatal signal waits for a hung local disk |
 | [hung-identity](bug-hung-identity.md) | A stall of a host's `/etc/roam` cost its guests their lives |
 | [hung-identity-at-home](bug-hung-identity-at-home.md) | A stall of home's `/etc/roam` froze its jobs |
 | [hung-server-job](bug-hung-server-job.md) | One process that waited for a hung server stalled its whole job |
@@ -88,6 +90,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [kill-misses-child](bug-kill-misses-child.md) | `roam kill` missed a child of `posix_spawn` |
 | [kill-processes-source](bug-kill-processes-source.md) | In the fault matrix, processes went on whose bodies had been killed |
 | [killed-but-succeeds](bug-killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
+| [killed-but-writes](bug-killed-but-writes.md) | A threaded process that was killed from outside its job can still write |
 | [killed-in-fork](bug-killed-in-fork.md) | A child was killed with a parent that was making it |
 | [lagging-time](bug-lagging-time.md) | `time()` turned to the next second 20 ms late |
 | [last-memory-hang](bug-last-memory-hang.md) | One large simulation was held for ever on an idle home |
@@ -138,6 +141,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [proc-cpu-time](bug-proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
 | [profile-wrong-thread](bug-profile-wrong-thread.md) | A profiler's signals all went to the main thread |
 | [recalled-parent](bug-recalled-parent.md) | A large parent that had to come home saw its lost child late |
+| [recalled-writer](bug-recalled-writer.md) | A large parent whose writable mapping is stale sees a lost child late |
 | [recovered-cpu-time](bug-recovered-cpu-time.md) | `/proc/PID/stat` fell to the deputy's time while a host was silent |
 | [recovery-at-drained-home](bug-recovery-at-drained-home.md) | A drained home refused its own replays |
 | [recovery-on-full-disk](bug-recovery-on-full-disk.md) | A loss was final while home's disk was full |
