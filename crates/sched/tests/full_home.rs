@@ -50,3 +50,39 @@ fn parents_that_wait_for_each_other_get_the_memory_that_is_kept_for_their_waking
     }
     assert_eq!(samples.map(|sample| sample.resident_bytes), [GROWN_BYTES; PARENTS]);
 }
+
+/// Three processes have 200 MB each, and one allocates more than is left. Returns for how long it is held.
+fn hold_after_allocating(bytes: u64) -> Duration {
+    let (pids, grown_bytes, start) = ([1, 2, 3].map(Pid), 200 << 20, Duration::from_secs(2));
+    let mut scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 4, HOME_BYTES);
+    pids.into_iter().for_each(|pid| scheduler.born(Duration::ZERO, pid, Some(Pid(0)), Destination::Home));
+    for now in (1..1200).map(|step| STEP * step) {
+        let faults = grown_bytes / 4096;
+        let sample =
+            Sample { at: now, cpu: now, runnable: 1, resident_bytes: grown_bytes, faults, ..Sample::default() };
+        for pid in pids {
+            if !scheduler.is_held(pid) {
+                scheduler.sampled(pid, sample);
+            }
+        }
+        if now == start {
+            scheduler.allocates(now, pids[0], bytes);
+        }
+        if now >= start && !scheduler.is_held(pids[0]) {
+            return now - start;
+        }
+        decide(&mut scheduler, now, 4, HOME_BYTES - 3 * grown_bytes);
+    }
+    panic!("it is held for good");
+}
+
+#[test]
+fn an_allocation_that_would_fit_without_its_siblings_waits_for_them_but_not_for_good() {
+    let held = hold_after_allocating(500 << 20);
+    assert!((10..15).contains(&held.as_secs()), "held for {held:?}");
+}
+
+#[test]
+fn an_allocation_that_no_wait_would_make_room_for_is_tried_at_once() {
+    assert_eq!(hold_after_allocating(2 * HOME_BYTES), Duration::ZERO);
+}

@@ -32,7 +32,7 @@ fn ungranted(now: Duration, table: &Table, home: &Site) -> Vec<Birth> {
     pledged.sort_by_key(|(_, process)| process.meter.pledge.since);
     pledged.retain(|(_, process)| {
         let has_room = match process.state {
-            State::Running => process.meter.pledge.may_run_in(room_bytes, earlier_bytes, home.others_pledged_bytes()),
+            State::Running => home.grants_pledge(process, room_bytes, earlier_bytes),
             // It is not sampled while it moves, so all must fit.
             State::Moving { .. } => process.pledged_bytes() <= room_bytes.saturating_sub(earlier_bytes),
             State::Held { .. } => true,

@@ -79,6 +79,12 @@ impl Pledge {
         self.untouched_bytes > BRAKING_BYTES && now < self.since + HORIZON
     }
 
+    /// Whether it does not fit in `room_bytes`, but will once the job's other processes have left or ended. To wait for
+    /// that is safe, and to run is safe only while no sample is late.
+    pub fn waits_for_siblings(&self, room_bytes: u64, siblings_bytes: u64) -> bool {
+        !self.is_overdue && self.bytes() > room_bytes && self.bytes() - room_bytes <= siblings_bytes
+    }
+
     /// Whether the process may run in the room that the job's pledges before it leave. One that does not fit leaves no
     /// room for the next, so only one process at a time depends on samples. Nor does it run beside a large one, since one late
     /// sample could leave both unable to finish. Neither that nor other jobs can keep it waiting for good.

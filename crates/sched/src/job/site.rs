@@ -365,12 +365,16 @@ impl Site {
     pub fn has_room_for_pledge(&self, place: &Destination, process: &Process) -> bool {
         let brought_bytes = if process.place == *place { 0 } else { process.bytes_at(place) };
         self.known_room_bytes().is_none_or(|bytes| {
-            process.meter.pledge.may_run_in(
-                bytes.saturating_sub(brought_bytes),
-                self.usage.pledged_bytes,
-                self.others_pledged_bytes(),
-            )
+            self.grants_pledge(process, bytes.saturating_sub(brought_bytes), self.usage.pledged_bytes)
         })
+    }
+
+    /// Whether a process may use what it has allocated at home, after `earlier_bytes` of `room_bytes` have been granted.
+    pub fn grants_pledge(&self, process: &Process, room_bytes: u64, earlier_bytes: u64) -> bool {
+        let (pledge, own_bytes) =
+            (&process.meter.pledge, if process.is_home() { process.meter.own_bytes() } else { 0 });
+        pledge.may_run_in(room_bytes, earlier_bytes, self.others_pledged_bytes())
+            && !pledge.waits_for_siblings(room_bytes, self.usage.bytes.saturating_sub(own_bytes))
     }
 
     /// Whether all that has been allocated there fits, by this job and by others.

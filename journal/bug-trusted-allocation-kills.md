@@ -1,0 +1,21 @@
+# An allocation that did not fit ran on trust, although it only had to wait
+
+## How it showed
+The case `home-filled-at-once` failed once among all the others. The kernel's report shows two workers held at 203 MB, the third at 617 MB, and the keeper in a `clone3`.
+With the keeper stopped for 150 ms just after the workers were told to grow, one was killed in 2 rounds of 12.
+
+## Cause
+The third worker's 500 MB did not fit. Many programs touch little of what they allocate, so it was [let run under the watch of samples](bug-home-filled-at-once.md), until 192 MB were left.
+In huge pages that and home's last memory go in some 25 ms. A keeper can be later than that, since it shares the core, and making a thread waits for a lock of the whole kernel's. Which of those it was is not known.
+
+## Fix
+An allocation that would fit without the job's other processes is no longer tried. It waits until it has a host, or they have left or ended (`Pledge::waits_for_siblings`).
+With the keeper stopped as before, nobody was killed in 12 rounds.
+
+Samples still stand alone behind an allocation that is larger than all that the job could have at home, one that has waited for 10 s, and one that is touched long after it was made.
+
+## Test
+`an_allocation_that_would_fit_without_its_siblings_waits_for_them_but_not_for_good` in `crates/sched/tests/full_home.rs`. The trial with a stopped keeper depends on timing, so it is not a test.
+
+## Cost
+On a home that its own job has largely filled, and with no host to go to, a process can wait once for 10 s with an allocation that it would hardly have touched.
