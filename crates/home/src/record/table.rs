@@ -37,6 +37,10 @@ impl Processes {
         self.0.borrow().is_empty()
     }
 
+    pub fn count(&self) -> usize {
+        self.0.borrow().len()
+    }
+
     /// In the order of their PIDs.
     pub fn all(&self) -> Vec<Rc<Record>> {
         self.0.borrow().values().cloned().collect()

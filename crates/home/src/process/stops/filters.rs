@@ -23,6 +23,10 @@ use crate::record::Mail;
 use crate::trace::views::{is_read, shows_counters};
 use crate::trace::{signalfd, transfer};
 
+/// The descriptors that are looked at in all of a job's processes together, which takes about half a second, and the least in each.
+/// A pool's workers have two for each elder sibling, so there can be tens of millions (journal/bug-wide-pool-exit.md).
+const LOOKS: (usize, usize) = (1 << 16, 32);
+
 #[derive(Clone, Copy, Default)]
 pub struct AddedFilters {
     shown: Transfers,
@@ -188,19 +192,27 @@ impl Process {
         Ok(())
     }
 
+    /// Descriptors beyond the process's share of the looks may be of either kind, so all their reads are shown.
     async fn show_reads(&mut self, thread: &Tracee) -> anyhow::Result<()> {
-        let (filters, all) = (&mut self.filters, Vec::from_iter(thread.task()?.descriptors()?));
+        let (filters, mut numbers) = (&mut self.filters, thread.task()?.descriptors()?);
+        let seen = Vec::from_iter(numbers.by_ref().take((LOOKS.0 / self.job.processes.count().max(1)).max(LOOKS.1)));
+        let unseen = match numbers.next() {
+            Some(first) => vec![first, Fields::of(thread.tid(), "status")?.number("FDSize", 10) as i32],
+            None => Vec::new(),
+        };
         let signalfds: Vec<_> =
-            all.iter().filter(|it| filters.has_signalfd && signalfd::is_behind(thread, **it)).collect();
-        let views: Vec<_> = all.iter().filter(|it| filters.keeps_view && shows_counters(thread, **it)).collect();
-        (filters.has_signalfd, filters.keeps_view) = (!signalfds.is_empty(), !views.is_empty());
+            seen.iter().filter(|it| filters.has_signalfd && signalfd::is_behind(thread, **it)).collect();
+        let views: Vec<_> = seen.iter().filter(|it| filters.keeps_view && shows_counters(thread, **it)).collect();
+        if unseen.is_empty() {
+            (filters.has_signalfd, filters.keeps_view) = (!signalfds.is_empty(), !views.is_empty());
+        }
         // Linux has room for only about a hundred such filters, so the range grows in large steps.
         let with_margin = |number: u64| match filters.shown_reads {
             Some([start, end]) if number < start => [number / 2, end],
             Some([start, end]) if number >= end => [start, number * 2],
             _ => [number, number + 1],
         };
-        let needed = signalfds.into_iter().chain(views).map(|number| with_margin(*number as u64));
+        let needed = signalfds.into_iter().chain(views).chain(&unseen).map(|number| with_margin(*number as u64));
         let hull = needed.chain(filters.shown_reads).reduce(|[start, end], it| [start.min(it[0]), end.max(it[1])]);
         if let Some([start, end]) = hull.filter(|_| hull != filters.shown_reads) {
             wear(thread, &filter::reads(start..end, ZONE)).await?;
