@@ -11,10 +11,11 @@ In part. The relay now puts the line back with `TIOCSTI`, in front of what has b
 so the job cannot choose what the shell runs. If keys come in meanwhile, or the text has control characters, all is thrown away as before.
 
 **Still open** where `dev.tty.legacy_tiocsti` is 0, as many distributions have it. A terminal has no other way to take input back, and none to show input without giving it up.
+It is also open on every kernel once the job [has set the terminal's modes](bug-cancelled-line.md), since the line may have been read in those.
 The keeper's privilege would override the setting, but must not be used against an administrator's choice. Passing a line on only when the job is seen in `read` would leave each program that polls without input.
 
 ## Test
-`tests/cases/returned-line`. `tests/cases/confined-type-ahead` passes where the setting is 1, and keeps its mark for the other kernels.
+`tests/cases/returned-line`. `tests/cases/confined-type-ahead` is expected to fail on every kernel: its job turns the echo off and on again before the line is typed.
 
 ## Cost
 A key that is pressed just as the job ends may not be echoed.
@@ -23,4 +24,4 @@ A key that is pressed just as the job ends may not be echoed.
 A second reader found that [a cancelled line came back, and that the job's modes could change it](bug-cancelled-line.md). Both are fixed.
 In 88 pastes across a job's end the text was exact 24 times. Otherwise its front was lost, as before the fix, and it was never out of order.
 By reading, one race is left, which the kernel gives no way to see: a key that comes in the microseconds in which an *unfinished* line is retyped lands inside that line.
-Before the fix, the start of such a line was always lost. The emulator's [answers](bug-terminal-answer.md) reach the shell with or without it.
+Before the fix, the start of such a line was always lost.

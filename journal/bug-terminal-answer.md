@@ -1,20 +1,31 @@
-# A confined job can have the terminal emulator type into the shell
+# A confined job could have the terminal emulator type into the shell
 
 ## How it showed
 A job wrote `ESC [ 6 n` and ended. The emulator's answer became the start of the user's next command. Some answers repeat text of the job's choosing.
-A job can also leave modes behind that change what is typed later.
+A job could also leave modes behind that changed what was typed later, such as another erase key, or reports of the mouse.
 
 ## Cause
-The relay passes output and modes on unchanged, as `ssh` does.
+The relay passed output and modes on unchanged, as `ssh` does.
 
-## Not fixed
-These ways were rejected, on paper:
+## Fix
+The emulator never hears a question. Passing one on and catching its answer cannot be made safe: the job can stop itself just then, and the shell takes the keyboard.
 
-| way | why not |
-|---|---|
-| throw away the input at the job's end | the answer can come later |
-| take questions out of the output | programs such as editors wait for the answers, and each emulator has questions of its own |
-| restore the modes at the end | `roam run --confine . stty ...` would have no effect |
+- **Output is filtered** (`os/src/confine/escapes.rs`). Each emulator has questions of its own, so the list is of what may pass: text, and the sequences that draw.
+- **The relay answers** the three questions for which programs wait: the kind of terminal, its status, and the cursor's place. It follows the cursor through the job's output (`cursor.rs`).
+  It cannot know where that began, or who else has written, so it moves the cursor to the place that it reports.
+- **The emulator's modes for keys, the mouse and pasting** are on only while the job is in the foreground and its first process lives.
+- **The terminal's own modes** go back to what they were when the job ends, unless another program has set its own since.
+
+Two ways round the filter are closed as well. `OLCUC` would have had the kernel turn a harmless character into a control after the check. And after a change of fonts, Linux's console takes the byte 0x9b for a control even inside a character.
 
 ## Test
-`tests/cases/terminal-answer`, which is expected to fail.
+`tests/cases/terminal-answer`: a job asks and ends, asks and stops, has a child ask later, leaves modes, and waits for an answer. `escapes::tests` in `crates/os` has further questions.
+
+## Cost
+A confined job cannot set the window's title or the clipboard, or show links and pictures. It gets no reports of the focus, no extended keys, and no answer about colours. The cursor can jump to the last line
+when a program first asks for its place. `roam run --confine . stty ...` has no lasting effect. Binary output to the terminal is changed.
+
+## What a relay cannot prevent
+- What the job writes to a pipe or a file is unchanged, so `| tee log` or a later `cat` shows its questions to the emulator. Changing those bytes would corrupt results.
+- A terminal that is not set to UTF-8 sees controls inside ordinary characters.
+- Outside the foreground the terminal's modes are the shell's to set. bash restores its own when a job stops, but dash does not. Nor can the relay tell a second confined job on the same terminal from a pager, whose modes it must leave alone.

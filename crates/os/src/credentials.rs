@@ -174,6 +174,18 @@ pub fn on_own_account<T>(make: impl FnOnce() -> T) -> T {
     made
 }
 
+/// Gives the caller all of the user's IDs, and so gives him the right to signal it. It must be a process of its own.
+/// It keeps its permitted capabilities, for which the kernel lets nobody without them trace it or read its memory.
+pub(crate) fn become_user() -> rustix::io::Result<()> {
+    let (user, sets) = (USER.get().ok_or(rustix::io::Errno::ACCESS)?, thread::capabilities(None)?);
+    let (uid, gid) = (Uid::from_raw(user.uid), Gid::from_raw(user.gid));
+    thread::set_capabilities(None, CapabilitySets { effective: sets.permitted, ..sets })?;
+    thread::set_keep_capabilities(true)?;
+    thread::set_thread_res_gid(gid, gid, gid)?;
+    thread::set_thread_res_uid(uid, uid, uid)?;
+    thread::set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..sets })
+}
+
 /// Puts the calling thread ahead of the job's own.
 pub fn raise_priority(niceness: i32) {
     let _ = Privilege::Schedule.exercise(|| rustix::process::setpriority_process(Some(thread::gettid()), niceness));

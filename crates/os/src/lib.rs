@@ -13,6 +13,7 @@ pub mod maps;
 pub mod memory;
 pub mod namespaces;
 pub mod overcommit;
+pub mod private_mounts;
 pub mod procfs;
 #[cfg(feature = "puppet")]
 pub mod puppet;

@@ -28,8 +28,10 @@ pub struct Task {
 }
 
 /// Fails unless the thread is a tracee now. Any thread of the tracer may ask.
+///
+/// A wait sees every tracee even without `__WALL`. With that, it would see the proxies of `private_mounts` too.
 pub(crate) fn check_traced(tid: i32) -> io::Result<()> {
-    let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
+    let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
     // SAFETY: the kernel writes nothing through null pointers, and WNOWAIT leaves any status where it is.
     let asked = unsafe { libc::syscall(libc::SYS_waitid, libc::P_PID, tid, 0usize, flags, 0usize) };
     if asked == 0 { Ok(()) } else { Err(gone()) }
@@ -103,6 +105,11 @@ impl Task {
     /// See `cached_status`. Tracing has to know what kind of file even an undumpable process is waiting for.
     pub fn descriptor_status(&self, number: i32) -> io::Result<Statx> {
         self.even_if_undumpable(|| cached_status(&self.folder, format!("fd/{number}")))
+    }
+
+    /// The file behind one of its descriptors, open with `O_PATH`.
+    pub fn descriptor_place(&self, number: i32) -> io::Result<File> {
+        self.even_if_undumpable(|| self.open(&format!("fd/{number}"), OFlags::PATH))
     }
 
     /// The very file that is mapped there, even if it has since been renamed or deleted. It is open with `O_PATH`, so

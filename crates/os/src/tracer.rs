@@ -216,7 +216,8 @@ impl Tracer {
 /// A thread that has something to report, and whether that is its death.
 fn peek(of: Option<i32>) -> Option<(i32, bool)> {
     let (which, id) = of.map_or((libc::P_ALL, 0), |tid| (libc::P_PID, tid as u32));
-    let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
+    // No `__WALL`: see `task::check_traced`.
+    let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
     // SAFETY: `info` is valid for the call, and zeroed so that its PID reads 0 when nothing was reported.
     let (tid, code) = unsafe {
         let mut info: libc::siginfo_t = std::mem::zeroed();

@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use roam_os::credentials::on_own_account;
 use roam_os::disk::HeldFile;
-use roam_os::task::path_of;
+use roam_os::private_mounts;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
@@ -180,5 +180,5 @@ impl State {
 }
 
 fn add_watch(instance: &AsyncFd<OwnedFd>, file: &impl AsFd, events: WatchFlags) -> io::Result<i32> {
-    Ok(inotify::add_watch(instance, path_of(file), events | WatchFlags::MASK_ADD)?)
+    private_mounts::add_watch(instance, file, events | WatchFlags::MASK_ADD)
 }

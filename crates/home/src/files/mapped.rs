@@ -2,13 +2,15 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use roam_os::disk::HeldFile;
 use roam_os::maps::Region;
-use roam_os::task::{cached_status, path_of, reopen};
+use roam_os::private_mounts;
+use roam_os::task::path_of;
 use roam_os::tracee::Tracee;
 use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statx};
 
@@ -45,7 +47,7 @@ pub struct Version {
 impl Mapped {
     pub fn behind(servers: &FileServers, thread: &Tracee, region: &Region) -> io::Result<Self> {
         let place = thread.task()?.mapped_file(&region.range)?;
-        let identity = Identity::of(&cached_status(&place, "")?);
+        let identity = Identity::of(&place)?;
         Ok(Self { place: Arc::new(File::from(place).into()), server: servers.of(identity.device), identity })
     }
 
@@ -76,12 +78,13 @@ impl Mapped {
     /// For use on a thread of its server.
     pub fn open(&self) -> io::Result<File> {
         // Without `O_NONBLOCK`, a lease on the file would keep this waiting for its holder.
-        reopen(&self.place, OFlags::RDONLY | OFlags::NONBLOCK)
+        private_mounts::reopen(&self.place, OFlags::RDONLY | OFlags::NONBLOCK)
     }
 
     /// `None` if only the file's server can say.
     pub fn local_version(&self) -> Option<Version> {
-        self.server.is_local().then(|| Version::of(&self.place, AtFlags::STATX_DONT_SYNC).ok())?
+        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        self.server.is_local().then(|| statx(&self.place, "", how, StatxFlags::BASIC_STATS).ok().map(Version::of))?
     }
 
     pub async fn version(&self) -> io::Result<Version> {
@@ -91,7 +94,7 @@ impl Mapped {
         let Self { place, server, .. } = self.clone();
         let asking = self.server.run(move || {
             server.learn_kind(&place);
-            Version::of(&place, AtFlags::empty())
+            private_mounts::status(&place).map(Version::of)
         });
         self.server.unless_stalled(0, asking).await
     }
@@ -103,15 +106,14 @@ impl Mapped {
 }
 
 impl Version {
-    fn of(file: &File, how: AtFlags) -> io::Result<Self> {
-        let status = statx(file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS)?;
-        Ok(Self {
-            identity: Identity::of(&status),
+    fn of(status: Statx) -> Self {
+        Self {
+            identity: Identity { device: makedev(status.stx_dev_major, status.stx_dev_minor), inode: status.stx_ino },
             len: status.stx_size,
             changed: (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec),
             mode: status.stx_mode.into(),
             owner: status.stx_uid,
-        })
+        }
     }
 
     pub fn is_file(&self) -> bool {
@@ -128,7 +130,7 @@ impl Version {
 }
 
 impl Identity {
-    pub fn of(status: &Statx) -> Self {
-        Self { device: makedev(status.stx_dev_major, status.stx_dev_minor), inode: status.stx_ino }
+    pub fn of(file: impl AsFd) -> io::Result<Self> {
+        private_mounts::identity(file).map(|(device, inode)| Self { device, inode })
     }
 }

@@ -4,7 +4,9 @@
 //! files would let `chmod` and named sockets through. So the process gets a root of its own, in which nothing else exists.
 //! Landlock closes what has no path: abstract sockets, and signalling or tracing other processes.
 
+mod cursor;
 mod descriptors;
+mod escapes;
 mod landlock;
 mod pipe;
 mod relay;

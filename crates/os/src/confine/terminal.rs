@@ -2,7 +2,8 @@
 //!
 //! The user's terminal still controls the job's processes, so Ctrl-C, Ctrl-Z and a hang-up reach them from the kernel, but
 //! they have no way to open it. It also does the editing and the echo, in the modes that the job sets on its own. The relay
-//! passes input on only while the job is in the foreground and its first process lives.
+//! passes input on only while the job is in the foreground and its first process lives. It filters the output, and takes the
+//! job's modes back at its end, so that the job has no say in what the shell reads next.
 
 use std::io::{self, PipeWriter};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -14,6 +15,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::termios::{QueueSelector, Winsize, tcflush, tcgetwinsize, tcsetwinsize};
 
+use super::escapes::{Escapes, Filtered};
 use super::relay::{self, Alarm, Tie, wait};
 use super::tty::{self, Modes};
 use crate::inherit::{send_signal, signal_descriptor};
@@ -61,6 +63,9 @@ struct Relay<'a> {
     has_new_modes: bool,
     /// Those that the job gave the outer terminal last.
     jobs_modes: Option<Modes>,
+    /// Those that it had before.
+    users_modes: Modes,
+    escapes: Escapes,
     size: Winsize,
     input_since: Option<Instant>,
     last_passed: Instant,
@@ -93,6 +98,8 @@ pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &PipeWriter) -> io::Re
         modes,
         has_new_modes: false,
         jobs_modes: None,
+        users_modes: modes,
+        escapes: Escapes::new(&std::env::var("TERM").unwrap_or_default()),
         size,
         input_since: None,
         last_passed: Instant::now(),
@@ -116,6 +123,15 @@ fn controls_a_session(device: u32) -> io::Result<bool> {
 impl Relay<'_> {
     /// When it ends, as it does with the outer terminal, the inner one hangs up.
     fn run(mut self, tie: Tie) -> io::Result<()> {
+        let served = self.serve(&tie);
+        // Also after an error, which the job may have caused.
+        let given_back = self.give_back();
+        served.and(given_back)?;
+        self.finish(tie)
+    }
+
+    /// Until the first process has ended.
+    fn serve(&mut self, tie: &Tie) -> io::Result<()> {
         let resizes = signal_descriptor(&[libc::SIGWINCH])?;
         // The keys that send these throw away what was typed ahead. And during a stop the shell has read later lines.
         let cancels = signal_descriptor(&[libc::SIGINT, libc::SIGQUIT, libc::SIGTSTP, libc::SIGCONT])?;
@@ -130,7 +146,7 @@ impl Relay<'_> {
             };
             let events = wait([outer, master, resized, cancelled, first], Some(period))?;
             if events[0].contains(PollFlags::HUP) {
-                return Ok(());
+                return Err(Errno::IO.into());
             }
             let _ = read(&resizes, &mut [0; 256]);
             if read(&cancels, &mut [0; 512]).is_ok() {
@@ -143,7 +159,7 @@ impl Relay<'_> {
             }
             self.pass_modes()?;
             if has_ended {
-                return self.finish(tie);
+                return if self.is_in_front() && self.modes.has_lines() { self.return_unread() } else { Ok(()) };
             } else if events.iter().all(PollFlags::is_empty) {
                 self.restore_extproc()?;
             }
@@ -151,16 +167,21 @@ impl Relay<'_> {
         }
     }
 
+    /// Undoes the job's modes, unless another program has set its own since.
+    fn give_back(&mut self) -> io::Result<()> {
+        if self.is_in_front() && self.jobs_modes == Some(Modes::of(&self.outer)?) {
+            self.users_modes.set(&self.outer, false)?;
+        }
+        show(&self.outer, &self.escapes.filter(&[], self.size, false).text)
+    }
+
     /// Processes that outlive the first can still write, and read an end of file.
     fn finish(self, tie: Tie) -> io::Result<()> {
-        if self.is_in_front() && self.modes.has_lines() {
-            self.return_unread()?;
-        }
-        let Self { outer, master, inner, .. } = self;
+        let Self { outer, master, inner, mut escapes, .. } = self;
         drop((tie, inner));
         while wait([(master, PollFlags::IN), (outer.as_fd(), PollFlags::HUP)], Some(LOOK_PERIOD))?[1].is_empty() {
             // This fails once nobody has the inner terminal open.
-            copy_output(master, &outer)?;
+            copy_output(master, &outer, &mut escapes, false)?;
             if tty::has_reader(tty::open_slave(master, OFlags::RDONLY | OFlags::NONBLOCK)?) {
                 write(master, &[Modes::of(master)?.end_of_file()])?;
             }
@@ -203,8 +224,18 @@ impl Relay<'_> {
         Ok(())
     }
 
+    fn copy_output(&mut self) -> io::Result<u8> {
+        let is_in_front = self.is_in_front();
+        let (flags, has_answered) = copy_output(self.master, &self.outer, &mut self.escapes, is_in_front)?;
+        if has_answered {
+            // An unread answer could pass for that line.
+            self.last_input.clear();
+        }
+        Ok(flags)
+    }
+
     fn pass_output(&mut self) -> io::Result<()> {
-        let flags = copy_output(self.master, &self.outer)?;
+        let flags = self.copy_output()?;
         if flags & FLUSHED_INPUT != 0 && self.is_in_front() {
             tcflush(&self.outer, QueueSelector::IFlush)?;
         }
@@ -222,6 +253,9 @@ impl Relay<'_> {
         } else if !self.is_in_front() {
             self.has_new_modes.then(|| self.stop_job(libc::SIGTTOU));
         } else if std::mem::take(&mut self.has_new_modes) {
+            if self.jobs_modes != Some(outer) {
+                self.users_modes = outer;
+            }
             inner.set(&self.outer, false)?;
             self.jobs_modes = Some(inner);
         } else {
@@ -236,7 +270,7 @@ impl Relay<'_> {
         modes.set(&self.inner, true)?;
         self.modes = modes;
         // The word that they were set comes before any output, and is not the job's.
-        copy_output(self.master, &self.outer).map(drop)
+        self.copy_output().map(drop)
     }
 
     /// `stty sane` clears it. That is not undone at once, since `stty` checks its work.
@@ -278,17 +312,30 @@ impl Relay<'_> {
     }
 }
 
-/// Reads the master once, and returns the flags that came with that.
-fn copy_output(master: BorrowedFd, outer: &OwnedFd) -> io::Result<u8> {
+/// Reads the master once. Returns the flags that came with that, and whether the job has been given an answer.
+fn copy_output(
+    master: BorrowedFd,
+    outer: &OwnedFd,
+    escapes: &mut Escapes,
+    is_in_front: bool,
+) -> io::Result<(u8, bool)> {
     let mut packet = [0; 1 + INPUT_BYTES];
     let count = match read(master, &mut packet) {
-        Ok(0) | Err(Errno::AGAIN) => return Ok(0),
+        // Even with no output, the emulator's modes follow the job to and from the foreground.
+        Ok(0) | Err(Errno::AGAIN) => 1,
         count => count?,
     };
-    let mut text = packet[1..count].to_vec();
+    let Filtered { text, answers } = escapes.filter(&packet[1..count], tcgetwinsize(outer)?, is_in_front);
+    show(outer, &text)?;
+    // A job that asks and never reads loses them.
+    Ok((packet[0], !answers.is_empty() && write(master, &answers).is_ok()))
+}
+
+fn show(outer: &OwnedFd, output: &[u8]) -> io::Result<()> {
+    let mut text = output.to_vec();
     // Both terminals would add a return to each newline.
-    if Modes::of(outer)?.adds_returns() {
-        let mut next = packet[1..count].iter().skip(1);
+    if !text.is_empty() && Modes::of(outer)?.adds_returns() {
+        let mut next = output.iter().skip(1);
         text.retain(|byte| (*byte, next.next()) != (b'\r', Some(&b'\n')));
     }
     let mut rest = &text[..];
@@ -298,5 +345,5 @@ fn copy_output(master: BorrowedFd, outer: &OwnedFd) -> io::Result<u8> {
             count => rest = &rest[count?..],
         }
     }
-    Ok(packet[0])
+    Ok(())
 }

@@ -22,9 +22,11 @@ pub struct Modes {
 }
 
 impl Modes {
-    /// Only those that two terminals can have in common: not the line's own, nor EXTPROC.
+    /// Only those that two terminals can have in common: not the line's own, nor EXTPROC. Nor OLCUC, which would change the
+    /// output after it has been filtered.
     pub fn of(terminal: impl AsFd) -> io::Result<Self> {
-        Self::all_of(terminal).map(|all| Self { control: 0, discipline: 0, local: all.local & !libc::EXTPROC, ..all })
+        let all = Self::all_of(terminal)?.without(libc::EXTPROC);
+        Ok(Self { control: 0, discipline: 0, output: all.output & !libc::OLCUC, ..all })
     }
 
     fn all_of(terminal: impl AsFd) -> io::Result<Self> {

@@ -28,7 +28,7 @@ pub fn maps_for_stores(&[_, _, protection, flags, ..]: &[u64; 6]) -> bool {
 impl Process {
     /// The thread has just made such a mapping of this descriptor. Those who have a copy of the file come home.
     pub fn note_storing(&mut self, tid: Pid, descriptor: i32) -> io::Result<()> {
-        let file = Identity::of(&self.thread(tid)?.tracee.task()?.descriptor_status(descriptor)?);
+        let file = Identity::of(&self.thread(tid)?.tracee.task()?.descriptor_place(descriptor)?)?;
         self.job.files.stores.note(file, || self.pids_of_job());
         self.job.files.watches.end(file);
         Ok(())
