@@ -17,5 +17,9 @@ Something else would have to refuse the job alone. These ways were rejected, on 
 | another user ID for the job | its results would not belong to its user |
 | a relay | it was tried, and gave two readers the same bytes |
 
+One way is left, and has been tried only outside roam. A pipe of mode 0446 whose group is one that nobody has could be opened again for writing by the user, but not by a process of his that was in that group.
+So root would have to put every confined job into such a group. The keeper would write the job's `gid_map` in the middle of `confine`, with `CAP_SETGID`, and `setgroups` could no longer be denied there.
+The job's groups would then differ from the keeper's, which `FileCredentials::assume` refuses, and the file cache and direct writes depend on that. A writer that is itself confined would still fail.
+
 ## Test
 `tests/cases/shared-pipe-reopened`, which is expected to fail.

@@ -20,12 +20,14 @@ Two ways round the filter are closed as well. `OLCUC` would have had the kernel 
 
 ## Test
 `tests/cases/terminal-answer`: a job asks and ends, asks and stops, has a child ask later, leaves modes, and waits for an answer. `escapes::tests` in `crates/os` has further questions.
+Under tmux, `less`, `vi`, Python's prompt and a curses program drew the same screens as without `--confine`, and had the same modes after Ctrl-Z and `fg`.
 
 ## Cost
 A confined job cannot set the window's title or the clipboard, or show links and pictures. It gets no reports of the focus, no extended keys, and no answer about colours. The cursor can jump to the last line
 when a program first asks for its place. `roam run --confine . stty ...` has no lasting effect. Binary output to the terminal is changed.
 
 ## What a relay cannot prevent
+- Nothing tells it that a job has stopped, so it finds that out within 200 ms. A mouse that is moved meanwhile can be reported to the shell.
 - What the job writes to a pipe or a file is unchanged, so `| tee log` or a later `cat` shows its questions to the emulator. Changing those bytes would corrupt results.
 - A terminal that is not set to UTF-8 sees controls inside ordinary characters.
 - Outside the foreground the terminal's modes are the shell's to set. bash restores its own when a job stops, but dash does not. Nor can the relay tell a second confined job on the same terminal from a pager, whose modes it must leave alone.
