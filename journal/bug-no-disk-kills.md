@@ -19,7 +19,7 @@ On cgroup v2, in an emulated machine and with longer time limits, it passed its 
 Two files of `/proc/sys` are read for each step of 16 MB.
 
 ## What is left
-A cache on tmpfs is no disk, so its host still has none for guests. `tests/cases/cache-in-memory` shows that.
+A cache on tmpfs is no disk. That was mended later: see [cache-in-memory](bug-cache-in-memory.md).
 
 ## Attacks
 A second reader only read this fix, and found nothing. Another checked the case's margin: it takes 47 to 50 s of the 105 s that it has, also in a run of all tests. It needs a disk that takes some 40 MB/s.

@@ -161,6 +161,7 @@ impl Daemon {
             home: home.clone(),
             label,
             cache: self.settings.cache(),
+            state: self.settings.state(),
             cgroup,
         };
         let mut child = spawn::start("runner", &spec, None).map_err(|error| format!("{error:#}"))?;

@@ -109,6 +109,8 @@ pub struct RunnerSpec {
     pub label: JobLabel,
     /// The folder of mapped files, which all runners of the node share.
     pub cache: PathBuf,
+    /// The folder for what outlasts a restart. It takes the memory of bodies if the cache is not on a disk.
+    pub state: PathBuf,
     /// The cgroup that it makes for its bodies, as a child of its own or from the top if this starts with `/`.
     pub cgroup: PathBuf,
 }

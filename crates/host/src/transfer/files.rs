@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::PAGE;
 use roam_net::blob::{Blob, Place};
 use roam_net::random_bytes;
@@ -45,6 +45,8 @@ pub struct MappedFiles {
 /// All that needs the disk. It is used only on the disk's thread.
 struct Folder {
     path: PathBuf,
+    /// For the memory of bodies, if `path` is itself in memory.
+    spare_path: PathBuf,
     holdings: Holdings,
     /// What is left of `BATCH_BYTES`.
     batch_bytes: u64,
@@ -53,7 +55,8 @@ struct Folder {
 impl MappedFiles {
     /// The administrator's folder may be open to all, so the files go in one below it.
     pub fn new(spec: &RunnerSpec) -> Self {
-        let folder = Folder { path: spec.cache.join("files"), holdings: Holdings::new(spec), batch_bytes: 0 };
+        let (path, spare_path) = (spec.cache.join("files"), spec.state.join("pages"));
+        let folder = Folder { path, spare_path, holdings: Holdings::new(spec), batch_bytes: 0 };
         Self { kept: RefCell::default(), folder: DropLater::new(Arc::new(Mutex::new(folder))) }
     }
 
@@ -87,14 +90,7 @@ impl MappedFiles {
 
     /// A file without a name, for the memory of a body.
     pub async fn create_page_file(&self) -> anyhow::Result<DiskFile> {
-        const IN_MEMORY: [i64; 2] = [libc::TMPFS_MAGIC, 0x8584_58f6];
-        let create = |folder: &mut Folder| {
-            folder.make()?;
-            let is_disk = !IN_MEMORY.contains(&rustix::fs::statfs(&folder.path)?.f_type);
-            ensure!(is_disk, "{} is itself in memory", folder.path.display());
-            Ok(DiskFile::new(folder.create_private()?))
-        };
-        self.in_folder(create).await
+        self.in_folder(|folder| Ok(DiskFile::new(create_private(folder.for_pages()?)?))).await
     }
 
     /// Counts such a file against its user's share of the disk with `all_bytes`, of which `new_bytes` are about to be written.
@@ -102,7 +98,7 @@ impl MappedFiles {
         let name = name.to_owned();
         let grow = move |folder: &mut Folder| {
             folder.holdings.set(&name, all_bytes)?;
-            make_room(&folder.path, new_bytes, folder.holdings.users_bytes()?)
+            make_room(folder.for_pages()?, new_bytes, folder.holdings.users_bytes()?)
         };
         self.in_folder(grow).await
     }
@@ -124,9 +120,9 @@ impl MappedFiles {
     }
 
     async fn obtain(&self, fetcher: &Fetcher, id: FileId) -> anyhow::Result<Arc<Blob>> {
-        let path = self.in_folder(move |folder| folder.make().map(|()| folder.path.join(id.to_string()))).await?;
+        let path = self.in_folder(move |folder| make(&folder.path).map(|()| folder.path.join(id.to_string()))).await?;
         if id.audience != Audience::Everyone {
-            return self.fetch(fetcher, id, Folder::create_private).await;
+            return self.fetch(fetcher, id, |folder| create_private(&folder.path)).await;
         }
         if let Ok(blob) = check(&path, id).await {
             return Ok(Arc::new(blob));
@@ -162,18 +158,16 @@ impl MappedFiles {
 }
 
 impl Folder {
-    /// The names in it would tell the host's users what others run.
-    fn make(&self) -> anyhow::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
-        let status = fs::symlink_metadata(&self.path)?;
-        let is_closed = status.uid() == rustix::process::geteuid().as_raw() && status.mode() & 0o077 == 0;
-        ensure!(is_closed, "{} is open to others than root; remove it", self.path.display());
-        Ok(())
-    }
-
-    fn create_private(&self) -> io::Result<File> {
-        let file = tempfile::tempfile_in(&self.path)?;
-        file.set_permissions(Permissions::from_mode(0o600)).map(|()| file)
+    /// Where the memory of bodies goes.
+    fn for_pages(&self) -> anyhow::Result<&Path> {
+        const IN_MEMORY: [i64; 2] = [libc::TMPFS_MAGIC, 0x8584_58f6];
+        for path in [&self.path, &self.spare_path] {
+            make(path)?;
+            if !IN_MEMORY.contains(&rustix::fs::statfs(path)?.f_type) {
+                return Ok(path);
+            }
+        }
+        bail!("{} and {} are themselves in memory", self.path.display(), self.spare_path.display())
     }
 
     fn allocate(&mut self, len: u64, create: impl FnOnce(&Self) -> io::Result<File>) -> anyhow::Result<DiskFile> {
@@ -191,6 +185,20 @@ impl Folder {
         }
         Ok(DiskFile::new(file))
     }
+}
+
+/// The names in such a folder would tell the host's users what others run.
+fn make(folder: &Path) -> anyhow::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let status = fs::symlink_metadata(folder)?;
+    let is_closed = status.uid() == rustix::process::geteuid().as_raw() && status.mode() & 0o077 == 0;
+    ensure!(is_closed, "{} is open to others than root; remove it", folder.display());
+    Ok(())
+}
+
+fn create_private(folder: &Path) -> io::Result<File> {
+    let file = tempfile::tempfile_in(folder)?;
+    file.set_permissions(Permissions::from_mode(0o600)).map(|()| file)
 }
 
 /// A read-only descriptor of the same file. This can wait for the disk.

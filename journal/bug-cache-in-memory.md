@@ -1,0 +1,20 @@
+# Guests were not put on the disk of a host whose cache is on tmpfs
+
+## How it showed
+On such a host, a guest that had nowhere to go was killed when the owner's memory grew, however slowly.
+
+## Cause
+A guest's memory was written only to the cache's file system. That frees nothing if it is a tmpfs, so paging was refused.
+
+## Fix
+The memory then goes to `pages` in the `state` folder, which has to outlast a restart and so is on a disk (`Folder::for_pages` in `host/src/transfer/files.rs`).
+As in the cache, the files have no name, only root can enter the folder, and a user gets at most half of what is free above the owner's reserve.
+
+## Test
+`tests/cases/cache-in-memory`.
+
+## Cost
+`RunnerSpec` has another field. On such a host, the `state` folder's disk is used for more than before.
+
+## What is left
+A machine that has both folders on tmpfs has no disk for guests.
