@@ -17,7 +17,7 @@ That memory is then kept for it until it is filled, or for as long as a read at 
 `Request::GoHome` has another field. A process that reads only the end of a large file into a huge buffer can wait for room that it does not need.
 
 ## What is left
-The buffers of `readv` are not counted, nor is a large read by a process that is at home already.
+The buffers of `readv` are not counted. A large read by a process that is at home already was [mended later](bug-late-sampled-growth.md).
 
 ## Attacks
 The first form of this fix believed the size of the buffer. By reading, a process that read three bytes into 500 MB would then have waited for good beside a sibling that filled home and

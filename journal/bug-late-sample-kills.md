@@ -19,3 +19,9 @@ A keeper that is late while such a process runs alone can still let it overfill 
 
 ## Cost
 A process that reserves more than home has can wait for up to 10 s beside siblings that keep filling large allocations.
+
+## Attacks
+A second reader stopped the keeper for 50 ms to 1 s just after the last of three workers had allocated 700 MB, on a home of 1 GB with no host. Nobody was killed in six runs.
+Four workers that each reserve 3 GB, and fill 150 MB of it at a steady pace, ended in 1.5 s with no host, as they do natively.
+
+By reading, the wait of 10 s is for each process. So a script whose commands each reserve more than home has can wait that long for each, beside a sibling that keeps filling large allocations, if no host takes them.

@@ -1,43 +1,51 @@
-# Workers that grow at home by other means than `mmap` can be killed
+# Workers that grew at home by other means than `mmap` were killed
 
-This is mended for `mremap` and for a large `mprotect`, and still open for the rest.
-
-## How it shows
-Three workers take 500 MB each in huge pages, on a home of 1 GB beside an idle host. The kernel killed one when they got that memory by `brk`, `mremap` or `mprotect`.
+## How it showed
+Three workers take 500 MB each in huge pages, on a home of 1 GB beside an idle host. The kernel killed one when they got that memory by `brk`, `mremap` or `mprotect`, or filled it with one `read`.
 
 ## Cause
-Only a plain `mmap` was [granted before it was used](bug-home-filled-at-once.md). Huge pages fill faster than samples come.
+Only a plain `mmap` was [granted before it was used](bug-home-filled-at-once.md). Huge pages fill faster than samples come, and no hold interrupts the `read` of a file.
 
 ## Fix
-The job's filter now also stops an `mremap` to 2 MB or more. If that adds 2 MB or more, it is granted like an `mmap`. This is how `realloc` grows a large array.
+The job's filter stops these calls too, and what they add is granted like an `mmap` (`home/src/process/stops/allocations.rs`).
 
-An `mprotect` that makes 16 MB or more writable is granted too. With that, the workers ended well in 8 runs of 8, and without it in 1 of 8.
+| call | stops | what counts, if it is 2 MB or more |
+|---|---|---|
+| `mremap` | to 2 MB or more | what it adds. This is how `realloc` grows a large array |
+| `mmap` with `MAP_NORESERVE` | like any other | its length. One that is only reserved counts for 20 ms of CPU time, as any does |
+| `mprotect` | if it makes 2 MB or more writable | the untouched pages. A thread's stack, which is under 16 MB and lies above one guard page, does not count |
+| `brk` | always, except to ask for the end | the distance from the heap's present end. The keeper looks that up only after a step of 2 MB or more from the last request |
+| `read`, `pread64` | of 16 MB or more | the untouched pages that the rest of the file would fill, if those are 16 MB or more |
+
+Such a read has to fit in full, even after a long wait. If it does not, the thread steps back to before the call and is held there. Once begun, it goes before all other allocations.
+A process that has [come home for that read](bug-big-reads-fill-home.md) has room already. A first version counted that room twice, and two workers went back and forth for ever.
 
 ## What is left
 | way | why it is not granted |
 |---|---|
-| `brk` | A filter cannot tell by how much the heap grows, so every step of `malloc`, which is 128 KB, would need a stop. See below |
-| `mprotect` of under 16 MB | Each new thread's stack would count as 8 MB that are about to be touched, and threaded programs would be held for nothing |
-| `MAP_NORESERVE` | Runtimes reserve gigabytes with it that they never touch |
-| one large `read` into memory that was allocated earlier | It would need a stop at every `read`, or at least a filter that the kernel cannot cache |
+| one large `readv` | A filter cannot see its length, and some C libraries use it for every read |
+| memory that is touched long after it was allocated, and copies on write | No call comes before that. The allocation counts again from the first sample that shows growth |
 
-A stop at every `brk` with an argument has been tried. The keeper remembered the end that was last asked for, began from `start_brk` in `/proc/PID/stat` after a fork or an exec,
-and granted steps of 2 MB or more. The workers then ended well in 8 runs of 8, against 1 of 8. A loop of small `malloc`s took up to 70% longer, and a loop of short commands 10 to 50%, on a noisy machine.
-It is not in yet, since it adds a stop to the start of every program and has not been through the whole suite. It is the next thing to do.
+`tests/cases/unseen-growth` tries the first two, and is expected to fail.
 
 ## Test
-`tests/cases/late-sampled-growth` names the ways with which a worker was killed, and is expected to fail. `home_stops_only_what_the_keeper_must_see` in `crates/abi` checks the stops.
+`tests/cases/late-sampled-growth` tries seven ways. `home_stops_only_what_the_keeper_must_see` in `crates/abi` checks the stops, and
+`a_read_has_to_fit_in_full_although_its_buffer_was_left_alone` in `crates/sched` the rule for reads.
+`the_kernel_can_cache_what_is_always_allowed` had `read` among its examples, and now has `readv`, since the filter has to look at a `read`'s length.
 
 ## Cost
-A stop for each `mremap` of a mapping of 2 MB or more at home. A buffer that `realloc` grew to 200 MB a page at a time took 1.3 s, against 0.3 s natively.
+Each program that calls `malloc` stops once more as it starts, and again for each 128 KB by which its heap grows or shrinks. The kernel runs the filter for every `read`. Each new thread's stack is a stop.
 
-A stop for each such `mprotect`. The keeper cannot tell that the memory is already in use, so on a nearly full home the process is held for a moment.
-One that protected and unprotected 830 MB three times, on a home of 1 GB, took 3.3 s in place of 1.5 s.
+A stop for each `mremap` of a mapping of 2 MB or more at home. A buffer that `realloc` grew to 200 MB a page at a time took 1.3 s, against 0.3 s natively.
 
 ## Attacks
 A second reader tried the stop at `mremap`. Three threads that `realloc` up to 25 MB at random under a timer's signals gave the native result at home, on a host, under `--shuffle 100` and four at once.
 So did, at home, requests that are too large for any machine, and a file's mapping that was grown to 80 GB. The workers that grow by `mremap` ended well in 12 runs of 12.
 
-The filter's unit test is as strict as before: it still demands an exact verdict for every call, and only `mremap` to 2 MB or more had changed sides. The stop at `mprotect` is the second reader's, and nobody else has attacked it.
+The filter's unit test is as strict as before: it still demands an exact verdict for every call, and only `mremap` to 2 MB or more had changed sides. The first stop at `mprotect`, from 16 MB on, is the second reader's.
 
 The case tried each way natively just after the job of the way before. A job that failed could leave home full or use up the time, and the set-up would then have been called broken. The native runs now come first.
+
+A third reader tried the stop at `mprotect`. It took the whole length for new memory, so a process that protected and unprotected 830 MB on a home of 1 GB was held each time. Only untouched pages count now.
+With that, these gave the native results at home: lengths and addresses that Linux refuses, 4 GB of a file's private mapping, and four threads that protect and unprotect 32 to 64 MB under a timer's signals, one of them in a handler of SIGSEGV.
+Nobody else has attacked the stops at `brk` and `read`.

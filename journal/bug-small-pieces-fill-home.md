@@ -18,7 +18,7 @@ On cgroup v2, in an emulated machine and with longer time limits, it passed its 
 A stop and a sample for each private `mmap` of 2 to 16 MB at home.
 
 ## What is left
-Growth by `brk` or `mprotect` is [still seen only by samples](bug-late-sampled-growth.md).
+Growth by `brk` or `mprotect` was [mended later](bug-late-sampled-growth.md).
 
 ## Attacks
 A second reader only read this fix, and found nothing.

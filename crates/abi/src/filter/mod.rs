@@ -21,6 +21,7 @@ use self::compile::{Decision, compile};
 pub use self::exposure::{Exposure, exposure};
 pub use self::transfers::{Transfers, ends_threads, is_transfer, threaded, transfers_after};
 pub use self::watch::{watch, watched_arguments};
+use crate::cpu::PAGE;
 use crate::rule::null;
 use crate::table::{self, Duty, Route};
 use crate::waits::{self, Form, Timeout};
@@ -47,8 +48,8 @@ pub const STRICT_STOP: u16 = OWN_STOP + 1;
 
 /// The keeper grants allocations of this size at home. Smaller ones get no huge page, and so fill slowly enough for samples.
 pub const LARGE_ALLOCATION_BYTES: u64 = 2 << 20;
-/// The same for `mprotect`. That makes each new thread's stack writable, which is 8 MB as a rule and is hardly touched.
-const LARGER_THAN_STACKS_BYTES: u64 = 16 << 20;
+/// The same for reads, which no hold interrupts. Smaller ones fit into home's last memory.
+pub const LARGE_READ_BYTES: u64 = 16 << 20;
 
 const ALLOW: Decision = Decision::Verdict(SECCOMP_RET_ALLOW);
 const TRACE: Decision = Decision::Verdict(SECCOMP_RET_TRACE | OWN_STOP as u32);
@@ -110,9 +111,10 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time or bear on its accounts and deadlines, allocate much, map a file for stores, reach into or kill another process, queue a signal for one thread, may ask for an untraced child,
+/// that pin, report others' CPU time or bear on its accounts and deadlines, may allocate or fill much, map a file for stores, reach into or kill another process, queue a signal for one thread, may ask for an untraced child,
 /// get or reap by a pidfd or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
+    let stub = halt / PAGE * PAGE..halt / PAGE * PAGE + PAGE;
     compile(TRACE, |nr| {
         let exposing = Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW });
         let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
@@ -140,7 +142,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 Decision::when(is!(1: 0, SIGKILL, SIGSTOP, SIGCONT, SIGCHLD, SIGURG, SIGWINCH), ALLOW, TRACE)
             }
             _ if nr == __NR_mmap => {
-                let is_plain = is!(3 & (MAP_TYPE | MAP_ANONYMOUS | MAP_NORESERVE) => MAP_PRIVATE | MAP_ANONYMOUS);
+                let is_plain = is!(3 & (MAP_TYPE | MAP_ANONYMOUS) => MAP_PRIVATE | MAP_ANONYMOUS);
                 let if_large = Decision::at_least(1, LARGE_ALLOCATION_BYTES, TRACE, by_row.clone());
                 let is_of_shared_file = is!(3 & (MAP_SHARED | MAP_ANONYMOUS) => MAP_SHARED);
                 let if_writable =
@@ -149,8 +151,14 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             }
             _ if nr == __NR_mremap => Decision::at_least(2, LARGE_ALLOCATION_BYTES, TRACE, by_row),
             _ if nr == __NR_mprotect => {
-                let if_writable = Decision::at_least(1, LARGER_THAN_STACKS_BYTES, TRACE, by_row.clone());
+                let if_writable = Decision::at_least(1, LARGE_ALLOCATION_BYTES, TRACE, by_row.clone());
                 Decision::when(has!(2: PROT_WRITE), if_writable, by_row)
+            }
+            // A filter cannot tell by how much the heap grows.
+            _ if nr == __NR_brk => Decision::at_least(0, 1, TRACE, by_row),
+            _ if nr == __NR_read || nr == __NR_pread64 => {
+                let unless_stubs = Decision::called_from(stub.clone(), by_row.clone(), TRACE);
+                Decision::at_least(2, LARGE_READ_BYTES, unless_stubs, by_row)
             }
             _ if nr == __NR_rt_sigaction => {
                 Decision::when(is!(0: SIGCHLD), Decision::when(null(1, "no new action"), ALLOW, TRACE), by_row)

@@ -163,13 +163,15 @@ fn home_stops_only_what_the_keeper_must_see() {
             }
             Some(kill) => ![0, 9, 17, 18, 19, 23, 28].contains(&(call.args[1] as i32)),
             Some(mmap) => {
-                let kind = call.args[3] as i32 & (libc::MAP_TYPE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
+                let kind = call.args[3] as i32 & (libc::MAP_TYPE | libc::MAP_ANONYMOUS);
                 let is_writable = call.args[2] as i32 & libc::PROT_WRITE != 0;
                 let is_large = kind == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && call.args[1] >= 2 << 20;
                 is_writable && (is_large || kind & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED)
             }
             Some(mremap) => call.args[2] >= 2 << 20,
-            Some(mprotect) => call.args[1] >= 16 << 20 && call.args[2] as i32 & libc::PROT_WRITE != 0,
+            Some(mprotect) => call.args[1] >= 2 << 20 && call.args[2] as i32 & libc::PROT_WRITE != 0,
+            Some(brk) => call.args[0] != 0,
+            Some(read | pread64) => call.args[2] >= 16 << 20 && call.ip >> 12 != HALT >> 12,
             Some(rt_sigaction) => call.args[0] as i32 == libc::SIGCHLD && call.args[1] != 0,
             Some(timer_settime) => call.args[1] as i32 & libc::TIMER_ABSTIME != 0,
             Some(clock_nanosleep) if matches!(call.args[0] as i32, ..0 | 2 | 3) => true,
@@ -197,7 +199,7 @@ fn calls_of_other_architectures_never_pass() {
 fn the_kernel_can_cache_what_is_always_allowed() {
     for (program, calls) in [
         (body_program(), [brk, mprotect, sched_yield, getpid, gettid, getrandom]),
-        (home(HALT), [read, write, openat, ioctl, newfstatat, ppoll]),
+        (home(HALT), [readv, write, openat, ioctl, newfstatat, ppoll]),
     ] {
         for call in calls {
             let run = run(&program, plain(call));

@@ -113,11 +113,26 @@ impl Placing {
         }
         self.job.sample(&self.record);
         self.job.balancer.tell(|policy, now| policy.allocates(now, self.record.pid, bytes));
+        self.follow_grant();
+        self.job.balancer.consult(|policy, _| policy.do_allocations_fit())
+    }
+
+    /// It is about to fill so much memory at home with one call. Returns false if it is held instead.
+    pub fn may_fill(&self, bytes: u64) -> bool {
+        if self.job.balancer.is_directed {
+            return true;
+        }
+        self.job.sample(&self.record);
+        self.job.balancer.tell(|policy, now| policy.fills(now, self.record.pid, bytes));
+        self.follow_grant();
+        !self.record.is_held_here()
+    }
+
+    fn follow_grant(&self) {
         self.follow_policy();
         if self.record.is_held_here() {
             self.record.post(Mail::Holding);
         }
-        self.job.balancer.consult(|policy, _| policy.do_allocations_fit())
     }
 
     /// Whether it is held at home where natively it would not linger: at its start, or as it wakes.

@@ -92,6 +92,8 @@ struct Process {
     shows_own_usage: bool,
     /// The monotonic clock on its host when it last called `exec` there.
     clock_at_exec_ns: u64,
+    /// The end that it last asked for its heap to have, at home.
+    last_brk: u64,
     cpu_watch: CpuWatch,
     ignored: IgnoredSignals,
     catch_up: CatchUp,
@@ -130,6 +132,7 @@ impl Process {
             trace_budget: TraceBudget::new(),
             shows_own_usage: false,
             clock_at_exec_ns: 0,
+            last_brk: 0,
             cpu_watch: CpuWatch::default(),
             ignored: IgnoredSignals::default(),
             catch_up: CatchUp::default(),

@@ -194,6 +194,16 @@ impl<'a> Transfer<'a> {
         }
     }
 
+    /// The same, less what lies before the place at which it begins.
+    pub fn bytes_ahead(self) -> u64 {
+        let info = || Fields::of(self.thread.tid(), &format!("fdinfo/{}", self.args[0] as i32));
+        let start = || self.offset().unwrap_or_else(|| info().map_or(0, |info| info.number("pos", 10)));
+        match self.bytes_at_hand() {
+            0 => 0,
+            bytes => bytes.saturating_sub(start()),
+        }
+    }
+
     /// The most that `received` can be.
     pub fn received_bytes(self, done: u64) -> u64 {
         self.outputs(done).iter().map(|output| output.filled).sum()

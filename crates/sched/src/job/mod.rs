@@ -219,6 +219,21 @@ impl Scheduler {
             process.start.allocates(kinds[process.kind].start);
             process.hold_if_started(now);
         }
+        self.grant_allocation(now, pid);
+    }
+
+    /// The same for a call that would fill `bytes`, and that no hold can interrupt. If the process is held, it asks again later.
+    pub fn fills(&mut self, now: Duration, pid: Pid, bytes: u64) {
+        let Some((process, _)) = self.table.get_mut(pid).filter(|_| self.mode.spreads()) else { return };
+        // Room is kept already for one that has come home for this call.
+        process.meter.pledge.ask_to_fill(now, bytes.saturating_sub(process.meter.call.bytes()));
+        self.grant_allocation(now, pid);
+        if let Some((process, _)) = self.table.get_mut(pid).filter(|(process, _)| process.may_run()) {
+            process.meter.pledge.begin_to_fill();
+        }
+    }
+
+    fn grant_allocation(&mut self, now: Duration, pid: Pid) {
         self.count_usage(now);
         holds::grant_allocation(now, &mut self.table, &self.sites[&Destination::Home], pid);
         let home = &self.sites[&Destination::Home];
@@ -248,6 +263,7 @@ impl Scheduler {
         process.is_on_trial &= was_ordered;
         (process.starved, process.has_failed_on_host) = (Spell::default(), false);
         (process.place, process.needs_home, process.start) = (place, false, Start::Over);
+        process.meter.pledge.forget_call();
         match process.is_home() {
             true => process.meter.call.begin(),
             false => process.meter.call = CallAtHome::default(),

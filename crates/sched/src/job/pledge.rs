@@ -32,6 +32,9 @@ pub(super) struct Pledge {
     reach_bytes: u64,
     /// Its CPU time and size when the present window began.
     window: (Duration, u64),
+    /// The large read that it is making, or is held before.
+    call: CallAtHome,
+    has_call_begun: bool,
 }
 
 impl Pledge {
@@ -45,10 +48,26 @@ impl Pledge {
             self.older_bytes = sample.untouched_bytes.unwrap_or(0);
         }
         self.untouched_bytes = self.untouched_bytes.saturating_add(bytes);
-        (self.reach_bytes, self.window) = (self.bytes().max(bytes), (sample.cpu, sample.resident_bytes));
+        (self.reach_bytes, self.window) = (self.paced_bytes().max(bytes), (sample.cpu, sample.resident_bytes));
+    }
+
+    /// The process is about to make a call that fills `bytes`. That has to fit beside all that is granted already.
+    pub fn ask_to_fill(&mut self, now: Duration, bytes: u64) {
+        (self.since, self.call, self.has_call_begun) = (now, CallAtHome::filling(bytes), false);
+        self.call.begin();
+    }
+
+    /// Nothing can stop that call any more, so all others have to leave room for it.
+    pub fn begin_to_fill(&mut self) {
+        (self.since, self.has_call_begun) = (Duration::ZERO, true);
+    }
+
+    pub fn forget_call(&mut self) {
+        self.call = CallAtHome::default();
     }
 
     pub fn observe(&mut self, last: &Sample, sample: &Sample) {
+        self.call.observe(last, sample);
         let touched_bytes = sample.resident_bytes.saturating_sub(last.resident_bytes);
         self.untouched_bytes = self.untouched_bytes.saturating_sub(touched_bytes);
         let (cpu, grown_bytes) =
@@ -71,6 +90,10 @@ impl Pledge {
 
     /// What the process is taken to be about to touch.
     pub fn bytes(&self) -> u64 {
+        self.paced_bytes().max(self.call.bytes())
+    }
+
+    fn paced_bytes(&self) -> u64 {
         self.untouched_bytes.min(self.reach_bytes)
     }
 
@@ -89,10 +112,12 @@ impl Pledge {
     /// room for the next, so only one process at a time depends on samples. Nor does it run beside a large one, since one late
     /// sample could leave both unable to finish. Neither that nor other jobs can keep it waiting for good.
     pub fn may_run_in(&self, room_bytes: u64, earlier_bytes: u64, other_jobs_bytes: u64) -> bool {
-        let heeds_others = !self.is_overdue && self.bytes() > SMALL_BYTES;
+        let is_filling = self.has_call_begun && self.call.bytes() > SMALL_BYTES;
+        let heeds_others = !self.is_overdue && !is_filling && self.bytes() > SMALL_BYTES;
         let taken_bytes = earlier_bytes.saturating_add(if heeds_others { other_jobs_bytes } else { 0 });
         let room_bytes = room_bytes.saturating_sub(taken_bytes);
         let may_try = match self.is_overdue {
+            _ if self.call.bytes() > room_bytes.max(SMALL_BYTES) => false,
             true => room_bytes > 0,
             false => room_bytes > BRAKING_BYTES && earlier_bytes <= SMALL_BYTES,
         };
@@ -100,7 +125,7 @@ impl Pledge {
     }
 }
 
-/// What a call for which a process comes home has yet to fill. No hold stops a `read`, so this has to fit in full.
+/// What a call at home has yet to fill. No hold stops a `read`, so this has to fit in full.
 #[derive(Default)]
 pub(super) struct CallAtHome {
     untouched_bytes: u64,
@@ -167,6 +192,17 @@ mod tests {
         let second = after(&[sample(0, 10, 70)]);
         assert!(!second.may_run_in(950 * MB, 700 * MB, 0));
         assert!(second.may_run_in(250 * MB, 0, 0));
+    }
+
+    #[test]
+    fn a_read_has_to_fit_in_full_although_its_buffer_was_left_alone() {
+        let idle = sample(30, 10, 570);
+        let mut pledge = after(&[sample(0, 10, 70), idle]);
+        pledge.ask_to_fill(Duration::ZERO, 500 * MB);
+        pledge.is_overdue = true;
+        assert!(!pledge.may_run_in(400 * MB, 0, 0) && pledge.may_run_in(500 * MB, 0, 0));
+        pledge.observe(&idle, &sample(90, 510, 70));
+        assert_eq!(pledge.bytes(), 0);
     }
 
     #[test]

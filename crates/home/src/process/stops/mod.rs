@@ -1,6 +1,7 @@
 //! What the keeper does at each kind of ptrace stop. A deputy thread is treated like any other wherever that works.
 
 pub mod accounting;
+mod allocations;
 pub mod baseline;
 pub mod catching_up;
 mod cpu_deadlines;
@@ -176,7 +177,8 @@ impl Process {
         }
         // The trap for a filter would cut this wait short, so the thread steps back and takes the trap first.
         let awaits_events = is_native && matches!(nr as i64, libc::SYS_io_getevents | SYS_IO_PGETEVENTS);
-        if awaits_events && self.lacks_filter(tid) && self.thread(tid)?.resumed.is_none() {
+        let needs_filter = awaits_events && self.lacks_filter(tid) && self.thread(tid)?.resumed.is_none();
+        if needs_filter || is_native && self.is_held_before_read(tid, nr, args)? {
             self.thread(tid)?.tracee.set_registers(registers.before_call(nr))?;
             return self.proceed(tid, 0);
         }
@@ -197,10 +199,8 @@ impl Process {
             thread.needs_exit_stop |= thread.slot.is_none();
         } else if nr == libc::SYS_mmap as u64 {
             self.before_allocation(tid, registers)?;
-        } else if nr == libc::SYS_mremap as u64 && args[2].saturating_sub(args[1]) >= filter::LARGE_ALLOCATION_BYTES {
-            self.placing.allocates(args[2] - args[1]);
-        } else if nr == libc::SYS_mprotect as u64 {
-            self.placing.allocates(args[1]);
+        } else if matches!(nr as i64, libc::SYS_mremap | libc::SYS_mprotect | libc::SYS_brk) {
+            self.before_growth(tid, nr, &args)?;
         } else if nr == libc::SYS_prctl as u64 {
             self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {
@@ -257,18 +257,6 @@ impl Process {
         if waits::is_for_zero(nr, args, |address, len| thread.tracee.peek(address, len).ok()) {
             (thread.has_native_call, thread.needs_exit_stop) = (true, true);
             self.stop_precopy();
-        }
-        Ok(())
-    }
-
-    /// No hold interrupts `MAP_POPULATE`, which is only advice. So memory that does not fit is left to be filled as it is touched.
-    fn before_allocation(&mut self, tid: Pid, registers: Registers) -> anyhow::Result<()> {
-        const POPULATE: u64 = libc::MAP_POPULATE as u64;
-        let [_, len, _, flags, ..] = registers.args();
-        if !self.placing.allocates(len) && flags & POPULATE != 0 {
-            let thread = self.thread(tid)?;
-            (thread.given_flags, thread.needs_exit_stop) = (Some(flags), true);
-            thread.tracee.set_registers(Registers { r10: flags & !POPULATE, ..registers })?;
         }
         Ok(())
     }
