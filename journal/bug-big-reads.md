@@ -17,7 +17,7 @@ Calls of more than 2 MB take turns in a budget of 64 MB for the job, one for eac
 
 A call that is stuck at home loses its room: after 1 s if its process is stopped, and after 5 s if its file server hangs. So nothing waits for room for ever.
 
-What remains: each blocked write keeps one copy at home, so those of a job must together fit there, as they must natively. So must reads of sockets with `MSG_WAITALL`.
+What remains: a job's reads of sockets with `MSG_WAITALL` must together fit at home, as they must natively. The copies of blocked writes were [limited later](bug-blocked-writes-fill-home.md).
 
 ## Test
 `tests/cases/big-reads` and `big-results`; `budget::tests` in `crates/home`; `a_gate_keeps_back...` in `crates/net`.

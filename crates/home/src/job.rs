@@ -22,6 +22,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::balancer::Balancer;
 use crate::calls::duplicate::Duplicates;
+use crate::calls::kept_writes::KeptWrites;
 use crate::calls::mailbox::Mailboxes;
 use crate::cpus::ShownCpus;
 use crate::files::Files;
@@ -54,6 +55,7 @@ pub struct Job {
     pub cpus: Option<ShownCpus>,
     pub mailboxes: Mailboxes,
     pub duplicates: Duplicates,
+    pub kept_writes: KeptWrites,
     pub files: Rc<Files>,
     pub cache: Arc<CacheServer>,
     pub surveys: SurveyBudget,
@@ -105,6 +107,7 @@ impl Job {
             cpus: spec.options.cpus.map(ShownCpus::new),
             mailboxes: Mailboxes::default(),
             duplicates: Duplicates::default(),
+            kept_writes: KeptWrites::new(spec.free_bytes),
             files,
             cache,
             surveys: SurveyBudget::default(),

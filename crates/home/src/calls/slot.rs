@@ -2,8 +2,9 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
-use roam_abi::cpu::Registers;
+use roam_abi::cpu::{PAGE, Registers};
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_image::script::Script;
 use roam_image::window::Window;
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 
 use super::budget::Room;
 use super::duplicate::WrittenDescriptors;
+use super::kept_writes::KeptWrite;
 use super::mailbox::Mailbox;
 use crate::trace::interrupted::SavedCall;
 
@@ -33,6 +35,8 @@ const EXCHANGED: u64 = 1 << 6;
 pub struct Slot {
     pub mailbox: Mailbox,
     buffer_bytes: u64,
+    /// Some of its buffers beyond the usual ones have been unmapped.
+    is_cut: bool,
     pub sequence_check: SequenceCheck,
     pub posted: Option<PostedCall>,
     /// A call that waits for the thread to be parked.
@@ -57,6 +61,10 @@ pub struct PostedCall {
     pub args: [u64; 6],
     pub review: Review,
     pub began_ns: u64,
+    /// Set for a large write that may wait for its reader.
+    pub kept: Option<Arc<KeptWrite>>,
+    /// That is to keep only so many bytes, once the thread is parked.
+    pub cut_to_bytes: Option<u64>,
 }
 
 const SEND_SIGNALS: [i64; 6] = [
@@ -105,6 +113,7 @@ impl Slot {
         Self {
             mailbox,
             buffer_bytes: USUAL_BUFFER_BYTES,
+            is_cut: false,
             sequence_check: SequenceCheck::default(),
             posted: None,
             waiting: None,
@@ -159,7 +168,7 @@ impl Slot {
     }
 
     pub fn has_room_for(&self, packet: &Packet) -> bool {
-        packet.size() <= self.buffer_bytes
+        packet.size() <= if self.is_cut { USUAL_BUFFER_BYTES } else { self.buffer_bytes }
     }
 
     /// Whether the packet can be posted and gathered without the tracee.
@@ -182,7 +191,8 @@ impl Slot {
         }
         let began_ns = monotonic_ns();
         self.mailbox.post(packet.nr(), args);
-        self.posted = Some(PostedCall { sequence, packet, args, review: Review::Open, began_ns });
+        self.posted =
+            Some(PostedCall { sequence, packet, args, review: Review::Open, began_ns, kept: None, cut_to_bytes: None });
         Some(args)
     }
 
@@ -233,10 +243,25 @@ impl Slot {
             Some(more @ 1..) => map(&mut script, beyond, more),
             _ => drop(script.call(libc::SYS_munmap, &[beyond, self.start() + SCRATCH_STRIDE - beyond])),
         }
-        self.buffer_bytes = USUAL_BUFFER_BYTES;
+        (self.buffer_bytes, self.is_cut) = (USUAL_BUFFER_BYTES, false);
         script.run(thread).await?;
         self.buffer_bytes = bytes.max(USUAL_BUFFER_BYTES);
         Ok(())
+    }
+
+    /// Unmaps the buffers beyond the usual ones, except for the pages of `kept`.
+    pub async fn cut_buffers(&mut self, thread: &Tracee, kept: Range<u64>) -> io::Result<()> {
+        let (mut script, beyond, end) = (Script::default(), self.buffers() + USUAL_BUFFER_BYTES, self.scratch().end);
+        let [from, to] = [kept.start, kept.end].map(|address| address.clamp(beyond, end));
+        for gone in [beyond..from / PAGE * PAGE, to.next_multiple_of(PAGE)..end].iter().filter(|it| !it.is_empty()) {
+            script.attempt(libc::SYS_munmap, &[gone.start, gone.end - gone.start]);
+        }
+        self.is_cut = true;
+        script.run(thread).await.map(drop)
+    }
+
+    pub fn has_cut_write(&self) -> bool {
+        self.is_cut && self.posted.as_ref().is_some_and(|call| call.kept.is_some())
     }
 
     /// Registers with which the thread waits for its next call.
@@ -253,7 +278,7 @@ impl Slot {
     /// Whether something waits for the thread to be parked.
     pub fn needs_trap(&self) -> bool {
         self.waiting.is_some() && !self.waits_for_budget()
-            || self.posted.as_ref().is_some_and(|call| call.review == Review::Doubted)
+            || self.posted.as_ref().is_some_and(|call| call.review == Review::Doubted || call.cut_to_bytes.is_some())
     }
 
     pub fn is_open_to_review(&self) -> bool {

@@ -198,6 +198,7 @@ impl Process {
                 }
                 Mail::Limited => self.handle_limits(),
                 Mail::Room(tid) => self.on_room(tid).await,
+                Mail::CutWrite(tid, rest_bytes) => self.on_cut_write(tid, rest_bytes).await,
                 Mail::Holding => self.hold_or_release().await,
             }
         } else if let Some((_, tid)) = self.next_repeat_look().filter(|(due, _)| *due <= Instant::now()) {

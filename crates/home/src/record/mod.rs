@@ -85,6 +85,8 @@ pub enum Mail {
     Holding,
     /// This thread's call has been granted room in the job's budget.
     Room(Pid),
+    /// This thread's write may keep only so many of its bytes at home.
+    CutWrite(Pid, u64),
     /// Nobody has reported the birth of this child of its own.
     Stray(Pid),
     /// It, or this vfork child of its own, waits in the kernel although it has this fatal signal.

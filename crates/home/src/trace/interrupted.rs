@@ -307,6 +307,8 @@ pub struct SavedCall {
     interrupted: Interrupted,
     /// What the call has written so far.
     received: Vec<Vec<u8>>,
+    /// It is no move that has interrupted it, but the end of what home had kept of a write.
+    pub is_cut_write: bool,
 }
 
 impl SavedCall {
@@ -316,7 +318,12 @@ impl SavedCall {
         Ok(Self {
             interrupted,
             received: Transfer::new(thread, registers.rax, registers.args()).received(interrupted.done)?,
+            is_cut_write: false,
         })
+    }
+
+    pub fn of_cut_write(done: u64) -> Self {
+        Self { interrupted: Interrupted { done, ..Interrupted::default() }, received: Vec::new(), is_cut_write: true }
     }
 
     /// To a thread that is about to make the call.

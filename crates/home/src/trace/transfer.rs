@@ -204,6 +204,16 @@ impl<'a> Transfer<'a> {
         }
     }
 
+    /// Whether it writes plain bytes to a pipe or a stream, and waits for the reader however long that takes.
+    pub fn is_patient_write(self) -> bool {
+        let is_stream = |socket| sockopt::socket_type(socket) == Ok(SocketType::STREAM);
+        matches!(self.nr, SYS_write | SYS_writev | SYS_sendto)
+            && self.flags() & !(libc::MSG_NOSIGNAL | libc::MSG_MORE) == 0
+            && (self.file().is_ok_and(|file| kind_of(file).is_fifo()) || self.socket().is_some_and(is_stream))
+            && self.socket_timeout_ns().is_none()
+            && self.waits_for_all(0)
+    }
+
     /// The most that `received` can be.
     pub fn received_bytes(self, done: u64) -> u64 {
         self.outputs(done).iter().map(|output| output.filled).sum()

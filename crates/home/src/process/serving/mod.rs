@@ -8,6 +8,7 @@ mod direct;
 pub mod forks;
 mod fscache;
 mod large_reads;
+mod large_writes;
 pub mod mapped_files;
 mod repeats;
 mod shared_memory;
@@ -96,6 +97,7 @@ impl Process {
 
     /// Does what needs the deputy thread parked.
     pub async fn serve_parked(&mut self, tid: Pid) -> anyhow::Result<()> {
+        Box::pin(self.cut_write(tid)).await?;
         let (is_held, tracee) = (self.record.is_held_here(), self.thread(tid)?.tracee.clone());
         let slot = self.threads.slot(tid)?;
         let may_begin = !is_held && !slot.waits_for_budget();
@@ -161,7 +163,7 @@ impl Process {
             self.count(|tally| tally.add(nr));
         }
         self.placing.call_begun(is_resumed);
-        Ok(())
+        Ok(self.keep_write(tid)?)
     }
 
     fn count(&self, change: impl FnOnce(&mut Tally)) {

@@ -293,6 +293,10 @@ impl Process {
         self.ignored.note_exit(&mut self.threads, tid)?;
         let thread = self.thread(tid)?;
         (thread.has_native_call, thread.needs_exit_stop) = (false, false);
+        if self.ask_for_rest_of_write(tid)? {
+            return self.release(tid).await;
+        }
+        let thread = self.thread(tid)?;
         if let Some(r10) = thread.given_flags.take() {
             thread.tracee.set_registers(Registers { r10, ..thread.tracee.registers()? })?;
         }
