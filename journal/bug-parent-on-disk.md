@@ -13,7 +13,7 @@ limit, or 32 MB for a lost child, so the owner keeps his memory.
 
 ## Test
 `tests/cases/parent-on-disk` and `handler-on-disk`. The tests of `placement::disk` now signal a guest that checks its memory while that is on the disk.
-`tests/cases/fork-on-disk` shows a handler that stands still at a fork, which is still open.
+`tests/cases/fork-on-disk` showed a handler that stood still at a fork, which was [mended later](bug-fork-on-disk.md).
 
 On cgroup v2, in an emulated machine and with longer time limits, `parent-on-disk` and `handler-on-disk` passed in one run each.
 
@@ -21,7 +21,7 @@ On cgroup v2, in an emulated machine and with longer time limits, `parent-on-dis
 Once a body has run from the disk, it stops at each `brk`, `mprotect` and `madvise` for as long as it stays on that host.
 
 ## What is left
-A handler that frees paged memory or forks waits there. A guest does not wake while it is being written to the disk or moved, or if the disk has refused it.
+A handler that frees paged memory waits there. A guest does not wake while it is being written to the disk or moved, or if the disk has refused it.
 
 ## Attacks
 A second reader went through every call that a body makes on its memory, and found no wrong answer. A program with two threads that count in paged memory then ran a handler on the disk, which grew the heap and

@@ -6,6 +6,8 @@
 //!
 //! A mapping goes from its end downwards, and keeps its first page. It comes back by growing that page with `mremap`, and
 //! so has all its flags again, and no seam.
+//!
+//! After a fork two bodies map the file, so neither may change it. Each goes on with a new one, by way of which the old chunks come back.
 
 use std::fs::File;
 use std::io;
@@ -26,7 +28,7 @@ use roam_protocol::ranges::{self, Ranges};
 
 use super::Body;
 use super::calls::Outstanding;
-use crate::session::{OnDisk, Session};
+use crate::session::{BodyHandle, OnDisk, Session, Waking};
 use crate::transfer::open_for_guests;
 
 /// The body's task does about this much between two orders.
@@ -42,10 +44,15 @@ pub(super) struct PageFile {
     session: Rc<Session>,
     /// What it is counted under, among its user's files.
     name: String,
-    file: Arc<DiskFile>,
+    /// Made when it is first needed.
+    file: Option<Arc<DiskFile>>,
     /// All that can go, in the order in which it does. The first `on_disk` have gone.
     chunks: Vec<Chunk>,
     on_disk: usize,
+    /// So many of those map a file from before a fork.
+    inherited: usize,
+    /// Not if a child is to lack some of this memory, since a chunk does not have its mapping's flags.
+    pub may_fork: bool,
     /// The body's size before any had.
     whole_bytes: u64,
     /// The end of the heap, if that is among the chunks.
@@ -63,9 +70,9 @@ struct Chunk {
 }
 
 impl PageFile {
-    async fn new(session: &Rc<Session>, name: String, body: &Tracee, whole_bytes: u64) -> anyhow::Result<Self> {
+    fn new(session: &Rc<Session>, name: String, body: &Tracee, whole_bytes: u64) -> anyhow::Result<Self> {
         let (pagemap, mut chunks, mut offset) = (body.task()?.pagemap()?, Vec::new(), 0);
-        let mut heap_end = None;
+        let (mut heap_end, mut may_fork) = (None, true);
         let can_go = |region: &Region| {
             region.inode == 0 && region.has_own_pages && !STAYING_FLAGS.iter().any(|flag| region.has_flag(flag))
         };
@@ -76,12 +83,30 @@ impl PageFile {
                 let pages = ranges::intersect(std::slice::from_ref(&span), &pages);
                 let next_offset = offset + (span.end - span.start);
                 chunks.push(Chunk { span, offset, pages, protection: region.protection });
-                offset = next_offset;
+                (offset, may_fork) = (next_offset, may_fork && !region.has_flag("dc"));
                 heap_end = heap_end.max((region.name == "[heap]").then_some(region.range.end));
             }
         }
-        let file = Arc::new(session.files.create_page_file().await?);
-        Ok(Self { session: session.clone(), name, file, chunks, on_disk: 0, whole_bytes, heap_end })
+        let session = session.clone();
+        Ok(Self { session, name, file: None, chunks, on_disk: 0, inherited: 0, may_fork, whole_bytes, heap_end })
+    }
+
+    /// The body has forked. Returns the child's page file, and has the child wait like its parent.
+    pub fn fork(&mut self, child: &BodyHandle) -> Self {
+        (self.file, self.inherited) = (None, self.on_disk);
+        let (session, name, chunks) = (self.session.clone(), name_for(child), self.chunks.clone());
+        session.files.shrink_page_file(&name, bytes_of(&chunks[..self.on_disk]));
+        child.on_disk.set(self.on_disk());
+        child.end_paging();
+        child.ask_to_wake(Waking::ForHandler);
+        Self { session, name, file: None, chunks, ..*self }
+    }
+
+    async fn file(&mut self) -> anyhow::Result<Arc<DiskFile>> {
+        if let Some(file) = &self.file {
+            return Ok(file.clone());
+        }
+        Ok(self.file.insert(Arc::new(self.session.files.create_page_file().await?)).clone())
     }
 
     /// Makes the body's `regions` what they were before it was paged out.
@@ -114,13 +139,14 @@ impl PageFile {
         (self.on_disk > 0).then_some(OnDisk { bytes, whole_bytes: self.whole_bytes })
     }
 
-    /// Writes to the file the pages that the body has of its own in these chunks, and waits until the disk has them.
+    /// Writes to the file the pages that it lacks of these chunks, and waits until the disk has them.
     async fn save(&mut self, body: &Tracee, step: Range<usize>) -> anyhow::Result<()> {
         let (task, mut parts) = (body.task()?, Vec::new());
-        let (pagemap, memory, file) = (task.pagemap()?, task.memory()?, self.file.clone());
+        let (pagemap, memory, file) = (task.pagemap()?, task.memory()?, self.file().await?);
         for (index, chunk) in self.chunks.iter_mut().enumerate().take(step.end).skip(step.start) {
             let pages = maps::own_pages(&pagemap, chunk.span.clone(), index >= self.on_disk)?;
             chunk.pages = ranges::union(&chunk.pages, &pages);
+            let pages = if index < self.inherited { &chunk.pages } else { &pages };
             parts
                 .extend(pages.iter().map(|pages| (pages.start, chunk.offset_of(pages.start), pages.end - pages.start)));
         }
@@ -133,8 +159,8 @@ impl PageFile {
     }
 
     /// Fills these chunks, which are anonymous and empty.
-    async fn load(&self, body: &Tracee, step: Range<usize>) -> anyhow::Result<()> {
-        let (memory, file, mut parts) = (body.task()?.memory()?, self.file.clone(), Vec::new());
+    async fn load(&mut self, body: &Tracee, step: Range<usize>) -> anyhow::Result<()> {
+        let (memory, file, mut parts) = (body.task()?.memory()?, self.file().await?, Vec::new());
         for chunk in &self.chunks[step.clone()] {
             parts.extend(
                 chunk.pages.iter().map(|pages| (chunk.offset_of(pages.start), pages.start, pages.end - pages.start)),
@@ -223,18 +249,19 @@ impl Body {
 
     /// Saves the next chunks, if any are left, and opens the file in the sandbox.
     async fn prepare_page_out(&mut self, body: &Tracee) -> anyhow::Result<Option<(Range<usize>, i32)>> {
-        let (session, name) = (&self.session, format!("pages-{}-{}", std::process::id(), self.handle.epoch.0));
+        let (session, name) = (&self.session, name_for(&self.handle));
         let page_file = match &mut self.page_file {
             Some(page_file) => page_file,
-            none => none.insert(PageFile::new(session, name, body, self.handle.bytes()).await?),
+            none => none.insert(PageFile::new(session, name, body, self.handle.bytes())?),
         };
         let step = page_file.on_disk..page_file.on_disk + step_len(page_file.chunks[page_file.on_disk..].iter());
         if step.is_empty() {
             return Ok(None);
         }
         let [all_bytes, new_bytes] = [0..step.end, step.clone()].map(|chunks| bytes_of(&page_file.chunks[chunks]));
+        let file = page_file.file().await?;
         session.files.grow_page_file(&page_file.name, all_bytes, new_bytes).await?;
-        let (file, last) = (page_file.file.clone(), &page_file.chunks[step.end - 1]);
+        let last = &page_file.chunks[step.end - 1];
         let (start, end) = (page_file.chunks[step.start].offset, last.offset_of(last.span.end));
         let extend = move || {
             // An earlier attempt may have left pages there.
@@ -265,10 +292,14 @@ impl Body {
         }
         session.runner.watchdog.hurry_script(script, &body).await?;
         page_file.load(&body, step.clone()).await.context("reading its memory from the disk")?;
-        page_file.on_disk = step.start;
+        (page_file.on_disk, page_file.inherited) = (step.start, page_file.inherited.min(step.start));
         session.files.shrink_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.start]));
         Ok(Ok(()))
     }
+}
+
+fn name_for(body: &BodyHandle) -> String {
+    format!("pages-{}-{}", std::process::id(), body.epoch.0)
 }
 
 /// Cuts `whole` into spans that each have [`STEP_BYTES`] of `pages` at most.

@@ -43,8 +43,10 @@ impl Body {
         let Some(page_file) = &self.page_file else { return false };
         let is_paged = |address, len: u64| page_file.overlaps(&pages(address, len.max(1)));
         match table::route(nr, args) {
-            // A fork would copy the chunks, a segment may replace one, and there is no memory to fill.
-            Route::Runner(Duty::Clone | Duty::Attach | Duty::Populate) => true,
+            // Under `--recover` a fork is made at home.
+            Route::Runner(Duty::Clone) => !page_file.may_fork || self.log.is_on(),
+            // A segment may replace a chunk, and there is no memory to fill.
+            Route::Runner(Duty::Attach | Duty::Populate) => true,
             Route::Runner(Duty::Remap) => {
                 is_paged(args[0], args[1]) || args[3] as i32 & libc::MREMAP_FIXED != 0 && is_paged(args[4], args[2])
             }

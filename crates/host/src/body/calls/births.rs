@@ -143,6 +143,8 @@ impl Body {
             child.rseq = self.thread(tid)?.rseq;
             let mut body = Body::new(handle, born, child, self.vdso.clone(), Usage::default())?;
             body.phase = Phase::Running;
+            body.page_file = self.page_file.as_mut().map(|page_file| page_file.fork(&body.handle));
+            body.has_run_on_disk = self.has_run_on_disk;
             (body.is_suspended, body.template) = (body.must_suspend(), self.template.clone());
             (body.watched, body.allocations) = (self.watched.clone(), self.allocations);
             body.arguments_end = self.arguments_end;

@@ -1,0 +1,20 @@
+# A guest on the disk stood still at a fork
+
+## How it showed
+A guest was on its host's disk, and had nowhere to go. Its handler [began in time](bug-parent-on-disk.md), but got no further than its first `fork` until the owner's program had ended. A shell's trap forks for each command.
+
+## Cause
+The child would inherit mappings of its parent's page file. The parent writes to that file and shortens it as its memory comes back, so the fork was put off.
+
+## Fix
+At a fork both let go of the file, which then never changes, and lasts for as long as either maps it (`PageFile::fork` in `host/src/body/paging.rs`). The child is a guest on the disk like its parent, and runs for 3 s.
+When either gets its memory back, it writes each step to a new file of its own, and goes on from there as before. New threads and `vfork` no longer wait either.
+
+## Test
+`tests/cases/fork-on-disk`. It now also has a child that outlives the stay on the disk, and both check every word of their memory.
+
+## Cost
+After such a fork, memory that comes back is read twice and written once more. Parent and child then share none of it, and each counts in full against their user's share of the disk.
+
+## What is left
+The fork still waits under `--recover`, where it has to be made at home, and if some of the memory on the disk is marked `MADV_DONTFORK`. A command that takes longer than 3 s outlasts its parent's waking, unless that handles `SIGCHLD`.
