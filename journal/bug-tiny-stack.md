@@ -1,14 +1,17 @@
-# A patched call writes below a very small stack
+# A patched call wrote below a very small stack
 
 ## How it showed
 A coroutine with a stack of 256 bytes called `getuid` often. Away, bytes below that stack changed.
 
 ## Cause
-The stub that [answers inside the process](in-process.md) keeps 240 bytes below the red zone, and a real system call keeps none.
+The stub that [answers inside the process](in-process.md) kept 240 bytes below the red zone, and a real system call keeps none.
 
-## Attempt
-None was built. The stub needs room for each thread, and has no free register by which to find it elsewhere: only `rax`, `rcx` and `r11` may change, and two of them hold the call and the way back.
-Nothing tells where a coroutine's stack ends, so the runner cannot leave out those that are too small. What remains is to answer no call inside the process, which makes each take 25 µs in place of 0.5.
+## Fix
+Those bytes are now in the writable page of the body's table. The stub has no register by which to find a frame for each thread, so the process has one, with a lock. `xchg` and `jrcxz` take that without changing a flag.
+A thread that finds it taken does not wait, and makes the real call, which the runner answers. When the runner takes a thread out of the stub, it clears the lock if that thread had it.
 
 ## Test
-`tests/cases/tiny-stack`, which is expected to fail.
+`tests/cases/tiny-stack`. `hot_calls` checks registers, flags and results under signals and among threads.
+
+## Cost
+One more locked instruction for each call. A call that meets another thread's in the stub takes 24 to 76 µs instead of under one.

@@ -1,6 +1,6 @@
 //! What answer.s shares with the runner, which publishes answers so that a body can give them to itself.
 
-use roam_abi::cpu::{PAGE, RED_ZONE, Registers};
+use roam_abi::cpu::{PAGE, Registers};
 
 use crate::code;
 use crate::layout::CODE;
@@ -86,35 +86,45 @@ pub enum Kind {
     ReadAt,
 }
 
-/// Offsets from the stack pointer. The frame lies below the red zone, where a signal's frame would go.
-pub(crate) mod frame {
-    use super::RED_ZONE;
+/// The addresses of the stub's variables, after the guards. A coroutine's stack may have no room for them.
+pub mod frame {
+    use super::table;
 
-    pub const ARGS: i64 = SCRATCH - 12 * 8;
-    pub const NR: i64 = ARGS + 6 * 8;
-    pub const RETURN: i64 = NR + 8;
-    pub const FLAGS: i64 = RETURN + 8;
-    pub const RESULT: i64 = FLAGS + 8;
-    pub const GUARD: i64 = RESULT + 8;
-    pub const EVICTIONS: i64 = GUARD + 8;
+    /// Not zero while a thread is using the frame.
+    pub const LOCK: u64 = table::ADDRESS + table::GUARDS + 8 * table::GUARD_COUNT;
+    pub const ARGS: u64 = LOCK + 8;
+    pub const NR: u64 = ARGS + 6 * 8;
+    pub const RETURN: u64 = NR + 8;
+    pub const FLAGS: u64 = RETURN + 8;
+    pub const RESULT: u64 = FLAGS + 8;
+    pub const GUARD: u64 = RESULT + 8;
+    pub const EVICTIONS: u64 = GUARD + 8;
     /// Room for a `struct rusage`.
-    pub const SCRATCH: i64 = -(RED_ZONE as i64) - 18 * 8;
+    pub const SCRATCH: u64 = EVICTIONS + 8;
 }
 
 pub fn is_inside(rip: u64) -> bool {
     (code::answer()..code::answer_end()).contains(&rip)
 }
 
+/// Whether a thread that is inside has the frame's lock. Whoever takes it out has to clear that.
+pub fn has_frame(registers: &Registers) -> bool {
+    (code::answer_locked()..=code::answer_unlocking()).contains(&registers.rip)
+        || registers.rip == code::answer_tried() && registers.rcx == 0
+}
+
 /// Takes a thread out of answer.s: past the `syscall` instruction that it was given if the answer has taken effect, and
-/// otherwise to that instruction. `saved` reads the words at an address on the thread's stack.
+/// otherwise to that instruction. `saved` reads the words at an address in the frame.
 pub fn leave<E>(registers: Registers, saved: impl FnOnce(u64) -> Result<[u64; 10], E>) -> Result<Registers, E> {
     const ZERO_FLAG: u64 = 1 << 6;
     const ARITHMETIC_FLAGS: u64 = 0x8d5;
     let (rip, mut left) = (registers.rip, registers.outside_call());
-    if rip < code::answer_began() {
+    if rip == code::answer() || rip >= code::answer_unlocking() {
         return Ok(Registers { rip: registers.rcx, ..left });
+    } else if rip < code::answer_began() {
+        return Ok(Registers { rip: registers.r11, ..left });
     }
-    let [args @ .., nr, instruction, flags, result] = saved(registers.rsp.wrapping_add_signed(frame::ARGS))?;
+    let [args @ .., nr, instruction, flags, result] = saved(frame::ARGS)?;
     if rip >= code::answer_saved() {
         left.set_args(args);
         left.eflags = left.eflags & !ARITHMETIC_FLAGS | flags & ARITHMETIC_FLAGS;

@@ -1,15 +1,16 @@
 # Answers a call inside the process, if the runner has published how. answer.rs has the layouts, and takes a thread out.
 #
 # It is entered in place of a `syscall` instruction, with rcx pointing at a real one. It jumps there if it cannot answer,
-# and past it if it can. Like the instruction, it changes only rax, rcx and r11.
+# and past it if it can. Like the instruction, it changes only rax, rcx and r11, and uses none of the stack.
+# Its variables are in the one frame that the process has. A thread that finds that taken leaves its call to the runner.
 
 .macro saved_argument register, index
-    mov \register, [rsp + {f_args} + 8 * \index]
+    mov \register, [rip + roam_stub_start + {f_args} + 8 * \index]
 .endm
 
 # Gives the program its flags and registers back, except rax.
 .macro restore
-    mov r11, [rsp + {f_flags}]
+    mov r11, [rip + roam_stub_start + {f_flags}]
     mov eax, r11d
     # Overflows if the overflow flag was set. sahf brings back the others.
     and ah, 8
@@ -22,13 +23,13 @@
     saved_argument r10, 3
     saved_argument r8, 4
     saved_argument r9, 5
-    mov rcx, [rsp + {f_return}]
+    mov rcx, [rip + roam_stub_start + {f_return}]
 .endm
 
 # Leaves the reading of the host's clock with the ID in edi in rax, in nanoseconds.
 .macro read_host_clock
     mov eax, {clock_gettime}
-    lea rsi, [rsp + {f_scratch}]
+    lea rsi, [rip + roam_stub_start + {f_scratch}]
     syscall
     test rax, rax
     jnz roam_stub_answer_declined
@@ -46,20 +47,26 @@
 .endm
 
 site answer
-    # Both ends of what `leave` reads are touched first, so that a stack without room faults before anything has changed.
-    mov [rsp + {f_args}], rdi
-    mov [rsp + {f_result}], rax
-    mov [rsp + {f_nr}], rax
-    mov [rsp + {f_return}], rcx
+    mov r11, rcx
+    mov ecx, 1
+    xchg ecx, [rip + roam_stub_start + {f_lock}]
+site answer_tried
+    jrcxz roam_stub_answer_locked
+    jmp r11
+site answer_locked
+    mov [rip + roam_stub_start + {f_args}], rdi
+    mov [rip + roam_stub_start + {f_result}], rax
+    mov [rip + roam_stub_start + {f_nr}], rax
+    mov [rip + roam_stub_start + {f_return}], r11
 site answer_began
     mov eax, {gettid}
     syscall
-    mov [rsp + {f_flags}], r11
-    mov [rsp + {f_args} + 8], rsi
-    mov [rsp + {f_args} + 16], rdx
-    mov [rsp + {f_args} + 24], r10
-    mov [rsp + {f_args} + 32], r8
-    mov [rsp + {f_args} + 40], r9
+    mov [rip + roam_stub_start + {f_flags}], r11
+    mov [rip + roam_stub_start + {f_args} + 8], rsi
+    mov [rip + roam_stub_start + {f_args} + 16], rdx
+    mov [rip + roam_stub_start + {f_args} + 24], r10
+    mov [rip + roam_stub_start + {f_args} + 32], r8
+    mov [rip + roam_stub_start + {f_args} + 40], r9
 site answer_saved
 
     # Finds this thread's entry for the call. From here on r9 is the table, and r8 the entry.
@@ -73,12 +80,12 @@ site answer_saved
     jz roam_stub_answer_declined
     cmp rax, r10
     jne .Lnext_entry
-    mov rax, [rsp + {f_nr}]
+    mov rax, [rip + roam_stub_start + {f_nr}]
     cmp rax, [r8 + {e_nr}]
     jne .Lnext_entry
     xor ecx, ecx
 .Lnext_argument:
-    mov rax, [rsp + 8 * rcx + {f_args}]
+    mov rax, [r9 + 8 * rcx + {f_args} - {table}]
     and rax, [r8 + 8 * rcx + {e_masks}]
     cmp rax, [r8 + 8 * rcx + {e_args}]
     jne .Lnext_entry
@@ -88,7 +95,7 @@ site answer_saved
     mov rcx, [r8 + {e_path_argument}]
     cmp rcx, 6
     jae .Lfound
-    mov rsi, [rsp + 8 * rcx + {f_args}]
+    mov rsi, [r9 + 8 * rcx + {f_args} - {table}]
     xor ecx, ecx
 .Lnext_letter:
     movzx eax, byte ptr [rsi + rcx]
@@ -102,7 +109,7 @@ site answer_saved
 .Lfound:
     mov rax, [r8 + {e_guard}]
     mov rax, [r9 + rax]
-    mov [rsp + {f_guard}], rax
+    mov [rip + roam_stub_start + {f_guard}], rax
     shr rax, {position_bits}
     cmp rax, [r8 + {e_serial}]
     jne roam_stub_answer_declined
@@ -113,15 +120,15 @@ site answer_saved
     cmp rax, [rip + roam_stub_start + {lease_end}]
     jae roam_stub_answer_declined
     mov rax, [rip + roam_stub_start + {evictions}]
-    mov [rsp + {f_evictions}], rax
+    mov [rip + roam_stub_start + {f_evictions}], rax
     mov rax, [r8 + {e_generation}]
     cmp rax, [rip + roam_stub_start + {generation}]
     jne roam_stub_answer_declined
 .Lholds:
     mov rax, [r8 + {e_result}]
-    mov [rsp + {f_result}], rax
+    mov [rip + roam_stub_start + {f_result}], rax
     # The position, for the kinds that have one.
-    mov r10, [rsp + {f_guard}]
+    mov r10, [rip + roam_stub_start + {f_guard}]
     shl r10, 64 - {position_bits}
     shr r10, 64 - {position_bits}
     mov rax, [r8 + {e_kind}]
@@ -140,7 +147,7 @@ site answer_saved
     # Copies the call's output from rsi.
 .Loutput:
     mov rcx, [r8 + {e_output_argument}]
-    mov rdi, [rsp + 8 * rcx + {f_args}]
+    mov rdi, [r9 + 8 * rcx + {f_args} - {table}]
     mov rcx, [r8 + {e_output_len}]
 .Lnext_word:
     cmp rcx, 8
@@ -174,7 +181,7 @@ site answer_saved
 .Lusage:
     mov eax, {getrusage}
     saved_argument rdi, 0
-    lea rsi, [rsp + {f_scratch}]
+    lea rsi, [rip + roam_stub_start + {f_scratch}]
     syscall
     test rax, rax
     jnz roam_stub_answer_declined
@@ -204,10 +211,10 @@ site answer_saved
     cmp edx, 2
     cmove rcx, [r8 + {e_file_len}]
     ja roam_stub_answer_declined
-    add rcx, [rsp + {f_args} + 8]
+    add rcx, [rip + roam_stub_start + {f_args} + 8]
     cmp rcx, [r8 + {e_file_len}]
     ja roam_stub_answer_declined
-    mov [rsp + {f_result}], rcx
+    mov [rip + roam_stub_start + {f_result}], rcx
     sub rcx, r10
     jmp .Lmove_position
 
@@ -229,7 +236,7 @@ site answer_saved
     cmova rdx, rax
     cmp rdx, {longest_read}
     ja roam_stub_answer_declined
-    mov [rsp + {f_result}], rdx
+    mov [rip + roam_stub_start + {f_result}], rdx
     test rdx, rdx
     jz roam_stub_answer_done
     add r10, [r8 + {e_file_start}]
@@ -251,7 +258,7 @@ site answer_saved
     syscall
     cmp rax, rdx
     jne roam_stub_answer_declined
-    mov rax, [rsp + {f_evictions}]
+    mov rax, [rip + roam_stub_start + {f_evictions}]
     cmp rax, [rip + roam_stub_start + {evictions}]
     jne roam_stub_answer_declined
     cmp qword ptr [r8 + {e_kind}], {k_read_at}
@@ -260,7 +267,7 @@ site answer_saved
 
     # Adds rcx to the position, unless another thread has moved it or the runner has taken it back.
 .Lmove_position:
-    mov rax, [rsp + {f_guard}]
+    mov rax, [rip + roam_stub_start + {f_guard}]
     add rcx, rax
     mov rdx, [r8 + {e_guard}]
     lock cmpxchg [r9 + rdx], rcx
@@ -271,18 +278,20 @@ site answer_done
     lock inc qword ptr [r9 + {count_of_calls}]
     cmp qword ptr [r8 + {e_kind}], {k_read}
     jb .Lcounted
-    mov rax, [rsp + {f_result}]
+    mov rax, [rip + roam_stub_start + {f_result}]
     lock inc qword ptr [r9 + {count_of_reads}]
     lock add [r9 + {count_of_bytes}], rax
 .Lcounted:
     restore
-    mov rax, [rsp + {f_result}]
+    mov rax, [rip + roam_stub_start + {f_result}]
     lea rcx, [rcx + 2]
-    jmp rcx
+    jmp roam_stub_answer_unlocking
 
 site answer_declined
     restore
-    mov rax, [rsp + {f_nr}]
+    mov rax, [rip + roam_stub_start + {f_nr}]
+site answer_unlocking
+    mov dword ptr [rip + roam_stub_start + {f_lock}], 0
     jmp rcx
 site answer_end
 

@@ -39,14 +39,15 @@ std::arch::global_asm!(
     coarse_wall_clock = const libc::CLOCK_REALTIME_COARSE,
     time = const libc::SYS_time,
     // For answer.s: its frame, an entry, the kinds of entry, the table and the cache.
-    f_args = const frame::ARGS,
-    f_nr = const frame::NR,
-    f_return = const frame::RETURN,
-    f_flags = const frame::FLAGS,
-    f_result = const frame::RESULT,
-    f_guard = const frame::GUARD,
-    f_evictions = const frame::EVICTIONS,
-    f_scratch = const frame::SCRATCH,
+    f_lock = const frame::LOCK - CODE,
+    f_args = const frame::ARGS - CODE,
+    f_nr = const frame::NR - CODE,
+    f_return = const frame::RETURN - CODE,
+    f_flags = const frame::FLAGS - CODE,
+    f_result = const frame::RESULT - CODE,
+    f_guard = const frame::GUARD - CODE,
+    f_evictions = const frame::EVICTIONS - CODE,
+    f_scratch = const frame::SCRATCH - CODE,
     e_tid = const entry::TID,
     e_nr = const entry::NR,
     e_args = const entry::ARGS,
@@ -111,7 +112,8 @@ sites!(script call called halt halted serve serving served delivered end);
 sites!(access changed access_end redirected);
 sites!(clock_gettime gettimeofday time clock_getres getcpu getrandom);
 sites!(clock_gettime_tail gettimeofday_tail time_tail functions_end);
-sites!(answer answer_began answer_saved answer_exchanged answer_done answer_declined answer_end);
+sites!(answer answer_tried answer_locked answer_began answer_saved);
+sites!(answer_exchanged answer_done answer_declined answer_unlocking answer_end);
 
 pub fn bytes() -> &'static [u8] {
     // SAFETY: stub.s lays out this many read-only bytes from its first label.

@@ -152,7 +152,11 @@ impl Body {
             _ => None,
         };
         if answer::is_inside(registers.rip) {
+            let had_frame = answer::has_frame(&registers);
             registers = answer::leave(registers, |address| tracee.read_words(address))?;
+            if had_frame {
+                tracee.write_words(answer::frame::LOCK, &[0])?;
+            }
             cause = cause.map(|_| Cause::FaultInStub);
         }
         let is_allocation = status == Status::Seccomp && self.is_allocation(registers.orig_rax, &registers.args());
