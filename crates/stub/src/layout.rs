@@ -49,6 +49,9 @@ pub const SCRIPT: Range<u64> = CODE + (8 << 20)..SCRIPT_DATA + (64 << 10);
 pub const SCRIPT_DATA: u64 = CODE + (8 << 20) + SCRIPT_CALLS as u64 * 64;
 pub const SCRIPT_CALLS: usize = 1024;
 
+/// In a body: a `timespec` for each thread that waits for a futex from the stub.
+pub const TIMEOUTS: Range<u64> = SCRIPT.end..SCRIPT.end + 16 * MAX_THREADS;
+
 /// Each thread of a deputy has its own scratch memory, for the buffers of its calls.
 pub const SCRATCH: u64 = CODE + SCRATCH_STRIDE;
 pub const SCRATCH_STRIDE: u64 = 256 << 20;

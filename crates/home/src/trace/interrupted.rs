@@ -98,6 +98,26 @@ pub struct Resumed {
     pub expiry_ns: Option<u64>,
     pub is_expired: bool,
     output: Output,
+    borrowed: Borrowed,
+}
+
+/// The room below a thread's red zone that holds a call's changed arguments, and what was there before. It may be past the
+/// end of a coroutine's stack.
+#[derive(Default)]
+struct Borrowed(Vec<(u64, Vec<u8>)>);
+
+impl Borrowed {
+    fn room(&mut self, thread: &Tracee, registers: &Registers, len: usize) -> u64 {
+        let address = registers.spare_stack(len as u64);
+        self.0.push((address, thread.read(address, len).unwrap_or_default()));
+        address
+    }
+
+    fn give_back(&self, thread: &Tracee) {
+        for (address, bytes) in self.0.iter().rev() {
+            thread.write_some(*address, bytes);
+        }
+    }
 }
 
 /// What the rest of a call puts elsewhere than the call itself would, if it transfers anything.
@@ -197,10 +217,10 @@ impl Interrupted {
     }
 
     /// The call that transfers what is left.
-    fn rest(&self, whole: Transfer, registers: &Registers) -> Option<(u64, [u64; 6], Output)> {
+    fn rest(&self, whole: Transfer, registers: &Registers, borrowed: &mut Borrowed) -> Option<(u64, [u64; 6], Output)> {
         let Transfer { thread, nr, args } = whole.rest(self.done)?.continuing(self.done);
         if let Some(control) = Control::of(thread, whole.nr as u64, &whole.args) {
-            let header = registers.spare_stack((size_of::<libc::msghdr>() + size_of::<libc::iovec>()) as u64);
+            let header = borrowed.room(thread, registers, size_of::<libc::msghdr>() + size_of::<libc::iovec>());
             let copied = control.copy_header(header, args[1], args[2]);
             control.set_len(self.control_used);
             let (from, to, len) = (header + OUTCOME.start, whole.args[1] + OUTCOME.start, OUTCOME.count());
@@ -220,34 +240,36 @@ impl Interrupted {
     pub fn enter(self, thread: &Tracee, flood: u64) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
-        let mut resumed =
-            Resumed { nr, args, done: self.done, expiry_ns: self.expiry_ns, is_expired: false, output: Output::None };
+        let (done, expiry_ns, borrowed) = (self.done, self.expiry_ns, Borrowed::default());
+        let mut resumed = Resumed { nr, args, done, expiry_ns, is_expired: false, output: Output::None, borrowed };
         if self.done > 0 {
-            let rest = self.rest(Transfer::new(thread, nr, args), &registers);
+            let rest = self.rest(Transfer::new(thread, nr, args), &registers, &mut resumed.borrowed);
             (registers.orig_rax, args, resumed.output) =
                 rest.unwrap_or((libc::SYS_sched_yield as u64, args, Output::None));
         }
         if let (Some(deadline_ns), Some(timeout)) = (self.deadline_ns, waits::timeout(nr, &args)) {
             let (left_ns, arg) = (deadline_ns.saturating_sub(now_ns(thread, nr, &args)), &mut args[timeout.arg]);
-            let (seconds, ns, copy) = (left_ns / NS_PER_S, left_ns % NS_PER_S, registers.spare_stack(16));
+            let (seconds, ns) = (left_ns / NS_PER_S, left_ns % NS_PER_S);
             // If the program's memory refuses the new value, the old timeout is late but never early.
             let put = |address, fraction| thread.write_words(address, &[seconds, fraction]).is_ok();
             match timeout.form {
                 Form::Millis => *arg = left_ns.div_ceil(NS_PER_MS),
-                Form::Timespec if put(copy, ns) => {
-                    let to = std::mem::replace(arg, copy);
-                    // It tells the time that was left at its last message.
-                    if nr == libc::SYS_recvmmsg as u64 {
-                        resumed.output = Output::Copy { from: copy, to, len: TIMESPEC_LEN };
+                Form::Timespec => {
+                    let copy = resumed.borrowed.room(thread, &registers, TIMESPEC_LEN);
+                    if put(copy, ns) {
+                        let to = std::mem::replace(arg, copy);
+                        // It tells the time that was left at its last message.
+                        if nr == libc::SYS_recvmmsg as u64 {
+                            resumed.output = Output::Copy { from: copy, to, len: TIMESPEC_LEN };
+                        }
                     }
                 }
-                Form::Timespec => {}
                 Form::UpdatedTimespec => drop(put(*arg, ns)),
                 Form::UpdatedTimeval => drop(put(*arg, ns.div_ceil(NS_PER_US))),
             }
         }
-        if flood != 0 {
-            block_in_call(thread, nr, &mut args, registers.spare_stack(48), flood);
+        if flood != 0 && waits::mask_argument(nr, &args).is_some() {
+            block_in_call(thread, nr, &mut args, resumed.borrowed.room(thread, &registers, 48), flood);
         }
         registers.set_args(args);
         thread.set_registers(registers)?;
@@ -295,6 +317,7 @@ impl Resumed {
             }
             _ => {}
         }
+        self.borrowed.give_back(thread);
         // Later stops must not take such a transfer up again.
         let has_ended = self.done > 0 && result <= 0 && !is_restart(result) && result != EINTR;
         thread.set_registers(if has_ended { registers.outside_call() } else { registers })?;

@@ -124,9 +124,11 @@ impl Faulting {
         }
         if is_reset {
             let (site, action) = (deputy::call_site(thread)?, thread.registers()?.spare_stack(32));
+            let covered = thread.read(action, 32).unwrap_or_default();
             call_at(thread, site, libc::SYS_rt_sigaction, [SIGSEGV, 0, action, 8, 0, 0]).await?;
             thread.write_words(action, &[self.handler])?;
             call_at(thread, site, libc::SYS_rt_sigaction, [SIGSEGV, action, 0, 8, 0, 0]).await?;
+            thread.write_some(action, &covered);
         }
         Ok(())
     }

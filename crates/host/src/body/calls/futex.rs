@@ -3,6 +3,7 @@
 //! The thread makes the call from the stub instead, with a timeout of the runner's. It only ever wakes early, and then
 //! waits again. That would fail if its word had changed without a wake-up, so a long wait has no timeout, and the runner ends it.
 
+use std::collections::HashSet;
 use std::io;
 
 use libc::{
@@ -17,9 +18,10 @@ use roam_protocol::clock::host_span_ns;
 use roam_protocol::image::Wait;
 use roam_protocol::replay::Digest;
 use roam_stub::code;
+use roam_stub::layout::TIMEOUTS;
 
 use crate::body::Body;
-use crate::body::thread::{State, Unfinished};
+use crate::body::thread::{State, Thread, Unfinished};
 use crate::session::Clock;
 
 const NS_PER_S: u64 = 1_000_000_000;
@@ -40,6 +42,8 @@ pub struct Waiting {
     deadline: Option<(i32, u64)>,
     /// Set for a long wait: when the runner next looks at that clock.
     look_ns: Option<u64>,
+    /// The address of the timeout that the host's kernel is given.
+    host_timeout: u64,
     /// Stands for its timeout in the log.
     pub key: Option<u32>,
 }
@@ -136,16 +140,23 @@ impl Body {
             if command(&args) != FUTEX_WAIT {
                 host_ns = host_ns.saturating_add(monotonic_ns());
             }
-            args[TIMEOUT] = registers.spare_stack(16);
+            args[TIMEOUT] = self.free_timeout();
             if tracee.write_words(args[TIMEOUT], &[host_ns / NS_PER_S, host_ns % NS_PER_S]).is_err() {
-                self.go_home(tid, "it waits for a futex with no room on its stack".to_owned(), true)?;
+                self.go_home(tid, "its host has no room for the timeout of its wait".to_owned(), true)?;
                 return Ok(None);
             }
         }
         let mut entering = registers.at(code::call());
         entering.set_args(args);
         tracee.set_registers(entering)?;
-        Ok(Some(Waiting { registers, wait, deadline, look_ns, key }))
+        Ok(Some(Waiting { registers, wait, deadline, look_ns, host_timeout: args[TIMEOUT], key }))
+    }
+
+    /// The thread's stack may have no room for it.
+    fn free_timeout(&self) -> u64 {
+        let of = |thread: &Thread| if let State::InFutex(it) = &thread.state { Some(it.host_timeout) } else { None };
+        let taken: HashSet<_> = self.threads.values().filter_map(of).collect();
+        TIMEOUTS.step_by(size_of::<libc::timespec>()).find(|address| !taken.contains(address)).unwrap_or(TIMEOUTS.end)
     }
 
     /// Alarms cannot be cancelled, so none is set for later than the next whole second.

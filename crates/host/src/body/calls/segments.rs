@@ -13,20 +13,18 @@ use roam_protocol::Pid;
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{Outputs, Packet, Receipt};
 use roam_protocol::ranges::{self, Ranges};
-use roam_stub::layout::ZONE;
+use roam_stub::layout::{SCRIPT_DATA, ZONE};
 
 use super::Then;
 use crate::body::Body;
 
 const SHMAT: u64 = libc::SYS_shmat as u64;
-const STATUS_LEN: u64 = size_of::<libc::shmid_ds>() as u64;
 const SIZE_OFFSET: u64 = std::mem::offset_of!(libc::shmid_ds, shm_segsz) as u64;
 
 impl Body {
     pub async fn on_attach(&mut self, tid: Pid, [segment, ..]: [u64; 6]) -> anyhow::Result<()> {
         self.park(tid).await?;
-        let status = self.tracee(tid)?.registers()?.spare_stack(STATUS_LEN);
-        let args = [segment, libc::IPC_STAT as u64, status, 0, 0, 0];
+        let args = [segment, libc::IPC_STAT as u64, SCRIPT_DATA, 0, 0, 0];
         self.forward(tid, libc::SYS_shmctl as u64, args, Then::Attach)
     }
 
@@ -35,7 +33,7 @@ impl Body {
         let tracee = self.tracee(tid)?;
         let registers = tracee.registers()?;
         let is_known = result == 0 && receipt.unpack(outputs, &Window { thread: &tracee, regions: None });
-        let size = tracee.read_words(registers.spare_stack(STATUS_LEN) + SIZE_OFFSET).ok().filter(|_| is_known);
+        let size = tracee.read_words(SCRIPT_DATA + SIZE_OFFSET).ok().filter(|_| is_known);
         let (Some([len]), [segment, _, flags, ..]) = (size, registers.args()) else {
             return self.refuse(tid, SHMAT, "names a segment whose size it may not ask for");
         };
