@@ -17,5 +17,5 @@ Frequent calls of static programs, and those made outside the C library, go to t
 
 ## Attacks
 A second reader checked the change to `hot_calls`. A program that is linked in that way finds its own call patched away, and one that is not does not. So the test is as strict as before.
-An `madvise` that begins below the C library is still not seen, which was only read. It does harm only if it ends inside that library's code, between two parts of a patch.
+An `madvise` that begins below the C library [was still not seen](bug-dropped-from-below.md), and a program [can copy that library's code](bug-copied-library.md) after all.
 The case `dropped-library` fails without the fix.

@@ -20,7 +20,7 @@ pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
 pub use self::exposure::{Exposure, exposure};
 pub use self::transfers::{Transfers, ends_threads, is_transfer, threaded, transfers_after};
-pub use self::watch::{watch, watched_arguments};
+pub use self::watch::{advice, watch, watched_arguments};
 use crate::cpu::PAGE;
 use crate::rule::null;
 use crate::table::{self, Duty, Route};

@@ -1,14 +1,14 @@
-//! A program that a body wears on top of its own once it has shared memory.
+//! A program that a body wears on top of its own once it has shared memory, and one for patched code.
 //!
-//! A few calls run in the body unseen, and would find only a stand-in there. This stops the rare ones always, and
+//! A few calls run in the body unseen, and would find only a stand-in there. The first stops the rare ones always, and
 //! the frequent ones if their first argument points into it. It compares the low half of the page number, so it may stop a
 //! call too many but never one too few.
 
 use std::ops::Range;
 
 use libc::{
-    BPF_ABS, BPF_ALU, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_LSH, BPF_MISC, BPF_OR, BPF_RET, BPF_RSH, BPF_SUB, BPF_TAX,
-    BPF_TXA, BPF_W, BPF_X, SECCOMP_RET_ALLOW, SECCOMP_RET_TRACE,
+    BPF_ABS, BPF_ADD, BPF_ALU, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_LDX, BPF_LSH, BPF_MEM, BPF_MISC, BPF_NEG, BPF_OR,
+    BPF_RET, BPF_RSH, BPF_ST, BPF_SUB, BPF_TAX, BPF_TXA, BPF_W, BPF_X, SECCOMP_RET_ALLOW, SECCOMP_RET_TRACE,
 };
 use linux_raw_sys::general::*;
 
@@ -35,10 +35,7 @@ pub fn watched_arguments(nr: u64) -> Option<usize> {
 
 /// Calls from the four gigabytes in which the `stub` lies are let through.
 pub fn watch(ranges: &[Range<u64>], stub: u64) -> Vec<Instruction> {
-    let branch = |code: u32, k, jt, jf| Instruction { code: code as u16, jt, jf, k };
-    let plain = |code, k| branch(code, k, 0, 0);
-    let (load, allow) = (|offset| plain(BPF_LD | BPF_W | BPF_ABS, offset), plain(BPF_RET, SECCOMP_RET_ALLOW));
-    let stop = plain(BPF_RET, SECCOMP_RET_TRACE | u32::from(super::OWN_STOP));
+    let (allow, stop) = verdicts();
     let one_of = |calls: &'static [u32]| {
         (1..=calls.len() as u8).rev().zip(calls).map(move |(skipped, nr)| branch(BPF_JMP | BPF_JEQ, *nr, skipped, 0))
     };
@@ -48,8 +45,7 @@ pub fn watch(ranges: &[Range<u64>], stub: u64) -> Vec<Instruction> {
     program.extend(one_of(&RARE));
     program.extend([allow, load(IP + 4), branch(BPF_JMP | BPF_JEQ, (stub >> 32) as u32, 0, 1), allow, load(NR)]);
     program.extend(one_of(&FREQUENT).chain([stop]));
-    program.extend([load(ARGS), plain(BPF_ALU | BPF_RSH, PAGE.ilog2()), plain(BPF_MISC | BPF_TAX, 0)]);
-    program.extend([load(ARGS + 4), plain(BPF_ALU | BPF_LSH, 32 - PAGE.ilog2()), plain(BPF_ALU | BPF_OR | BPF_X, 0)]);
+    program.extend(load_pages(0));
     program.push(plain(BPF_MISC | BPF_TAX, 0));
     for range in ranges {
         let pages = u32::try_from((range.end - range.start) / PAGE).unwrap_or(u32::MAX);
@@ -58,4 +54,51 @@ pub fn watch(ranges: &[Range<u64>], stub: u64) -> Vec<Instruction> {
     }
     program.push(allow);
     program
+}
+
+/// Stops each `madvise` that reaches into `range`, wherever it begins, unless it is the `stub`'s. It too may stop a call too many.
+pub fn advice(range: &Range<u64>, stub: u64) -> Vec<Instruction> {
+    /// The high half of a length whose pages, with those of the range, could not be counted in one word.
+    const HUGE: u32 = 1 << 11;
+    let (allow, stop) = verdicts();
+    let (pages, last_page) = ((range.end - range.start) / PAGE, (range.end - 1) / PAGE);
+    let mut program = vec![load(NR), branch(BPF_JMP | BPF_JEQ, __NR_madvise, 1, 0), allow];
+    program.extend([load(IP + 4), branch(BPF_JMP | BPF_JEQ, (stub >> 32) as u32, 0, 1), allow]);
+    program.extend([load(ARGS + 8 + 4), branch(BPF_JMP | BPF_JGE, HUGE, 0, 1), stop]);
+    // They overlap if there are fewer pages from the call's first to the range's last than both have together.
+    program.extend(load_pages(1));
+    program.extend([plain(BPF_ALU | BPF_ADD, pages.min(i32::MAX as u64) as u32), plain(BPF_ST, 0)]);
+    program.extend(load_pages(0));
+    program.extend([plain(BPF_ALU | BPF_NEG, 0), plain(BPF_ALU | BPF_ADD, last_page as u32)]);
+    program.extend([plain(BPF_LDX | BPF_MEM, 0), branch(BPF_JMP | BPF_JGE | BPF_X, 0, 1, 0), stop, allow]);
+    program
+}
+
+/// Loads the low half of this argument's page number.
+fn load_pages(argument: u32) -> [Instruction; 6] {
+    [
+        load(ARGS + 8 * argument),
+        plain(BPF_ALU | BPF_RSH, PAGE.ilog2()),
+        plain(BPF_MISC | BPF_TAX, 0),
+        load(ARGS + 8 * argument + 4),
+        plain(BPF_ALU | BPF_LSH, 32 - PAGE.ilog2()),
+        plain(BPF_ALU | BPF_OR | BPF_X, 0),
+    ]
+}
+
+/// To allow the call, and to stop it.
+fn verdicts() -> (Instruction, Instruction) {
+    (plain(BPF_RET, SECCOMP_RET_ALLOW), plain(BPF_RET, SECCOMP_RET_TRACE | u32::from(super::OWN_STOP)))
+}
+
+fn load(offset: u32) -> Instruction {
+    plain(BPF_LD | BPF_W | BPF_ABS, offset)
+}
+
+fn plain(code: u32, k: u32) -> Instruction {
+    branch(code, k, 0, 0)
+}
+
+fn branch(code: u32, k: u32, jt: u8, jf: u8) -> Instruction {
+    Instruction { code: code as u16, jt, jf, k }
 }

@@ -108,7 +108,7 @@ impl Body {
         self.release_all().await
     }
 
-    /// An `madvise` could drop one page of a patch and leave the other, so from now on it stops if it begins in this library.
+    /// An `madvise` could drop one page of a patch and leave the other, so from now on it stops if it reaches into this library.
     async fn add_patch(&mut self, leader: &Tracee, site: u64) -> std::io::Result<()> {
         self.in_process.patches.add(leader, &self.regions, site)?;
         let is_watched = self.in_process.watched.iter().chain([&ZONE]).any(|range| range.contains(&site));
@@ -116,7 +116,7 @@ impl Body {
         if let Some(code) = self.regions.at(site).filter(|_| is_patched && !is_watched) {
             let (library, mut script) =
                 (code.range.start.saturating_sub(code.offset)..code.range.end, Script::default());
-            script.wear(&filter::watch(std::slice::from_ref(&library), CODE));
+            script.wear(&filter::advice(&library, CODE));
             script.run(leader).await?;
             self.in_process.watched.push(library);
         }

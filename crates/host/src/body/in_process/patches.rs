@@ -21,6 +21,7 @@ use std::io;
 use std::ops::Range;
 
 use roam_abi::cpu::{PAGE, Registers};
+use roam_image::memory::overlaps;
 use roam_os::maps::{Index, Region};
 use roam_os::tracee::Tracee;
 use roam_stub::code;
@@ -131,7 +132,7 @@ impl Patches {
     }
 
     pub fn overlap(&self, range: &Range<u64>) -> bool {
-        self.0.iter().flat_map(Patch::edits).any(|edit| range.contains(&edit.address))
+        self.0.iter().flat_map(Patch::edits).any(|edit| overlaps(range, &edit.range()))
     }
 
     /// Patches the instruction at `site` if there is room for that. Every thread must be parked.
