@@ -16,7 +16,7 @@ If a second ends between that bound and the fine clock, the call goes home. The 
 A round trip for a `time()` in the first few milliseconds of a second, and a second reading in the last tenth of one.
 
 ## What is left
-Under `--recover` it lags as before, since a replay could not tell which readings had gone home. The `_COARSE` clocks are still lower bounds.
+Under `--recover` it took [another fix](bug-lagging-logged-time.md). The `_COARSE` clocks are still lower bounds.
 
 ## Attacks
-A loop of `time()` never went back or passed the fine clock, away, with moves or under `--recover`. The lag that is left has the case `lagging-logged-time`.
+A loop of `time()` never went back or passed the fine clock, away, with moves or under `--recover`.

@@ -175,7 +175,9 @@ impl Body {
             self.wake(tid).await
         } else if let Some((tid, deadline)) = self.next_long_wait() {
             self.look_at_wait(tid, deadline).await
-        } else if let Some((tid, notice)) = self.next_stalled().or_else(|| self.next_notice()) {
+        } else if let Some((tid, notice)) =
+            self.next_stalled().or_else(|| self.next_put_off()).or_else(|| self.next_notice())
+        {
             self.session.pace.note_call();
             if self.waits_for_turn(tid, notice)? { Ok(()) } else { self.on_call(tid, notice).await }
         } else if self.has_paging_to_do() {

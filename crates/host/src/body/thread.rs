@@ -55,6 +55,8 @@ pub(super) enum State {
     Notified(u64),
     /// The same, and the call waits for the file cache.
     Stalled(Stall),
+    /// The same, and the call is looked at again at this time on the host's monotonic clock.
+    PutOff(Notice, u64),
     /// Waiting for a futex from the stub.
     InFutex(Box<Waiting>),
     /// On its way out of a vsyscall, for which the vDSO function at this address is to stand in.
@@ -120,6 +122,7 @@ impl Thread {
         let id = match &self.state {
             State::Notified(id) => *id,
             State::Stalled(stall) => stall.notice().id,
+            State::PutOff(notice, _) => notice.id,
             _ => return None,
         };
         self.state = State::Running;

@@ -136,6 +136,7 @@ impl Body {
             Route::Runner(duty) => duty,
         };
         match duty {
+            Duty::Clock if self.must_await_second(nr) => self.put_off(tid, notice),
             Duty::Clock | Duty::CpuClock | Duty::Rusage => match self.tell_time(tid, &notice).await? {
                 Some(EFAULT) if args[..2].iter().any(|arg| self.is_shared(*arg)) => self.refuse(tid, nr, AWKWARD),
                 Some(result) => self.answer_here(tid, result).await,

@@ -2,6 +2,7 @@
 
 use roam_abi::cpu::{CpuClock, bytes_of};
 use roam_image::script::{Results, Script};
+use roam_os::clock::monotonic_ns;
 use roam_os::procfs::TICK_NS;
 use roam_os::seccomp::Notice;
 use roam_os::tracee::Tracee;
@@ -12,11 +13,15 @@ use roam_stub::answer::Kind;
 
 use super::EFAULT;
 use crate::body::in_process::{Answer, Call};
+use crate::body::log::Log;
+use crate::body::thread::State;
 use crate::body::{Body, Thread};
 use crate::session::Meter;
 
 const NS_PER_S: u64 = 1_000_000_000;
 const NS_PER_US: u64 = 1_000;
+/// Any stamp of home's may end the doubt sooner.
+const DOUBT_LOOK_NS: u64 = 1_000_000;
 
 /// Where a script will have put the host kernel's `rusage` of the process and of the thread that runs it.
 pub struct UsageQuery([u64; 2]);
@@ -32,6 +37,25 @@ impl UsageQuery {
 }
 
 impl Body {
+    /// Whether this is a `time` that only home could answer now, and that has to be logged. A replay can drop a reading that
+    /// nobody asks for, but no call that went home. So it waits until the doubt has passed, which takes six ticks at most.
+    pub fn must_await_second(&self, nr: u64) -> bool {
+        nr == libc::SYS_time as u64 && matches!(self.log, Log::Kept(_)) && self.session.clock.is_second_in_doubt()
+    }
+
+    pub fn put_off(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<()> {
+        let due_ns = monotonic_ns() + DOUBT_LOOK_NS;
+        self.thread(tid)?.state = State::PutOff(notice, due_ns);
+        Ok(self.session.alarms.set(due_ns, &self.handle.wakeup)?)
+    }
+
+    pub fn next_put_off(&self) -> Option<(Pid, Notice)> {
+        self.threads.iter().find_map(|(tid, thread)| match thread.state {
+            State::PutOff(notice, due_ns) if due_ns <= monotonic_ns() => Some((*tid, notice)),
+            _ => None,
+        })
+    }
+
     /// The call's result, or `None` if only home can tell.
     pub async fn tell_time(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Option<i64>> {
         let Notice { nr, args, .. } = *notice;
@@ -52,7 +76,6 @@ impl Body {
                 let ns = self.given_time(tid, notice, libc::CLOCK_REALTIME)?;
                 ns.map(|ns| put_unless_null(args[0], &[ns / NS_PER_S, ns % NS_PER_S / NS_PER_US], 0))
             }
-            // A replay could not tell which readings had gone home.
             libc::SYS_time if !self.log.is_on() && self.session.clock.is_second_in_doubt() => None,
             libc::SYS_time => {
                 let seconds = self.given_time(tid, notice, libc::CLOCK_REALTIME_COARSE)?.map(|ns| ns / NS_PER_S);
