@@ -141,7 +141,7 @@ pub fn enter_job(
         roam_os::seccomp::wear(&roam_abi::filter::confined())?;
     }
     if trace::fuse::is_mounted_writable() {
-        roam_os::seccomp::wear(&roam_abi::filter::closes())?;
+        roam_os::seccomp::wear(&roam_abi::filter::stores())?;
     }
     if shows_baseline {
         roam_os::seccomp::wear(&roam_abi::filter::baseline())?;

@@ -238,17 +238,21 @@ pub fn polled_children() -> Vec<Instruction> {
     })
 }
 
-/// Worn as well by a job that can write to a FUSE file system, where a close that is woken cannot be made again.
-pub fn closes() -> Vec<Instruction> {
-    compile(ALLOW, |nr| if closed_argument(nr.into()).is_some() { TRACE } else { ALLOW })
+/// Worn as well by a job that can write to a FUSE file system. A close that is woken there cannot be made again, and a server
+/// that has given up storing a file may have lost its data.
+pub fn stores() -> Vec<Instruction> {
+    compile(ALLOW, |nr| if stored_argument(nr.into()).is_some() { TRACE } else { ALLOW })
 }
 
-/// The argument that names the descriptor which this call closes.
-pub fn closed_argument(nr: u64) -> Option<usize> {
-    [(__NR_close, 0), (__NR_dup2, 1), (__NR_dup3, 1)]
-        .iter()
-        .find(|(call, _)| u64::from(*call) == nr)
-        .map(|(_, arg)| *arg)
+/// The argument that names the descriptor whose file this call closes, syncs or resizes, and whether that matters only if it
+/// is open for writing.
+pub fn stored_argument(nr: u64) -> Option<(usize, bool)> {
+    match nr as i64 {
+        libc::SYS_close | libc::SYS_ftruncate | libc::SYS_fallocate => Some((0, true)),
+        libc::SYS_dup2 | libc::SYS_dup3 => Some((1, true)),
+        libc::SYS_fsync | libc::SYS_fdatasync => Some((0, false)),
+        _ => None,
+    }
 }
 
 /// Worn as well by a job that is shown more CPUs than its home has: the calls by which a program may count them,

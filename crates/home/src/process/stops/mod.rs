@@ -239,9 +239,8 @@ impl Process {
         self.note_for_baseline(tid, nr, &args);
         self.handle_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
-        if is_native
-            && filter::closed_argument(nr).is_some_and(|arg| fuse::info_of(tid.0, args[arg] as i32, true).is_some())
-        {
+        let is_served = |(arg, if_written): (usize, bool)| fuse::info_of(tid.0, args[arg] as i32, if_written).is_some();
+        if is_native && filter::stored_argument(nr).is_some_and(is_served) {
             return self.shield_call(tid, registers);
         }
         self.proceed(tid, 0)
