@@ -17,7 +17,7 @@ A dead child's account has its first thread's share too, and all its files with 
 One more stop and a look at each descriptor, 32 calls after a read of such a file. For a process that keeps one open, the same as for a signalfd.
 
 ## What is left
-A reader with a seccomp filter of its own is followed only within its budget. The share of a zombie's first thread lacks its last stay away, unless that thread itself ended the process.
+The share of a zombie's first thread lacks its last stay away, unless that thread itself ended the process.
 
 ## Attacks
-A monitor that kept hundreds of such files open [used up its room for filters](bug-many-stat-files.md). Wide pools had [too many descriptors to look at](bug-wide-pool-exit.md). The reader with a filter of its own has the case `filtered-reader`.
+A monitor that kept hundreds of such files open [used up its room for filters](bug-many-stat-files.md). Wide pools had [too many descriptors to look at](bug-wide-pool-exit.md). A reader with a filter of its own [was still missed](bug-filtered-reader.md).

@@ -3,7 +3,7 @@
 //! One with threads has to show its transfers: any can be woken by an ignored signal that another thread then takes (see
 //! `process::ignored_signals`). One with a pidfd has to show the waits that do not block. One in a job that has spread
 //! has to show its opens (see `views`), and those of its reads that tell of CPU time: from a signalfd, or from a file under
-//! /proc that it keeps open.
+//! /proc that it keeps open. One that has a filter of its own can be given none, and is followed instead.
 
 use std::io;
 
@@ -86,6 +86,32 @@ impl Process {
         self.job.has_spread.get() && self.deputy.is_none() && (has_signalfd || keeps_view) && !shows_reads
     }
 
+    /// Whether only following shows its opens, or its reads of what tells of CPU time.
+    pub fn is_followed_for_filters(&self) -> bool {
+        let AddedFilters { has_own, shows_opens, has_signalfd, keeps_view, .. } = self.filters;
+        has_own && self.job.has_spread.get() && (!shows_opens || has_signalfd || keeps_view)
+    }
+
+    /// For a thread that is leaving a call, in a process that may have to be followed for its descriptors.
+    pub fn review_following(&mut self, thread: &Tracee) -> io::Result<()> {
+        if self.filters.has_own && self.hides_reads() {
+            self.descriptors_with_time(thread)?;
+            self.filters.shows_reads = true;
+            self.stop_others_for_following(thread.tid());
+        }
+        Ok(())
+    }
+
+    fn stop_others_for_following(&self, stopped: i32) {
+        if self.is_followed_for_filters() && !self.filters.has_ring {
+            self.threads.interrupt(|thread| thread.tracee.tid() != stopped && self.may_wake(thread));
+        }
+    }
+
+    fn may_wake(&self, thread: &Thread) -> bool {
+        thread.group == self.pid && !thread.is_parked() && !thread.is_held() && !thread.has_native_call
+    }
+
     /// A process has left home. If it is the job's first, the others need a filter.
     pub fn note_departure(&self) {
         if !self.job.has_spread.replace(true) {
@@ -95,9 +121,8 @@ impl Process {
 
     /// A wait that cannot be taken up again exactly is left alone. The filter is then added at the next stop.
     pub fn stop_for_filters(&self) {
-        let may_wake = |thread: &Thread| !thread.is_parked() && !thread.is_held() && !thread.has_native_call;
-        if self.lacks_filter(self.pid) && !self.filters.has_ring {
-            self.threads.interrupt(|thread| thread.group == self.pid && may_wake(thread));
+        if (self.lacks_filter(self.pid) || self.is_followed_for_filters()) && !self.filters.has_ring {
+            self.threads.interrupt(|thread| self.may_wake(thread));
         }
     }
 
@@ -192,8 +217,9 @@ impl Process {
         Ok(())
     }
 
-    /// Descriptors beyond the process's share of the looks may be of either kind, so all their reads are shown.
-    async fn show_reads(&mut self, thread: &Tracee) -> anyhow::Result<()> {
+    /// Those that tell of CPU time. It notes which kinds there are. Descriptors beyond the process's share of the looks may be
+    /// of either kind, so the first and the last of those are listed too.
+    fn descriptors_with_time(&mut self, thread: &Tracee) -> io::Result<Vec<i32>> {
         let (filters, mut numbers) = (&mut self.filters, thread.task()?.descriptors()?);
         let seen = Vec::from_iter(numbers.by_ref().take((LOOKS.0 / self.job.processes.count().max(1)).max(LOOKS.1)));
         let unseen = match numbers.next() {
@@ -206,13 +232,18 @@ impl Process {
         if unseen.is_empty() {
             (filters.has_signalfd, filters.keeps_view) = (!signalfds.is_empty(), !views.is_empty());
         }
+        Ok(signalfds.into_iter().chain(views).chain(&unseen).copied().collect())
+    }
+
+    async fn show_reads(&mut self, thread: &Tracee) -> anyhow::Result<()> {
+        let (descriptors, filters) = (self.descriptors_with_time(thread)?, &mut self.filters);
         // Linux has room for only about a hundred such filters, so the range grows in large steps.
         let with_margin = |number: u64| match filters.shown_reads {
             Some([start, end]) if number < start => [number / 2, end],
             Some([start, end]) if number >= end => [start, number * 2],
             _ => [number, number + 1],
         };
-        let needed = signalfds.into_iter().chain(views).chain(&unseen).map(|number| with_margin(*number as u64));
+        let needed = descriptors.into_iter().map(|number| with_margin(number as u64));
         let hull = needed.chain(filters.shown_reads).reduce(|[start, end], it| [start.min(it[0]), end.max(it[1])]);
         if let Some([start, end]) = hull.filter(|_| hull != filters.shown_reads) {
             wear(thread, &filter::reads(start..end, ZONE)).await?;

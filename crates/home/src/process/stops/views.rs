@@ -65,7 +65,7 @@ impl Process {
             || self.trace_budget.spent_calls < CALLS_FOR_EACH_MOVE * self.record.facts.borrow().moves + earned();
         self.deputy.is_none()
             && !self.record.is_held_here()
-            && (self.views.calls_to_follow > 0 || has_cause() && has_budget())
+            && (self.views.calls_to_follow > 0 || self.is_followed_for_filters() || has_cause() && has_budget())
     }
 
     /// For a thread that is entering a watched call. Only the open's result will tell whether the file is under /proc.
@@ -89,7 +89,9 @@ impl Process {
         if self.views.calls_to_follow <= 1 && std::mem::take(&mut self.views.may_keep_one) {
             self.filters.note_kept_view();
         }
-        let Some(nr) = registers.call() else { return Ok(()) };
+        // If its descriptors cannot be listed, it is followed all the same.
+        let _ = self.review_following(&tracee);
+        let Some(nr) = registers.call().filter(|_| registers.is_64_bit()) else { return Ok(()) };
         // The kernel's own answer is the best that is left.
         let amended = self.amend_call(tid, nr, registers.args(), registers.result()).await;
         match amended.ok().filter(|result| *result != registers.result()) {
