@@ -16,7 +16,7 @@ It also marks the pages behind each writable private mapping (`os::canary`). A r
 Up to 64 pages in the keeper for each such mapping, apart from those of root's files under `/usr`, and one more `open`. Beyond 8 MB in all, a mapping gets one page.
 
 ## What is left
-In a mapping of over 256 KB the marks are spread evenly, so the pages between the cut and the next mark stay (`tests/cases/widely-regrown-map`). A mark for every page would keep at home as much memory as the mapping has.
+In a mapping of over 256 KB the marks are spread evenly, so the pages between the cut and the next mark stay, unless [the job itself made the cut](bug-widely-regrown-map.md). A mark for every page would keep at home as much memory as the mapping has.
 Marks that take no memory were looked for, by reading: a truncation leaves guard and write-protect markers in place, `UFFDIO_POISON` refuses a plain file's mapping, and a page that was only read can be reclaimed.
 A file on a server, and a mapping that is made writable away, have no such marks.
 

@@ -111,7 +111,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time or bear on its accounts and deadlines, may allocate or fill much, map a file for stores, reach into or kill another process, queue a signal for one thread, may ask for an untraced child,
+/// that pin, report others' CPU time or bear on its accounts and deadlines, may allocate or fill much, map a file for stores, truncate one, reach into or kill another process, queue a signal for one thread, may ask for an untraced child,
 /// get or reap by a pidfd or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     let stub = halt / PAGE * PAGE..halt / PAGE * PAGE + PAGE;
@@ -131,6 +131,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             }
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
             _ if nr == __NR_pidfd_open || nr == __NR_rt_tgsigqueueinfo => TRACE,
+            _ if is_truncation(nr.into()) => TRACE,
             _ if nr == __NR_signalfd || nr == __NR_signalfd4 => TRACE,
             _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), TRACE, by_row),
             // A filter cannot read its flags.
@@ -176,6 +177,11 @@ pub fn home(halt: u64) -> Vec<Instruction> {
         };
         halting(nr, halt, decision)
     })
+}
+
+/// Whether the call can cut a file to any length.
+pub fn is_truncation(nr: u64) -> bool {
+    matches!(nr as i64, libc::SYS_truncate | libc::SYS_ftruncate)
 }
 
 /// Worn as well from a process's first departure on, since its own CPU time then has a part that home has not seen. A filter

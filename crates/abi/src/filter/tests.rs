@@ -154,7 +154,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(clock_gettime) => (call.args[0] as i32) < 0,
             Some(prctl) if call.args[0] as i32 == libc::PR_SET_CHILD_SUBREAPER => true,
             Some(pidfd_open | pidfd_getfd | fanotify_mark | umount2 | rt_tgsigqueueinfo) => true,
-            Some(signalfd | signalfd4 | clone3) => true,
+            Some(signalfd | signalfd4 | clone3 | truncate | ftruncate) => true,
             Some(clone) => call.args[0] as i32 & libc::CLONE_UNTRACED != 0,
             Some(socket | socketpair) => call.args[0] as i32 == libc::AF_UNIX,
             Some(fcntl) if matches!(call.args[1] as i32, libc::F_SETLEASE | libc::F_NOTIFY) => true,

@@ -27,6 +27,8 @@ const MOST_CANARIES: usize = 64;
 pub struct Watches {
     watched: RefCell<HashMap<i32, Weak<Watch>>>,
     polled: RefCell<HashMap<Version, Weak<Watch>>>,
+    /// Files that have changed, and of which a body may still have a copy.
+    stale: RefCell<Vec<Weak<Held>>>,
     changes: Arc<Changes>,
     has_changed: Notify,
 }
@@ -66,6 +68,8 @@ pub struct Held {
     guarded: OnceCell<File>,
     /// By the offsets that each covers.
     canaries: RefCell<HashMap<Range<u64>, Canary>>,
+    /// The least that `Watches::note_lengths` has found.
+    least_len: Cell<Option<u64>>,
     /// Dropped last, since only this can leave the freeing of a deleted file to another thread.
     pub file: Mapped,
 }
@@ -89,7 +93,7 @@ impl Held {
 
     /// The least length to which it is certain that the file has been cut since then, or to less.
     pub fn cut_to(&self) -> Option<u64> {
-        self.canaries.borrow().values().filter_map(Canary::first_gone).min()
+        self.canaries.borrow().values().filter_map(Canary::first_gone).chain(self.least_len.get()).min()
     }
 }
 
@@ -102,8 +106,8 @@ impl Watch {
 
     pub fn hold(self: &Rc<Self>, file: &Mapped) -> Rc<Held> {
         self.held().unwrap_or_else(|| {
-            let (guarded, canaries) = Default::default();
-            let held = Rc::new(Held { file: file.clone(), watch: self.clone(), guarded, canaries });
+            let (guarded, canaries, least_len) = Default::default();
+            let held = Rc::new(Held { file: file.clone(), watch: self.clone(), guarded, canaries, least_len });
             self.held.replace(Rc::downgrade(&held));
             held
         })
@@ -135,7 +139,8 @@ impl Watch {
 impl Watches {
     pub fn new(inotify: Arc<Inotify>) -> Self {
         let changes = Arc::new(Changes { inotify, count: 0.into(), events: 0.into() });
-        Self { watched: RefCell::default(), polled: RefCell::default(), changes, has_changed: Notify::new() }
+        let (watched, polled, stale) = Default::default();
+        Self { watched, polled, stale, changes, has_changed: Notify::new() }
     }
 
     /// Tells of every write from now on.
@@ -220,8 +225,20 @@ impl Watches {
 
     fn announce(&self, changed: &[Weak<Watch>]) {
         if changed.iter().filter_map(Weak::upgrade).map(|watch| watch.changed.set(true)).count() > 0 {
+            let mut stale = self.stale.borrow_mut();
+            stale.extend(changed.iter().filter_map(Weak::upgrade).map(|watch| watch.held.borrow().clone()));
+            stale.retain(|held| held.strong_count() > 0);
             self.changes.count.fetch_add(1, SeqCst);
             self.has_changed.notify_one();
+        }
+    }
+
+    /// A process of the job has just truncated some file, and has yet to return. The canaries would tell only roughly how far.
+    pub fn note_lengths(&self) {
+        self.catch_up();
+        for held in self.stale.borrow().iter().filter_map(Weak::upgrade) {
+            let len = held.file.local_version().map(|version| version.len);
+            held.least_len.set(len.into_iter().chain(held.least_len.get()).min());
         }
     }
 

@@ -205,7 +205,7 @@ impl Process {
             self.job.has_subreaper.set(true);
         } else if accounting::asks_usage(nr, &args) {
             thread.asks_usage = true;
-        } else if nr == libc::SYS_prlimit64 as u64 {
+        } else if nr == libc::SYS_prlimit64 as u64 || filter::is_truncation(nr) {
             thread.needs_exit_stop = true;
         } else if nr == libc::SYS_rt_sigtimedwait as u64 {
             let [signals] = thread.tracee.read_words(args[0]).unwrap_or_default();
@@ -329,7 +329,11 @@ impl Process {
             return Ok(thread.park()?);
         }
         let must_park = self.must_trap(tid) || was_native && self.record.is_held_here();
-        let (thread, registers) = (self.thread(tid)?, tracee.registers()?);
+        let registers = tracee.registers()?;
+        if registers.call().is_some_and(filter::is_truncation) {
+            self.job.files.watches.note_lengths();
+        }
+        let thread = self.thread(tid)?;
         thread.entry.began_ns.get_or_insert_with(monotonic_ns);
         let interrupted = Interrupted::of(&tracee, &registers, thread.entry).filter(|_| !thread.is_idling(&registers));
         thread.entry.timed_bytes = interrupted.map_or(0, |_| done_before);
