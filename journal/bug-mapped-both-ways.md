@@ -17,7 +17,7 @@ no copy of the file is made (`home/src/files/stores.rs`). Once it has gone, as a
 Two stops for such an `mmap`. A process with a private mapping of a file stays at home while its job also has that mapped for writing.
 
 ## What is left
-The keeper does not hear of a mapping outside the job (`tests/cases/stored-from-outside`), nor of one that `mprotect` makes writable. A guard on every mapped file would hear of those, but it would keep at home every process whose file
+The keeper does not hear of a mapping outside the job, nor of one that `mprotect` makes writable, [until it has gone](bug-stored-from-outside.md). A guard on every mapped file would hear of those, but it would keep at home every process whose file
 is merely open for writing, and its looks for writers [can fail others' opens](bug-nonblocking-open.md).
 
 ## Attacks

@@ -1,14 +1,14 @@
 // "read FILE" maps the file privately, says so, waits for a file named stored, and exits 0 if it then sees a new first byte.
-// "store FILE" changes that byte through a shared mapping.
+// "store FILE" changes that byte through a shared mapping. "keep FILE" then makes that file too, and stays for good.
 #include <fcntl.h>
 #include <stdio.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 int main(int count, char **words) {
-    if (words[1][0] == 's') {
+    if (words[1][0] != 'r') {
         *(char *)mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open(words[2], O_RDWR), 0) = 'n';
-        return 0;
+        return words[1][0] == 'k' && (creat("stored", 0644) < 0 || pause());
     }
     volatile char *text = mmap(NULL, 1, PROT_READ, MAP_PRIVATE, open(words[2], O_RDONLY), 0);
     dprintf(1, "mapped %c\n", *text);

@@ -40,6 +40,8 @@ pub struct Version {
     identity: Identity,
     pub len: u64,
     changed: (i64, u32),
+    /// Unlike `changed`, this is left alone by `unlink` and `chmod`.
+    pub modified: (i64, u32),
     mode: u32,
     owner: u32,
 }
@@ -111,6 +113,7 @@ impl Version {
             identity: Identity { device: makedev(status.stx_dev_major, status.stx_dev_minor), inode: status.stx_ino },
             len: status.stx_size,
             changed: (status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec),
+            modified: (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec),
             mode: status.stx_mode.into(),
             owner: status.stx_uid,
         }

@@ -55,6 +55,8 @@ pub struct Watch {
     held: RefCell<Weak<Held>>,
     /// Set if its status would show a write.
     version: Option<Version>,
+    /// When a local file had last been modified, even if it has not settled.
+    modified: Option<(i64, u32)>,
     is_polled: bool,
     changed: Cell<bool>,
     /// Set if whoever opens the file for writing counts as having changed it.
@@ -99,9 +101,9 @@ impl Held {
 
 impl Watch {
     fn new(file: &Mapped) -> Self {
-        let (version, (held, changed, is_guarded)) =
-            (file.local_version().filter(Version::is_settled), Default::default());
-        Self { identity: file.identity, held, version, is_polled: false, changed, is_guarded }
+        let (status, (held, changed, is_guarded)) = (file.local_version(), Default::default());
+        let (version, modified) = (status.filter(Version::is_settled), status.map(|status| status.modified));
+        Self { identity: file.identity, held, version, modified, is_polled: false, changed, is_guarded }
     }
 
     pub fn hold(self: &Rc<Self>, file: &Mapped) -> Rc<Held> {
@@ -131,6 +133,12 @@ impl Watch {
         self.version.is_some() && self.version == now
     }
 
+    /// A writer has closed the file and unmapped it. The first store through its mapping would have changed the file's times.
+    fn was_spared(&self) -> bool {
+        let is_same = |held: Rc<Held>| held.file.local_version().map(|status| status.modified) == self.modified;
+        !self.is_guarded.get() && self.held().is_some_and(is_same)
+    }
+
     fn has_writer(&self) -> bool {
         self.held().is_some_and(|held| held.guarded.get().is_some_and(may_have_writers))
     }
@@ -143,14 +151,14 @@ impl Watches {
         Self { watched, polled, stale, changes, has_changed: Notify::new() }
     }
 
-    /// Tells of every write from now on.
+    /// Tells of every write from now on, and of stores through a mapping once that has gone.
     pub async fn watch(&self, file: &Mapped) -> io::Result<Rc<Held>> {
         // inotify is not told of writes to a memfd. Programs make them in numbers, so none is waited for.
         if file.is_memfd() {
             let watch = self.poll_if_settled(file).ok_or(io::Error::other("it has just changed"))?;
             return Ok(watch.hold(file));
         }
-        let watch = match self.add(file, WatchFlags::MODIFY).await {
+        let watch = match self.add(file, WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE).await {
             Err(_) if file.server.is_local() => self.poll(file).await,
             added => added,
         };
@@ -265,6 +273,9 @@ impl Watches {
                     watched.extract_if(|_, watch| is_stale(watch)).collect()
                 }
                 Some(watch) if kind == ReadFlags::OPEN && watch.upgrade().is_some_and(|it| !it.has_writer()) => {
+                    continue;
+                }
+                Some(watch) if kind == ReadFlags::CLOSE_WRITE && watch.upgrade().is_some_and(|it| it.was_spared()) => {
                     continue;
                 }
                 _ => watched.remove_entry(&id).into_iter().collect(),
