@@ -17,7 +17,7 @@ so that the usual end of a record does not come late.
 Such a read can end late by the timeout's length, as one that began at home already could.
 
 ## What is left
-In a threaded process, a read that is woken for a signal which another thread takes has no stop, and can still return early (`tests/cases/split-record`).
+In a threaded process, a read that is woken for a signal which another thread takes has no stop, and [could still return early](bug-split-record.md).
 
 ## Attacks
 Five records of four bytes each were framed rightly by a single thread, at home, away and with moves. With a second thread, the fix [had no effect away](bug-threaded-terminal.md), and at home

@@ -19,7 +19,7 @@ use linux_raw_sys::prctl::{
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
 pub use self::exposure::{Exposure, exposure};
-pub use self::transfers::{Transfers, ends_threads, is_transfer, threaded, transfers_after};
+pub use self::transfers::{Transfers, ends_threads, is_transfer, sets_terminal_modes, threaded, transfers_after};
 pub use self::watch::{advice, watch, watched_arguments};
 use crate::cpu::PAGE;
 use crate::rule::null;

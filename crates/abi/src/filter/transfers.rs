@@ -12,6 +12,7 @@ use linux_raw_sys::net::{SO_RCVTIMEO_NEW, SO_RCVTIMEO_OLD, SO_SNDBUF, SO_SNDTIME
 use super::compile::{Decision, Instruction, compile};
 use super::{ALLOW, TRACE};
 use crate::rule::Rule::{self, Always};
+use crate::rule::Test;
 
 /// Each takes in those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,10 +23,13 @@ pub enum Transfers {
     Large,
     /// A terminal or a TCP socket may take a part of any write.
     Writes,
-    /// On a socket with a timeout, a call that is woken fails with EINTR.
+    /// On a socket with a timeout, a call that is woken fails with EINTR. A terminal's read that waits for several bytes
+    /// returns those that it has.
     All,
 }
 
+const SETS_MODES: Test =
+    is!(1: libc::TCSETS, libc::TCSETSW, libc::TCSETSF, libc::TCSETS2, libc::TCSETSW2, libc::TCSETSF2);
 const SOCKET_TYPE: u32 = 0xf;
 /// `getrandom` looks out for signals only in longer requests.
 const WHOLE_RANDOM_BYTES: u64 = 256;
@@ -34,6 +38,10 @@ const WHOLE_RANDOM_BYTES: u64 = 256;
 pub fn threaded(watched: Transfers, stub: Range<u64>) -> Vec<Instruction> {
     compile(ALLOW, |nr| {
         let widening = Decision::of(widening_rule(nr), &|needed| if *needed > watched { TRACE } else { ALLOW });
+        let widening = match nr == __NR_ioctl && watched < Transfers::All {
+            true => Decision::when(SETS_MODES, TRACE, widening),
+            false => widening,
+        };
         let decision = if ends_threads(nr.into()) { TRACE } else { transfer(nr, watched).unwrap_or(widening) };
         Decision::called_from(stub.clone(), ALLOW, decision)
     })
@@ -46,6 +54,12 @@ pub fn ends_threads(nr: u64) -> bool {
 
 pub fn is_transfer(nr: u64) -> bool {
     transfer(nr as u32, Transfers::All).is_some()
+}
+
+/// Whether the call gives a terminal the modes that its third argument points to. Those tell if its reads have to be watched.
+pub fn sets_terminal_modes(nr: u64, args: &[u64; 6]) -> bool {
+    const IOCTL: Rule<bool> = cases! { SETS_MODES => Always(true), else Always(false) };
+    nr as u32 == __NR_ioctl && *IOCTL.decide(args)
 }
 
 /// What has to be watched once this call has been made.

@@ -63,6 +63,8 @@ pub struct Thread {
     pub given_flags: Option<u64>,
     /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or a wake-up may cut it short.
     pub needs_exit_stop: bool,
+    /// Set while it is in a raw read of a terminal at home, and has rivals for its signals.
+    pub terminal_read: Option<TerminalRead>,
     /// Its last `sched_getaffinity` had too little room, so it is one that tries again with more.
     pub grows_cpu_set: bool,
     /// The open that its call stands in for, and the text of that file.
@@ -161,6 +163,14 @@ impl Threads {
     }
 }
 
+/// Such a read returns the same whether its timeout has ended or it has been woken.
+#[derive(Clone, Copy, PartialEq)]
+pub enum TerminalRead {
+    Undisturbed,
+    /// It was awake when another thread stopped for an ignored signal.
+    Woken,
+}
+
 impl Thread {
     pub fn new(tracee: Tracee, group: Pid) -> Self {
         Self {
@@ -173,6 +183,7 @@ impl Thread {
             asks_usage: false,
             given_flags: None,
             needs_exit_stop: false,
+            terminal_read: None,
             grows_cpu_set: false,
             opens_cpu_list: None,
             substitution: None,

@@ -11,6 +11,6 @@ pub mod servers;
 pub mod signalfd;
 pub mod spare;
 pub mod substitution;
-mod terminal;
+pub mod terminal;
 pub mod transfer;
 pub mod views;

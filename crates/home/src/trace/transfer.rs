@@ -72,7 +72,9 @@ pub fn at_risk(thread: &Tracee) -> io::Result<Transfers> {
     let of_descriptor = |number: i32| {
         let write = Transfer::new(thread, SYS_write as u64, [number as u64, 0, 0, 0, 0, 0]);
         let file = write.file().ok()?;
-        if !kind_of(file).is_socket() {
+        if (Transfer { nr: SYS_read, ..write }).raw_read().is_some_and(|read| read.least_bytes > 1) {
+            return Some(Transfers::All);
+        } else if !kind_of(file).is_socket() {
             return (kind_of(file).is_char_device() && file.stx_rdev_major != MEMORY_DEVICES)
                 .then_some(Transfers::Writes);
         }

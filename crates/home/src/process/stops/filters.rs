@@ -18,8 +18,10 @@ use roam_stub::layout::ZONE;
 
 use crate::process::Process;
 use crate::process::moving::deputy;
-use crate::process::thread::Thread;
+use crate::process::thread::{TerminalRead, Thread};
 use crate::record::Mail;
+use crate::trace::terminal::RawRead;
+use crate::trace::transfer::Transfer;
 use crate::trace::views::{is_read, shows_counters};
 use crate::trace::{signalfd, transfer};
 
@@ -137,8 +139,14 @@ impl Process {
 
     /// For a thread that is entering a watched call.
     pub fn note_for_filters(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> io::Result<()> {
-        let filters = &mut self.filters;
-        filters.at_risk = filters.at_risk.map(|at_risk| at_risk.max(filter::transfers_after(nr, args)));
+        let (filters, tracee) = (&mut self.filters, &self.threads.at(tid)?.tracee);
+        let needed = match filter::sets_terminal_modes(nr, args)
+            && tracee.read_words(args[2]).is_ok_and(RawRead::is_of_records)
+        {
+            true => Transfers::All,
+            false => filter::transfers_after(nr, args),
+        };
+        filters.at_risk = filters.at_risk.map(|at_risk| at_risk.max(needed));
         filters.has_pidfd |= nr == libc::SYS_pidfd_open as u64;
         filters.has_ring |= matches!(nr as i64, libc::SYS_io_setup | libc::SYS_io_uring_setup);
         filters.is_barred |= match nr as i64 {
@@ -156,6 +164,8 @@ impl Process {
         if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() {
             (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
         }
+        let is_raw_read = is_threaded && Transfer::new(&thread.tracee, nr, *args).is_raw_read();
+        thread.terminal_read = is_raw_read.then_some(TerminalRead::Undisturbed);
         Ok(())
     }
 
