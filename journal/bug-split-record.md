@@ -10,12 +10,10 @@ it could not tell that from a timeout, and counted `VTIME` from the start of the
 ## Fix
 A threaded process that has or sets a raw terminal with `VMIN` above 1 now shows its reads. At the exit of one, the keeper looks for the signal: it is still queued, or another thread has stopped for it,
 or that stop has already been served and the reader was awake then. If so, the timeout counts from now, as [in a process with one thread](bug-trickling-terminal.md).
+A deputy's reads pass no filter, so there the keeper looks when it finds a short count in the mailbox.
 
 ## Test
-`tests/cases/split-record`. `overdue-terminal` checks that a real timeout still ends in time.
+`tests/cases/split-record` and `split-record-away`. `overdue-terminal` checks that a real timeout still ends in time.
 
 ## Cost
 Two stops for each read of such a process, and one for each `tcsetattr` of any threaded process at home. A read that was woken can end late by its timeout's length.
-
-## What is left
-A deputy's reads pass no filter, and the keeper sees only their results. So away the read can still end early, if another thread of the deputy is leaving a call just as the signal comes.

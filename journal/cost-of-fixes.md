@@ -44,6 +44,10 @@ The pool is lower again, by ten points in the median.
 | a write to a pipe, socket or terminal by a threaded process at home | 60 to 130 µs more | [resized-window](bug-resized-window.md) |
 | opening a file to read it at home, in a job that has spread | 110 µs instead of 5 | [proc-cpu-time](bug-proc-cpu-time.md) |
 | a frequent call away, made outside the C library or by a static program | 24 to 76 µs instead of under one | [patched-code](bug-patched-code.md) |
+| a frequent call away that meets another thread's in the stub | 24 to 76 µs instead of under one | [tiny-stack](bug-tiny-stack.md) |
+| a `truncate` or `ftruncate` | two stops | [widely-regrown-map](bug-widely-regrown-map.md) |
+| any call of a process that had sandboxed itself before its job spread | some 70 µs more | [filtered-reader](bug-filtered-reader.md) |
+| under `--recover`, a `time()` in the first six ticks of a second | waits for the rest of them | [lagging-logged-time](bug-lagging-logged-time.md) |
 | a private `mmap` of 2 MB or more at home | a stop | [small-pieces-fill-home](bug-small-pieces-fill-home.md) |
 | at home, a `clone3`, a `signalfd`, a shared writable mapping of a file, a wait for an io_uring, a large `mremap` or `mprotect` | a stop | [untraced-clone3](bug-untraced-clone3.md), [signalfd-cpu-time](bug-signalfd-cpu-time.md), [mapped-both-ways](bug-mapped-both-ways.md), [ring-wait](bug-ring-wait.md), [late-sampled-growth](bug-late-sampled-growth.md) |
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use roam_abi::cpu::{Registers, signal_bit};
 use roam_image::interrupted::EINTR;
-use roam_os::procfs::{Fields, Stat};
+use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
 use roam_os::tracer::Tracer;
 use roam_protocol::Pid;
@@ -128,10 +128,8 @@ impl IgnoredSignals {
             self.flood &= !signal_bit(signal);
             return;
         }
-        for thread in threads.values_mut().filter(|thread| thread.terminal_read.is_some()) {
-            if Stat::of_thread(thread.tracee.tid()).is_ok_and(|stat| stat.state != 'S') {
-                thread.terminal_read = Some(TerminalRead::Woken);
-            }
+        for thread in threads.values_mut().filter(|it| it.tracee.tid() != tid.0 && it.has_left_terminal_read()) {
+            thread.terminal_read = Some(TerminalRead::Woken);
         }
         if disposition.is_pending && self.count_repeat() >= FLOOD_REPEATS {
             self.flood |= signal_bit(signal);
@@ -174,8 +172,14 @@ impl IgnoredSignals {
         Ok(())
     }
 
-    /// A thread is leaving a call. If a signal has woken it from a terminal's read, its last byte may only just have come.
-    pub fn review_terminal_read(&self, threads: &mut Threads, tid: Pid, tracer: &Tracer) -> io::Result<()> {
+    /// A thread's call has had this result. If a signal has woken it from a terminal's read, its last byte may only just have come.
+    pub fn review_terminal_read(
+        &self,
+        threads: &mut Threads,
+        tid: Pid,
+        result: i64,
+        tracer: &Tracer,
+    ) -> io::Result<()> {
         let Some(read) = threads.at(tid)?.terminal_read.take() else { return Ok(()) };
         // A thread that takes a signal stops before it is seen to have left the queue. So these looks, in this order, miss none.
         let is_queued = |status: Fields| status.number("ShdPnd", 16) & !status.number("SigBlk", 16) != 0;
@@ -183,8 +187,7 @@ impl IgnoredSignals {
             tracer.collect(thread.tracee.tid());
             thread.tracee.signal_in_hand().is_some()
         };
-        let has_bytes = threads[&tid].tracee.registers()?.result() > 0;
-        if has_bytes
+        if result > 0
             && (read == TerminalRead::Woken
                 || is_queued(Fields::of(tid.0, "status")?)
                 || threads.values().any(has_taken_one))

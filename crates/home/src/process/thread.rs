@@ -9,7 +9,7 @@ use roam_abi::waits;
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_image::vectors::ForeignFrame;
 use roam_os::clock::monotonic_ns;
-use roam_os::procfs::Fields;
+use roam_os::procfs::{Fields, Stat};
 use roam_os::tracee::{Status, Tracee, gone};
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
@@ -20,6 +20,7 @@ use crate::calls::slot::{Progress, Review, Slot};
 use crate::trace::call_tracing::CallTracing;
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
 use crate::trace::substitution::Substitution;
+use crate::trace::transfer::Transfer;
 
 /// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
 /// they must not wait until the child has a core.
@@ -63,7 +64,7 @@ pub struct Thread {
     pub given_flags: Option<u64>,
     /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or a wake-up may cut it short.
     pub needs_exit_stop: bool,
-    /// Set while it is in a raw read of a terminal at home, and has rivals for its signals.
+    /// Set while it is in a raw read of a terminal, and has rivals for its signals. A deputy's is noted only once that matters.
     pub terminal_read: Option<TerminalRead>,
     /// Its last `sched_getaffinity` had too little room, so it is one that tries again with more.
     pub grows_cpu_set: bool,
@@ -250,6 +251,21 @@ impl Thread {
         self.entry.deadline_ns = interrupted.deadline_ns.or(self.entry.deadline_ns);
         self.resumed = Some(interrupted.enter(&self.tracee, flood)?);
         Ok(())
+    }
+
+    /// Whether it is in a raw read of a terminal that has ended or been woken, and has yet to be reviewed.
+    pub fn has_left_terminal_read(&self) -> bool {
+        let is_awake = || Stat::of_thread(self.tracee.tid()).is_ok_and(|stat| stat.state != 'S');
+        match &self.slot {
+            // With its result in the mailbox, it sleeps again.
+            Some(slot) => self.serves_terminal_read() && (is_awake() || slot.mailbox.result().is_some()),
+            None => self.terminal_read.is_some() && is_awake(),
+        }
+    }
+
+    pub fn serves_terminal_read(&self) -> bool {
+        let call = self.slot.as_ref().and_then(|slot| slot.posted.as_ref());
+        call.is_some_and(|call| Transfer::new(&self.tracee, call.packet.nr(), call.args).is_raw_read())
     }
 
     /// Whether its call is the stub's own rather than the program's.

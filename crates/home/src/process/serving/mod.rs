@@ -33,6 +33,7 @@ use roam_stub::code;
 use crate::process::Process;
 use crate::process::moving::Recall;
 use crate::process::moving::deputy;
+use crate::process::thread::TerminalRead;
 use crate::trace::obstacles;
 use crate::trace::privileges;
 use crate::trace::spare;
@@ -174,9 +175,14 @@ impl Process {
 
     pub async fn on_result(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
         let has_rivals = self.threads.len() > 1;
-        if self.thread(tid)?.doubts_result(result, has_rivals)? {
-            return Ok(());
+        let thread = self.threads.at(tid)?;
+        if thread.doubts_result(result, has_rivals)? {
+            if thread.serves_terminal_read() {
+                thread.terminal_read.get_or_insert(TerminalRead::Undisturbed);
+            }
+            return Ok(self.ignored.review_terminal_read(&mut self.threads, tid, result, &self.job.tracer)?);
         }
+        thread.terminal_read = None;
         self.threads.slot(tid)?.mailbox.clear();
         if Bug::RepeatedCall.is_planted()
             && self.job.next_number().is_multiple_of(100)

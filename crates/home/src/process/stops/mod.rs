@@ -290,7 +290,10 @@ impl Process {
         self.finish_foreign_return(tid)?;
         self.fill_cpu_list(tid).await?;
         self.ignored.note_exit(&mut self.threads, tid)?;
-        self.ignored.review_terminal_read(&mut self.threads, tid, &self.job.tracer)?;
+        if self.thread(tid)?.terminal_read.is_some() {
+            let result = self.thread(tid)?.tracee.registers()?.result();
+            self.ignored.review_terminal_read(&mut self.threads, tid, result, &self.job.tracer)?;
+        }
         let thread = self.thread(tid)?;
         (thread.has_native_call, thread.needs_exit_stop) = (false, false);
         if self.ask_for_rest_of_write(tid)? {
