@@ -2,6 +2,7 @@
 
 pub mod call_tracing;
 mod control;
+pub mod details;
 pub mod disposition;
 pub mod fuse;
 pub mod interrupted;

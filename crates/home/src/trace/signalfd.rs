@@ -9,6 +9,7 @@ use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 
+use super::details;
 use super::transfer::Transfer;
 
 const RECORD_BYTES: usize = size_of::<signalfd_siginfo>();
@@ -18,19 +19,25 @@ pub fn is_behind(thread: &Tracee, descriptor: i32) -> bool {
     target.is_ok_and(|target| target.as_os_str() == "anon_inode:[signalfd]")
 }
 
-/// Adds to each SIGCHLD among the `len` bytes that have been read what its child has used `away`.
-pub fn add_child_times(read: Transfer, len: u64, away: impl Fn(Pid) -> Usage) -> io::Result<()> {
+/// Adds to each SIGCHLD among the `len` bytes that have been read what its child has used `away`, and has CPU timers' signals
+/// come from the kernel.
+pub fn amend(read: Transfer, len: u64, away: impl Fn(Pid) -> Usage) -> io::Result<()> {
     let mut received = read.received(len)?;
     for record in received.iter_mut().flat_map(|bytes| bytes.as_chunks_mut::<RECORD_BYTES>().0) {
         let number = |offset: usize| i32::from_ne_bytes(record.as_chunks().0[offset / 4]);
-        let is_of_child = number(offset_of!(signalfd_siginfo, ssi_signo)) == libc::SIGCHLD
+        let (signal, sender) =
+            (number(offset_of!(signalfd_siginfo, ssi_signo)), number(offset_of!(signalfd_siginfo, ssi_pid)));
+        let is_of_child = signal == libc::SIGCHLD
             && (libc::CLD_EXITED..=libc::CLD_CONTINUED).contains(&number(offset_of!(signalfd_siginfo, ssi_code)));
         if is_of_child {
-            let Usage { user_ns, system_ns, .. } = away(Pid(number(offset_of!(signalfd_siginfo, ssi_pid))));
+            let Usage { user_ns, system_ns, .. } = away(Pid(sender));
             let times = &mut record.as_chunks_mut().0[offset_of!(signalfd_siginfo, ssi_utime) / 8..];
             for (ticks, ns) in times.iter_mut().zip([user_ns, system_ns]) {
                 *ticks = u64::from_ne_bytes(*ticks).wrapping_add(ns / TICK_NS).to_ne_bytes();
             }
+        } else if details::stands_for_kernel(signal, sender) {
+            record[offset_of!(signalfd_siginfo, ssi_code)..].fill(0);
+            record.as_chunks_mut().0[offset_of!(signalfd_siginfo, ssi_code) / 4] = libc::SI_KERNEL.to_ne_bytes();
         }
     }
     read.take_over(len, &received);

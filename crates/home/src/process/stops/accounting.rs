@@ -16,8 +16,8 @@ use roam_protocol::views::View;
 use crate::process::Process;
 use crate::process::thread::Thread;
 use crate::record::{Legacy, Record};
-use crate::trace::signalfd;
 use crate::trace::transfer::Transfer;
+use crate::trace::{details, signalfd};
 
 const NS_PER_S: u64 = 1_000_000_000;
 
@@ -102,7 +102,7 @@ impl Process {
             }),
             libc::SYS_rt_sigtimedwait => tracee
                 .read_words(args[1])
-                .and_then(|info| tracee.write_words(args[1], &self.with_time_away(SignalInfo(info)).0)),
+                .and_then(|info| tracee.write_words(args[1], &self.as_awaited(SignalInfo(info)).0)),
             _ => Ok(()),
         };
         Ok(())
@@ -225,12 +225,20 @@ impl Process {
         info
     }
 
+    /// The details of a signal that `sigtimedwait` has taken, and for which there has been no stop.
+    fn as_awaited(&self, info: SignalInfo) -> SignalInfo {
+        match details::stands_for_kernel(info.signal(), info.sender()) {
+            true => SignalInfo::from_kernel(info.signal()),
+            false => self.with_time_away(info),
+        }
+    }
+
     /// Does the same for a read that has returned `len`, and says whether that was from a signalfd.
     pub fn amend_signals(&mut self, tid: Pid, nr: u64, args: [u64; 6], len: u64) -> io::Result<bool> {
         let tracee = self.thread(tid)?.tracee.clone();
         let is_of_signals = self.filters.has_signalfd && signalfd::is_behind(&tracee, args[0] as i32);
         if is_of_signals {
-            signalfd::add_child_times(Transfer::new(&tracee, nr, args), len, |child| self.process_away(child))?;
+            signalfd::amend(Transfer::new(&tracee, nr, args), len, |child| self.process_away(child))?;
         }
         Ok(is_of_signals)
     }

@@ -7,7 +7,7 @@
 
 use std::io;
 
-use roam_abi::cpu::{PAGE, signal_bit};
+use roam_abi::cpu::PAGE;
 use roam_abi::filter::{self, Instruction, Transfers};
 use roam_image::script::call_at;
 use roam_os::clock::monotonic_ns;
@@ -23,7 +23,7 @@ use crate::record::Mail;
 use crate::trace::terminal::RawRead;
 use crate::trace::transfer::Transfer;
 use crate::trace::views::{is_read, shows_counters};
-use crate::trace::{signalfd, transfer};
+use crate::trace::{details, signalfd, transfer};
 
 /// The descriptors that are looked at in all of a job's processes together, which takes about half a second, and the least in each.
 /// A pool's workers have two for each elder sibling, so there can be tens of millions (journal/bug-wide-pool-exit.md).
@@ -37,7 +37,7 @@ pub struct AddedFilters {
     shows_polls: bool,
     shows_opens: bool,
     pub has_pidfd: bool,
-    /// It may have a signalfd for SIGCHLD.
+    /// It may have a signalfd for SIGCHLD, or for the signal of a CPU timer.
     pub has_signalfd: bool,
     /// It may have a file under /proc open that shows counters, and is not followed for it.
     keeps_view: bool,
@@ -179,9 +179,9 @@ impl Process {
         };
         let adds_one = match nr as i64 {
             libc::SYS_signalfd | libc::SYS_signalfd4 => {
-                let takes_children = tracee.read_words(args[1]).is_ok_and(|[set]| set & signal_bit(libc::SIGCHLD) != 0);
-                filters.has_signalfd |= takes_children;
-                takes_children
+                let needs_amending = tracee.read_words(args[1]).is_ok_and(|[set]| details::may_be_wrong(set));
+                filters.has_signalfd |= needs_amending;
+                needs_amending
             }
             libc::SYS_dup | libc::SYS_dup2 | libc::SYS_dup3 | libc::SYS_fcntl => tells_time(),
             _ => return Ok(is_read(nr) && tells_time()),

@@ -29,6 +29,7 @@ use crate::process::kills::{Kill, overdue_signal};
 use crate::process::life::deaths::FatalSignal;
 use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::State;
+use crate::trace::details;
 use crate::trace::disposition::{Action, Disposition, ignored_signals};
 use crate::trace::fuse;
 use crate::trace::interrupted::{Entry, Interrupted};
@@ -210,7 +211,7 @@ impl Process {
         } else if nr == libc::SYS_rt_sigtimedwait as u64 {
             let [signals] = thread.tracee.read_words(args[0]).unwrap_or_default();
             thread.needs_exit_stop |= signals & !thread.tracee.mask()? != 0;
-            thread.asks_usage = signals & signal_bit(libc::SIGCHLD) != 0 && args[1] != 0;
+            thread.asks_usage = details::may_be_wrong(signals) && args[1] != 0;
             self.record.facts.borrow_mut().awaited_signals |= signals;
         } else if nr == libc::SYS_rt_sigaction as u64 && args[0] as i32 == libc::SIGCHLD {
             self.note_child_action(tid, args[1]);
@@ -405,9 +406,7 @@ async fn without_untraced(thread: &Tracee, registers: Registers) -> std::io::Res
 
 /// A CPU timer that expired on a host is raised by the keeper, but the program must see it come from the kernel.
 pub fn disguise_cpu_timer(thread: &Tracee, signal: i32) -> std::io::Result<()> {
-    if matches!(signal, libc::SIGVTALRM | libc::SIGPROF | libc::SIGXCPU)
-        && thread.signal_info()?.sender() == std::process::id() as i32
-    {
+    if details::may_be_wrong(signal_bit(signal)) && details::stands_for_kernel(signal, thread.signal_info()?.sender()) {
         thread.set_signal_info(SignalInfo::from_kernel(signal))?;
     }
     Ok(())
