@@ -72,9 +72,9 @@ check-stress: packages tools build
 	cargo nextest run --release --locked --package roam-tests --test-threads $(TEST_THREADS) \
 		--ignore-default-filter --success-output final stress_ng:: cpython::long_cases::
 
-# Compares random programs with their native runs for SECONDS, with new seeds. The seven comparisons run side by side.
+# Compares random programs with their native runs for SECONDS, with new seeds. The ten comparisons run side by side.
 check-random: packages tools build
-	RANDOM_SECONDS=$(SECONDS) cargo nextest run --release --locked --package roam-tests --test-threads 7 \
+	RANDOM_SECONDS=$(SECONDS) cargo nextest run --release --locked --package roam-tests --test-threads 10 \
 		--ignore-default-filter --success-output final random_calls::new_seeds::$(ONLY)
 
 # Their driver alone is not built for release, where a panic would abort and leave its lab up.

@@ -1,5 +1,6 @@
 //! Random programs leave the same transcript wherever they run. `random_calls` makes one call at a time, with bad pointers
 //! and odd lengths. `random_threads` has threads and children that wait, transfer and signal at the same time.
+//! `random_events` has CPU timers run out, mapped files change their length, and children be signalled and end.
 //!
 //! `FIRST_SEED=1000 SEQUENCES=500 make test ONLY=random_calls::` repeats what `make check-random` has found.
 
@@ -65,4 +66,7 @@ comparisons! {
     of_threads_leave_the_native_transcript_away: "random_threads", "--on n1", 100, 30;
     of_threads_leave_the_native_transcript_when_moved_by_the_clock: "random_threads", "--shuffle 10", 200, 15;
     of_threads_leave_the_native_transcript_when_moved_at_every_call: "random_threads", "--shuffle 0", 300, 3;
+    of_events_leave_the_native_transcript_at_home: "random_events", "", 0, 20;
+    of_events_leave_the_native_transcript_away: "random_events", "--on n1", 100, 15;
+    of_events_leave_the_native_transcript_when_moved_at_every_call: "random_events", "--shuffle 0", 200, 3;
 }
