@@ -25,7 +25,9 @@ A crash of a third node at the very moment when a process vanishes from the scan
 ## Showing that rules can fail
 - The planted bug `FrequentLosses`, with witnesses that cannot be replayed, must now be caught by `NoFalseDeath` (`tests/checker/tests/planted_bugs.rs`).
 - `tests/checker/tests/spoilt_records.rs` changes one entry at a time in the record of a real run, and requires `NoFalseDeath`, `TrueStatus`, `NeverHangs`, `SignalsArrive`, `NoSurprises` and
-  `HomesIdentity` to speak. Apart from the first, these still have no bug planted in roam itself.
+  `HomesIdentity` to speak.
+- Three more bugs are planted in roam itself. `StuckExit` keeps an ending deputy from its parent, and must be caught by `NeverHangs`. `LostSignal` drops a third of the signals for processes that are away, for `SignalsArrive`.
+  `StrayInterruption` fails one `pread` in fifty with EINTR, for `NoSurprises`. `TrueStatus` and `HomesIdentity` still have none.
 
 ## Tests
 | test | change |

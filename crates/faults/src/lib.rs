@@ -60,6 +60,12 @@ pub enum Bug {
     NeverLost,
     /// A deputy ends without its keeper taking note, so its body runs on and its PID is free for others.
     UnseenDeath,
+    /// A deputy that is ending is never let go on, so its parent waits for ever.
+    StuckExit,
+    /// Now and then a signal for a process that is away is dropped.
+    LostSignal,
+    /// Now and then a `pread` that is made away fails with EINTR, though no handler has run.
+    StrayInterruption,
     /// A replay takes any request for the one that is in its log.
     UncheckedReplay,
     /// A replay whose log ends with the answer to a write makes that write again.

@@ -58,6 +58,21 @@ fn a_home_that_never_gives_up_a_host() {
     is_caught("NeverLost", "host-pause --seconds=15 --workers=8", &["LossSeenInTime"]);
 }
 
+#[test]
+fn an_end_that_no_parent_hears_of() {
+    is_caught("StuckExit", "churn --seconds=5", &["NeverHangs"]);
+}
+
+#[test]
+fn a_signal_that_is_dropped() {
+    is_caught("LostSignal", "churn --seconds=5", &["SignalsArrive"]);
+}
+
+#[test]
+fn a_call_that_fails_for_no_reason() {
+    is_caught("StrayInterruption", "churn --seconds=5", &["NoSurprises"]);
+}
+
 /// The planted losses come with no fault, and a process that writes what `rdrand` gave it cannot be recovered from them.
 #[test]
 fn bodies_that_die_with_no_fault() {

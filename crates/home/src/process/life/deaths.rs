@@ -175,6 +175,9 @@ impl Process {
     pub async fn on_exiting(&mut self, tid: Pid) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         let (tracee, group) = (thread.tracee.clone(), thread.group);
+        if Bug::StuckExit.is_planted() {
+            std::future::pending::<()>().await;
+        }
         if Bug::UnseenDeath.is_planted() {
             tracee.resume(0)?;
             std::future::pending::<()>().await;

@@ -8,6 +8,7 @@ use std::io;
 
 use roam_abi::cpu::{Registers, SignalInfo, frame, signal_bit};
 use roam_abi::errno::ERESTARTSYS;
+use roam_faults::Bug;
 use roam_image::interrupted::{EINTR, after_handler};
 use roam_image::script::Script;
 use roam_os::procfs::{self, Fields};
@@ -49,7 +50,8 @@ impl Process {
         }
         self.note_signal(tid, signal, disposition);
         let is_delayed = self.delay_ctrl_c(tid, signal, disposition.action)?;
-        let signal = if is_delayed { 0 } else { self.pass_to_recipient(tid, signal, disposition)? };
+        let is_withheld = is_delayed || Bug::LostSignal.strikes(3);
+        let signal = if is_withheld { 0 } else { self.pass_to_recipient(tid, signal, disposition)? };
         let is_stopping = signal != 0 && disposition.action == Action::Stop;
         if is_stopping {
             self.stop_body_first(tid).await?;

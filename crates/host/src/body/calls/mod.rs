@@ -128,6 +128,9 @@ impl Body {
                 self.forward(tid, nr, args, |_| Then::AnsweredEarly)?;
                 return self.finish(tid, Some(args[2] as i64), Vec::new()).await;
             }
+            Route::Deputy(_) if nr == libc::SYS_pread64 as u64 && Bug::StrayInterruption.strikes(50) => {
+                return self.finish(tid, Some(-i64::from(libc::EINTR)), Vec::new()).await;
+            }
             Route::Body if nr == libc::SYS_getrandom as u64 => return self.on_random(tid, notice).await,
             Route::Body => return self.allow(tid),
             Route::Deputy(_) if is_repeat => return self.forward(tid, nr, args, Then::Unpack),
