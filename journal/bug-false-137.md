@@ -17,7 +17,7 @@ changes the file's mode, which needs no room. The status is then null, `roam job
 A running job takes up to 64 KiB more of the disk. `status` can be null for a job that has ended.
 
 ## What is left
-The end of a job that ran for less than a minute is not synced, so a power cut in the next half minute [makes it unknown](bug-power-cut-status.md). A disk that hangs until the machine restarts still makes that of a longer job 137.
+The end of a job that ran for less than a minute is not synced, so a power cut in the next half minute [makes it unknown](bug-power-cut-status.md). So does a disk that hangs until the machine restarts, [for a longer job too](bug-long-job-status.md).
 
 ## Attacks
 A second reader only read it, including what `roam wait` and `roam jobs` do with an unknown status.

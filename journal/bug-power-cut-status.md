@@ -17,7 +17,7 @@ Forcing every end to the disk was not chosen. It would cost each `roam run true`
 A young job that a power cut has really killed is "unknown" too, and `roam wait` exits 125 for it. The file has a new field, which older versions ignore.
 
 ## What is left
-A job of over a minute still gets 137 if the disk hangs, or the power fails, between its end and the completion of that write.
+Nothing. A job of over a minute was [mended later](bug-long-job-status.md).
 
 ## Attacks
 A second reader only read it. A file from an older version names no boot, so a young job without an end is "unknown" there too.

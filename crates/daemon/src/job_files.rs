@@ -7,7 +7,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES, SYNCED_AGE};
+use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
 use roam_protocol::listing::{Event, JobRow};
 use roam_protocol::timeline::Timeline;
 
@@ -103,8 +103,7 @@ pub fn read(file: File) -> Option<SavedJob> {
         }
     }
     row.lost = row.lost.max(losses.len() as u64);
-    let may_lack_end = status.mode() & 0o777 == UNWRITTEN_END
-        || !has_keeper && row.progress.seconds < SYNCED_AGE.as_secs_f64() && boot != boot_id();
+    let may_lack_end = status.mode() & 0o777 == UNWRITTEN_END || !has_keeper && boot != boot_id();
     let row = match has_keeper {
         _ if row.running && may_lack_end => JobRow { status: None, ..without_keeper(row) },
         true => row,

@@ -5,7 +5,7 @@
 //! Each begins with its newline, so that one which a full disk has cut short spoils no other.
 //!
 //! A file without an end is that of a job which was killed. So no other entry is written unless room for the end is reserved behind it.
-//! The exception is a short job's file after a power cut, which may have lost its end.
+//! The exception is a file from before a power cut, which may have lost its end.
 
 use std::time::Duration;
 
