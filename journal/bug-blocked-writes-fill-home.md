@@ -18,6 +18,9 @@ This applies to a blocking `write`, `writev` or `send` of over 2 MB, to a pipe o
 
 ## Test
 `tests/cases/blocked-writes-fill-home`. `tests/cases/cut-writes` checks every byte and result of writes that were cut, also under `--recover`, while readers close, read two in step, or send signals.
+Both passed 10 times in 10. By hand, the second's program also passed once each over TCP, while its workers were moved between two hosts, and under `--recover` with a crash of their host.
+
+On cgroup v2, in an emulated machine and with longer time limits, `cut-writes` passed with each of its two options. The emulator was too slow for both in one run, and for `blocked-writes-fill-home`.
 
 ## Cost
 A write that was cut crosses the link again, in full. That is once for a reader that takes one result after the other. One that takes from many in step, as `paste` does, can have each sent again for every few megabytes.

@@ -11,10 +11,10 @@ The memory then goes to `pages` in the `state` folder, which has to outlast a re
 As in the cache, the files have no name, only root can enter the folder, and a user gets at most half of what is free above the owner's reserve.
 
 ## Test
-`tests/cases/cache-in-memory`.
+`tests/cases/cache-in-memory`, which passed 10 times in 10. On cgroup v2, in an emulated machine and with longer time limits, it passed its one run.
 
 ## Cost
-`RunnerSpec` has another field. On such a host, the `state` folder's disk is used for more than before.
+`RunnerSpec` has another field. On such a host, the `state` folder's disk is used for more than before: also for the later images of `--recover`, which were refused there.
 
 ## What is left
 A machine that has both folders on tmpfs has no disk for guests.

@@ -11,10 +11,13 @@ At a fork both let go of the file, which then never changes, and lasts for as lo
 When either gets its memory back, it writes each step to a new file of its own, and goes on from there as before. New threads and `vfork` no longer wait either.
 
 ## Test
-`tests/cases/fork-on-disk`. It now also has a child that outlives the stay on the disk, and both check every word of their memory.
+`tests/cases/fork-on-disk`. It now also has a child that outlives the stay on the disk, and both check every word of their memory. It passed 10 times in 10.
+On cgroup v2, in an emulated machine and with longer time limits, it passed its one run.
+
+By hand, a guest on the disk ran `system`, made a thread, and had a child and a grandchild. All three then moved from the disk to another host, and every word was right.
 
 ## Cost
-After such a fork, memory that comes back is read twice and written once more. Parent and child then share none of it, and each counts in full against their user's share of the disk.
+After such a fork, memory that comes back is read twice and written once more. Parent and child then share none of it, so each needs room for all of it before it can go on. Each also counts in full against their user's share of the disk.
 
 ## What is left
 The fork still waits under `--recover`, where it has to be made at home, and if some of the memory on the disk is marked `MADV_DONTFORK`. A command that takes longer than 3 s outlasts its parent's waking, unless that handles `SIGCHLD`.

@@ -33,8 +33,18 @@ A process that has [come home for that read](bug-big-reads-fill-home.md) has roo
 `a_read_has_to_fit_in_full_although_its_buffer_was_left_alone` in `crates/sched` the rule for reads.
 `the_kernel_can_cache_what_is_always_allowed` had `read` among its examples, and now has `readv`, since the filter has to look at a `read`'s length.
 
+The case passed 10 times in 10. On cgroup v2, in an emulated machine and with longer time limits, each way passed its one round.
+
 ## Cost
 Each program that calls `malloc` stops once more as it starts, and again for each 128 KB by which its heap grows or shrinks. The kernel runs the filter for every `read`. Each new thread's stack is a stop.
+
+| at home, in the lab; the range of three runs on a busy machine | before | after |
+|---|---|---|
+| 500 runs of `ls` | 0.94 s | 0.97 to 1.14 s |
+| four million small `malloc`s | 0.28 to 0.29 s | 0.34 to 0.35 s |
+| three million `read`s of one byte | 0.77 to 0.81 s | 0.90 to 0.95 s |
+| making 1,000 threads | 0.24 to 0.29 s | 0.31 to 0.42 s |
+| protecting and unprotecting 830 MB three times, on a home of 1 GB | 2.3 to 2.4 s | 0.42 to 0.44 s |
 
 A stop for each `mremap` of a mapping of 2 MB or more at home. A buffer that `realloc` grew to 200 MB a page at a time took 1.3 s, against 0.3 s natively.
 
