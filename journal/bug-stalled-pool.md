@@ -19,7 +19,7 @@ Every held process gets *turns* (`sched/src/job/turns.rs`). For the rest of plac
   will have to cross the link, so they get only 4 MB a second, the youngest first. It counts as moving until it has stood still for 5 s, or for a minute
   if it would take over 1 GB. A free core at home goes to the one of a kind that has grown most.
 
-So a process that grows can still go without turns: when that quarter is used up, or while the queue moves towards it.
+So a process that grows can still go without turns: when that quarter is used up, or while the queue moves towards it. Both limits were [eased later](bug-growers-wait.md).
 
 ## Test
 `tests/cases/stalled-pool`, and `held_processes_get_turns_` in `sim/tests/placement.rs`.

@@ -202,6 +202,16 @@ fn held_processes_get_turns_whatever_the_others_seem_to_do() {
     }
 }
 
+/// The held ones take about half of home's memory.
+#[test]
+fn held_processes_get_turns_until_all_have_grown_if_home_has_room_for_all() {
+    for mut world in clusters(2).map(|cluster| World::new(Cluster { memory_bytes: 4 << 30, ..cluster })) {
+        let (memory_bytes, behaviour) = (100 << 20, Behaviour::SpinningBarrier);
+        world.start(0, "ada", Workload { memory_bytes, behaviour, sigma: 0.0, ..Workload::sweep(20, 0.1) });
+        assert!(world.finish(45.0).is_some());
+    }
+}
+
 #[test]
 fn held_processes_get_turns_only_in_a_part_of_their_homes_memory() {
     for mut world in worlds(2) {

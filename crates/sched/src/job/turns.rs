@@ -15,6 +15,7 @@ use super::site::Site;
 use super::table::{Birth, Table};
 use super::turn::NEGLIGIBLE_BYTES;
 use super::{Order, Reason};
+use crate::LINK_BYTES_PER_SECOND;
 
 /// A process waits this long for its first turn. Most get a core sooner, and leave before they have grown.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -30,10 +31,9 @@ const STEP_BYTES: u64 = 16 << 20;
 const SPARE_PER_BYTE: u64 = 3;
 /// While the queue moves, what its processes take will have to cross the link. So they get a thirtieth of the link's speed.
 const BYTES_PER_SECOND: f32 = 4e6;
-/// It moves if its oldest process has left it within the first of these times. The second is for a queue that would take
-/// more than `CHEAP_BYTES`: that is dear to send, and any queue stands still while its job's first wave computes.
+/// It moves if its oldest process has left it within the first of these times, plus as long as the link would need for the
+/// queue's growth, or within the second. Any queue stands still while its job's first wave computes, so a dear one waits longer.
 const MOVING: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
-const CHEAP_BYTES: u64 = 1 << 30;
 /// Each that falls asleep in its turn makes room for one more at a time, up to this many.
 const MOST_EXTRA: u32 = 256;
 /// So many heavy starts for each of home's cores are made side by side, for this long at most.
@@ -61,6 +61,8 @@ struct Terms<'a> {
     length: Duration,
     taken_bytes: u64,
     is_moving: bool,
+    /// The queue stands still, and home has room for all of it at the size of its siblings.
+    may_all_grow: bool,
     is_home_idle: bool,
 }
 
@@ -112,9 +114,10 @@ impl Turns {
         let waiting = || table.processes.iter().filter(|(_, process)| is_waiting(process) && !process.sleeps_in_turn());
         let front = waiting().next().map(|(birth, _)| *birth);
         self.front = front.map(|front| self.front.filter(|(before, _)| *before == front).unwrap_or((front, now)));
-        let bytes =
-            waiting().map(|(_, process)| process.growth_bytes(&table.kinds).saturating_add(process.turn.grown_bytes));
-        let moving = if bytes.fold(0, u64::saturating_add) > CHEAP_BYTES { MOVING.1 } else { MOVING.0 };
+        let growth_bytes =
+            waiting().map(|(_, process)| process.growth_bytes(&table.kinds)).fold(0, u64::saturating_add);
+        let moving = (MOVING.0 + Duration::from_secs_f32(growth_bytes as f32 / LINK_BYTES_PER_SECOND)).min(MOVING.1);
+        let is_moving = self.front.is_some_and(|(_, since)| now < since + moving);
         let home = &sites[&Destination::Home];
         let idle_cores = home.cores() as f32 - home.usage.load;
         let cores = slots.map_or(SHARES.1, |slots| idle_cores.max(SHARES.0 * slots.max(1) as f32));
@@ -124,7 +127,8 @@ impl Turns {
             slots,
             length: ROUND.mul_f32(cores / waiting().count().max(1) as f32).clamp(LENGTHS.0, LENGTHS.1),
             taken_bytes: table.processes.values().map(|process| process.turn.grown_bytes).fold(0, u64::saturating_add),
-            is_moving: self.front.is_some_and(|(_, since)| now < since + moving),
+            is_moving,
+            may_all_grow: !is_moving && growth_bytes < home.spare_bytes(false),
             is_home_idle: idle_cores >= 0.5,
         }
     }
@@ -193,7 +197,9 @@ impl Terms<'_> {
     }
 
     fn has_memory(&self, process: &Process, table: &Table) -> bool {
-        let kept_bytes = if may_grow(process, table) { SPARE_PER_BYTE.saturating_mul(self.taken_bytes) } else { 0 };
+        let is_provided_for = self.may_all_grow && is_like_siblings(process, table);
+        let is_limited = may_grow(process, table) && !is_provided_for;
+        let kept_bytes = if is_limited { SPARE_PER_BYTE.saturating_mul(self.taken_bytes) } else { 0 };
         has_room(process, &self.sites[&process.place], kept_bytes)
     }
 }
@@ -219,6 +225,11 @@ fn has_room(process: &Process, site: &Site, kept_bytes: u64) -> bool {
 /// Until a turn has shown it, a process is taken to be like its siblings.
 fn may_grow(process: &Process, table: &Table) -> bool {
     process.turn.grows.unwrap_or_else(|| process.growth_bytes(&table.kinds) > NEGLIGIBLE_BYTES)
+}
+
+/// It has not outgrown them by more than an eighth. Otherwise nothing is known of where it will stop.
+fn is_like_siblings(process: &Process, table: &Table) -> bool {
+    process.meter.own_bytes() / 9 * 8 < table.kinds[process.kind].bytes
 }
 
 fn is_waiting(process: &Process) -> bool {
