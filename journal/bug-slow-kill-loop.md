@@ -15,7 +15,8 @@ For a signal that would kill it:
 - the line waits until the first process has shown whether catching up helps. Ctrl-C still does not.
 
 ## Test
-`tests/cases/slow-kill-loop`.
+`tests/cases/slow-kill-loop`. It keeps its mark: in three runs of ten, one script of the sixty did not end well. Other work shared the lab's cores in those runs.
+The cause has not been traced. One candidate is a guest that other work keeps from its core for over 0.9 s, after which it no longer counts as behind.
 
 ## Cost
 A process that is killed within 100 ms of CPU time after a hold first computes for another 10 ms, or loads for up to 0.9 s.

@@ -22,7 +22,7 @@ Every held process gets *turns* (`sched/src/job/turns.rs`). For the rest of plac
 So a process that grows can still go without turns: when that quarter is used up, or while the queue moves towards it. Both limits were [eased later](bug-growers-wait.md).
 
 ## Test
-`tests/cases/stalled-pool`, and `held_processes_get_turns_` in `sim/tests/placement.rs`.
+`tests/cases/stalled-pool`, which passed ten times in ten, and `held_processes_get_turns_` in `sim/tests/placement.rs`.
 
 ## Cost
 While processes are held, those with a core at home lose up to a quarter of it to them. A job with `--max-cores` can use a tenth of a core more.
