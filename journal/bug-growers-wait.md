@@ -9,7 +9,7 @@ take over 1 GB counted as moving for a minute. After that they could take only a
 
 ## Fix
 - A queue counts as moving for 5 s, plus as long as the link would need for its growth: 10 s for each GB, and a minute in all at most. So the wait is about what a wrong guess would cost.
-- Once it stands still, and home has room for all of it at its siblings' size, the quarter does not apply. It still does to a process that has outgrown its siblings.
+- Once it stands still, and the job's grant at home has room for all of it at its siblings' size, the quarter does not apply. On a home of one core that grant is half of what is free. It still does to a process that has outgrown its siblings.
 
 ## Test
 `tests/cases/growers-wait`, and `held_processes_get_turns_until_all_have_grown_if_home_has_room_for_all` in `sim/tests/placement.rs`.
@@ -21,5 +21,5 @@ Over eight seeds, the simulator's small night has a mean of 0.900 with the fix a
 Its test has one seed and a limit of 0.9. Five other forms of the wait had the same mean, and four of those gave 0.894 or 0.895 for that seed. This one gives 0.914, which is why it was chosen, and is chance.
 
 ## What is left
-A queue that does not fit its home still gets a quarter, as does one whose size no sibling has shown. Whatever waits for all of it waits until its processes get cores. A queue of 5 GB or more still waits for a minute.
+A queue that does not fit that grant still gets a quarter, as does one whose size no sibling has shown. Whatever waits for all of it waits until its processes get cores. A queue of 5 GB or more still waits for a minute.
 `tests/cases/large-growers-wait` shows the first of these, and is expected to fail.
