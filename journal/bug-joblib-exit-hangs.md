@@ -16,6 +16,13 @@ Workers beyond those limits still start late, so a far wider pool can hang in th
 The case still fails in about one run of three, where the native run takes 15 s or more. Letting those first starts go on past the 10 s, until each had had 2 s of CPU time, made no clear difference (2 passes in 3), and was not kept.
 joblib doubles its pause each time that it finds the queue full and never resets it, so one stall of a second uses up ten of its fourteen tries. Any hold of a worker that has the queue's lock can do that.
 
+### A second attempt, which failed too
+A trace of a hung run showed that the first starts all stopped after 4.5 s, at about a third of their way: they had taken 460 MB of the job's 1.4 GB. On a home of one core the job is granted only half of what is free,
+and each worker's share of the libraries counts in full. The two workers with a core then did all the work, and the others got ready too late for their last message.
+
+Letting first starts take as much as they leave spare removed that stop, but then the 10 s ran out first: four runs of five hung. With 20 s as well, four of four hung, and those were not traced. All of these had two cores for three nodes, and native runs of 14 to 17 s.
+Neither change was kept. Even the native run used ten of joblib's fourteen tries, so there is little room for any delay.
+
 ## Test
 `tests/cases/joblib-exit-hangs`. It keeps its mark until it has been repeated often enough.
 
