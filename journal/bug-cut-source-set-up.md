@@ -32,3 +32,6 @@ Another reader found the bound of five replacements stricter than before, since 
 In the next run of all tests, on 32 cores, two more failed while setting up: in one a node did not answer for 8 s, and in the other a move never reached its point. The machine's load passed 480; that this was the cause is inferred. Alone on three cores, or two labs on four, the tests passed.
 Each node of these labs needs all of its core, and seventeen tests at a time have more nodes than the machine has cores. So the matrix now runs first, and five at a time on 32 cores (`.config/nextest.toml`).
 No test has changed, but this is an easier condition: the matrix no longer runs on an overloaded machine. That a node with fifty jobs and a part of a core can be silent for so long is still a known issue.
+
+A second reader checked every change to `.config/nextest.toml` since dc0dbba. No test is left out or retried, and none has other limits, work or seeds, so each test is as strict.
+The run as a whole is weaker in one respect: neither the matrix nor the tests of placement meet an overloaded machine by chance any more, and no test has taken that over.

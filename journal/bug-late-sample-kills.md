@@ -25,3 +25,6 @@ A second reader stopped the keeper for 50 ms to 1 s just after the last of three
 Four workers that each reserve 3 GB, and fill 150 MB of it at a steady pace, ended in 1.5 s with no host, as they do natively.
 
 By reading, the wait of 10 s is for each process. So a script whose commands each reserve more than home has can wait that long for each, beside a sibling that keeps filling large allocations, if no host takes them.
+
+## Second reading
+`only_a_large_allocation_waits_for_other_jobs_and_not_for_good` passes 0 for the new argument, which is the old case, and expects the same. It is as strict.

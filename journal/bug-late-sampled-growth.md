@@ -59,3 +59,4 @@ The case tried each way natively just after the job of the way before. A job tha
 A third reader tried the stop at `mprotect`. It took the whole length for new memory, so a process that protected and unprotected 830 MB on a home of 1 GB was held each time. Only untouched pages count now.
 With that, these gave the native results at home: lengths and addresses that Linux refuses, 4 GB of a file's private mapping, and four threads that protect and unprotect 32 to 64 MB under a timer's signals, one of them in a handler of SIGSEGV.
 Nobody else has attacked the stops at `brk` and `read`.
+A second reader found that change as strict: the same native runs and the same jobs, with the same verdicts. The filter's unit test stayed as strict with its line for a large `mprotect`, since that verdict is exact.

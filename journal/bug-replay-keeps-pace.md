@@ -20,3 +20,5 @@ One more try for some replays that cannot be exact. Protocol: a replay's plan ha
 
 ## Attacks
 Read, and the case repeated. The extra step cannot go below the least pace, and each try must still make the same requests.
+
+A second reader checked `the_pace_of_a_replay_falls_only_while_that_may_help`, whose arguments changed with `Progress`. It has the same four replays and expects the same paces, so it is as strict.
