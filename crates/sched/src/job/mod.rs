@@ -58,6 +58,8 @@ use crate::{FILL_BYTES_PER_CORE_SECOND, TICK};
 const FAST_TICK: Duration = Duration::from_millis(12);
 /// The same while processes compute on a home that is nearly full.
 const FASTEST_TICK: Duration = Duration::from_millis(3);
+/// The same while one uses an allocation that does not fit. A fast core has been seen to fill 22 MB of huge pages in this time.
+const OVERDRAWN_TICK: Duration = Duration::from_millis(1);
 /// How long a process stays where it is after a move, and after a user's move.
 const STAY: Duration = Duration::from_secs(2);
 const CHOSEN_STAY: Duration = Duration::from_secs(20);
@@ -552,6 +554,9 @@ impl Scheduler {
     /// machine that is faster, or a keeper that is late. One of them may be about to wake.
     fn time_to_fill_home(&self) -> Duration {
         let home = &self.sites[&Destination::Home];
+        if home.is_overdrawn() {
+            return OVERDRAWN_TICK;
+        }
         let cores = home.usage.load.clamp(1.0, self.home_slots.max(1) as f32);
         let seconds = home.room_bytes() as f32 / 2.0 / (cores * FILL_BYTES_PER_CORE_SECOND);
         Duration::from_secs_f32(seconds).max(if home.usage.load >= 0.5 { FASTEST_TICK } else { FAST_TICK })

@@ -383,6 +383,11 @@ impl Site {
         self.known_room_bytes().is_none_or(|bytes| pledged_bytes <= bytes)
     }
 
+    /// Whether the job's running processes are about to touch more than is left, so that only samples can stop them.
+    pub fn is_overdrawn(&self) -> bool {
+        self.known_room_bytes().is_some_and(|bytes| self.usage.pledged_bytes > bytes)
+    }
+
     pub fn others_pledged_bytes(&self) -> u64 {
         self.grant.others_pledged_bytes
     }
