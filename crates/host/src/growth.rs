@@ -21,9 +21,10 @@ const FASTEST_BYTES_PER_SECOND: (f64, f64) = (8e9, 20e9);
 /// The runner looks this many times while the room that is left could be filled. So a machine that is several times faster than
 /// the above is still seen in time, and the looks crowd together as the room shrinks.
 const LOOKS_PER_FILL: u32 = 4;
-/// In the shortest of these a core fills 32 MB, and the node keeps a tenth of the guests' memory ungranted.
-const PAUSES: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(250));
-/// The shortest pause while bodies grow. Those that share a core begin one after another, and each is seen only once it has.
+/// With a late timer, a fast core fills 70 MB in the shortest of these. The node keeps a tenth of the guests' memory ungranted.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(250));
+/// The shortest pause while bodies grow, or have just been let go on. Those that share a core begin one after another, and each is
+/// seen only once it has.
 const WHILE_GROWING: Duration = Duration::from_millis(1);
 /// By then its home has begun to move a paused body, if it has a place for it.
 const DISK_AFTER: Duration = Duration::from_secs(1);
@@ -32,6 +33,8 @@ const TRIFLE_BYTES: u64 = 8 << 20;
 /// By how much bodies that run from the disk may take their job past its limit. Handlers cannot use up what a lost child needs.
 const HANDLERS_BYTES: u64 = 16 << 20;
 const LOST_CHILD_BYTES: u64 = 32 << 20;
+/// The same for a process that arrives. A body that is paused at the limit is a little over it, and that should not fail a move.
+const OVERDRAFT_BYTES: u64 = 32 << 20;
 /// A move waits this long for the daemon to grant more.
 const GRANT_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -82,19 +85,37 @@ pub async fn grant_arrival(session: &Session, slot: &Slot, bytes: u64) -> anyhow
     let to_come = session.slots.borrow().values().filter(others).map(|other| other.bytes_to_come()).collect::<Vec<_>>();
     let least_bytes = to_come.into_iter().fold(bytes - arrival.bytes, u64::saturating_add);
     let needed_bytes = session.runner.cgroup.memory_used()?.saturating_add(least_bytes);
-    session.runner.daemon.send(FromRunner::NeedsMemory { least_bytes: least_bytes.saturating_add(TRIFLE_BYTES) });
-    let mut terms = session.runner.terms.subscribe();
-    let granted = tokio::time::timeout(GRANT_PATIENCE, terms.wait_for(|terms| terms.limit_bytes >= needed_bytes));
-    ensure!(granted.await.is_ok(), "it has grown to {} MB on its way, and there is no room for that", bytes >> 20);
+    let is_granted = ask_for(session, least_bytes, needed_bytes).await;
+    ensure!(is_granted, "it has grown to {} MB on its way, and there is no room for that", bytes >> 20);
     slot.arrival.set(Some(Arrival { bytes, ..arrival }));
     Ok(())
+}
+
+/// The first pages of a process are about to come. Their room was granted to the whole job before the runner heard of the move,
+/// so the bodies here may have grown into it.
+pub async fn confirm_arrival(session: &Session) -> anyhow::Result<()> {
+    session.guests_changed.notify_one();
+    let used_bytes = session.runner.cgroup.memory_used()?;
+    let to_come = session.slots.borrow().values().map(|slot| slot.bytes_to_come()).fold(0, u64::saturating_add);
+    let needed_bytes = used_bytes.saturating_add(to_come).saturating_sub(OVERDRAFT_BYTES);
+    let fits = used_bytes.min(to_come) <= OVERDRAFT_BYTES || needed_bytes <= session.runner.terms.borrow().limit_bytes;
+    ensure!(fits || ask_for(session, to_come, needed_bytes).await, "its siblings have grown into its room");
+    Ok(())
+}
+
+/// Asks the daemon for `least_bytes` more than is used, and returns whether the job's limit has risen to `needed_bytes` in time.
+async fn ask_for(session: &Session, least_bytes: u64, needed_bytes: u64) -> bool {
+    session.runner.daemon.send(FromRunner::NeedsMemory { least_bytes: least_bytes.saturating_add(TRIFLE_BYTES) });
+    let mut terms = session.runner.terms.subscribe();
+    tokio::time::timeout(GRANT_PATIENCE, terms.wait_for(|terms| terms.limit_bytes >= needed_bytes)).await.is_ok()
 }
 
 impl Guard<'_> {
     /// Returns how soon to look again.
     fn look(&mut self, terms: Terms) -> Duration {
         let slots: Vec<Rc<Slot>> = self.session.slots.borrow().values().cloned().collect();
-        let paused = slots.iter().filter(|slot| slot.pause_length().is_some()).count();
+        let count_paused = || slots.iter().filter(|slot| slot.pause_length().is_some()).count();
+        let paused = count_paused();
         let limit_bytes = slots.iter().map(|slot| slot.bytes_to_come()).fold(terms.limit_bytes, u64::saturating_sub);
         let exact_from = if paused > 0 { 0 } else { limit_bytes };
         let used_bytes = self.session.runner.cgroup.memory_used_if_above(exact_from).unwrap_or(0);
@@ -125,12 +146,13 @@ impl Guard<'_> {
         };
         let awake = slots.iter().filter(|slot| slot.follow_waking(has_room)).count();
 
+        let has_resumed = count_paused() < paused;
         let room_bytes = limit_bytes.saturating_add(terms.harmless_bytes).saturating_sub(used_bytes);
         match () {
             () if slots.is_empty() => PAUSES.1,
             () if awake > 0 || (is_growing && used_bytes > limit_bytes) => WHILE_GROWING,
             () if slots.iter().all(|slot| slot.pause_length().is_some()) => LONG_PAUSE,
-            () => pause_for(room_bytes, self.fastest_bytes_per_second, is_growing),
+            () => pause_for(room_bytes, self.fastest_bytes_per_second, is_growing || has_resumed),
         }
     }
 
@@ -205,5 +227,11 @@ mod tests {
             }
             assert!(used_bytes < GRANT_BYTES / 10 * 11, "{used_bytes} bytes at {bytes_per_second} a second");
         }
+    }
+
+    #[test]
+    fn a_guest_that_begins_to_grow_at_its_grant_is_seen_before_it_is_a_tenth_over() {
+        let pause = pause_for(0, FASTEST_BYTES_PER_SECOND.0, false) + Duration::from_millis(1);
+        assert!(pause.as_secs_f64() * 24e9 < f64::from(80 << 20), "{pause:?}");
     }
 }

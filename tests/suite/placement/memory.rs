@@ -59,6 +59,44 @@ fn a_steady_guest_does_not_pay_for_the_growth_of_another_job() {
 }
 
 #[test]
+fn a_guest_that_grows_into_the_room_of_a_sibling_on_its_way_is_not_killed() {
+    const SIBLINGS: &str = "
+import os, time
+def wait_for(name):
+    while not os.path.exists(name):
+        time.sleep(0.02)
+for first_mb, later_mb in (0, 700), (300, 0):
+    if os.fork() == 0:
+        memory = [b'x' * (first_mb << 20)]
+        os.write(1, f'ready {os.getpid()}\\n'.encode())
+        wait_for('grow')
+        memory += [b'x' * (1 << 20) for _ in range(later_mb)]
+        os.write(1, b'ready 0\\n')
+        wait_for('end')
+        os._exit(sum(part.count(b'x') for part in memory) != (first_mb + later_mb) << 20)
+    os.read(0, 1)
+print(os.wait()[1], os.wait()[1])
+";
+    let lab = Lab::builder(2).memory("3G").node_memory(1, "1G").faulty().up();
+    let home = lab.node(0);
+    home.write("siblings.py", SIBLINGS);
+    let job = home.run("", "/usr/bin/python3 siblings.py");
+    home.move_to(job.ready(), "n1");
+    job.close_input();
+    let latecomer = job.ready();
+    home.write(&format!("reserved.{latecomer}"), "");
+    let (mover, held) = (home.mover(latecomer, "n1").spawn(), home.home().join(format!("reserved.{latecomer}.held")));
+    wait_until("its room to be reserved", PATIENCE, || held.exists());
+    home.write("grow", "");
+    (0..2).for_each(|_| _ = job.ready());
+    std::fs::remove_file(held).expect("let the move go on");
+    mover.wait();
+    home.write("end", "");
+    assert_eq!(job.next_line(), "0 0");
+    assert_no_kills(&lab);
+}
+
+#[test]
 fn a_large_guest_leaves_in_time_for_an_owner_whose_program_grows() {
     const OWNER: &str = "
 import time

@@ -279,12 +279,12 @@ impl Ledger {
         Ok(self.next_reservation)
     }
 
-    /// The process has come, and its memory is now part of its job's.
+    /// The process has come, and its memory is now part of its job's. If its siblings have used that, it is not granted again.
     pub fn redeem(&mut self, key: JobKey, reservation: u64) {
         if self.reservations.get(&reservation).is_some_and(|found| found.key == key)
             && let (Some(found), Some(tenant)) = (self.reservations.remove(&reservation), self.tenants.get_mut(&key))
         {
-            tenant.limit_bytes = tenant.limit_bytes.max(tenant.used_bytes).saturating_add(found.bytes);
+            tenant.limit_bytes = tenant.limit_bytes.saturating_add(found.bytes);
         }
     }
 

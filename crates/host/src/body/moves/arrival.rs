@@ -138,6 +138,9 @@ impl Body {
         }
 
         point("mapped", self.pid).await;
+        if image.revision.is_none() && plan.replay.is_none() {
+            growth::confirm_arrival(&self.session).await?;
+        }
         let (epoch, session, pid) = (self.handle.epoch, self.session.clone(), self.pid);
         let (ports, room) = (&session.runner.ports, memory::room_for_pages(&leader, image)?);
         if let Some(replay) = &plan.replay {
