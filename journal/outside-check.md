@@ -5,6 +5,38 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
+## At ae7be01
+Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 416 faults, 3,687 processes, 2,828 moves seen. The last column names rows of the list.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 5000 small | 21 | 197 | 155 | 15 | 0 | 57% | nothing |
+| 5000 small `--recover` | 21 | 161 | 171 | 0 | 17 | 47% | nothing |
+| 5001 large | 21 | 181 | 44 | 11 | 0 | 55% | nothing |
+| 5001 large `--recover` | 18 | 139 | 57 | 0 | 3 | 59% | nothing |
+| 5002 brisk | 100 | 277 | 440 | 108 | 0 | 62% | nothing |
+| 5002 brisk `--recover` | 101 | 155 | 678 | 50 | 134 | 67% | nothing |
+| 5003 tight | 13 | 84 | 36 | 2 | 0 | 58% | nothing |
+| 5003 tight `--recover` | 14 | 70 | 28 | 1 | 8 | 51% | nothing |
+| 5004 mixed | 25 | 148 | 49 | 20 | 0 | 43% | nothing |
+| 5004 mixed `--recover` | 25 | 126 | 68 | 0 | 15 | 50% | nothing |
+| 5005 calm | 1 | 54 | 30 | 3 | 0 | 87% | nothing |
+| 5005 calm `--recover` | 1 | 45 | 23 | 0 | 2 | 90% | nothing |
+| 5006 crowd | 18 | 834 | 555 | 52 | 0 | 68% | nothing |
+| 5006 crowd `--recover` | 19 | 757 | 446 | 2 | 52 | 71% | nothing |
+| 5007 packed | 9 | 278 | 18 | 0 | 0 | 74% | nothing |
+| 5007 packed `--recover` | 9 | 181 | 30 | 0 | 0 | 67% | nothing |
+
+`commands`: 29 of 32 held, one broke, and two could not be set up.
+
+| row | what happened | cause |
+|---|---|---|
+| P17 **broken** | 40 s after a second user had come, the first one's two jobs made 155 and 215 steps in 6 s, and the second one's 244. That is 66% of the first's, and 70% is asked | **open**, without a case: the known issue of unequal shares, whose cause has not been found. The check does not record where the processes were. Three further runs that did record it held, with 84 to 89% |
+| L3 | two guests were not both on the disk 5 s after an owner had taken their host's memory | not known, since the check keeps no record. In six further runs that would have printed their states, both were on the disk and the row held |
+| U4 | its program could not be compiled | the machine lacked Open MPI's header. With that, the row was run once and held |
+
+The further runs were made to find causes, and do not count in the list. The kill at home in seed 4007, below, did not come again, but its cause is still open (`unseen-growth`).
+
 ## At be4c130
 Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 407 faults, 4,182 processes, 2,429 moves seen. The last column names rows of the list.
 
