@@ -19,3 +19,11 @@ Samples still stand alone behind an allocation that is larger than all that the 
 
 ## Cost
 On a home that its own job has largely filled, and with no host to go to, a process can wait once for 10 s with an allocation that it would hardly have touched.
+
+## Attacks
+A second reader repeated the case's rounds with random delays. Before the fix the kernel killed a worker at home in 8 of 88, and after it home's memory stayed under 915 MB in 190.
+But workers now grow on the host, where [one could be killed](bug-crowded-arrival.md).
+
+Workers that each map 3 GB, and fill 500 MB of it, are still tried. One was killed in 7 rounds of 85. That needed no late keeper: samples were 12 ms apart, in which a core filled 270 MB.
+They now come every millisecond while a process uses an allocation that does not fit (`OVERDRAWN_TICK` in `sched/src/job/mod.rs`), and one was killed in 1 round of 75. So this is rarer, and not mended.
+Its test is `an_allocation_that_is_tried_is_sampled_before_a_fast_core_can_fill_home`, and its cost is those samples.

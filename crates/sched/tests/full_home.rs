@@ -86,3 +86,14 @@ fn an_allocation_that_would_fit_without_its_siblings_waits_for_them_but_not_for_
 fn an_allocation_that_no_wait_would_make_room_for_is_tried_at_once() {
     assert_eq!(hold_after_allocating(2 * HOME_BYTES), Duration::ZERO);
 }
+
+#[test]
+fn an_allocation_that_is_tried_is_sampled_before_a_fast_core_can_fill_home() {
+    let mut scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 1, HOME_BYTES);
+    decide(&mut scheduler, Duration::ZERO, 1, HOME_BYTES);
+    scheduler.sampled(Pid(0), Sample { at: STEP, cpu: STEP, runnable: 1, ..Sample::default() });
+    scheduler.allocates(STEP, Pid(0), 2 * HOME_BYTES);
+    decide(&mut scheduler, STEP, 1, HOME_BYTES);
+    assert!(!scheduler.is_held(Pid(0)));
+    assert!(scheduler.tick_period().as_secs_f64() * 24e9 < f64::from(32 << 20), "{:?}", scheduler.tick_period());
+}
