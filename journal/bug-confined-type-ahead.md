@@ -25,3 +25,5 @@ A second reader found that [a cancelled line came back, and that the job's modes
 In 88 pastes across a job's end the text was exact 24 times. Otherwise its front was lost, as before the fix, and it was never out of order.
 By reading, one race is left, which the kernel gives no way to see: a key that comes in the microseconds in which an *unfinished* line is retyped lands inside that line.
 Before the fix, the start of such a line was always lost.
+
+A second reader checked the changed case. Its job now sets the terminal's modes, so it fails on any kernel. It no longer tries a job that leaves them alone.

@@ -21,3 +21,6 @@ After such a fork, memory that comes back is read twice and written once more. P
 
 ## What is left
 The fork still waits under `--recover`, where it has to be made at home, and if some of the memory on the disk is marked `MADV_DONTFORK`. A command that takes longer than 3 s outlasts its parent's waking, unless that handles `SIGCHLD`.
+
+## Second reading
+The changed case is stricter: it has the same set-up and the same 10 s for the fork, and now also checks the memory of parent and children.

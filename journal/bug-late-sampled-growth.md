@@ -60,3 +60,6 @@ A third reader tried the stop at `mprotect`. It took the whole length for new me
 With that, these gave the native results at home: lengths and addresses that Linux refuses, 4 GB of a file's private mapping, and four threads that protect and unprotect 32 to 64 MB under a timer's signals, one of them in a handler of SIGSEGV.
 Nobody else has attacked the stops at `brk` and `read`.
 A second reader found that change as strict: the same native runs and the same jobs, with the same verdicts. The filter's unit test stayed as strict with its line for a large `mprotect`, since that verdict is exact.
+
+Another reader checked the later changes. The case has its four ways as before and three more, so it is stricter. `the_kernel_can_cache_what_is_always_allowed` is weaker: it names `readv` in place of `read`,
+whose verdict the kernel can no longer cache. That is a cost of the fix, in speed alone.

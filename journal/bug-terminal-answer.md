@@ -31,3 +31,6 @@ when a program first asks for its place. `roam run --confine . stty ...` has no 
 - What the job writes to a pipe or a file is unchanged, so `| tee log` or a later `cat` shows its questions to the emulator. Changing those bytes would corrupt results.
 - A terminal that is not set to UTF-8 sees controls inside ordinary characters.
 - Outside the foreground the terminal's modes are the shell's to set. bash restores its own when a job stops, but dash does not. Nor can the relay tell a second confined job on the same terminal from a pager, whose modes it must leave alone.
+
+## Second reading
+The rewritten case is stricter: its first way asks the old question among others as the job ends, and the shell must read exactly what was typed.
