@@ -5,6 +5,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 
 | bug | what it was |
 |---|---|
+| [adopted-zombie-time](bug-adopted-zombie-time.md) | A subreaper is not told of the time that an adopted zombie had spent away |
 | [after-one-giant](bug-after-one-giant.md) | One large run of a program kept all later ones from idle hosts |
 | [aimed-from-outside](bug-aimed-from-outside.md) | A signal for one thread goes to the first, if its sender is outside the job |
 | [aimed-signals](bug-aimed-signals.md) | A signal for one thread went to the first |
@@ -16,8 +17,10 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [big-results](bug-big-results.md) | Blocked writes filled home's memory |
 | [blocked-but-killed](bug-blocked-but-killed.md) | A process died of a signal that it had blocked |
 | [blocked-runner](bug-blocked-runner.md) | A guest that kept blocking its runner took the owner's core |
+| [blocked-writes-fill-home](bug-blocked-writes-fill-home.md) | Blocked writes together filled a home |
 | [body-beside-replay](bug-body-beside-replay.md) | A body woke from its host's pause and ran beside its replay |
 | [byte-shifter-test](bug-byte-shifter-test.md) | A test forbade a move that roam has to make |
+| [cache-in-memory](bug-cache-in-memory.md) | Guests were not put on the disk of a host whose cache is on tmpfs |
 | [cached-input-kills](bug-cached-input-kills.md) | Runners' file caches filled a host |
 | [callers-stop-moves](bug-callers-stop-moves.md) | Home was called saturated while its keeper was nearly idle |
 | [cancelled-cpu-timer](bug-cancelled-cpu-timer.md) | A CPU timer's signal came after the timer was cancelled |
@@ -31,17 +34,22 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [confined-type-ahead](bug-confined-type-ahead.md) | Lines that were typed ahead during a confined job were lost |
 | [continued-twice](bug-continued-twice.md) | A process that was stopped just after a SIGCONT ran on |
 | [copied-cpuinfo](bug-copied-cpuinfo.md) | `cp /proc/cpuinfo` failed under `--cpus` |
+| [copied-library](bug-copied-library.md) | A program that reads code of the C library finds a patch there |
 | [copied-up-map](bug-copied-up-map.md) | On overlayfs, a mapping switched to the file's new copy |
 | [covered-mapping](bug-covered-mapping.md) | Private memory that was mapped over a file left it mapped at home |
 | [cpu-deadline-late](bug-cpu-deadline-late.md) | A deadline on a CPU clock was late by the time spent away |
+| [cpu-timer-sender](bug-cpu-timer-sender.md) | The signal of a CPU timer seemed to come from another process |
 | [cpu-timer-twice](bug-cpu-timer-twice.md) | A one-shot CPU timer fired twice |
 | [crash-floods-link](bug-crash-floods-link.md) | A host's crash filled its home's link |
 | [crossed-failed-frame](bug-crossed-failed-frame.md) | The SIGSEGV for a frame without room was lost |
+| [crowded-arrival](bug-crowded-arrival.md) | A guest was killed on its host while a sibling arrived |
 | [ctrl-c-hangs-pool](bug-ctrl-c-hangs-pool.md) | Ctrl-C hung a Python pool |
 | [ctrl-c-lost](bug-ctrl-c-lost.md) | Held Python workers did not hear Ctrl-C |
 | [ctrl-c-miscounted](bug-ctrl-c-miscounted.md) | A delayed Ctrl-C was lost or doubled |
 | [cut-source-set-up](bug-cut-source-set-up.md) | The fault matrix failed while it was setting up |
 | [deleted-scratch](bug-deleted-scratch.md) | The keeper held every mapped file until the job ended |
+| [dropped-from-below](bug-dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
+| [endless-reserver](bug-endless-reserver.md) | A job that keeps reserving home's memory holds another's large processes |
 | [endless-start](bug-endless-start.md) | Workers that read as they compute were taken to be starting for ever |
 | [exec-adds-time](bug-exec-adds-time.md) | User and system time exceeded the CPU clock after an exec away |
 | [exec-after-suspend](bug-exec-after-suspend.md) | Time ran backward across an `exec` after home had been suspended |
@@ -52,12 +60,15 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [exit-in-move-time](bug-exit-in-move-time.md) | `wait4` left out the time away of a child that ended in a move |
 | [false-137](bug-false-137.md) | A job that ended on a full disk was later listed as killed |
 | [fast-owner](bug-fast-owner.md) | An owner who takes memory at the machine's speed kills a guest |
+| [filtered-reader](bug-filtered-reader.md) | A reader with a seccomp filter of its own missed the CPU time used away |
 | [first-departure](bug-first-departure.md) | A job's first move cut short the waits of its other processes |
+| [first-zombie-time](bug-first-zombie-time.md) | The `stat` of a zombie whose parent is outside the job lacks the time away |
 | [fork-after-kill](bug-fork-after-kill.md) | A child outlived a signal to its group |
+| [fork-on-disk](bug-fork-on-disk.md) | A guest on the disk stood still at a fork |
 | [forked-again](bug-forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
 | [full-disk-host](bug-full-disk-host.md) | A host that failed every move was chosen for ever |
 | [granted-core-idle](bug-granted-core-idle.md) | A core that was granted to callers stayed nearly idle |
-| [growers-wait](bug-growers-wait.md) | Held processes that would grow get next to no turns |
+| [growers-wait](bug-growers-wait.md) | Held processes that would grow got next to no turns |
 | [growth-in-move](bug-growth-in-move.md) | A process that grew during its move got a sibling killed |
 | [guarded-signal-stack](bug-guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
 | [guests-arguments](bug-guests-arguments.md) | A host's users could read guests' command lines |
@@ -79,7 +90,10 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [hung-server-return](bug-hung-server-return.md) | A return home waits for a hung file server |
 | [hung-server-signal](bug-hung-server-signal.md) | A process that waited for a hung file server did not die of a fatal signal |
 | [hung-server-status](bug-hung-server-status.md) | A fatal signal cannot end a traced thread's wait with the right status |
+| [hungry-parents](bug-hungry-parents.md) | Parents that take much memory on their way to a lost child overfill their home |
 | [image-at-paused-home](bug-image-at-paused-home.md) | A pause of home destroyed the image that home kept |
+| [interrupted-mkdir](bug-interrupted-mkdir.md) | An ignored signal tells a FUSE server to give up a call on a path |
+| [interrupted-sync](bug-interrupted-sync.md) | An ignored signal made a FUSE server give an `fsync` up |
 | [interruptible-server](bug-interruptible-server.md) | A move or an ignored signal made a FUSE server give a write or a close up |
 | [joblib-exit-hangs](bug-joblib-exit-hangs.md) | A joblib script did not end if some of its workers had been held |
 | [jobs-fill-home](bug-jobs-fill-home.md) | Jobs that filled their home together were killed |
@@ -92,14 +106,17 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [killed-but-succeeds](bug-killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
 | [killed-but-writes](bug-killed-but-writes.md) | A threaded process that was killed from outside its job can still write |
 | [killed-in-fork](bug-killed-in-fork.md) | A child was killed with a parent that was making it |
+| [knock-elsewhere](bug-knock-elsewhere.md) | A member can have a host knock at other addresses |
+| [lagging-logged-time](bug-lagging-logged-time.md) | Under `--recover`, `time()` still turned to the next second 20 ms late |
 | [lagging-time](bug-lagging-time.md) | `time()` turned to the next second 20 ms late |
 | [last-memory-hang](bug-last-memory-hang.md) | One large simulation was held for ever on an idle home |
 | [late-child-handler](bug-late-child-handler.md) | A threaded parent never got its SIGCHLD |
 | [late-growth](bug-late-growth.md) | A guest that grew fast was killed |
 | [late-sample-kills](bug-late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
-| [late-sampled-growth](bug-late-sampled-growth.md) | Workers that grow at home by other means than `mmap` can be killed |
+| [late-sampled-growth](bug-late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
 | [limited-from-outside](bug-limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
 | [log-unwritten](bug-log-unwritten.md) | A job was not told that its logs could not be written |
+| [long-job-status](bug-long-job-status.md) | A long job that had ended well was listed as killed after a power cut |
 | [long-options](bug-long-options.md) | Very long options hung `roam run`, or left files behind |
 | [long-reason](bug-long-reason.md) | A host's reason had no limit at home |
 | [look-memory-hangs](bug-look-memory-hangs.md) | The memory that is kept for waking parents could hang a job that fits |
@@ -118,6 +135,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [nested-confine](bug-nested-confine.md) | Confinement or a list of hosts was dropped without a word |
 | [nfs4-acl](bug-nfs4-acl.md) | A file that an NFSv4 ACL denied to one user counted as public |
 | [no-body-on-disk](bug-no-body-on-disk.md) | Two tests of `placement::disk` found no body |
+| [no-changing-places](bug-no-changing-places.md) | A process that has to come home does not change places with a sibling |
 | [no-disk-kills](bug-no-disk-kills.md) | Guests were not put on the disk of a host with other settings |
 | [no-later-images](bug-no-later-images.md) | A full home refused to keep later images |
 | [nonblocking-open](bug-nonblocking-open.md) | A non-blocking open at home can fail with EAGAIN |
@@ -130,6 +148,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [paged-sparse](bug-paged-sparse.md) | A guest with a huge, sparse mapping could not come back from the disk |
 | [parent-on-disk](bug-parent-on-disk.md) | A guest on the disk saw no lost child and ran no handler |
 | [partly-regrown-map](bug-partly-regrown-map.md) | Changed pages of a private mapping outlived a truncation that did not empty the file |
+| [passed-stat-file](bug-passed-stat-file.md) | A reader that got `/proc/PID/stat` over a socket is not shown the time away |
 | [patched-code](bug-patched-code.md) | A program crashed after it had copied or dropped patched code |
 | [paused-runner-test](bug-paused-runner-test.md) | A test of a paused host failed once |
 | [pidfd-waitpid](bug-pidfd-waitpid.md) | `waitpid` found nothing although the child's pidfd was readable |
@@ -137,7 +156,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [poisoned-cache](bug-poisoned-cache.md) | One home could change a library that another home's job had mapped |
 | [populate-kills](bug-populate-kills.md) | `MAP_POPULATE` got a process killed |
 | [power-cut-status](bug-power-cut-status.md) | A job that had ended well was listed as killed after a power cut |
-| [private-mount](bug-private-mount.md) | A program on a private FUSE mount stays at home |
+| [private-mount](bug-private-mount.md) | A program on a private FUSE mount stayed at home |
 | [proc-cpu-time](bug-proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
 | [profile-wrong-thread](bug-profile-wrong-thread.md) | A profiler's signals all went to the main thread |
 | [recalled-parent](bug-recalled-parent.md) | A large parent that had to come home saw its lost child late |
@@ -188,6 +207,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [signal-kills-held](bug-signal-kills-held.md) | A signal killed held processes that would have handled it |
 | [signalfd-cpu-time](bug-signalfd-cpu-time.md) | A SIGCHLD from a `signalfd` left out the time away |
 | [signalled-too-late](bug-signalled-too-late.md) | A test signalled a process that had already ended |
+| [silent-host-time](bug-silent-host-time.md) | A process that is killed while its host is silent lacks its last CPU time |
 | [slow-kill-loop](bug-slow-kill-loop.md) | Held processes that were signalled one by one died before they had a handler |
 | [slow-mapped-file](bug-slow-mapped-file.md) | A process was deaf to signals while its keeper read a large mapped file |
 | [slow-relay-starves](bug-slow-relay-starves.md) | A host with a slow link could starve the one behind it |
@@ -196,6 +216,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [small-pieces-fill-home](bug-small-pieces-fill-home.md) | Workers that filled their home in small arrays were killed |
 | [spare-at-limit](bug-spare-at-limit.md) | Spare threads used up a limit on processes |
 | [spare-counted](bug-spare-counted.md) | A guest could notice its spare thread |
+| [split-record](bug-split-record.md) | An ignored signal that another thread took split a terminal's record |
 | [stale-cpu-listing](bug-stale-cpu-listing.md) | Fair shares looked unfair in `roam jobs` |
 | [stale-futex](bug-stale-futex.md) | A futex wait gave EFAULT while its process came home |
 | [stale-mapping](bug-stale-mapping.md) | A file that was written through a mapping kept its old hash |
@@ -208,29 +229,37 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [starved-on-a-home](bug-starved-on-a-home.md) | A guest on a colleague's busy home got no CPU time for good |
 | [steered-notice](bug-steered-notice.md) | A link could lead word of a loss to another terminal |
 | [stop-seen-early](bug-stop-seen-early.md) | A process ran on after its parent had seen it stop |
+| [stored-from-outside](bug-stored-from-outside.md) | A private mapping missed stores by a process outside the job |
+| [strict-overcommit](bug-strict-overcommit.md) | A guest is killed on a host that is near its limit under strict overcommit |
 | [strict-seccomp](bug-strict-seccomp.md) | Seccomp's strict mode could not be entered |
 | [strict-threads](bug-strict-threads.md) | Only one thread of a process could enter seccomp's strict mode |
 | [stuck-guest](bug-stuck-guest.md) | A guest could take the owner's CPU time |
 | [swapped-descriptor](bug-swapped-descriptor.md) | The keeper could be made to read its own `/proc` for a process |
-| [terminal-answer](bug-terminal-answer.md) | A confined job can have the terminal emulator type into the shell |
+| [terminal-answer](bug-terminal-answer.md) | A confined job could have the terminal emulator type into the shell |
 | [terminal-read](bug-terminal-read.md) | An ignored signal cut a raw terminal's read short |
 | [threaded-terminal](bug-threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [timeout-while-held](bug-timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
-| [tiny-stack](bug-tiny-stack.md) | A patched call writes below a very small stack |
+| [tiny-stack](bug-tiny-stack.md) | A patched call wrote below a very small stack |
 | [trickling-terminal](bug-trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |
 | [truncated-map](bug-truncated-map.md) | A process could not come home to a file that had shrunk |
+| [trusted-allocation-kills](bug-trusted-allocation-kills.md) | An allocation that did not fit ran on trust, although it only had to wait |
 | [twin-files](bug-twin-files.md) | Home served a file from its overwritten twin |
 | [twin-snapshots](bug-twin-snapshots.md) | A fork was not recovered after a twin of its snapshot had gone |
+| [two-slow-neighbours](bug-two-slow-neighbours.md) | Two hosts with slow links delay a third's large calls |
 | [typed-after-prompt](bug-typed-after-prompt.md) | A confined job read what was typed after it had ended |
+| [unequal-shares](bug-unequal-shares.md) | A researcher with several jobs keeps more than an equal share |
 | [unfinished-calls](bug-unfinished-calls.md) | Four calls were not resumed exactly |
 | [unmap-and-fork](bug-unmap-and-fork.md) | A child had a mapping that its deputy lacked |
 | [untraced-child](bug-untraced-child.md) | An untraced child could not write, sleep or exec |
 | [untraced-clone3](bug-untraced-clone3.md) | An untraced child of `clone3` got ENOSYS |
 | [unwaited-cpu-time](bug-unwaited-cpu-time.md) | Children that nobody waited for counted in `RUSAGE_CHILDREN` |
+| [unwatched-calls](bug-unwatched-calls.md) | An ignored signal cuts short the transfers that no filter shows |
 | [unwoken-futex](bug-unwoken-futex.md) | A long futex wait gave EAGAIN for ETIMEDOUT |
 | [valgrind-killed](bug-valgrind-killed.md) | A program under valgrind was killed when it was to be held |
 | [waiting-mapper](bug-waiting-mapper.md) | Threads stood still while another slept in a mapping call |
 | [waits-for-home](bug-waits-for-home.md) | A process waited for good to come home for a call |
+| [wide-pool-exit](bug-wide-pool-exit.md) | The keeper of a wide pool served nothing for minutes when the job first spread |
+| [widely-regrown-map](bug-widely-regrown-map.md) | Changed pages of a large private mapping outlived a truncation |
 | [woken-parents-fill-home](bug-woken-parents-fill-home.md) | Parents that were woken for lost children overfilled their home |
 | [workers-go-back-and-forth](bug-workers-go-back-and-forth.md) | Workers that run commands went back and forth |
 | [write-under-timer](bug-write-under-timer.md) | A large write under a timer never returned |
