@@ -27,3 +27,4 @@ By reading, one race is left, which the kernel gives no way to see: a key that c
 Before the fix, the start of such a line was always lost.
 
 A second reader checked the changed case. Its job now sets the terminal's modes, so it fails on any kernel. It no longer tries a job that leaves them alone.
+Another found that `returned-line` still covers such a job, and that the case still checks its set-up with a job that is not confined.

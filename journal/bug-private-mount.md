@@ -24,3 +24,10 @@ as after `vfork`, and lasts for one system call. Reading what it has opened need
 ## Cost
 A short-lived process for each look at such a file. The file cache and direct writes still leave those files to the deputy. Before Linux 5.14, `fdinfo` has no inode, and the process stays at home as before.
 So does one whose mount was made with `allow_other` inside a user namespace, or whose server wants a key from the user's session keyring.
+
+## Attacks
+- **No status is missed without `__WALL`.** The flag matters only for children that are not traced, and the keeper has none but proxies. A program made 194 children with SIGCHLD, SIGUSR1 or no exit signal. They stopped, were killed,
+  left threads or orphans behind, or ran `exec` from a thread, the last 50 beside 200 other threads. All were reaped at home, away and confined. That did find [an older bug](bug-exit-signal.md).
+- **Signals for proxies.** The user sent SIGKILL, SIGSEGV, SIGQUIT or SIGSTOP to each new process while a shell from the mount was moved to and fro. The keeper lived and the job ended well.
+  A stopped proxy counts as a hung server until it is continued. One that is killed just after its `open` leaves a descriptor in the keeper.
+- bash with a library, `sha256sum` and Python ran rightly from the mount, under `--shuffle 0` and `--recover`.

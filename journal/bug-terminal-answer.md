@@ -32,5 +32,20 @@ when a program first asks for its place. `roam run --confine . stty ...` has no 
 - A terminal that is not set to UTF-8 sees controls inside ordinary characters.
 - Outside the foreground the terminal's modes are the shell's to set. bash restores its own when a job stops, but dash does not. Nor can the relay tell a second confined job on the same terminal from a pager, whose modes it must leave alone.
 
+`tests/cases/terminal-answer-left` shows these and the next, and is expected to fail.
+
+## Attacks
+**Ctrl-C can make a question out of a sequence that draws.** The kernel then throws away all but the 4,095 bytes that the emulator is about to read. If those end in the first two bytes of `ESC [ m`, a later `c` makes `ESC [ c`.
+The job cannot press the key, but a flood of output invites it. This is open, and the ways that were weighed each cost more than they gain while `| tee` remains:
+
+| way | why not |
+|---|---|
+| send `ESC \` once the relay has seen the signal | it sees none in the background, where a job can go by stopping its first process |
+| set `NOFLSH` | likewise, and Ctrl-C would no longer throw away what was typed ahead |
+| start every write with `ESC \` | it would work, but would litter all coloured output, and the logs of `script` |
+
+Nothing else was found. vim with split windows, less, Python's prompt, tmux and a curses program were given the same keys natively and confined, with a stop and `fg` for the first two. The screens, colours and keypad modes were the same.
+
 ## Second reading
 The rewritten case is stricter: its first way asks the old question among others as the job ends, and the shell must read exactly what was typed.
+Without the fix, each of its first four ways fails by itself.

@@ -59,6 +59,7 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 
 /// Keeps the job until its last process has ended.
 pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
+    roam_os::inherit::ignore_exit_signals();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_start(hurry).build()?;
     let outcome = tokio::task::LocalSet::new().block_on(&runtime, async {
         let Line { sender, receiver } = keeper_line(&spec);

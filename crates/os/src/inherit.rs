@@ -86,6 +86,15 @@ pub fn shed_inheritance() -> io::Result<Vec<OwnedFd>> {
     Ok(numbers.filter_map(take).collect())
 }
 
+/// For a tracer that starts no programs. Linux sends it a tracee's exit signal, which `clone` lets be any, if a thread other than
+/// the leader is the last to end. SIGTERM is left for ending the tracer, and SIGSEGV and SIGBUS for Rust's report of an overflow.
+pub fn ignore_exit_signals() {
+    const KEPT: [i32; 4] = [libc::SIGCHLD, libc::SIGTERM, libc::SIGSEGV, libc::SIGBUS];
+    for signal in (1..=libc::SIGRTMAX()).filter(|signal| !KEPT.contains(signal)) {
+        set_ignored(signal, true);
+    }
+}
+
 /// Gives the calling thread about ten times the CPU weight of the threads and processes that it starts from now on.
 /// A niceness that somebody has chosen for it is left alone.
 pub fn outweigh_children() -> io::Result<()> {

@@ -1,0 +1,21 @@
+# A threaded child with an unusual exit signal killed its whole job
+
+## How it showed
+A program made a child by `clone` with SIGUSR1 as its exit signal, and the child started threads. When it ended, the keeper died without a word, and the job with the status 137.
+It did so under `timeout roam run`, but not under a plain `roam run`.
+
+## Cause
+If a leader ends before its last thread, Linux sends the leader's exit signal to whoever waits for it first, and that is the tracer. The signal becomes SIGCHLD unless the receiver has
+as many `exec`s behind it as the parent had. That check is meant for a parent that has since run another program, and between two unrelated processes it holds by chance.
+
+## Fix
+In part. The keeper ignores every signal but SIGCHLD, SIGTERM, SIGSEGV and SIGBUS. It still learns of the end, from the last thread's SIGCHLD.
+
+**Still open** for those last three, for the two signals that the C library keeps to itself, and for SIGKILL and SIGSTOP, which nothing can ignore. So a job can end or stop its own keeper, and no other.
+A tracer cannot let go of a zombie, and to change the signal at the birth would change what the parent gets.
+
+## Test
+`tests/cases/exit-signal`. `tests/cases/exit-signal-kills` is expected to fail.
+
+## Cost
+Root has to end a keeper by SIGTERM or SIGKILL.
