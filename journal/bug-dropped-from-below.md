@@ -14,3 +14,7 @@ It now adds the length (`filter::advice`). A part of a patch that lies across tw
 
 ## Cost
 None. A patched process no longer stops at the other calls that the filter for shared memory shows.
+
+## Attacks
+`MADV_DONTNEED` was given ranges that reach one byte into a patched page, that start on it, and that cover the library's last page, with lengths of 0 and of nearly 2^64 in between.
+The patched call went on working, away, shuffled and under `--recover`.

@@ -14,3 +14,6 @@ In a job that has spread, such a process is followed without a budget if it lack
 
 ## Cost
 Some 70 µs for each call of such a process. That includes every process that sandboxed itself before its job first spread, whatever it reads.
+
+## Attacks
+A parent opened its child's `stat`, sandboxed itself, and read the file from three new threads. The time never fell, and with the child away it reached the native figure.

@@ -17,3 +17,6 @@ On a home with a writable FUSE mount, each of those calls takes a stop (some 60 
 
 ## What is left
 Calls that name a path, such as `rename`, are still exposed. The keeper could tell their file system only by asking its server.
+
+## Attacks
+A threaded process made all four calls on a private FUSE mount for 1.5 s under a stream of ignored signals, at home, away and through 63 moves. Each had its native result. That server syncs nothing, so none of them waited.

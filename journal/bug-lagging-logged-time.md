@@ -15,3 +15,6 @@ Such a call waits on the host until the lower bound of the coarse clock is in th
 
 ## Cost
 Under `--recover`, a `time()` in the first six ticks of a second (24 ms at 250 Hz) waits for the rest of those, or for the next message from home. That is 2.4% of the time of a thread that calls it all the time.
+
+## Attacks
+Three threads compared `time()` with each other's readings and with the fine clock across three seconds, under a signal every 3 ms. It never ran backward or ahead, and nothing hung. Twice their host crashed at the turn of a second, and both times they were recovered.

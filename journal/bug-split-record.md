@@ -17,3 +17,6 @@ A deputy's reads pass no filter, so there the keeper looks when it finds a short
 
 ## Cost
 Two stops for each read of such a process, and one for each `tcsetattr` of any threaded process at home. A read that was woken can end late by its timeout's length.
+
+## Attacks
+A process set `VMIN` 4 and `VTIME` after it had started threads, and sent itself SIGWINCH every 37 ms. No record was split, and those that were short ended within 30 ms of their native time: at home, away, shuffled and under `--recover`.

@@ -23,3 +23,6 @@ So the only exact way is to keep a process at home while any other has its file 
 
 That time also shows nothing on tmpfs (where a file that has settled is guarded by leases instead), on a file server, for a page that the writer had dirtied before the copy was made,
 or before Linux 6.13 for a store in the same tick as the file's last change.
+
+## Attacks
+Eight workers opened a table for writing, changed private mappings of it and ended one after another. None was brought home. A second reader found that the change to `two-mappings.c` leaves its old uses as they were.

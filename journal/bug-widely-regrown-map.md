@@ -19,3 +19,6 @@ Two stops for each such call, at home and away.
 A truncation by a process outside the job is still known only from the marks (`tests/cases/regrown-from-outside`). inotify and fanotify tell of it afterwards, without the length, when the file may have grown again.
 A read lease would hold the truncation up, but none is granted while the file is open for writing, which it is in that case. What remains is a mark in every page, which keeps the mapping's whole size at home,
 or to keep at home every process with a large writable private mapping, such as the data of many libraries. The marks are also all that tells if a second process regrows the file before the first one's call has returned.
+
+## Attacks
+Other processes of the job cut the file three times, by descriptor and by path, and regrew it in between. Just the 302 changed pages that natively survive did so, away, shuffled and under `--recover`.
