@@ -28,3 +28,12 @@ While the write is on its way again, a handler of its thread or a stop waits, an
 
 ## What is left
 Other blocked writes keep their copies, and each that was cut keeps 2 MB or more. The limit is for one job, and does not shrink if home fills up later.
+
+## Attacks
+A second reader had ten Python workers write 9 MB each, on a home of 260 MB: to TCP and Unix sockets, to pipes that were full, enlarged or in packet mode, with `writev` of 1,000 parts, and beside another thread.
+Their parent read in a random order, also by `splice` and `tee`, and meanwhile stopped them, sent ignored signals and moved them between two hosts and home, once under `--recover`. No byte was lost or doubled in six runs.
+Nor was one in three more under `--recover`, in which their host lost power during the reading and 8 to 10 of them were recovered.
+
+But [a cut write comes up short if another thread closes its descriptor](bug-closed-in-write.md), as one that is moved always has. That is open.
+
+The case `blocked-writes-fill-home` lost only its mark, and is as strict as before.

@@ -18,3 +18,8 @@ As in the cache, the files have no name, only root can enter the folder, and a u
 
 ## What is left
 A machine that has both folders on tmpfs has no disk for guests.
+
+## Attacks
+On such a host, a second reader had a Python guest of 200 MB go to the disk, fork there and come back. Its memory was right, and `pages` was closed to others and showed no names. A full `state` folder was not tried.
+
+The case lost only its mark, and is as strict as before.

@@ -15,7 +15,7 @@ The job's filter stops these calls too, and what they add is granted like an `mm
 | `mmap` with `MAP_NORESERVE` | like any other | its length. One that is only reserved counts for 20 ms of CPU time, as any does |
 | `mprotect` | if it makes 2 MB or more writable | the untouched pages. A thread's stack, which is under 16 MB and lies above one guard page, does not count |
 | `brk` | always, except to ask for the end | the distance from the heap's present end. The keeper looks that up only after a step of 2 MB or more from the last request |
-| `read`, `pread64` | of 16 MB or more | the untouched pages that the rest of the file would fill, if those are 16 MB or more |
+| `read`, `pread64` | of 16 MB or more | the untouched pages that the rest of the file would fill, if those are 16 MB or more, and not in a shared mapping |
 
 Such a read has to fit in full, even after a long wait. If it does not, the thread steps back to before the call and is held there. Once begun, it goes before all other allocations.
 A process that has [come home for that read](bug-big-reads-fill-home.md) has room already. A first version counted that room twice, and two workers went back and forth for ever.
@@ -58,8 +58,12 @@ The case tried each way natively just after the job of the way before. A job tha
 
 A third reader tried the stop at `mprotect`. It took the whole length for new memory, so a process that protected and unprotected 830 MB on a home of 1 GB was held each time. Only untouched pages count now.
 With that, these gave the native results at home: lengths and addresses that Linux refuses, 4 GB of a file's private mapping, and four threads that protect and unprotect 32 to 64 MB under a timer's signals, one of them in a handler of SIGSEGV.
-Nobody else has attacked the stops at `brk` and `read`.
 A second reader found that change as strict: the same native runs and the same jobs, with the same verdicts. The filter's unit test stayed as strict with its line for a large `mprotect`, since that verdict is exact.
 
 Another reader checked the later changes. The case has its four ways as before and three more, so it is stricter. `the_kernel_can_cache_what_is_always_allowed` is weaker: it names `readv` in place of `read`,
 whose verdict the kernel can no longer cache. That is a cost of the fix, in speed alone.
+
+The stops at `brk` and `read` were then tried on a lone node of 1 GB. These gave the native results in about the native time: three Java programs with `-Xmx4g`, Node.js, R's `mclapply`, 40 programs with
+AddressSanitizer, pipelines of `sort -S 2G` and `xz -9`, `numpy.fromfile` of 700 MB four times over, one read of 960 MB, and three threads that read 200 MB each under a timer's signals.
+But the fix made [a read into a file's shared mapping hang beside a busy sibling](bug-read-into-mapping.md), which is mended. [A process that fills home hangs there too](bug-full-beside-spinner.md), as it did before.
+That reader agrees on the two tests, and found `home_stops_only_what_the_keeper_must_see` as strict as before: it still demands an exact verdict for every call.

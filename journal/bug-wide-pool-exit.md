@@ -27,3 +27,9 @@ In a job that has spread, a process at home with more descriptors than its share
 
 ## What is left
 A move still looks at each descriptor of the one process that leaves, three times.
+
+## Attacks
+In a job of 200 processes with 900 descriptors each, a second reader read the `/proc/PID/stat` of a worker that had computed away for 1 s. All showed that second: a descriptor beyond the share that was open before the move,
+its duplicates at 10, 1,024, 1,025, 5,000 and 15,000, one that was opened after the table had grown, and that one in a thread, after a fork and after an exec. A `signalfd` was not tried.
+
+The fix changed no existing test.

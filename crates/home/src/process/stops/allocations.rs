@@ -58,7 +58,10 @@ impl Process {
             return Ok(false);
         }
         let len = args[2].min(Transfer::new(&thread.tracee, nr, args).bytes_ahead()).min(MOST_SCANNED_BYTES);
-        let bytes = if len < LARGE_READ_BYTES { 0 } else { untouched_bytes(&thread.tracee, args[1], len) };
+        if len < LARGE_READ_BYTES || is_shared(&thread.tracee, args[1]) {
+            return Ok(false);
+        }
+        let bytes = untouched_bytes(&thread.tracee, args[1], len);
         Ok(bytes >= LARGE_READ_BYTES && !self.placing.may_fill(bytes))
     }
 }
@@ -68,6 +71,11 @@ fn is_stack(thread: &Tracee, start: u64, len: u64) -> bool {
     let region = || Index::open(thread.tid()).ok()?.at(start);
     len < LARGER_THAN_STACKS_BYTES
         && region().is_some_and(|region| region.protection == libc::PROT_NONE && region.range.start + PAGE == start)
+}
+
+/// Such pages are not the process's own, and those of a file can be written back.
+fn is_shared(thread: &Tracee, address: u64) -> bool {
+    Index::open(thread.tid()).ok().and_then(|index| index.at(address)).is_some_and(|region| region.shared)
 }
 
 fn untouched_bytes(thread: &Tracee, start: u64, len: u64) -> u64 {
