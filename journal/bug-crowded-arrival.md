@@ -30,4 +30,5 @@ A move to a host that has filled meanwhile fails after half a second. On a host 
 A family's template and the image of a replay are not checked in this way. A runner that is 5 ms late on a host of 1 GB can still be too late for huge pages.
 
 ## Attacks
-None yet.
+Only read, and nothing was run. While an arrival waits for its grant, its bytes already count against the siblings' limit, so they are paused and cannot use the grant up. A refusal comes before the commit, and so loses nothing.
+The check is skipped while the job uses under 32 MB there, and so trusts the first grant. Arrivals that wait together each ask for the bytes of all, so all can be refused where one would fit.

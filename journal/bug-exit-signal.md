@@ -19,3 +19,12 @@ A tracer cannot let go of a zombie, and to change the signal at the birth would 
 
 ## Cost
 Root has to end a keeper by SIGTERM or SIGKILL.
+
+## Attacks
+None found anything.
+
+Tried: a job's processes ignore no signal (`SigIgn` is 0, as natively). A job went on after root had sent its keeper SIGHUP, SIGINT, SIGQUIT, SIGALRM, SIGIO, SIGPWR, SIGTSTP, SIGXFSZ and SIGRTMIN.
+SIGTERM still ends the keeper, and the job with 137.
+
+Only read: the keeper starts no program, since the job descends from `roam run` and the daemon starts the runners. Its only children are [proxies](bug-private-mount.md), which block every signal and end by SIGKILL.
+It has no use for a signal but SIGCHLD: a lease's is SIGURG, which it ignored before. The daemon, the lab and the tests were searched for other signals to a keeper, and none was found. A panic still ends it, since `abort` restores the default.

@@ -27,3 +27,6 @@ But workers now grow on the host, where [one could be killed](bug-crowded-arriva
 Workers that each map 3 GB, and fill 500 MB of it, are still tried. One was killed in 7 rounds of 85. That needed no late keeper: samples were 12 ms apart, in which a core filled 270 MB.
 They now come every millisecond while a process uses an allocation that does not fit (`OVERDRAWN_TICK` in `sched/src/job/mod.rs`), and one was killed in 1 round of 75. So this is rarer, and not mended.
 Its test is `an_allocation_that_is_tried_is_sampled_before_a_fast_core_can_fill_home`, and its cost is those samples.
+
+A third reader tried to keep those samples going, beside 100 sleeping processes on a home of 1 GB. A sleeper with 3 GB untouched left the keeper at 1% of a core.
+A process that maps and unmaps 3 GB every 1.5 ms had it at 14%, stops included, and lost a tenth of its speed. Nothing was killed or left waiting.

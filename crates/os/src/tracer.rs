@@ -152,12 +152,22 @@ impl Tracer {
                     self.collect_one(Some(tid));
                 }
             } else {
-                while (0..BATCH).all(|_| self.collect_one(None)) {
-                    tokio::task::yield_now().await;
-                }
+                self.sweep(count).await;
                 next_sweep = Instant::now() + SWEEP_PAUSE_PER_TRACEE * count as u32;
             }
         }
+    }
+
+    /// The kernel names the youngest tracee first. Those that are let go on between batches can stop again so soon that the old
+    /// ones never come up. So once there have been as many statuses as tracees, the rest is collected in one go.
+    async fn sweep(&self, tracees: usize) {
+        for _ in 0..=tracees / BATCH {
+            if !(0..BATCH).all(|_| self.collect_one(None)) {
+                return;
+            }
+            tokio::task::yield_now().await;
+        }
+        self.collect_all();
     }
 
     /// SIGCHLD does not queue, so one read empties the descriptor, and names only the first that has news.

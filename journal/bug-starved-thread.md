@@ -1,0 +1,25 @@
+# A thread at home stood still for good beside many that poll
+
+## How it showed
+A program that starts 200 threads, each of which sleeps for 500 µs in a loop, never got to start the last of them under a plain `roam run`. Natively that takes a quarter of a second.
+No odd call is needed: a pool whose idle workers poll will do. With 64 threads and sleeps of 1 ms it was only slow.
+
+## Cause
+Each relative sleep at home stops for the keeper, which can let some 20,000 go on in a second. It collected 64 statuses, let those threads go on, and collected the next 64.
+But `waitid` names the youngest tracee first. If 64 younger ones had stopped again by then, an older one never came up. The oldest is the job's first thread.
+
+## Fix
+Once a sweep has collected more statuses than there are tracees, it collects the rest before it lets any go on (`Tracer::sweep` in `os/src/tracer.rs`). That ends, since a stopped thread does not stop again.
+Shorter sweeps are as before. Runners have the same code.
+
+## Test
+`tests/cases/starved-thread`. It did not end in 25 s without the fix, and takes under 2 s with it.
+
+## Cost
+A keeper or runner that cannot keep up attends to nothing else while it collects one status of each tracee. That was not measured with thousands of them.
+
+## What is left
+Such a program is still slow at home. The 200 threads take 4 s to start, and their sleeps last several milliseconds or more.
+
+## Attacks
+Only by the author. Beside 300 threads that poll, `roam ps` answered, a move away and one home took 0.3 s each, and SIGTERM acted within a second. The case's program also ends under `--on`.
