@@ -27,15 +27,14 @@ pub fn amend(read: Transfer, len: u64, away: impl Fn(Pid) -> Usage) -> io::Resul
         let number = |offset: usize| i32::from_ne_bytes(record.as_chunks().0[offset / 4]);
         let (signal, sender) =
             (number(offset_of!(signalfd_siginfo, ssi_signo)), number(offset_of!(signalfd_siginfo, ssi_pid)));
-        let is_of_child = signal == libc::SIGCHLD
-            && (libc::CLD_EXITED..=libc::CLD_CONTINUED).contains(&number(offset_of!(signalfd_siginfo, ssi_code)));
-        if is_of_child {
+        let code = number(offset_of!(signalfd_siginfo, ssi_code));
+        if signal == libc::SIGCHLD && (libc::CLD_EXITED..=libc::CLD_CONTINUED).contains(&code) {
             let Usage { user_ns, system_ns, .. } = away(Pid(sender));
             let times = &mut record.as_chunks_mut().0[offset_of!(signalfd_siginfo, ssi_utime) / 8..];
             for (ticks, ns) in times.iter_mut().zip([user_ns, system_ns]) {
                 *ticks = u64::from_ne_bytes(*ticks).wrapping_add(ns / TICK_NS).to_ne_bytes();
             }
-        } else if details::stands_for_kernel(signal, sender) {
+        } else if details::stands_for_kernel(signal, code, sender) {
             record[offset_of!(signalfd_siginfo, ssi_code)..].fill(0);
             record.as_chunks_mut().0[offset_of!(signalfd_siginfo, ssi_code) / 4] = libc::SI_KERNEL.to_ne_bytes();
         }

@@ -227,7 +227,7 @@ impl Process {
 
     /// The details of a signal that `sigtimedwait` has taken, and for which there has been no stop.
     fn as_awaited(&self, info: SignalInfo) -> SignalInfo {
-        match details::stands_for_kernel(info.signal(), info.sender()) {
+        match details::stands_for_kernel(info.signal(), info.code(), info.sender()) {
             true => SignalInfo::from_kernel(info.signal()),
             false => self.with_time_away(info),
         }

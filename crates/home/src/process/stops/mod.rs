@@ -406,7 +406,8 @@ async fn without_untraced(thread: &Tracee, registers: Registers) -> std::io::Res
 
 /// A CPU timer that expired on a host is raised by the keeper, but the program must see it come from the kernel.
 pub fn disguise_cpu_timer(thread: &Tracee, signal: i32) -> std::io::Result<()> {
-    if details::may_be_wrong(signal_bit(signal)) && details::stands_for_kernel(signal, thread.signal_info()?.sender()) {
+    let info = details::may_be_wrong(signal_bit(signal)).then(|| thread.signal_info()).transpose()?;
+    if info.is_some_and(|info| details::stands_for_kernel(signal, info.code(), info.sender())) {
         thread.set_signal_info(SignalInfo::from_kernel(signal))?;
     }
     Ok(())
