@@ -17,3 +17,15 @@ A `sigtimedwait` for one of these signals takes one more stop, and so do the rea
 
 ## What is left
 A signalfd that the keeper cannot watch, as for [SIGCHLD](bug-signalfd-cpu-time.md).
+
+## Attacks
+A second reader ran these at home, with `--on`, with `--shuffle 0` and with `--recover`, and compared them with native runs:
+- `read` and `readv` of three records at once from a duplicated signalfd, with buffers that end within records;
+- a periodic timer that one thread runs down while another waits in `sigwaitinfo`, or reads a signalfd;
+- SIGXCPU, taken both ways;
+- a SIGPROF that the program sends itself by `kill` and `sigqueue`, which must keep its sender;
+- SIGPROF from POSIX timers.
+
+The last found that [a timer's ID could be taken for the keeper's PID](bug-timer-id-as-sender.md). The first found that [timers starve under `--shuffle 0`](bug-starved-cpu-timer.md), which is older than this fix. Both are mended.
+
+By reading only: one of the three signals that the keeper sends for another reason, as for `roam kill --signal`, now seems to come from the kernel in these calls too, as it did in a handler. The fix changed no existing test.

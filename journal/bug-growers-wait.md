@@ -23,3 +23,10 @@ Its test has one seed and a limit of 0.9. Five other forms of the wait had the s
 ## What is left
 A queue that does not fit that grant still gets a quarter, as does one whose size no sibling has shown. Whatever waits for all of it waits until its processes get cores. A queue of 5 GB or more still waits for a minute.
 `tests/cases/large-growers-wait` shows the first of these, and is expected to fail.
+
+## Attacks
+A second reader only read it, and ran nothing.
+- A turn still needs its 16 MB of spare memory, and the room for the whole queue is worked out anew for each round of turns. So the wider limit ends when running processes take that room. What held processes have taken by then stays taken, as "Cost" says.
+- The simulator's small night is no evidence for this form of the wait, since the form was chosen by that test's one seed.
+
+The changes to `tests/cases/growers-wait` and `tests/cases/stalled-pool` remove their marks and reword their comments. Their workloads and limits are the same, so both are as strict. `sim/tests/placement.rs` only gains a test.

@@ -14,3 +14,6 @@ Every file without an end from an earlier boot is "unknown". Nothing on the disk
 
 ## Cost
 A long job that a power cut has really killed is "unknown" too, and `roam wait` exits 125 for it instead of 137. A job whose keeper is killed still has 137, and so has one whose home crashes in the lab, where the boot ID stays the same.
+
+## Attacks
+A second reader only read it, and found nothing. A file that has its end keeps its status after any reboot. One from a version that named no boot is "unknown" if it has no end and no keeper, whatever the job's age. The fix changed no existing test.

@@ -54,6 +54,18 @@ pub fn pending_signals(thread: &Tracee) -> io::Result<u64> {
     Ok(SIGNALS.into_iter().map(|signal| pending & signal_bit(signal)).sum())
 }
 
+/// For a process that has come home. A timer that is set to the least it can be needs two ticks to expire, and the first leaves it a
+/// microsecond. It would never get the second in a process that moves after each, so it expires here.
+pub fn expire_due(timers: &mut CpuTimers, thread: &Tracee) -> io::Result<()> {
+    for (timer, signal) in timers.iter_mut().zip(SIGNALS) {
+        if let [interval_s, interval_us, 0, 1] = *timer {
+            thread.signal_process(signal)?;
+            *timer = [interval_s, interval_us, interval_s, interval_us];
+        }
+    }
+    Ok(())
+}
+
 /// For a body, whose pending signals stay behind. A timer that has expired since the body last ran expires again at once.
 pub fn keep_expired(timers: &mut CpuTimers, thread: &Tracee) -> io::Result<()> {
     let pending = pending_signals(thread)?;

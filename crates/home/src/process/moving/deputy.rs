@@ -268,7 +268,9 @@ impl Process {
             let (is_leader, mut script) = (captured.tid == self.pid, Script::default());
             let thread = self.thread(captured.tid)?;
             if is_leader {
-                process::restore(&mut script, &image.state);
+                let mut state = image.state.clone();
+                cpu_timers::expire_due(&mut state.cpu_timers, &thread.tracee)?;
+                process::restore(&mut script, &state);
             }
             captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
             thread::restore(&thread.tracee, captured, script).await?;
