@@ -1,6 +1,6 @@
 # Bugs that have been worked on
 
-Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs that nobody has worked on yet are in the [README](../README.md#known-issues).
+Each file says how a bug showed, its cause, the fix, its test and its cost. Those that are still open are listed in the [README](../README.md#known-issues).
 [The outside check](outside-check.md) and [the cost of the fixes](cost-of-fixes.md) have files of their own.
 
 | bug | what it was |
@@ -19,6 +19,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [blocked-runner](bug-blocked-runner.md) | A guest that kept blocking its runner took the owner's core |
 | [blocked-writes-fill-home](bug-blocked-writes-fill-home.md) | Blocked writes together filled a home |
 | [body-beside-replay](bug-body-beside-replay.md) | A body woke from its host's pause and ran beside its replay |
+| [borrowed-stack](bug-borrowed-stack.md) | A resumed call borrows bytes below the stack |
 | [byte-shifter-test](bug-byte-shifter-test.md) | A test forbade a move that roam has to make |
 | [cache-in-memory](bug-cache-in-memory.md) | Guests were not put on the disk of a host whose cache is on tmpfs |
 | [cached-input-kills](bug-cached-input-kills.md) | Runners' file caches filled a host |
@@ -27,6 +28,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [cancelled-line](bug-cancelled-line.md) | The shell got a line that had been cancelled, or that a confined job had changed |
 | [chains-never-start](bug-chains-never-start.md) | Processes were held for ever while a script looked at their progress |
 | [child-signal-thread](bug-child-signal-thread.md) | SIGCHLD went to an idle thread |
+| [closed-in-write](bug-closed-in-write.md) | A blocked write comes up short if another thread closes its descriptor |
 | [confined-in-tmp](bug-confined-in-tmp.md) | A confined job lost what it wrote in its working folder |
 | [confined-input-pipe](bug-confined-input-pipe.md) | A confined job could write to its input |
 | [confined-job-control](bug-confined-job-control.md) | A shell inside a confined job has no job control |
@@ -46,6 +48,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [ctrl-c-hangs-pool](bug-ctrl-c-hangs-pool.md) | Ctrl-C hung a Python pool |
 | [ctrl-c-lost](bug-ctrl-c-lost.md) | Held Python workers did not hear Ctrl-C |
 | [ctrl-c-miscounted](bug-ctrl-c-miscounted.md) | A delayed Ctrl-C was lost or doubled |
+| [ctrl-c-overtaken](bug-ctrl-c-overtaken.md) | A delayed SIGINT is overtaken by its sender's later writes |
 | [cut-source-set-up](bug-cut-source-set-up.md) | The fault matrix failed while it was setting up |
 | [deleted-scratch](bug-deleted-scratch.md) | The keeper held every mapped file until the job ended |
 | [dropped-from-below](bug-dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
@@ -58,7 +61,10 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [exec-in-map](bug-exec-in-map.md) | An exec was killed because another thread had just mapped a file |
 | [exec-takes-registers](bug-exec-takes-registers.md) | A set-uid program got the registers of the thread that it replaced |
 | [exit-in-move-time](bug-exit-in-move-time.md) | `wait4` left out the time away of a child that ended in a move |
+| [exit-signal](bug-exit-signal.md) | A threaded child with an unusual exit signal killed its whole job |
+| [exit-signal-kills](bug-exit-signal-kills.md) | A child's exit signal can end its keeper |
 | [false-137](bug-false-137.md) | A job that ended on a full disk was later listed as killed |
+| [family-on-disk](bug-family-on-disk.md) | A family that has been on the disk may no longer fit anywhere |
 | [fast-owner](bug-fast-owner.md) | An owner who takes memory at the machine's speed kills a guest |
 | [filtered-reader](bug-filtered-reader.md) | A reader with a seccomp filter of its own missed the CPU time used away |
 | [first-departure](bug-first-departure.md) | A job's first move cut short the waits of its other processes |
@@ -66,6 +72,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [fork-after-kill](bug-fork-after-kill.md) | A child outlived a signal to its group |
 | [fork-on-disk](bug-fork-on-disk.md) | A guest on the disk stood still at a fork |
 | [forked-again](bug-forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
+| [full-beside-spinner](bug-full-beside-spinner.md) | A process that fills its home is held for as long as a sibling computes |
 | [full-disk-host](bug-full-disk-host.md) | A host that failed every move was chosen for ever |
 | [granted-core-idle](bug-granted-core-idle.md) | A core that was granted to callers stayed nearly idle |
 | [growers-wait](bug-growers-wait.md) | Held processes that would grow got next to no turns |
@@ -109,12 +116,14 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [knock-elsewhere](bug-knock-elsewhere.md) | A member can have a host knock at other addresses |
 | [lagging-logged-time](bug-lagging-logged-time.md) | Under `--recover`, `time()` still turned to the next second 20 ms late |
 | [lagging-time](bug-lagging-time.md) | `time()` turned to the next second 20 ms late |
+| [large-growers-wait](bug-large-growers-wait.md) | Held processes that would together fill their home get next to no turns |
 | [last-memory-hang](bug-last-memory-hang.md) | One large simulation was held for ever on an idle home |
 | [late-child-handler](bug-late-child-handler.md) | A threaded parent never got its SIGCHLD |
 | [late-growth](bug-late-growth.md) | A guest that grew fast was killed |
 | [late-sample-kills](bug-late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
 | [late-sampled-growth](bug-late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
 | [limited-from-outside](bug-limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
+| [limited-from-shell](bug-limited-from-shell.md) | A guest whose limit was lowered from outside its job cannot come home |
 | [log-unwritten](bug-log-unwritten.md) | A job was not told that its logs could not be written |
 | [long-job-status](bug-long-job-status.md) | A long job that had ended well was listed as killed after a power cut |
 | [long-options](bug-long-options.md) | Very long options hung `roam run`, or left files behind |
@@ -159,6 +168,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [private-mount](bug-private-mount.md) | A program on a private FUSE mount stayed at home |
 | [proc-cpu-time](bug-proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
 | [profile-wrong-thread](bug-profile-wrong-thread.md) | A profiler's signals all went to the main thread |
+| [read-into-mapping](bug-read-into-mapping.md) | A large read into a file's mapping was held for as long as a sibling computed |
 | [recalled-parent](bug-recalled-parent.md) | A large parent that had to come home saw its lost child late |
 | [recalled-writer](bug-recalled-writer.md) | A large parent whose writable mapping is stale sees a lost child late |
 | [recovered-cpu-time](bug-recovered-cpu-time.md) | `/proc/PID/stat` fell to the deputy's time while a host was silent |
@@ -167,6 +177,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [recovery-without-room](bug-recovery-without-room.md) | A process was not recovered if memory was full for a moment |
 | [recvmmsg-hangs](bug-recvmmsg-hangs.md) | A `recvmmsg` that had timed out was made again |
 | [refused-futex](bug-refused-futex.md) | A long futex wait that Linux refuses was carried out |
+| [regrown-from-outside](bug-regrown-from-outside.md) | Changed pages outlive a truncation by a process outside the job |
 | [regrown-map](bug-regrown-map.md) | Changed pages of a private mapping outlived a truncation |
 | [reload-stops-node](bug-reload-stops-node.md) | A reload with a wrong setting stopped the node |
 | [reload-wrong-cgroup](bug-reload-wrong-cgroup.md) | A reload with a wrong `guests_cgroup` stopped the node |
@@ -225,9 +236,12 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [stalled-pool](bug-stalled-pool.md) | A pool of 600 workers stood still on idle nodes |
 | [starved-by-owner](bug-starved-by-owner.md) | A guest stayed with its host's busy owner while its home was busy too |
 | [starved-calls](bug-starved-calls.md) | A runner with a small part of the CPU never took up a call again |
+| [starved-cpu-timer](bug-starved-cpu-timer.md) | A CPU timer hardly ever expired under `--shuffle 0` |
 | [starved-guests-lost](bug-starved-guests-lost.md) | A busy owner cost honest guests their lease |
 | [starved-on-a-home](bug-starved-on-a-home.md) | A guest on a colleague's busy home got no CPU time for good |
+| [starved-thread](bug-starved-thread.md) | A thread at home stood still for good beside many that poll |
 | [steered-notice](bug-steered-notice.md) | A link could lead word of a loss to another terminal |
+| [still-stored-from-outside](bug-still-stored-from-outside.md) | A private mapping misses stores from outside the job while their writer keeps its mapping |
 | [stop-seen-early](bug-stop-seen-early.md) | A process ran on after its parent had seen it stop |
 | [stored-from-outside](bug-stored-from-outside.md) | A private mapping missed stores by a process outside the job |
 | [strict-overcommit](bug-strict-overcommit.md) | A guest is killed on a host that is near its limit under strict overcommit |
@@ -236,9 +250,11 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [stuck-guest](bug-stuck-guest.md) | A guest could take the owner's CPU time |
 | [swapped-descriptor](bug-swapped-descriptor.md) | The keeper could be made to read its own `/proc` for a process |
 | [terminal-answer](bug-terminal-answer.md) | A confined job could have the terminal emulator type into the shell |
+| [terminal-answer-left](bug-terminal-answer-left.md) | A confined job can still have the terminal emulator answer into the shell |
 | [terminal-read](bug-terminal-read.md) | An ignored signal cut a raw terminal's read short |
 | [threaded-terminal](bug-threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [timeout-while-held](bug-timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
+| [timer-id-as-sender](bug-timer-id-as-sender.md) | A POSIX timer's signal lost its details if the timer's ID was the keeper's PID |
 | [tiny-stack](bug-tiny-stack.md) | A patched call wrote below a very small stack |
 | [trickling-terminal](bug-trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |
 | [truncated-map](bug-truncated-map.md) | A process could not come home to a file that had shrunk |
@@ -250,6 +266,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Bugs
 | [unequal-shares](bug-unequal-shares.md) | A researcher with several jobs keeps more than an equal share |
 | [unfinished-calls](bug-unfinished-calls.md) | Four calls were not resumed exactly |
 | [unmap-and-fork](bug-unmap-and-fork.md) | A child had a mapping that its deputy lacked |
+| [unseen-growth](bug-unseen-growth.md) | Growth at home that only samples see can get a worker killed |
 | [untraced-child](bug-untraced-child.md) | An untraced child could not write, sleep or exec |
 | [untraced-clone3](bug-untraced-clone3.md) | An untraced child of `clone3` got ENOSYS |
 | [unwaited-cpu-time](bug-unwaited-cpu-time.md) | Children that nobody waited for counted in `RUSAGE_CHILDREN` |

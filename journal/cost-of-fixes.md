@@ -50,12 +50,18 @@ The pool is lower again, by ten points in the median.
 | under `--recover`, a `time()` in the first six ticks of a second | waits for the rest of them | [lagging-logged-time](bug-lagging-logged-time.md) |
 | a private `mmap` of 2 MB or more at home | a stop | [small-pieces-fill-home](bug-small-pieces-fill-home.md) |
 | at home, a `clone3`, a `signalfd`, a shared writable mapping of a file, a wait for an io_uring, a large `mremap` or `mprotect` | a stop | [untraced-clone3](bug-untraced-clone3.md), [signalfd-cpu-time](bug-signalfd-cpu-time.md), [mapped-both-ways](bug-mapped-both-ways.md), [ring-wait](bug-ring-wait.md), [late-sampled-growth](bug-late-sampled-growth.md) |
+| a `brk` at home | a stop: short commands take some 10% longer, and a loop of small `malloc`s 22% | [late-sampled-growth](bug-late-sampled-growth.md) |
+| a `read` at home | 45 ns more | the same |
 
 ## Availability
 - Held processes' turns take up to a quarter of home's cores, and a large process waits 2 s or more for home's last memory.
 - While a file server is mounted, each deputy has one more thread.
 - A lost process that is larger than every remaining node [waits for a larger one](bug-replay-too-large.md), and so does its parent.
 - Guests go to the disk sooner for an owner who grows fast, sometimes without need. In one trial he kept 79 to 90% of his core meanwhile, against 91 to 96% before ([fast-owner](bug-fast-owner.md)).
+- On a home that its own job has largely filled, an allocation can [wait for 10 s](bug-trusted-allocation-kills.md). A move to a host that has filled meanwhile [fails](bug-crowded-arrival.md).
+- A blocked write that has been [cut](bug-blocked-writes-fill-home.md) crosses the link again.
+- A confined job [cannot set the terminal's title or the clipboard](bug-terminal-answer.md), or show links and pictures.
+- A job that a power cut has killed has [an unknown status](bug-long-job-status.md), and no longer 137.
 
 ## Protocol
 The protocol's digest has changed, so a node with these fixes exchanges no work with one without. The upgrade waits for a node's jobs to end, as any such upgrade does.
