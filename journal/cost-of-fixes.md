@@ -38,6 +38,17 @@ And after the fixes to replays, clocks, mappings and held processes. The end of 
 
 The pool is lower again, by ten points in the median.
 
+And after the fixes that stop each `brk` and move the stub's frame. Every result was the native one, and 81 to 84% of the CPU time was spent away:
+
+| workload | `dc0dbba` | `fd4e770` |
+|---|---|---|
+| farm | 0.983; 0.988; 0.998 | 0.964; 0.962; 0.994 |
+| sweep | 0.928; 1.031; 0.955 | 0.908; 0.934; 1.082 |
+| pool | 0.878; 0.883; 0.781 | 0.874; 0.796; 0.863 |
+| threads | 0.920; 0.915; 0.904 | 0.877; 0.968; 0.933 |
+
+Over the last three comparisons, the pool's median is 0.88 at `dc0dbba` and 0.82 with the fixes, in nine runs each.
+
 ## Single calls
 | what | cost | for |
 |---|---|---|
