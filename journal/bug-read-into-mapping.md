@@ -14,3 +14,15 @@ A read whose buffer begins in a shared mapping is not asked about (`home/src/pro
 
 ## Cost
 One look at the mappings for each read of 16 MB or more. A read into shared memory that has no disk behind it is again seen only by samples.
+
+## What is left
+Only the buffer's first page is looked at. One that begins in private memory and goes on in a shared mapping is still held.
+
+## Attacks
+A second reader ran these on nodes of 1 GB, and found nothing that the fix has made worse.
+
+| attack | result |
+|---|---|
+| Three workers read 500 MB each into private memory of which only the first page is shared, so that the read is not asked about. Three hosts are idle | All ended well, in 4 runs of 4 |
+| The same, with all of it shared and anonymous | One was killed, in 4 runs of 4. So it was in 4 of 4 before this fix, when such reads were still asked about |
+| The case's read of 1,200 MB with a private first page, beside a sibling that computes | On a lone node it had not ended after 20 s, against 3 s natively. With idle hosts it took 4 s. One run each |

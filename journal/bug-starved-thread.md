@@ -22,4 +22,17 @@ A keeper or runner that cannot keep up attends to nothing else while it collects
 Such a program is still slow at home. The 200 threads take 4 s to start, and their sleeps last several milliseconds or more.
 
 ## Attacks
-Only by the author. Beside 300 threads that poll, `roam ps` answered, a move away and one home took 0.3 s each, and SIGTERM acted within a second. The case's program also ends under `--on`.
+The author's: beside 300 threads that poll, `roam ps` answered, a move away and one home took 0.3 s each, and SIGTERM acted within a second. The case's program also ends under `--on`.
+
+A second reader looked for a sweep that never ends, or that costs a lease, and found neither. Each of these ran once, on two nodes that had four cores together:
+
+| threads, most of which sleep for 500 µs in a loop | where | the first thread's longest sleep of 1 ms |
+|---|---|---|
+| 1,500, of which every eighth makes and joins threads, for 12 s | at home | 4.0 s |
+| 900 of the same mix, for 15 s, beside a sibling that computes | `--on` | 0.6 s |
+| 1,500 that only sleep, for 20 s, beside such a sibling | `--on` | 2.1 s |
+
+All ended well, and `roam ps` answered within a second meanwhile. The guests were still on their host when it was asked, 12 and 20 s into those runs.
+
+By reading only: the last part of a sweep lets nobody go on but an unclaimed thread that is exiting, and a newborn stops before it can make others. So it ends.
+A keeper that is saturated at home while its job also has guests was not tried.

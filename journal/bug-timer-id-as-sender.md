@@ -16,4 +16,9 @@ The code must be `SI_USER` too.
 None.
 
 ## Attacks
-None by anyone but the fix's author.
+A second reader found nothing. These gave the native details with `--on` and with `--shuffle 5`, in one run each:
+- POSIX timers with every ID up to beyond the program's PID, which raise SIGPROF, SIGVTALRM and SIGXCPU in turn, read from a signalfd, which the case does not try;
+- each of these signals from the program itself, by `kill`, `raise` and `sigqueue`;
+- both CPU timers through a signalfd and `sigwaitinfo`, and the SIGXCPU of a limit through `sigwaitinfo`. They still come from the kernel.
+
+By reading only: all three places that amend details now look at the code. Signals of descriptors (`F_SETSIG`) were not run.
