@@ -138,6 +138,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [mapped-both-ways](bug-mapped-both-ways.md) | A private mapping missed stores through a shared one |
 | [metrics-name-users](bug-metrics-name-users.md) | The page of metrics named users |
 | [missed-wakeup](bug-missed-wakeup.md) | A process slept through a semaphore that became zero |
+| [mixed-read-buffer](bug-mixed-read-buffer.md) | A read into a mostly shared buffer is held for memory that it does not need |
 | [move-drives-terminal](bug-move-drives-terminal.md) | An error could carry a user's escape sequences to root's terminal |
 | [mutual-reach](bug-mutual-reach.md) | Two MPI ranks that read each other during their moves hung |
 | [narrow-host-idle](bug-narrow-host-idle.md) | A host with fewer cores than a process's threads was never used |
@@ -212,6 +213,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [rewritten-input](bug-rewritten-input.md) | A program that overwrote its mapped input left it empty |
 | [ring-wait](bug-ring-wait.md) | An ignored signal made a wait for an io_uring fail |
 | [sanitizer-lost](bug-sanitizer-lost.md) | A program built with a sanitizer was lost |
+| [shared-growth-kills](bug-shared-growth-kills.md) | Workers that fill their home with shared memory are killed |
 | [shared-pipe-reopened](bug-shared-pipe-reopened.md) | The writer of a pipe that a confined job shares cannot open it again |
 | [sibling-left-behind](bug-sibling-left-behind.md) | One of three processes on two cores could fall far behind |
 | [sigchld-cpu-time](bug-sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
@@ -255,6 +257,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [threaded-terminal](bug-threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [timeout-while-held](bug-timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
 | [timer-id-as-sender](bug-timer-id-as-sender.md) | A POSIX timer's signal lost its details if the timer's ID was the keeper's PID |
+| [timer-runs-ahead](bug-timer-runs-ahead.md) | On a host, a CPU timer runs ahead of the CPU clock |
 | [tiny-stack](bug-tiny-stack.md) | A patched call wrote below a very small stack |
 | [trickling-terminal](bug-trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |
 | [truncated-map](bug-truncated-map.md) | A process could not come home to a file that had shrunk |
