@@ -5,6 +5,45 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
+## At 840664f
+Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 405 faults, 3,747 processes, 3,043 moves seen. The last column names rows of the list.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 5008 small | 28 | 186 | 252 | 24 | 0 | 55% | nothing |
+| 5008 small `--recover` | 27 | 97 | 279 | 1 | 14 | 52% | nothing |
+| 5009 large | 17 | 178 | 43 | 12 | 0 | 54% | nothing |
+| 5009 large `--recover` | 15 | 135 | 49 | 2 | 9 | 51% | V1 |
+| 5010 brisk | 98 | 360 | 316 | 111 | 0 | 57% | nothing |
+| 5010 brisk `--recover` | 101 | 216 | 495 | 36 | 87 | 64% | nothing |
+| 5011 tight | 14 | 113 | 41 | 5 | 0 | 57% | nothing |
+| 5011 tight `--recover` | 13 | 82 | 54 | 0 | 2 | 68% | nothing |
+| 5012 mixed | 17 | 185 | 102 | 11 | 0 | 65% | nothing |
+| 5012 mixed `--recover` | 16 | 184 | 132 | 2 | 12 | 63% | nothing |
+| 5013 calm | 1 | 53 | 14 | 0 | 0 | 94% | nothing |
+| 5013 calm `--recover` | 1 | 43 | 12 | 0 | 0 | 96% | nothing |
+| 5014 crowd | 20 | 831 | 613 | 110 | 0 | 75% | nothing |
+| 5014 crowd `--recover` | 21 | 656 | 601 | 10 | 124 | 71% | nothing |
+| 5015 packed | 8 | 243 | 21 | 2 | 0 | 57% | nothing |
+| 5015 packed `--recover` | 8 | 185 | 19 | 0 | 1 | 65% | A2, P4 |
+
+`commands`: all 32 held.
+
+| run | what the record shows | cause |
+|---|---|---|
+| 5009 `--recover` | a process with one thread lost its host just after it had reaped its child. Three replays all differed at that `wait4`, and it ended by SIGPWR | **new and open**, without a case: [replay-stale-output](bug-replay-stale-output.md). ae7be01 has it too |
+| 5015 `--recover` | the kernel killed six processes at two homes of 1,200 MB: three from 18.4 to 19.7 s, one at 22.5 s, and two at 55.3 and 57.3 s. It first killed runners there, which cost no guest. Each time a guest of some 200 MB was being copied home, and two of the six were such guests. Meanwhile other workers grew, by touching memory that their parent had reserved or that they shared with it | **open**. By its likeness it is the known `unseen-growth` beside a return home, as in seed 4007 below. The record does not show what the keepers had granted. Natively the jobs would not have fitted in their homes |
+
+To learn whether the fixes since ae7be01 had caused those kills, 16 further packed seeds were run with `--recover`, once each, with the two programs side by side. They do not count in the list.
+
+| at | held | broke P4, and how often |
+|---|---|---|
+| ae7be01 | 5031, 5055, 5071, 5095, 5111, 5135 | 5047 (1), 5119 (1) |
+| 840664f | 5063, 5087, 5103 | 5023 (1), 5039 (2), 5079 (2), 5127 (4), 5143 (2) |
+
+The first breach of each run was a kill on one of the two homes, in 5127 that of a guest. These records were not read further. So the bug is older than those fixes, but **they may have made it more frequent**:
+five runs in eight against two in eight. Chance alone gives such a difference about one time in six, and the seeds differ. No commit has been singled out. Those that changed the granting of memory are 0e69801, fcd5773, 7c291ba, 41c4312 and 55707cf.
+
 ## At ae7be01
 Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 416 faults, 3,687 processes, 2,828 moves seen. The last column names rows of the list.
 
