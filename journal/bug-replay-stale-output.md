@@ -13,7 +13,7 @@ The program had not initialised the buffer. Its machine code shows that an earli
 None has been made. Such buffers could be left out of the digest where the kernel only writes them. The logged reply must then not put the first run's leftovers back into bytes that the kernel left alone.
 
 ## Test
-There is no case yet. A program that is moved to a host, puts a result of `rdrand` into a `struct rusage`, calls `wait4(-1, NULL, WNOHANG, &used)` and then has its body killed shows the bug:
+`tests/cases/replay-stale-output`, which is expected to fail. A program that is moved to a host, puts a result of `rdrand` into a `struct rusage`, calls `wait4(-1, NULL, WNOHANG, &used)` and then has its body killed shows the bug:
 
 | | ae7be01 | 840664f |
 |---|---|---|

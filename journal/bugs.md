@@ -205,6 +205,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [replay-pid-taken](bug-replay-pid-taken.md) | A replay failed on the host where its own child ran |
 | [replay-skips-work](bug-replay-skips-work.md) | A replay left out work that a signal or another thread had ended |
 | [replay-slow-phase](bug-replay-slow-phase.md) | A slowed replay did less of other work that a timer ends (**partly open**) |
+| [replay-stale-output](bug-replay-stale-output.md) | Leftover bytes in an output buffer cost a recovery |
 | [replay-timed-threads](bug-replay-timed-threads.md) | Recovered threads reported work that had taken no time |
 | [replay-too-large](bug-replay-too-large.md) | A process that fitted on no node waited for ever |
 | [reserve-kills-guest](bug-reserve-kills-guest.md) | Raising the reserve killed guests |

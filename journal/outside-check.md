@@ -31,7 +31,7 @@ Each run had six cores of its own, so that each node had 0.9 of one. Nothing was
 
 | run | what the record shows | cause |
 |---|---|---|
-| 5009 `--recover` | a process with one thread lost its host just after it had reaped its child. Three replays all differed at that `wait4`, and it ended by SIGPWR | **new and open**, without a case: [replay-stale-output](bug-replay-stale-output.md). ae7be01 has it too |
+| 5009 `--recover` | a process with one thread lost its host just after it had reaped its child. Three replays all differed at that `wait4`, and it ended by SIGPWR | **new and open:** [replay-stale-output](bug-replay-stale-output.md). ae7be01 has it too |
 | 5015 `--recover` | the kernel killed six processes at two homes of 1,200 MB: three from 18.4 to 19.7 s, one at 22.5 s, and two at 55.3 and 57.3 s. It first killed runners there, which cost no guest. Each time a guest of some 200 MB was being copied home, and two of the six were such guests. Meanwhile other workers grew, by touching memory that their parent had reserved or that they shared with it | **open**. By its likeness it is the known `unseen-growth` beside a return home, as in seed 4007 below. The record does not show what the keepers had granted. Natively the jobs would not have fitted in their homes |
 
 To learn whether the fixes since ae7be01 had caused those kills, 16 further packed seeds were run with `--recover`, once each, with the two programs side by side. They do not count in the list.
