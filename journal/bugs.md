@@ -155,6 +155,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [overflow-hangs](bug-overflow-hangs.md) | A process that overflowed its stack never ended |
 | [overflowed-stack](bug-overflowed-stack.md) | A SIGSEGV handler without room was started again and again |
 | [own-job-kills-guest](bug-own-job-kills-guest.md) | A job's process took its home's last memory from a guest |
+| [packed-home-kills](bug-packed-home-kills.md) | A fix has made kills on a packed home more frequent |
 | [paged-sparse](bug-paged-sparse.md) | A guest with a huge, sparse mapping could not come back from the disk |
 | [parent-on-disk](bug-parent-on-disk.md) | A guest on the disk saw no lost child and ran no handler |
 | [partly-regrown-map](bug-partly-regrown-map.md) | Changed pages of a private mapping outlived a truncation that did not empty the file |

@@ -43,6 +43,7 @@ To learn whether the fixes since ae7be01 had caused those kills, 16 further pack
 
 The first breach of each run was a kill on one of the two homes, in 5127 that of a guest. These records were not read further. So the bug is older than those fixes, but **they may have made it more frequent**:
 five runs in eight against two in eight. Chance alone gives such a difference about one time in six, and the seeds differ. No commit has been singled out. Those that changed the granting of memory are 0e69801, fcd5773, 7c291ba, 41c4312 and 55707cf.
+Further runs with equal seeds [confirmed the rise, and narrowed it down](bug-packed-home-kills.md).
 
 ## At ae7be01
 Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 416 faults, 3,687 processes, 2,828 moves seen. The last column names rows of the list.
