@@ -80,6 +80,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [guarded-signal-stack](bug-guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
 | [guests-arguments](bug-guests-arguments.md) | A host's users could read guests' command lines |
 | [handler-in-vdso](bug-handler-in-vdso.md) | A handler returned into the middle of a redirected vDSO |
+| [hashing-test](bug-hashing-test.md) | A test of hashing keepers no longer made them hash |
 | [held-cpu-timer](bug-held-cpu-timer.md) | A process that had been held never handled its CPU timer's signal |
 | [held-for-a-dead-host](bug-held-for-a-dead-host.md) | A held process that was to go to a dead host could not be woken |
 | [held-outruns-kill](bug-held-outruns-kill.md) | A held process with threads outran a fatal signal |
