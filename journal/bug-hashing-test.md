@@ -8,7 +8,9 @@ Its processes mapped new sparse memfds of 2 GB. Since [written-memfd](bug-writte
 and the test passed only if it happened to see 40 more threads before that.
 
 ## Fix
-The test was wrong, and now maps sparse files in `/tmp`, which are hashed. Its counts, sizes and limits are as before. It also checks that no process has come home.
+The test was wrong, and now maps sparse files in `/tmp`, which are hashed. Its counts, sizes and limits are as before. It also checks that none of the processes that are still listed is at home.
+
+A second reader, who did not run it, found it as strict as the old one. The added check can miss a process that has come home and already ended.
 
 ## Test
 That test. With the files it passed 42 times in 42, with 14 side by side.
