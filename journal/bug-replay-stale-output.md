@@ -9,13 +9,21 @@ In seed 5009 of [the outside check](outside-check.md), at 840664f, a process wit
 The program had not initialised the buffer. Its machine code shows that an earlier function had left a result of `rdrand` at that place on the stack. The kernel never reads the buffer, so the request did not depend on `rdrand`, and
 [the exception for that](../docs/recovery.md#what-is-not-recovered) does not apply. The table has had that entry since 9543904.
 
-## Attempt
-None has been made. Such buffers could be left out of the digest where the kernel only writes them. The logged reply must then not put the first run's leftovers back into bytes that the kernel left alone.
+## Fix
+The table now tells buffers that the kernel never reads (`Arg::Overwrite`) from real updates, and the digest leaves their old bytes out.
+
+That alone would give wrong answers. A reply has only the bytes that changed, so one that the kernel wrote with the value that it already had would be missing in a replay with other leftovers. Sending the whole buffer back would put the
+first run's leftovers where the kernel wrote nothing. So each such buffer also says which of its bytes a call has written, given its result (`Written`, `protocol/src/marshal/leftovers.rs`). Those come back even if they have not changed.
+
+This covers `wait4`, `waitid`, the time left of a sleep, `revents`, socket addresses and options, control messages, the flags and padding of a received `msghdr`, the listed `ioctl`s that only answer, and the other calls that fill one structure.
+Lengths, descriptors and events beside them still count. Without `--recover`, replies are as before.
 
 ## Test
-`tests/cases/replay-stale-output`, which is expected to fail. A program that is moved to a host, puts a result of `rdrand` into a `struct rusage`, calls `wait4(-1, NULL, WNOHANG, &used)` and then has its body killed shows the bug:
+`tests/cases/replay-stale-output`, which also checks that the replay keeps its own leftovers. `marshal::leftovers` makes real calls whose buffers already hold the answer, and replays them into other leftovers.
 
-| | ae7be01 | 840664f |
-|---|---|---|
-| with that result in the buffer | lost for that reason, 3 times in 3 | the same |
-| with a clear buffer | recovered, 3 times in 3 | the same |
+## Cost
+Protocol: a packet has a new kind of watch. Under `--recover` a reply and its entry in the log have the unchanged bytes too, which for `poll` is some five bytes for each descriptor.
+
+## What is left
+Old bytes still count where the result does not tell what was written: `recv` with `MSG_TRUNC`, `msgrcv` with `MSG_COPY`, the old `getdents`, `syslog`, `sched_getattr`, `name_to_handle_at`, `PR_GET_AUXV`, `SIOCGIFCONF`, `FS_IOC_GETVERSION`, the calls about
+security modules, and any call that also has a bad pointer. So does the padding of a real input. That can cost a recovery, but no answer.

@@ -16,7 +16,9 @@ int main(int count, char **words) {
     printf("%d\n", getpid());
     await("go");
     while (count == 1 && !_rdrand64_step((unsigned long long *)&used.ru_maxrss)) {}
+    volatile long leftover = used.ru_maxrss;
     wait4(-1, NULL, WNOHANG, &used);
     puts("ready");
     await("end");
+    return used.ru_maxrss != leftover;
 }

@@ -20,6 +20,8 @@ pub enum Arg {
     /// Bytes that the kernel may read, and may write in any pattern, whatever the result. They travel to home, and
     /// those that changed travel back. This is exact for every flat buffer; `In` and `Out` are merely cheaper.
     Update(Len),
+    /// Carried as an `Update`, but the kernel never reads it. What it held before is no part of the request, and may differ in a replay.
+    Overwrite(Len, Written),
     /// This many structures that hold pointers.
     Records(Len, &'static Record),
 }
@@ -40,6 +42,28 @@ pub enum Filled {
     Entries,
 }
 
+/// Which bytes of an [`Arg::Overwrite`] a call has written. A comparison misses those that already had their new value, and a replay needs them too.
+#[derive(Clone, Copy, Debug, PartialEq, Hash, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Written {
+    /// None: this is padding.
+    Never,
+    OnSuccess,
+    IfPositive,
+    IfInterrupted,
+    /// On success, as many as its length then says.
+    Counted,
+    /// As `Counted`, in control messages, whose padding the kernel leaves alone.
+    Control,
+    /// The six fields of a `siginfo_t` that `waitid` sets, whatever its result.
+    ChildInfo,
+    /// All, if `waitid` has put a signal into its third argument.
+    WithChild,
+    /// On success, as many sets as `capget`'s first argument asks for.
+    Capabilities,
+    /// The `revents` of each `pollfd`. The other fields are inputs.
+    Events,
+}
+
 /// A structure that holds pointers.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Record {
@@ -48,6 +72,8 @@ pub struct Record {
     pub pointers: &'static [(usize, Arg)],
     /// The offset and size of each field that the kernel may write.
     pub updated: &'static [(usize, usize)],
+    /// The offset and size of each field that the kernel never reads.
+    pub unread: &'static [(usize, usize, Written)],
     /// The offset of a 32-bit field that stands for the call's result for this record's buffers, as in `recvmmsg`.
     pub result_at: Option<usize>,
 }
@@ -185,6 +211,15 @@ pub(crate) const fn updates<T>() -> Arg {
     Arg::Update(fixed(size_of::<T>() as u32))
 }
 
+/// The kernel never reads the `T`, and writes all of it if the call succeeds. Unlike `writes`, this stays exact if a driver writes less.
+pub(crate) const fn overwrites<T>() -> Arg {
+    overwrites_if::<T>(Written::OnSuccess)
+}
+
+pub(crate) const fn overwrites_if<T>(written: Written) -> Arg {
+    Arg::Overwrite(fixed(size_of::<T>() as u32), written)
+}
+
 /// The kernel writes as many bytes as the result says.
 pub(crate) const fn fills(len: Len) -> Arg {
     Arg::Out(len, Filled::Bytes)
@@ -197,6 +232,6 @@ pub(crate) const fn one(record: &'static Record) -> Arg {
 impl Record {
     /// A `T` that the kernel only reads.
     pub(crate) const fn of<T>(pointers: &'static [(usize, Arg)]) -> Record {
-        Record { size: size_of::<T>(), pointers, updated: &[], result_at: None }
+        Record { size: size_of::<T>(), pointers, updated: &[], unread: &[], result_at: None }
     }
 }

@@ -9,7 +9,7 @@ const VECTORS_IN: Arg = Records(unsigned(2).at_most(MAX_VECTORS), &VECTOR_IN);
 const VECTORS_OUT: Arg = Records(unsigned(2).at_most(MAX_VECTORS), &VECTOR_OUT);
 const OFFSET: Arg = updates::<i64>();
 const FD_SET: Arg = Update(int(0).bits());
-const POLL_FDS: Arg = Update(unsigned(1).items::<pollfd>());
+const POLL_FDS: Arg = Overwrite(unsigned(1).items::<pollfd>(), Written::Events);
 const EVENTS: Arg = Out(int(2).items::<epoll_event>(), Filled::Items(size_of::<epoll_event>() as u32));
 /// `pselect6` ran out of registers, so its mask and the mask's size come as a pair.
 const MASK_AND_SIZE: Record = Record::of::<[u64; 2]>(&[(0, SIGSET)]);
@@ -25,10 +25,10 @@ const FCNTL: Rule<Entry> = cases! {
     is!(1: F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW) => deputy(&[Fd, Int, reads::<flock>()]),
     is!(1: F_GETLK, F_OFD_GETLK) => deputy(&[Fd, Int, updates::<flock>()]),
     is!(1: F_SETOWN_EX) => deputy(&[Fd, Int, reads::<f_owner_ex>()]),
-    is!(1: F_GETOWN_EX) => deputy(&[Fd, Int, updates::<f_owner_ex>()]),
-    is!(1: F_GETOWNER_UIDS) => deputy(&[Fd, Int, updates::<[u32; 2]>()]),
+    is!(1: F_GETOWN_EX) => deputy(&[Fd, Int, overwrites::<f_owner_ex>()]),
+    is!(1: F_GETOWNER_UIDS) => deputy(&[Fd, Int, overwrites::<[u32; 2]>()]),
     is!(1: F_SET_RW_HINT, F_SET_FILE_RW_HINT) => deputy(&[Fd, Int, reads::<u64>()]),
-    is!(1: F_GET_RW_HINT, F_GET_FILE_RW_HINT) => deputy(&[Fd, Int, updates::<u64>()]),
+    is!(1: F_GET_RW_HINT, F_GET_FILE_RW_HINT) => deputy(&[Fd, Int, overwrites::<u64>()]),
     else UNKNOWN_REQUEST,
 };
 

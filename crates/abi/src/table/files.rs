@@ -38,7 +38,7 @@ calls! {
     332 statx => deputy(&[Fd, Path, Int, Int, writes::<statx>()]),
     137 statfs => deputy(&[Path, writes::<statfs>()]),
     138 fstatfs => deputy(&[Fd, writes::<statfs>()]),
-    136 ustat => deputy(&[Int, updates::<[u64; 4]>()]),
+    136 ustat => deputy(&[Int, overwrites::<[u64; 4]>()]),
     21 access => deputy(&[Path, Int]),
     269 faccessat => deputy(&[Fd, Path, Int]),
     439 faccessat2 => deputy(&[Fd, Path, Int, Int]),
@@ -82,7 +82,7 @@ calls! {
     235 utimes => deputy(&[Path, reads::<[timeval; 2]>()]),
     261 futimesat => deputy(&[Fd, Path, reads::<[timeval; 2]>()]),
     280 utimensat => deputy(&[Fd, Path, reads::<[timespec; 2]>(), Int]),
-    468 file_getattr => deputy(&[Fd, Path, Update(extensible(3)), Int, Int]),
+    468 file_getattr => deputy(&[Fd, Path, Overwrite(extensible(3), Written::OnSuccess), Int, Int]),
     469 file_setattr => deputy(&[Fd, Path, In(extensible(3)), Int, Int]),
 
     188 setxattr => deputy(&[Path, NAME, In(value(3)), Int, Int]),

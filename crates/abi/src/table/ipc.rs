@@ -28,8 +28,8 @@ calls! {
     66 semctl => cases! {
         is!(2: IPC_RMID, GETPID, GETVAL, GETNCNT, GETZCNT, SETVAL) => deputy(&[Int, Int, Int, Int]),
         is!(2: IPC_SET) => deputy(&[Int, Int, Int, reads::<semid_ds>()]),
-        is!(2: IPC_STAT, SEM_STAT, SEM_STAT_ANY) => deputy(&[Int, Int, Int, updates::<semid_ds>()]),
-        is!(2: IPC_INFO, SEM_INFO) => deputy(&[Int, Int, Int, updates::<seminfo>()]),
+        is!(2: IPC_STAT, SEM_STAT, SEM_STAT_ANY) => deputy(&[Int, Int, Int, overwrites::<semid_ds>()]),
+        is!(2: IPC_INFO, SEM_INFO) => deputy(&[Int, Int, Int, overwrites::<seminfo>()]),
         is!(2: GETALL, SETALL) => home("takes a buffer whose size only the kernel knows"),
         else UNKNOWN_REQUEST,
     },
@@ -43,8 +43,8 @@ calls! {
     71 msgctl => cases! {
         is!(1: IPC_RMID) => deputy(&[Int, Int]),
         is!(1: IPC_SET) => deputy(&[Int, Int, reads::<msqid_ds>()]),
-        is!(1: IPC_STAT, MSG_STAT, MSG_STAT_ANY) => deputy(&[Int, Int, updates::<msqid_ds>()]),
-        is!(1: IPC_INFO, MSG_INFO) => deputy(&[Int, Int, updates::<msginfo>()]),
+        is!(1: IPC_STAT, MSG_STAT, MSG_STAT_ANY) => deputy(&[Int, Int, overwrites::<msqid_ds>()]),
+        is!(1: IPC_INFO, MSG_INFO) => deputy(&[Int, Int, overwrites::<msginfo>()]),
         else UNKNOWN_REQUEST,
     },
 
@@ -58,16 +58,16 @@ calls! {
     31 shmctl => cases! {
         is!(1: IPC_RMID, SHM_LOCK, SHM_UNLOCK) => deputy(&[Int, Int]),
         is!(1: IPC_SET) => deputy(&[Int, Int, reads::<shmid_ds>()]),
-        is!(1: IPC_STAT, SHM_STAT, SHM_STAT_ANY) => deputy(&[Int, Int, updates::<shmid_ds>()]),
-        is!(1: IPC_INFO) => deputy(&[Int, Int, updates::<[u64; 9]>()]),
-        is!(1: SHM_INFO) => deputy(&[Int, Int, updates::<[u64; 6]>()]),
+        is!(1: IPC_STAT, SHM_STAT, SHM_STAT_ANY) => deputy(&[Int, Int, overwrites::<shmid_ds>()]),
+        is!(1: IPC_INFO) => deputy(&[Int, Int, overwrites::<[u64; 9]>()]),
+        is!(1: SHM_INFO) => deputy(&[Int, Int, overwrites::<[u64; 6]>()]),
         else UNKNOWN_REQUEST,
     },
 
     240 mq_open => deputy(&[Path, Int, Int, reads::<mq_attr>()]),
     241 mq_unlink => deputy(&[Path]),
     242 mq_timedsend => deputy(&[Fd, In(size(2)), Int, Int, reads::<timespec>()]),
-    243 mq_timedreceive => deputy(&[Fd, fills(size(2)), Int, updates::<u32>(), reads::<timespec>()]),
+    243 mq_timedreceive => deputy(&[Fd, fills(size(2)), Int, overwrites::<u32>(), reads::<timespec>()]),
     244 mq_notify => cases! {
         null(1, "no event") => deputy(&[Fd, Int]),
         else home("takes a value that may or may not be a pointer"),

@@ -53,7 +53,7 @@ const FUTEX: Rule<Entry> = cases! {
 };
 
 /// The policy of a thread is kept by its deputy; the policy of an address is not.
-const NODES: Arg = Update(size(2).nodes().at_most(4096));
+const NODES: Arg = Overwrite(size(2).nodes().at_most(4096), Written::OnSuccess);
 
 calls! {
     12 brk => BODY,
@@ -88,7 +88,7 @@ calls! {
     238 set_mempolicy => deputy(&[Int, In(size(2).nodes().at_most(4096)), Int]),
     239 get_mempolicy => cases! {
         has!(4: MPOL_F_ADDR) => PLACES,
-        else deputy(&[updates::<i32>(), NODES, Int, Int, Int]),
+        else deputy(&[overwrites::<i32>(), NODES, Int, Int, Int]),
     },
     450 set_mempolicy_home_node => PLACES,
     256 migrate_pages => PLACES,

@@ -6,10 +6,11 @@ use linux_raw_sys::general::{
 
 use super::prctl::{ARCH_PRCTL, PRCTL};
 use super::words::*;
+use crate::shape::Written::{ChildInfo, IfPositive, WithChild};
 
 const QUERY: u32 = u32::MAX;
 const KCMP_EPOLL_TFD: u32 = 7;
-const ID: Arg = updates::<u32>();
+const ID: Arg = overwrites::<u32>();
 const CAP_HEADER: Arg = updates::<__user_cap_header_struct>();
 type Capabilities = [__user_cap_data_struct; 2];
 /// The most CPUs that a kernel can be built for, as a set.
@@ -26,8 +27,8 @@ calls! {
     322 execveat => both(Duty::Exec, &[Fd, Path, Strings, Strings, Int]),
     60 exit => runner(Duty::Exit),
     231 exit_group => runner(Duty::ExitGroup),
-    61 wait4 => deputy(&[Int, updates::<i32>(), Int, updates::<rusage>()]),
-    247 waitid => deputy(&[Int, Int, updates::<siginfo>(), Int, updates::<rusage>()]),
+    61 wait4 => deputy(&[Int, overwrites_if::<i32>(IfPositive), Int, overwrites_if::<rusage>(IfPositive)]),
+    247 waitid => deputy(&[Int, Int, overwrites_if::<siginfo>(ChildInfo), Int, overwrites_if::<rusage>(WithChild)]),
     218 set_tid_address => BODY,
     434 pidfd_open => deputy(&[Int, Int]),
     438 pidfd_getfd => deputy(&[Fd, Int, Int]),
@@ -61,7 +62,7 @@ calls! {
     122 setfsuid => deputy(&[Int]),
     123 setfsgid => deputy(&[Int]),
     116 setgroups => deputy(&[Int, In(int(0).items::<u32>())]),
-    125 capget => deputy(&[CAP_HEADER, updates::<Capabilities>()]),
+    125 capget => deputy(&[CAP_HEADER, overwrites_if::<Capabilities>(Written::Capabilities)]),
     126 capset => deputy(&[CAP_HEADER, reads::<Capabilities>()]),
 
     97 getrlimit => deputy(&[Int, writes::<rlimit64>()]),

@@ -6,6 +6,7 @@ use linux_raw_sys::net::{MSG_TRUNC, mmsghdr, msghdr};
 
 use super::sockopt::{GETSOCKOPT, SETSOCKOPT};
 use super::words::*;
+use crate::shape::Written::{Never, OnSuccess};
 
 const MSG_ZEROCOPY: u32 = 0x400_0000;
 const LENDS_PAGES: Rule<Entry> = home("lends the process's own pages to a socket");
@@ -16,7 +17,7 @@ const fn address_in(len_arg: usize) -> Arg {
     In(int(len_arg).at_most(MAX_ADDRESS))
 }
 const fn address_out(len_arg: usize) -> Arg {
-    Update(int_at(len_arg).at_most(MAX_ADDRESS))
+    Overwrite(int_at(len_arg).at_most(MAX_ADDRESS), Written::Counted)
 }
 const LENGTH: Arg = updates::<i32>();
 
@@ -39,33 +40,46 @@ const SENT: Record = Record::of::<msghdr>(&[
 ]);
 const RECEIVED: Record = Record {
     updated: &[(NAME_LEN, 4), (CONTROL_LEN, 8), (FLAGS, 4)],
+    unread: &[(NAME_LEN + 4, 4, Never), (FLAGS, 4, OnSuccess), (FLAGS + 4, 4, Never)],
     ..Record::of::<msghdr>(&[
-        (NAME, Update(NAME_BYTES)),
-        (CONTROL, Update(CONTROL_BYTES)),
+        (NAME, Overwrite(NAME_BYTES, Written::Counted)),
+        (CONTROL, Overwrite(CONTROL_BYTES, Written::Control)),
         (VECTORS, Records(VECTOR_COUNT, &VECTOR_OUT)),
     ])
 };
 /// With `MSG_TRUNC` the result does not say what was written: TCP counts the bytes and throws them away.
 const TRUNCATED: Record = Record {
     pointers: &[
-        (NAME, Update(NAME_BYTES)),
-        (CONTROL, Update(CONTROL_BYTES)),
+        (NAME, Overwrite(NAME_BYTES, Written::Counted)),
+        (CONTROL, Overwrite(CONTROL_BYTES, Written::Control)),
         (VECTORS, Records(VECTOR_COUNT, &VECTOR_UPDATE)),
     ],
     ..RECEIVED
 };
 
-const EACH_SENT: Record = Record { updated: &[(MESSAGE_LEN, 4)], ..Record::of::<mmsghdr>(SENT.pointers) };
+const EACH_SENT: Record = Record {
+    updated: &[(MESSAGE_LEN, 4)],
+    unread: &[(MESSAGE_LEN, 4, OnSuccess), (MESSAGE_LEN + 4, 4, Never)],
+    result_at: Some(MESSAGE_LEN),
+    ..Record::of::<mmsghdr>(SENT.pointers)
+};
 const EACH_RECEIVED: Record = Record {
     updated: &[(NAME_LEN, 4), (CONTROL_LEN, 8), (FLAGS, 4), (MESSAGE_LEN, 4)],
+    unread: &[
+        (NAME_LEN + 4, 4, Never),
+        (FLAGS, 4, OnSuccess),
+        (FLAGS + 4, 4, Never),
+        (MESSAGE_LEN, 4, OnSuccess),
+        (MESSAGE_LEN + 4, 4, Never),
+    ],
     result_at: Some(MESSAGE_LEN),
     ..Record::of::<mmsghdr>(RECEIVED.pointers)
 };
-const EACH_TRUNCATED: Record = Record { pointers: TRUNCATED.pointers, result_at: None, ..EACH_RECEIVED };
+const EACH_TRUNCATED: Record = Record { pointers: TRUNCATED.pointers, ..EACH_RECEIVED };
 
 calls! {
     41 socket => deputy(&[Int, Int, Int]),
-    53 socketpair => deputy(&[Int, Int, Int, updates::<[i32; 2]>()]),
+    53 socketpair => deputy(&[Int, Int, Int, overwrites::<[i32; 2]>()]),
     49 bind => deputy(&[Fd, address_in(2), Int]),
     42 connect => deputy(&[Fd, address_in(2), Int]),
     50 listen => deputy(&[Fd, Int]),

@@ -79,4 +79,5 @@ pub(super) const SETSOCKOPT: Rule<Entry> = cases! {
     else SET_FLAT,
 };
 
-pub(super) const GETSOCKOPT: Rule<Entry> = flat_options!(deputy(&[Fd, Int, Int, Update(int_at(4)), updates::<i32>()]));
+pub(super) const GETSOCKOPT: Rule<Entry> =
+    flat_options!(deputy(&[Fd, Int, Int, Overwrite(int_at(4), Written::Counted), updates::<i32>()]));

@@ -33,7 +33,10 @@ fn every_call_has_exactly_one_row() {
 #[test]
 fn lengths_come_from_numbers_and_fields_lie_in_their_records() {
     fn check(name: &str, arg: &Arg, shape: &[Arg], record_size: usize) {
-        let (Arg::In(len) | Arg::Out(len, _) | Arg::Update(len) | Arg::Records(len, _)) = arg else { return };
+        let (Arg::In(len) | Arg::Out(len, _) | Arg::Update(len) | Arg::Overwrite(len, _) | Arg::Records(len, _)) = arg
+        else {
+            return;
+        };
         match len.source {
             Source::Constant(number) => assert!(number > 0, "{name}"),
             Source::Arg(index, _) => assert!(matches!(shape.get(index), Some(Arg::Int)), "{name}"),

@@ -13,7 +13,7 @@ const OWN_CPU_CLOCK: Test = is!(0: CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIM
 const CLOCK_BY_ID: Test = negative(0, "a clock named by an ID");
 const CPU_TIMER: Test = is!(0: ITIMER_VIRTUAL, ITIMER_PROF);
 const READING: &[Arg] = &[Int, writes::<timespec>()];
-const TIME_LEFT: Arg = updates::<timespec>();
+const TIME_LEFT: Arg = overwrites_if::<timespec>(Written::IfInterrupted);
 const TIMEX: Arg = updates::<libc::timex>();
 const SLEEPS_ON_CPU_TIME: Rule<Entry> = home("sleeps on a CPU clock");
 const TIMES_CPU: Rule<Entry> = pin("sets a timer on a CPU clock");
@@ -26,7 +26,7 @@ calls! {
         CLOCK_BY_ID => both(Duty::CpuClock, READING),
         else deputy(READING),
     },
-    96 gettimeofday => both(Duty::Clock, &[updates::<timeval>(), updates::<timezone>()]),
+    96 gettimeofday => both(Duty::Clock, &[overwrites::<timeval>(), overwrites::<timezone>()]),
     201 time => both(Duty::Clock, &[writes::<i64>()]),
     229 clock_getres => deputy(READING),
     227 clock_settime => deputy(&[Int, reads::<timespec>()]),
@@ -54,7 +54,7 @@ calls! {
     222 timer_create => cases! {
         OWN_CPU_CLOCK => TIMES_CPU,
         CLOCK_BY_ID => TIMES_CPU,
-        else deputy(&[Int, reads::<sigevent>(), updates::<i32>()]),
+        else deputy(&[Int, reads::<sigevent>(), overwrites::<i32>()]),
     },
     223 timer_settime => deputy(&[Int, Int, reads::<itimerspec>(), writes::<itimerspec>()]),
     224 timer_gettime => deputy(&[Int, writes::<itimerspec>()]),

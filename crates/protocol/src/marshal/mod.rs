@@ -8,6 +8,7 @@
 //! order, and whatever cannot be carried exactly is a reason to go home.
 
 mod access;
+mod leftovers;
 mod pack;
 mod packet;
 mod pieces;

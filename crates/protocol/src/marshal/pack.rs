@@ -1,7 +1,8 @@
 //! Follows a call's shape through the caller's memory, and gives each buffer a place in scratch memory.
 
-use roam_abi::shape::{Arg, Filled, Len, PATH_MAX, Record, Source, Width};
+use roam_abi::shape::{Arg, Filled, Len, PATH_MAX, Record, Source, Width, Written};
 
+use super::leftovers::Leftovers;
 use super::packet::Watch;
 use super::pieces::Span;
 use super::receipt::Target;
@@ -30,7 +31,8 @@ const LARGE: u64 = 64 << 10;
 pub fn pack(nr: u64, args: &[u64; 6], shape: &[Arg], memory: &impl Memory) -> Result<(Packet, Receipt), &'static str> {
     let mut packer = Packer::new(nr, args, memory, false).call(shape)?;
     // A call that meets a fault may have written more than its result tells.
-    if packer.may_fault && packer.packet.watches.iter().any(|watch| matches!(watch, Watch::Filled(..))) {
+    let trusts_result = |watch: &Watch| matches!(watch, Watch::Filled(..) | Watch::Overwritten(_));
+    if packer.may_fault && packer.packet.watches.iter().any(trusts_result) {
         packer = Packer::new(nr, args, memory, true).call(shape)?;
     }
     if packer.receipt.is_ambiguous() { Err(OVERLAPPING) } else { Ok((packer.packet, packer.receipt)) }
@@ -70,19 +72,26 @@ struct Packer<'a, M> {
     /// Some buffer is bad.
     may_fault: bool,
     takes_path: bool,
+    /// The offset in scratch memory of the structure whose pointer is being followed.
+    record_at: u32,
 }
 
 impl<'a, M: Memory> Packer<'a, M> {
     fn new(nr: u64, args: &'a [u64; 6], memory: &'a M, compare_all: bool) -> Self {
         let (packet, receipt, window) = (Packet::plain(nr, *args), Receipt::default(), Window::default());
-        Packer { memory, args, packet, receipt, window, compare_all, may_fault: false, takes_path: false }
+        Packer { memory, args, packet, receipt, window, compare_all, may_fault: false, takes_path: false, record_at: 0 }
     }
 
     fn call(mut self, shape: &[Arg]) -> Result<Self, Reason> {
         self.takes_path = shape.iter().any(|arg| matches!(arg, Arg::Path));
-        // Pure outputs go last, so that the inputs are one piece.
-        for outputs in [false, true] {
-            for (i, arg) in shape.iter().enumerate().filter(|(_, arg)| matches!(arg, Arg::Out(..)) == outputs) {
+        // Pure outputs go last, so that the inputs are one piece. A length goes before the buffer that it measures.
+        let turn_of = |arg: &Arg| match arg {
+            Arg::Out(..) => 2,
+            Arg::Overwrite(..) => 1,
+            _ => 0,
+        };
+        for turn in 0..=2 {
+            for (i, arg) in shape.iter().enumerate().filter(|(_, arg)| turn_of(arg) == turn) {
                 match self.follow(arg, self.args[i], &[])? {
                     Pointer::Absolute(value) => self.packet.args[i] = value,
                     Pointer::Scratch(offset) => {
@@ -110,6 +119,9 @@ impl<'a, M: Memory> Packer<'a, M> {
             Arg::In(len) => self.measured(len, record, |this, len| Ok(this.input(address, len)?.map(|it| it.span)))?,
             Arg::Out(len, filled) => self.measured(len, record, |this, len| this.output(address, len, filled))?,
             Arg::Update(len) => self.measured(len, record, |this, len| this.update(address, len))?,
+            Arg::Overwrite(len, written) => {
+                self.measured(len, record, |this, bytes| this.overwrite(address, bytes, written, len.source))?
+            }
             Arg::Records(len, layout) => self.measured(len, record, |this, len| this.records(address, len, layout))?,
         };
         Ok(span.map_or(Pointer::bad(address), |span| Pointer::Scratch(span.offset)))
@@ -171,7 +183,26 @@ impl<'a, M: Memory> Packer<'a, M> {
     fn update(&mut self, address: u64, len: u64) -> Carried {
         let Some(input) = self.input(address, len)? else { return Ok(None) };
         self.require_writable(address, len)?;
-        self.watch_changes(input, address);
+        self.packet.watches.push(Watch::Changed(input.span, input.at as u32));
+        self.receipt.targets.push(Target { span: input.span, address, compared: true });
+        Ok(Some(input.span))
+    }
+
+    fn overwrite(&mut self, address: u64, len: u64, written: Written, source: Source) -> Carried {
+        let placed = |arg: usize| (self.packet.relative_args & 1 << arg != 0).then(|| self.packet.args[arg] as u32);
+        let word_at = match (written, source) {
+            (Written::Counted | Written::Control, Source::Field(offset, _)) => Some(self.record_at + offset as u32),
+            (Written::Counted, Source::Pointee(arg)) => placed(arg),
+            (Written::Capabilities, _) => placed(0),
+            // Without its `siginfo_t`, `waitid` does not tell whether it has found a child.
+            (Written::WithChild, _) if placed(2).is_none() => return self.update(address, len),
+            (Written::WithChild, _) => placed(2),
+            _ => None,
+        };
+        let Some(input) = self.input(address, len)? else { return Ok(None) };
+        self.require_writable(address, len)?;
+        self.watch_leftovers(input, written, word_at);
+        self.receipt.targets.push(Target { span: input.span, address, compared: true });
         Ok(Some(input.span))
     }
 
@@ -186,7 +217,10 @@ impl<'a, M: Memory> Packer<'a, M> {
             for &(offset, size) in layout.updated {
                 let at = start + offset;
                 let field = Input { span: array.span.part(at..at + size), at: array.at + at };
-                self.watch_changes(field, address + at as u64);
+                if layout.unread.iter().all(|unread| unread.0 != offset) {
+                    self.packet.watches.push(Watch::Changed(field.span, field.at as u32));
+                }
+                self.receipt.targets.push(Target { span: field.span, address: address + at as u64, compared: true });
             }
         }
         let originals = self.packet.inputs.bytes[array.at..].to_vec();
@@ -196,7 +230,12 @@ impl<'a, M: Memory> Packer<'a, M> {
                 let offset = array.span.offset + (start + offset) as u32;
                 self.packet.watches.push(Watch::Message { index: index as u32, offset });
             }
+            for &(offset, size, written) in layout.unread {
+                let at = start + offset;
+                self.watch_leftovers(Input { span: array.span.part(at..at + size), at: array.at + at }, written, None);
+            }
             for (offset, arg) in layout.pointers {
+                self.record_at = array.span.offset + start as u32;
                 let pointer = self.follow(arg, word(record, *offset), record)?;
                 self.set_pointer(array.at + start + offset, pointer);
             }
@@ -283,9 +322,11 @@ impl<'a, M: Memory> Packer<'a, M> {
         if self.memory.writable(address, len) == len { Ok(()) } else { Err(PARTLY_BAD) }
     }
 
-    fn watch_changes(&mut self, input: Input, address: u64) {
-        self.packet.watches.push(Watch::Changed(input.span, input.at as u32));
-        self.receipt.targets.push(Target { span: input.span, address, compared: true });
+    fn watch_leftovers(&mut self, Input { span, at }: Input, written: Written, word_at: Option<u32>) {
+        self.packet.watches.push(match self.compare_all {
+            true => Watch::Changed(span, at as u32),
+            false => Watch::Overwritten(Leftovers { span, at: at as u32, written, word_at }),
+        });
     }
 
     fn set_pointer(&mut self, at: usize, pointer: Pointer) {

@@ -4,10 +4,12 @@
 //! packet's own stretch of scratch, or allocates more than a small multiple of that.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use roam_abi::shape::Filled;
 use serde::{Deserialize, Serialize};
 
+use super::leftovers::Leftovers;
 use super::pieces::{Pieces, Span, split};
 use super::{MAX_SIZE, Memory, Outputs};
 
@@ -30,6 +32,8 @@ pub(super) enum Watch {
     Filled(Span, Filled),
     /// Whatever differs from the input that starts at this index of `inputs.bytes`.
     Changed(Span, u32),
+    /// The same, and what the kernel is known to have written even if it does not differ.
+    Overwritten(Leftovers),
     /// The buffers that follow belong to the message with this index. If the result counts it, its length is at `offset`.
     Message {
         index: u32,
@@ -62,11 +66,26 @@ impl Packet {
         &self.args
     }
 
-    /// All of it but the registers that the call does not use, which hold whatever the program left there.
+    /// All of it but the registers that the call does not use, and the leftovers in its output buffers. Both hold whatever the program left there.
     pub fn essence(&self) -> impl Serialize {
         let Self { nr, args, relative_args, size, inputs, relative_words, watches } = self;
         let used = &args[..roam_abi::table::shape(*nr, args).map_or(args.len(), <[_]>::len)];
+        let mut inputs = Cow::Borrowed(inputs);
+        for watch in watches {
+            if let Watch::Overwritten(leftovers) = watch {
+                leftovers.erase(&mut inputs.to_mut().bytes);
+            }
+        }
         (nr, used, relative_args, size, inputs, relative_words, watches)
+    }
+
+    /// For a call that is never replayed, whose reply needs only the bytes that change.
+    pub fn ask_only_for_changes(&mut self) {
+        for watch in &mut self.watches {
+            if let Watch::Overwritten(Leftovers { span, at, .. }) = *watch {
+                *watch = Watch::Changed(span, at);
+            }
+        }
     }
 
     /// The bytes of a `write`, or of a `pwrite64` with their offset, if all of them could be read.
@@ -121,7 +140,7 @@ impl Packet {
 
     /// Frees the inputs of a call that has been laid out, unless [`Packet::gather`] needs them.
     pub fn drop_inputs(&mut self) {
-        if !self.watches.iter().any(|watch| matches!(watch, Watch::Changed(..))) {
+        if !self.watches.iter().any(|watch| matches!(watch, Watch::Changed(..) | Watch::Overwritten(_))) {
             self.inputs = Pieces::default();
         }
     }
@@ -134,12 +153,19 @@ impl Packet {
         }
         let succeeded = !(-4095..0).contains(&result);
         let count = result.max(0) as u64;
-        let mut bytes_left = count;
+        let (mut bytes_left, mut is_counted) = (count, true);
         for watch in &self.watches {
             match *watch {
-                Watch::Changed(span, at) => reader.changes(span, &self.inputs.bytes[at as usize..]),
+                Watch::Changed(span, at) => reader.changes(span, &self.inputs.bytes[at as usize..], |_| Vec::new()),
+                Watch::Overwritten(leftovers @ Leftovers { span, at, word_at, .. }) => {
+                    let word = word_at.map_or(0, |offset| reader.word(offset));
+                    let known =
+                        |after: &[u8]| if is_counted { leftovers.overwritten(after, word, result) } else { Vec::new() };
+                    reader.changes(span, &self.inputs.bytes[at as usize..], known);
+                }
                 Watch::Message { index, offset } => {
-                    bytes_left = if u64::from(index) < count { reader.word(offset).into() } else { 0 };
+                    is_counted = u64::from(index) < count;
+                    bytes_left = if is_counted { reader.word(offset).into() } else { 0 };
                 }
                 Watch::Filled(..) if !succeeded => {}
                 Watch::Filled(span, Filled::All) => reader.start(span, u64::MAX),
@@ -172,6 +198,12 @@ impl Packet {
                 watched += u64::from(span.len);
                 span.end() <= size && Span { offset: at, ..span }.end() <= self.inputs.bytes.len() as u64
             }
+            Watch::Overwritten(Leftovers { span, at, word_at, .. }) => {
+                watched += u64::from(span.len);
+                span.end() <= size
+                    && Span { offset: at, ..span }.end() <= self.inputs.bytes.len() as u64
+                    && word_at.is_none_or(|offset| Span { offset, len: 4 }.end() <= size)
+            }
             Watch::Message { offset, .. } => Span { offset, len: 4 }.end() <= size,
         };
         size <= MAX_SIZE
@@ -202,8 +234,13 @@ impl<M: Memory> Reader<'_, M> {
         }
     }
 
-    fn changes(&mut self, span: Span, before: &[u8]) {
+    /// `known` gives the parts that count even if they have not changed.
+    fn changes(&mut self, span: Span, before: &[u8], known: impl FnOnce(&[u8]) -> Vec<Range<usize>>) {
         let after = self.copy(span, u64::MAX);
+        let mut before = Cow::from(&before[..after.len()]);
+        for i in known(&after).into_iter().flatten() {
+            before.to_mut()[i] = !after[i];
+        }
         let mut from = 0;
         while let Some(start) = (from..after.len()).find(|&i| after[i] != before[i]) {
             from = (start..after.len()).find(|&i| after[i] == before[i]).unwrap_or(after.len());

@@ -3,6 +3,7 @@
 mod arena;
 mod files;
 mod filters;
+mod leftovers;
 mod packets;
 mod processes;
 mod random;

@@ -233,7 +233,12 @@ impl Body {
         match self.pack(nr, &args, memory) {
             // The memory of a body that is being killed reads as faults, and those must not become a call.
             Ok(_) if tracee.has_final_status() => bail!("it has died"),
-            Ok(packed) => Ok(Some(packed)),
+            Ok((mut packet, receipt)) => {
+                if !self.log.is_on() {
+                    packet.ask_only_for_changes();
+                }
+                Ok(Some((packet, receipt)))
+            }
             Err(which) => {
                 let (reason, buffer) = (refusal(nr, which), self.empty_buffer(tid, nr, &args)?);
                 self.ask(tid, Request::GoHome { reason, is_call: true, buffer }, Then::Nothing).map(|()| None)

@@ -106,7 +106,7 @@ impl Body {
             let cache = self.session.cache.borrow();
             self.log.add_answer(tid, notice, || {
                 let outputs = cache.answers.get(&question).map(|answer| answer.outputs.clone()).unwrap_or_default();
-                Value::Repeated { digest: Digest::of(&question.packet), result, outputs }
+                Value::Repeated { digest: Digest::of(&question.packet.essence()), result, outputs }
             });
             return Ok(Some(result));
         }

@@ -407,7 +407,7 @@ impl Body {
                 args[shape.len()..].fill(0);
                 let (packet, receipt) = self.pack_or_refuse(tid, nr, args)?.context(DIFFERS)?;
                 let memory = Window { thread: &tracee, regions: None };
-                ensure!(Digest::of(&packet) == digest && receipt.unpack(&outputs, &memory), DIFFERS);
+                ensure!(Digest::of(&packet.essence()) == digest && receipt.unpack(&outputs, &memory), DIFFERS);
                 Ok(Some(result))
             }
             _ => bail!(DIFFERS),

@@ -105,7 +105,7 @@ impl Body {
             let (len, needed) = match arg {
                 Arg::In(len) => (len, PROT_READ),
                 Arg::Out(len, _) => (len, PROT_WRITE),
-                Arg::Update(len) => (len, PROT_READ | PROT_WRITE),
+                Arg::Update(len) | Arg::Overwrite(len, _) => (len, PROT_READ | PROT_WRITE),
                 _ => return arg,
             };
             let end = stated(len, args).and_then(|len| address.checked_add(len)).filter(|_| self.is_shared(address));
