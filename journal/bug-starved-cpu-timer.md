@@ -17,8 +17,8 @@ A first attempt did that when the process left home. It changed nothing, since s
 ## Cost
 None that was measured.
 
-## What is left
-A move from host to host still adds the tick again. Under `--shuffle` one move in four goes home, so such a timer is some ticks late.
+## Since
+This fix has been replaced by [timers that follow the exact clock](bug-timer-runs-ahead.md), which also mend the two rates below.
 
 ## Attacks
 A second reader ran these once each natively, with `--on` and with `--shuffle 0`. The first two were tried with both timers, the others with `ITIMER_VIRTUAL`.

@@ -1,50 +1,75 @@
 //! `ITIMER_VIRTUAL` and `ITIMER_PROF`, which count CPU time and so travel with the process.
 //!
-//! Only one copy of a timer may ever raise its signal. A signal at home is the program's own, so home's timers are stopped
-//! as they are captured. A signal on a host counts only if that body runs again, so a frozen body's timers are just read.
+//! At home they are the kernel's, and on a host the runner's. Only one copy of a timer may ever raise its signal, so the kernel's
+//! are stopped as they are captured.
 
 use std::io;
 
 use roam_abi::cpu::signal_bit;
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
-use roam_protocol::image::CpuTimers;
+use roam_protocol::image::{CpuTimer, CpuTimers};
 
 use crate::script::{Results, Script};
 
 const TIMERS: [u64; 2] = [libc::ITIMER_VIRTUAL as u64, libc::ITIMER_PROF as u64];
 pub const SIGNALS: [i32; 2] = [libc::SIGVTALRM, libc::SIGPROF];
-const US_PER_S: u64 = 1_000_000;
+const NS_PER_US: i64 = 1_000;
+const NS_PER_S: i64 = 1_000_000_000;
 
-#[derive(Clone, Copy)]
-pub enum Reading {
-    LeaveRunning,
-    Stop,
+/// A `struct itimerval`.
+pub type Setting = [u64; 4];
+
+/// Linux looks at such timers once in each tick, and adds one to whatever they are set to.
+pub fn tick_ns() -> i64 {
+    roam_os::clock::resolution_ns(libc::CLOCK_MONOTONIC_COARSE) as i64
 }
 
-/// Adds the calls that read the timers. Returns what finds them among the script's results.
-pub fn ask(script: &mut Script, reading: Reading) -> impl Fn(&Results) -> CpuTimers + use<> {
+pub fn from_setting([interval_s, interval_us, left_s, left_us]: Setting) -> CpuTimer {
+    let ns =
+        |s: u64, us: u64| (s as i64).saturating_mul(NS_PER_S).saturating_add((us as i64).saturating_mul(NS_PER_US));
+    CpuTimer { interval_ns: ns(interval_s, interval_us), left_ns: Some(ns(left_s, left_us)).filter(|ns| *ns != 0) }
+}
+
+pub fn to_setting(CpuTimer { interval_ns, left_ns }: CpuTimer) -> Setting {
+    let (interval_ns, left_ns) = (interval_ns.max(0), left_ns.map_or(0, |ns| ns.max(NS_PER_US)));
+    [interval_ns / NS_PER_S, interval_ns % NS_PER_S / NS_PER_US, left_ns / NS_PER_S, left_ns % NS_PER_S / NS_PER_US]
+        .map(|it| it as u64)
+}
+
+/// Adds the calls that stop the kernel's timers. Returns what finds them among the script's results.
+pub fn take(script: &mut Script) -> impl Fn(&Results) -> CpuTimers + use<> {
     let rooms = TIMERS.map(|timer| {
         let (zero, room) = (script.room(4), script.room(4));
-        match reading {
-            Reading::LeaveRunning => script.call(libc::SYS_getitimer, &[timer, room]),
-            Reading::Stop => script.call(libc::SYS_setitimer, &[timer, zero, room]),
-        };
+        script.call(libc::SYS_setitimer, &[timer, zero, room]);
         room
     });
-    move |results| rooms.map(|room| results.words(room))
+    move |results| rooms.map(|room| from_setting(results.words(room)))
 }
 
-pub fn set(script: &mut Script, values: &CpuTimers) {
-    // The kernel adds a tick to whatever it is given, which would add up over many moves.
-    let tick_us = roam_os::clock::resolution_ns(libc::CLOCK_MONOTONIC_COARSE) / 1000;
-    for (timer, &[interval_s, interval_us, left_s, left_us]) in TIMERS.into_iter().zip(values) {
-        let left_us = match left_s.saturating_mul(US_PER_S).saturating_add(left_us) {
-            0 => 0,
-            left_us => left_us.saturating_sub(tick_us).max(1),
-        };
-        let value = script.data(&[interval_s, interval_us, left_us / US_PER_S, left_us % US_PER_S]);
-        script.call(libc::SYS_setitimer, &[timer, value]);
+pub fn set(script: &mut Script, timers: &CpuTimers) {
+    for (which, &timer) in TIMERS.into_iter().zip(timers) {
+        // The added tick would add up over many moves.
+        let left_ns = timer.left_ns.map(|ns| ns.saturating_sub(tick_ns()));
+        let setting = script.data(&to_setting(CpuTimer { left_ns, ..timer }));
+        script.call(libc::SYS_setitimer, &[which, setting]);
+    }
+}
+
+/// How much too late [`set`] has made each timer, since the kernel's cannot be set to less than a tick.
+#[derive(Clone, Copy, Default)]
+pub struct Delays([i64; 2]);
+
+impl Delays {
+    pub fn of(timers: &CpuTimers) -> Self {
+        Self(timers.map(|timer| timer.left_ns.map_or(0, |ns| tick_ns() - ns.clamp(0, tick_ns()))))
+    }
+
+    /// For the timers as they leave again. One that the program has set meanwhile loses no more than the tick that was added to it.
+    pub fn make_up(self, timers: &mut CpuTimers) {
+        for (timer, delay_ns) in timers.iter_mut().zip(self.0) {
+            timer.left_ns = timer.left_ns.map(|ns| ns - delay_ns);
+        }
     }
 }
 
@@ -52,27 +77,4 @@ pub fn set(script: &mut Script, values: &CpuTimers) {
 pub fn pending_signals(thread: &Tracee) -> io::Result<u64> {
     let pending = Fields::of(thread.live_tid()?, "status")?.number("ShdPnd", 16);
     Ok(SIGNALS.into_iter().map(|signal| pending & signal_bit(signal)).sum())
-}
-
-/// For a process that has come home. A timer that is set to the least it can be needs two ticks to expire, and the first leaves it a
-/// microsecond. It would never get the second in a process that moves after each, so it expires here.
-pub fn expire_due(timers: &mut CpuTimers, thread: &Tracee) -> io::Result<()> {
-    for (timer, signal) in timers.iter_mut().zip(SIGNALS) {
-        if let [interval_s, interval_us, 0, 1] = *timer {
-            thread.signal_process(signal)?;
-            *timer = [interval_s, interval_us, interval_s, interval_us];
-        }
-    }
-    Ok(())
-}
-
-/// For a body, whose pending signals stay behind. A timer that has expired since the body last ran expires again at once.
-pub fn keep_expired(timers: &mut CpuTimers, thread: &Tracee) -> io::Result<()> {
-    let pending = pending_signals(thread)?;
-    for (timer, signal) in timers.iter_mut().zip(SIGNALS) {
-        if pending & signal_bit(signal) != 0 && *timer == [0; 4] {
-            *timer = [0, 0, 0, 1];
-        }
-    }
-    Ok(())
 }

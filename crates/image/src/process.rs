@@ -8,7 +8,7 @@ use roam_os::procfs::Stat;
 use roam_os::tracee::Tracee;
 use roam_protocol::image::ProcessState;
 
-use crate::cpu_timers::{self, Reading};
+use crate::cpu_timers;
 use crate::script::Script;
 
 const MEMBARRIER_GET_REGISTRATIONS: u64 = 1 << 9;
@@ -20,9 +20,10 @@ const ARGUMENTS: usize = 7;
 const ARGUMENTS_END: usize = 8;
 const ENVIRONMENT_END: usize = 10;
 
-pub async fn capture(thread: &Tracee, timers: Reading) -> io::Result<ProcessState> {
+/// Stops the kernel's CPU timers.
+pub async fn capture(thread: &Tracee) -> io::Result<ProcessState> {
     let mut script = Script::default();
-    let timers = cpu_timers::ask(&mut script, timers);
+    let timers = cpu_timers::take(&mut script);
     let heap_end = script.call(libc::SYS_brk, &[0]);
     let membarriers = script.attempt(libc::SYS_membarrier, &[MEMBARRIER_GET_REGISTRATIONS]);
     let results = script.run(thread).await?;

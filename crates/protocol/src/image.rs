@@ -151,8 +151,15 @@ pub struct ProcessState {
     pub membarriers: u64,
 }
 
-/// `ITIMER_VIRTUAL` and `ITIMER_PROF`, the only timers that must run where the process does. Each is an `itimerval`.
-pub type CpuTimers = [[u64; 4]; 2];
+/// `ITIMER_VIRTUAL` and `ITIMER_PROF`, the only timers that must run where the process does.
+pub type CpuTimers = [CpuTimer; 2];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CpuTimer {
+    pub interval_ns: i64,
+    /// `None` if it is off, and negative if it is overdue.
+    pub left_ns: Option<i64>,
+}
 
 /// The soft limits that the host's kernel has to enforce, and the limits of home's kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

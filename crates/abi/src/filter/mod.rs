@@ -96,6 +96,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
             _ if GATE_CALLS.contains(&nr) => ALLOW,
             _ if [__NR_clone3, __NR_seccomp, __NR_userfaultfd].contains(&nr) => TRACE,
             _ if is_logged && [__NR_timer_create, __NR_timer_settime].contains(&nr) => TRACE,
+            _ if nr == __NR_setitimer => Decision::when(is!(0: ITIMER_VIRTUAL, ITIMER_PROF), ALLOW, guest.clone()),
             _ if nr == __NR_madvise => {
                 Decision::when(is!(2: MADV_POPULATE_WRITE, MADV_GUARD_INSTALL, MADV_GUARD_REMOVE), ALLOW, guest.clone())
             }

@@ -114,6 +114,7 @@ fn a_body_may_do_what_the_table_says_and_no_more() {
             Some(clock_gettime | mmap | munmap | mremap | msync | futex | close | recvmsg | exit) if at_gate => ALLOW,
             Some(rt_sigaction | rt_sigprocmask | rt_sigreturn | mlock2 | getrusage | pread64) if at_gate => ALLOW,
             Some(prctl) if at_gate && [15, 26, 35, 40, 41].contains(&(call.args[0] as u32)) => ALLOW,
+            Some(setitimer) if at_gate && [1, 2].contains(&(call.args[0] as u32)) => ALLOW,
             Some(madvise) if at_gate && [23, 102, 103].contains(&(call.args[2] as u32)) => ALLOW,
             Some(clone3 | seccomp | userfaultfd) if at_gate => TRACE,
             Some(rt_sigreturn) => TRACE,

@@ -57,6 +57,8 @@ pub enum Duty {
     /// `getrusage` of the process or the thread.
     Rusage,
     Times,
+    /// `getitimer` and `setitimer` of a timer that counts CPU time.
+    CpuTimer,
     /// `mmap` of a file, or of shared memory.
     MapFile,
     /// `mmap` of private memory over whatever is there, which may be a file or roam's own pages.

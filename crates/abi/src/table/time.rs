@@ -44,11 +44,11 @@ calls! {
 
     37 alarm => deputy(&[Int]),
     36 getitimer => cases! {
-        CPU_TIMER => BODY,
+        CPU_TIMER => runner(Duty::CpuTimer),
         else deputy(&[Int, writes::<itimerval>()]),
     },
     38 setitimer => cases! {
-        CPU_TIMER => BODY,
+        CPU_TIMER => runner(Duty::CpuTimer),
         else deputy(&[Int, reads::<itimerval>(), writes::<itimerval>()]),
     },
     222 timer_create => cases! {

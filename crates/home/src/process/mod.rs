@@ -28,6 +28,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use roam_image::cpu_timers::Delays;
 use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Tracee;
 use roam_protocol::link::{News, Order};
@@ -90,6 +91,8 @@ struct Process {
     trace_budget: TraceBudget,
     /// It wears the filter that stops it when it asks for its own CPU time.
     shows_own_usage: bool,
+    /// Of its CPU timers, as it last came home.
+    timer_delays: Delays,
     /// The monotonic clock on its host when it last called `exec` there.
     clock_at_exec_ns: u64,
     /// The end that it last asked for its heap to have, at home.
@@ -131,6 +134,7 @@ impl Process {
             faulting: None,
             trace_budget: TraceBudget::new(),
             shows_own_usage: false,
+            timer_delays: Delays::default(),
             clock_at_exec_ns: 0,
             last_brk: 0,
             cpu_watch: CpuWatch::default(),

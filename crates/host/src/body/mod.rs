@@ -38,6 +38,7 @@ use roam_protocol::usage::Usage;
 
 use self::calls::allocations::Allocations;
 use self::calls::descriptors::Descriptors;
+use self::cpu_timers::Timers;
 use self::in_process::InProcess;
 use self::log::{Kept, Log, PollingSites};
 use self::moves::Departure;
@@ -62,6 +63,7 @@ struct Body {
     watched: Vec<Range<u64>>,
     allocations: Allocations,
     arguments_end: ArgumentsEnd,
+    cpu_timers: Timers,
     descriptors: Descriptors,
     in_process: InProcess,
     phase: Phase,
@@ -110,6 +112,7 @@ impl Body {
             watched: Vec::new(),
             allocations: Allocations::default(),
             arguments_end: ArgumentsEnd::default(),
+            cpu_timers: Timers::default(),
             descriptors: Descriptors::default(),
             in_process: InProcess::default(),
             phase: Phase::Arriving,

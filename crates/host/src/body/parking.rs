@@ -204,7 +204,7 @@ impl Body {
     /// No signal of the host's reaches the program as it is. Returns the ones that are faults.
     pub(super) fn heed(&mut self, tid: Pid, info: SignalInfo) -> Option<SignalInfo> {
         if cpu_timers::SIGNALS.contains(&info.signal()) && info.code() == libc::SI_KERNEL {
-            self.on_timer_expiry(tid, info.signal());
+            self.on_timer_alarm(tid, info.signal());
         }
         info.is_fault().then_some(info)
     }
@@ -235,6 +235,7 @@ impl Body {
             return Ok(());
         }
         self.set_stop_timer(tid).await?;
+        self.set_timer_alarms(tid).await?;
         let state = match self.thread(tid)?.take_wait() {
             Some(wait) => self.enter_wait(tid, wait)?.map(|waiting| State::InFutex(Box::new(waiting))),
             None => Some(State::Running),

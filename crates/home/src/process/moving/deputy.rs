@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::{PAGE, signal_bit};
 use roam_abi::table::{self, Duty, Route};
-use roam_image::cpu_timers::{self, Reading};
+use roam_image::cpu_timers::{self, Delays};
 use roam_image::memory::{self, overlaps, span};
 use roam_image::script::{self, Script};
 use roam_image::{precopy, process, thread};
@@ -94,8 +94,9 @@ impl Process {
             accounting::show_own_usage(&leader).await.context("watching its CPU time")?;
             self.shows_own_usage = true;
         }
-        let state = process::capture(&leader, Reading::Stop).await?;
+        let mut state = process::capture(&leader).await?;
         deputy.cpu_timers = Some(state.cpu_timers).filter(|timers| *timers != CpuTimers::default());
+        self.timer_delays.make_up(&mut state.cpu_timers);
         let timer_signals = cpu_timers::pending_signals(&leader)?;
         deputy.arguments = process::argument_pages(&state);
         let mut regions = memory::regions(&leader)?;
@@ -266,12 +267,11 @@ impl Process {
                 self.force_segv(captured.tid, failed).await?;
             }
             let (is_leader, mut script) = (captured.tid == self.pid, Script::default());
-            let thread = self.thread(captured.tid)?;
             if is_leader {
-                let mut state = image.state.clone();
-                cpu_timers::expire_due(&mut state.cpu_timers, &thread.tracee)?;
-                process::restore(&mut script, &state);
+                self.timer_delays = Delays::of(&image.state.cpu_timers);
+                process::restore(&mut script, &image.state);
             }
+            let thread = self.thread(captured.tid)?;
             captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
             thread::restore(&thread.tracee, captured, script).await?;
             thread.tracee.set_options(tracer::OPTIONS)?;

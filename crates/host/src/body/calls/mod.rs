@@ -151,6 +151,12 @@ impl Body {
                 let usage = self.given_usage(tid, &notice, None, usage)?;
                 self.forward(tid, nr, args, |receipt| Then::Times(receipt, args[0], Box::new(usage)))
             }
+            Duty::CpuTimer if !self.is_own_thread(tid) => self.refuse(tid, nr, "uses a CPU timer before its exec"),
+            Duty::CpuTimer if args[1..3].iter().any(|arg| self.is_shared(*arg)) => self.refuse(tid, nr, AWKWARD),
+            Duty::CpuTimer => {
+                let result = self.use_cpu_timer(tid, nr, args)?;
+                self.answer_here(tid, result).await
+            }
             Duty::MapFile => self.on_map(tid, args).await,
             Duty::MapOver => self.on_map_over(tid, args).await,
             Duty::Populate => self.on_populate(tid, nr, args).await,
@@ -162,7 +168,9 @@ impl Body {
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
             // They survive an exec, and the deputy does not have them.
-            Duty::Exec if self.has_cpu_timer(tid).await? => self.refuse(tid, nr, "has to keep its CPU timers"),
+            Duty::Exec if self.is_own_thread(tid) && self.cpu_timers.is_any_on() => {
+                self.refuse(tid, nr, "has to keep its CPU timers")
+            }
             Duty::Exec => {
                 if self.threads.len() > 1 && self.threads[&tid].group == self.pid {
                     self.park_all().await?;
@@ -379,7 +387,11 @@ impl Body {
 
     /// Ends the thread's call with `result`, unless its registers are already as they should be.
     async fn finish(&mut self, tid: Pid, result: Option<i64>, signals: Vec<Signal>) -> anyhow::Result<()> {
-        if let Some(result) = result.filter(|_| signals.is_empty() && !self.log.keeps_parked(tid))
+        if result.is_some() && signals.is_empty() {
+            self.raise_due_timers(tid);
+        }
+        if let Some(result) =
+            result.filter(|_| signals.is_empty() && !self.log.keeps_parked(tid) && !self.stops_for_timers(tid))
             && let Some(id) = self.thread(tid)?.unblock()
         {
             self.session.sandbox.listener.answer(id, result);

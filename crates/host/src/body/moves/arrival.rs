@@ -14,6 +14,7 @@ use roam_protocol::link::{News, Plan, Step};
 use tokio::task::JoinSet;
 
 use crate::body::calls::allocations::Allocations;
+use crate::body::cpu_timers::Timers;
 use crate::body::log::{Log, Pacer, Replay};
 use crate::body::thread::{Thread, Unfinished};
 use crate::body::{Body, Phase};
@@ -176,6 +177,7 @@ impl Body {
         self.map_stand_ins(&mut script, &image.mappings).await?;
         let mut state = image.state.clone();
         self.arguments_end = process::ArgumentsEnd::take_from(&mut state);
+        self.cpu_timers = Timers::new(std::mem::take(&mut state.cpu_timers));
         process::restore(&mut script, &state);
         self.allocations = Allocations::watch(&mut script, &limits, &image.state);
         for captured in &image.threads {

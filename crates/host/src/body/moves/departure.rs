@@ -6,13 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use roam_faults::point;
-use roam_image::cpu_timers::{self, Reading};
 use roam_image::precopy::{self, Precopy};
 use roam_image::script::Script;
 use roam_image::{family, memory, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::Region;
-use roam_protocol::image::{Backing, Image, Mapping, ThreadImage};
+use roam_protocol::image::{Backing, Image, Mapping, ProcessState, ThreadImage};
 use roam_protocol::link::{News, Step, Transfer};
 use roam_protocol::ranges::Ranges;
 use roam_protocol::{Epoch, Peer, ranges};
@@ -177,9 +176,9 @@ impl Body {
 
     async fn capture(&mut self) -> anyhow::Result<(Image, Memory)> {
         let (leader, mut threads) = (self.tracee(self.pid)?, Vec::new());
-        let mut state = process::capture(&leader, Reading::LeaveRunning).await?;
+        let cpu_timers = self.cpu_timers.for_image(&leader);
+        let mut state = ProcessState { cpu_timers, ..process::capture(&leader).await? };
         self.arguments_end.put_back(&mut state);
-        cpu_timers::keep_expired(&mut state.cpu_timers, &leader)?;
         for tid in self.tids() {
             self.leave_stub(tid)?;
             let mut script = Script::default();
