@@ -1,15 +1,21 @@
-# A subreaper is not told of the time that an adopted zombie had spent away
+# A subreaper was not told of the time that an adopted zombie had spent away
 
-**Open.**
-
-## How it shows
-A process computes away and ends, and its parent ends without reaping it. The subreaper's `wait4` gives nearly no CPU time for it.
+## How it showed
+A process computed away and ended, and its parent ended without reaping it. The subreaper's `wait4` gave nearly no CPU time for it, or gave that time to the parent.
 
 ## Cause
-A dead process's account goes to its parent of that moment, and ends with that parent. Only [living orphans](bug-orphan-cpu-time.md) are given to their new one.
+A dead process's account went to its parent of that moment, and ended with that parent. Only [living orphans](bug-orphan-cpu-time.md) were given to their new one. And the kernel hands a zombie over before the keeper hears of the parent's end, so
+when one had gone, the keeper could not tell which of the two had reaped it.
 
-## Why it is not mended
-The kernel hands the zombie over before the keeper hears of the parent's end, so the subreaper can have reaped it by then. The keeper sees few waits, and so could not tell which of the two had. Passing the account on would be right only most of the time.
+## Fix
+In a job that has a subreaper, a further filter shows every `wait4` and `waitid`, so the keeper knows which zombies a parent has reaped. When a process has ended, the accounts of the others go to their new parent, or to the nearest subreaper if they have
+gone already. A subreaper's own questions first do that for all that have ended, since it may hear of them sooner than the keeper.
 
 ## Test
-`tests/cases/adopted-zombie-time`, which is expected to fail.
+`tests/cases/adopted-zombie-time`. Its parent now also reaps one child, which must count for that parent alone.
+
+## Cost
+In such a job each wait takes two stops and a walk through the list of processes. A subreaper outside the job, such as a user's systemd, costs nothing.
+
+## What is left
+A process with a seccomp filter of its own can be given no other. A zombie of its that has gone by its end counts as reaped by it, as before.

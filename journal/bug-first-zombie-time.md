@@ -1,15 +1,16 @@
-# The `stat` of a zombie whose parent is outside the job lacks the time away
+# The `stat` of a zombie whose parent is outside the job lacked the time away
 
-**Open.**
-
-## How it shows
-A job's first process computes away and ends. Until it is reaped, its children read nearly no CPU time in its `/proc/PID/stat`.
+## How it showed
+A job's first process computed away and ended. Until it was reaped, its children read nearly no CPU time in its `/proc/PID/stat`.
 
 ## Cause
-A zombie's files are [amended from the account that its parent has been handed](bug-zombie-cpu-time.md), and the keeper has no record of a parent outside the job.
+A zombie's files were [amended from the account that its parent had been handed](bug-zombie-cpu-time.md), and the keeper has no record of a parent outside the job.
 
-## Why it is not mended
-The job would need an account of its own for such zombies. It would also have to notice that one has been reaped, and its PID given to a process that the keeper never sees. That has not been built.
+## Fix
+The job keeps the accounts of such zombies itself, including those that a parent leaves behind (`Zombies` in `home/src/record/children.rs`). Each is known by its PID and its time of birth, so another process with that PID is not taken for it.
 
 ## Test
-`tests/cases/first-zombie-time`, which is expected to fail.
+`tests/cases/first-zombie-time`.
+
+## Cost
+One more small file is read at the end of a process whose parent is outside the job.

@@ -16,4 +16,4 @@ When a process ends in a job that has a subreaper, the keeper asks the kernel wh
 In such a job, each death walks the list of processes.
 
 ## What is left
-The account of a child that ends before its parent, or at the same moment, and is then adopted as a zombie, does not reach the subreaper.
+The account of a child that ends before its parent, or at the same moment, and is then adopted as a zombie, was [mended later](bug-adopted-zombie-time.md).

@@ -1,15 +1,19 @@
-# A reader that got `/proc/PID/stat` over a socket is not shown the time away
+# A reader that got `/proc/PID/stat` over a socket was not shown the time away
 
-**Open.**
-
-## How it shows
-One process at home opens the `stat` of another that is away, and passes the descriptor to a third. That reads nearly no CPU time.
+## How it showed
+One process at home opened the `stat` of another that was away, and passed the descriptor to a third. That read nearly no CPU time.
 
 ## Cause
-The keeper amends only the reads that a filter shows it, and a process at home [gets that filter](bug-kept-stat-file.md) when it has opened or inherited such a file. The receipt of a descriptor is not seen.
+The keeper amends only the reads that a filter shows it, and a process at home [got that filter](bug-kept-stat-file.md) when it had opened or inherited such a file. The receipt of a descriptor was not seen.
 
-## Why it is not mended
-Every `recvmsg` at home would have to stop, since a filter cannot see whether it has room for descriptors.
+## Fix
+Once the job has spread, the filter that shows opens shows `recvmsg` and `recvmmsg` too. Each descriptor that they or `pidfd_getfd` bring is treated as one that the process has opened, at home and away. That goes for a `signalfd` as well, and for a sender outside the job.
 
 ## Test
-`tests/cases/passed-stat-file`, which is expected to fail.
+`tests/cases/passed-stat-file`.
+
+## Cost
+In a job that has spread, each such call at home takes a stop, and a second if it has room for control messages. Away, the result of one that has such room goes through the process's task and not just the link thread.
+
+## What is left
+A descriptor that is received through `io_uring` is not seen.

@@ -18,7 +18,7 @@ A filter knows only numbers, and stays for good. So in such a process and its de
 Away, its reads go through its task and not just the link thread.
 
 ## What is left
-A signalfd that came from outside the job or over a socket is not known, and a process with a seccomp filter of its own can be given none.
+A signalfd that was inherited from outside the job is not known, and a process with a seccomp filter of its own can be given none.
 
 ## Attacks
 A second thread that read a duplicate got the right time away, with moves and under `--recover`. The filter that this fix brought could [be added without limit](bug-many-stat-files.md).

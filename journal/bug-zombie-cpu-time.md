@@ -16,4 +16,4 @@ For a zombie it is amended from the account that the parent has been handed.
 The keeper reads one more small file for each such read that it sees.
 
 ## What is left
-A zombie whose parent is outside the job still lacks the time away. The other files were [mended later](bug-kept-stat-file.md).
+Nothing. [A zombie whose parent is outside the job](bug-first-zombie-time.md) and [the other files](bug-kept-stat-file.md) were mended later.

@@ -5,16 +5,27 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+static double seconds(struct rusage usage) {
+    return usage.ru_utime.tv_sec + usage.ru_stime.tv_sec + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+// One of its children is reaped, with no word of its usage, and the other left as a zombie.
+static void be_parent(void) {
+    for (int flags = WEXITED;; flags |= WNOWAIT) {
+        if (fork() == 0) compute_a_second_and_exit();
+        if (waitid(P_ALL, 0, &(siginfo_t){0}, flags) || flags & WNOWAIT) _exit(0);
+    }
+}
+
 int main(void) {
     if (prctl(PR_SET_CHILD_SUBREAPER, 1)) return 2;
     pid_t child = fork();
-    if (child == 0) {
-        if (fork() == 0) compute_a_second_and_exit();
-        _exit(waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOWAIT));
-    }
+    if (child == 0) be_parent();
+    double of[2] = {0};
     struct rusage usage;
-    if (waitpid(child, NULL, 0) != child || wait4(-1, NULL, 0, &usage) < 0) return 2;
-    double seconds = usage.ru_utime.tv_sec + usage.ru_stime.tv_sec + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
-    printf("for an adopted zombie that had computed for 1 s, wait4 gives %.2f s\n", seconds);
-    return seconds < 0.9;
+    for (pid_t reaped; (reaped = wait4(-1, NULL, 0, &usage)) > 0;) of[reaped == child] = seconds(usage);
+    getrusage(RUSAGE_CHILDREN, &usage);
+    printf("wait4 gives %.2f s for an adopted zombie and %.2f s for its parent, and all children have %.2f s\n", of[0], of[1], seconds(usage));
+    double rest = seconds(usage) - of[0] - of[1];
+    return of[0] < 0.9 || of[1] < 0.9 || of[1] > 1.9 || rest < -0.1 || rest > 0.1;
 }

@@ -29,7 +29,7 @@ use crate::files::Files;
 use crate::files::inotify::Inotify;
 use crate::fscache::{CacheServer, SurveyBudget};
 use crate::link::{self, Host, Links, Stamper};
-use crate::record::{Broadcast, Processes, Record};
+use crate::record::{Broadcast, Processes, Record, Zombies};
 use crate::recovery::Store;
 use crate::report::{Reports, unix_seconds};
 use crate::trace::servers::Servers;
@@ -45,6 +45,9 @@ pub struct Job {
     pub processes: Processes,
     /// One of its processes adopts orphans, and so would adopt a snapshot.
     pub has_subreaper: Cell<bool>,
+    /// One of them has asked for that while in the job, and may get the accounts of others' children.
+    pub has_own_subreaper: Cell<bool>,
+    pub zombies: RefCell<Zombies>,
     /// One of its processes has left home at some time.
     pub has_spread: Cell<bool>,
     /// The signal that last ended a threaded process at home, and when on the monotonic clock: see `process::life::strays`.
@@ -100,6 +103,8 @@ impl Job {
             tracer: Tracer::new().context("preparing to trace")?,
             processes: Processes::default(),
             has_subreaper: Cell::new(false),
+            has_own_subreaper: Cell::new(false),
+            zombies: RefCell::default(),
             has_spread: Cell::new(false),
             last_fatal_signal: Cell::new(None),
             shares_descriptors: Cell::new(false),

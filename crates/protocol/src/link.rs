@@ -274,6 +274,8 @@ pub struct Call {
     pub request: Request,
     /// It is the return from a handler, and the thread will at once repeat the call that the handler's signal withdrew.
     pub precedes_repeat: bool,
+    /// The process's CPU clock. The call may tell others of that, and so home must never count less.
+    pub cpu_ns: u64,
     #[serde(skip)]
     pub room: Option<Box<Occupancy>>,
 }
@@ -284,7 +286,7 @@ pub struct Occupancy(pub Box<dyn std::fmt::Debug + Send + Sync>);
 
 impl Call {
     pub fn new(tid: Pid, (sequence, withdrawals): (u64, u64), request: Request) -> Self {
-        Self { tid, sequence, withdrawals, request, precedes_repeat: false, room: None }
+        Self { tid, sequence, withdrawals, request, precedes_repeat: false, cpu_ns: 0, room: None }
     }
 }
 

@@ -245,6 +245,11 @@ pub fn polled_children() -> Vec<Instruction> {
     })
 }
 
+/// Worn as well in a job with a subreaper. Only so can the keeper tell who has reaped a zombie whose parent has since ended.
+pub fn reapings() -> Vec<Instruction> {
+    compile(ALLOW, |nr| if nr == __NR_wait4 || nr == __NR_waitid { TRACE } else { ALLOW })
+}
+
 /// Worn as well by a job that can write to a FUSE file system. A close that is woken there cannot be made again, and a server
 /// that has given up storing a file may have lost its data.
 pub fn stores() -> Vec<Instruction> {
@@ -275,10 +280,11 @@ pub fn cpu_count() -> Vec<Instruction> {
 }
 
 /// Worn as well at home once any process of the job has left. The file that is opened may be one under /proc that shows
-/// CPU time, and a filter cannot see its path.
+/// CPU time, and a filter cannot see its path. Nor can it see whether a message brings a descriptor of one.
 pub fn opens(stub: Range<u64>) -> Vec<Instruction> {
     compile(ALLOW, |nr| match nr {
         _ if nr == __NR_open || nr == __NR_openat => Decision::called_from(stub.clone(), ALLOW, if_opens_to_read(nr)),
+        _ if nr == __NR_recvmsg || nr == __NR_recvmmsg => Decision::called_from(stub.clone(), ALLOW, TRACE),
         _ => ALLOW,
     })
 }

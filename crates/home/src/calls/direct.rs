@@ -34,7 +34,7 @@ use super::slot::{PostedCall, Slot};
 use super::tally::Tally;
 use crate::files::watches::Changes;
 use crate::recovery::Log;
-use crate::trace::{privileges, spare, transfer, views};
+use crate::trace::{control, privileges, spare, transfer, views};
 
 /// A doorbell costs more than all the rest of a call. So when a batch brings this many calls, their results are looked for
 /// a moment later instead. Calls that come singly are never delayed.
@@ -190,13 +190,16 @@ impl DirectCalls {
             return None;
         }
         let Some(affected) = loan.affected_if_ordinary(at, packet) else { return Some(call) };
-        let Call { sequence, withdrawals, request: Request::Packet(packet), .. } = call else { return Some(call) };
+        let Call { sequence, withdrawals, cpu_ns, request: Request::Packet(packet), .. } = call else {
+            return Some(call);
+        };
         if affected != Affected::None {
             loan.threads.iter_mut().for_each(|thread| thread.slot.written.forget(affected));
         }
         loan.tally.add(packet.nr());
         let slot = &mut loan.threads[at].slot;
         slot.sequence_check.admit(sequence, withdrawals);
+        slot.cpu_ns = cpu_ns;
         slot.mailbox.set_polled(true);
         slot.post(sequence, packet, None).expect("a well-formed packet that fits");
         batch.posted.push(epoch);
@@ -345,7 +348,10 @@ impl Loan {
         let (nr, is_threaded) = (packet.nr(), self.threads.len() > 1);
         let is_special = match nr as i64 {
             _ if result < 0 => result == EINTR,
-            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => true,
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_pidfd_getfd => true,
+            // They may have brought descriptors.
+            libc::SYS_recvmsg => control::has_room(packet.inputs()),
+            libc::SYS_recvmmsg => true,
             _ if table::changes_mappings(nr) => true,
             _ if views::is_read(nr) && self.reads_views => true,
             _ if packet.as_write().is_some() && slot.written.wants_duplicate(args[0] as i32) => true,
@@ -383,6 +389,7 @@ impl Loan {
             return self.hand_back();
         };
         thread.slot.sequence_check.admit(call.sequence, call.withdrawals);
+        thread.slot.cpu_ns = call.cpu_ns;
         (thread.writes, thread.written_bytes) = (thread.writes + 1, thread.written_bytes + result.max(0) as u64);
         thread.write = (!is_current).then_some(Write::Done { sequence: call.sequence, result });
         self.tally.add(libc::SYS_write as u64);

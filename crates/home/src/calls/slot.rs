@@ -52,6 +52,8 @@ pub struct Slot {
     /// Signal deliveries in a row that left the program no further on.
     pub stuck: u32,
     pub usage_on_arrival: Usage,
+    /// The `Call::cpu_ns` of its last call.
+    pub cpu_ns: u64,
 }
 
 pub struct PostedCall {
@@ -124,6 +126,7 @@ impl Slot {
             told_stopped: false,
             stuck: 0,
             usage_on_arrival: Usage::default(),
+            cpu_ns: 0,
         }
     }
 

@@ -50,6 +50,7 @@ pub struct Shared {
 }
 
 /// What a link thread passes on to the tracing thread.
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Incoming {
     Message(ToHome),
     /// The host has been silent for so long that no move should wait for it.

@@ -1,5 +1,7 @@
 //! What a process's dead children have used away, which the home kernel leaves out of its `RUSAGE_CHILDREN`.
 
+use std::collections::HashMap;
+
 use roam_os::procfs::Stat;
 use roam_protocol::Pid;
 use roam_protocol::usage::{Rusage, Usage};
@@ -72,13 +74,21 @@ impl Children {
         self.dead.iter().find(|dead| dead.pid == pid).map(|dead| dead.legacy)
     }
 
+    /// Gives up those that it is not known to have reaped, and that `has_left` says are no longer its own.
+    pub fn give_up(&mut self, has_left: impl Fn(Pid) -> bool) -> Vec<(Pid, Legacy)> {
+        self.dead
+            .extract_if(.., |dead| !dead.is_gone && has_left(dead.pid))
+            .map(|dead| (dead.pid, dead.legacy))
+            .collect()
+    }
+
     pub fn waited_for(&mut self) -> Usage {
         self.find_gone();
         self.dead.iter().fold(self.forgotten, |sum, dead| sum + dead.counted())
     }
 
     /// Most waits are never shown to the keeper, so it finds out here which zombies have gone.
-    fn find_gone(&mut self) {
+    pub fn find_gone(&mut self) {
         self.dead.iter_mut().for_each(|dead| dead.is_gone = dead.is_gone || !is_zombie(dead.pid));
         let surplus = self.dead.iter().filter(|dead| dead.is_gone).count().saturating_sub(MOST_GONE);
         for dead in self.dead.extract_if(.., |dead| dead.is_gone).take(surplus) {
@@ -98,5 +108,27 @@ impl Children {
     /// Once it has reaped a child of its own, an intermediate fork's few milliseconds are left among that child's.
     pub fn without_intermediates(&self, children: Rusage) -> Rusage {
         self.intermediate.as_ref().filter(|accounts| accounts[0] == children).map_or(children, |accounts| accounts[1])
+    }
+}
+
+/// The job's zombies whose parents are outside it. Nobody tells when one is reaped, so each is known again by its time of birth.
+#[derive(Default)]
+pub struct Zombies(HashMap<Pid, (u64, Legacy)>);
+
+fn birth_of_zombie(pid: Pid) -> Option<u64> {
+    const START_TIME: usize = 22;
+    Stat::of_thread(pid.0).ok().filter(|stat| stat.state == 'Z').map(|stat| stat.field(START_TIME))
+}
+
+impl Zombies {
+    pub fn add(&mut self, pid: Pid, legacy: Legacy) {
+        if self.0.len() % MOST_GONE == MOST_GONE - 1 {
+            self.0.retain(|pid, (birth, _)| birth_of_zombie(*pid) == Some(*birth));
+        }
+        self.0.extend(birth_of_zombie(pid).map(|birth| (pid, (birth, legacy))));
+    }
+
+    pub fn legacy(&self, pid: Pid) -> Option<Legacy> {
+        self.0.get(&pid).filter(|(birth, _)| birth_of_zombie(pid) == Some(*birth)).map(|(_, legacy)| *legacy)
     }
 }

@@ -26,7 +26,7 @@ use tokio::sync::{Mutex, oneshot};
 
 pub use self::broadcast::Broadcast;
 use self::children::Children;
-pub use self::children::Legacy;
+pub use self::children::{Legacy, Zombies};
 use self::sample::Sampler;
 pub use self::table::Processes;
 use self::timeline::{ProcessTimeline, Standing};
@@ -79,7 +79,7 @@ pub enum Mail {
     Move(MoveOrder),
     /// Another process has changed its resource limits.
     Limited,
-    /// The first of the job's processes has left home.
+    /// The first of the job's processes has left home, or has become a subreaper. The others need a filter for that.
     Spread,
     /// The job's policy has changed its mind on whether the process is held.
     Holding,
@@ -114,6 +114,10 @@ pub struct Facts {
     pub recovering: Option<String>,
     /// A child was lost with its host, and this process's task has yet to hear of that.
     pub has_lost_child: bool,
+    /// It has asked to adopt orphans.
+    pub is_subreaper: bool,
+    /// The keeper sees each of its waits, so a zombie that has gone unseen was reaped by another.
+    pub shows_waits: bool,
     /// Why it is where it is, as a clause.
     pub why: Option<String>,
     /// Why it must stay at home until its next exec.

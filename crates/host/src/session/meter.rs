@@ -95,6 +95,12 @@ impl Meter {
         &mut self.tally
     }
 
+    /// What its CPU clock reads, which is cheaper still than `cpu`.
+    pub fn cpu_ns(&self) -> u64 {
+        let here_ns = self.leader.live_tid().and_then(|pid| process_cpu_ns(pid, Cpu::Total));
+        self.tally.before.cpu_ns.saturating_add(here_ns.unwrap_or(0))
+    }
+
     /// Brings only the CPU time up to date, which is cheap.
     pub fn cpu(&mut self) -> Usage {
         let pid = self.leader.live_tid().ok();

@@ -134,7 +134,7 @@ impl Process {
         self.ignored.expect_death_of(&process.thread(child)?.tracee, forker);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
-        process.filters = self.filters.inherited();
+        process.inherit_filters(self.filters.inherited());
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.facts.borrow_mut().wants_no_zombies = self.record.facts.borrow().wants_no_zombies;
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
@@ -247,7 +247,7 @@ impl Process {
         let mut process = Process::new(&self.job, tid, Some(self.pid));
         process.record.add_used_away(Usage { writes: 0, written_bytes: 0, ..used_away });
         process.shows_own_usage = self.shows_own_usage;
-        process.filters = self.filters;
+        process.inherit_filters(self.filters);
         if let Err(error) = process.begin_program(tracee, used_away).await {
             process.fail(&error);
         }

@@ -13,6 +13,7 @@ use roam_os::procfs::CoreTimes;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
+use roam_protocol::usage::Usage;
 use tokio::time::Instant;
 
 use crate::process::Process;
@@ -205,6 +206,9 @@ impl Process {
         }
         self.placing.ended(cpu_ns);
         self.job.reports.ended(&self.record, cpu_ns, code);
+        if self.job.has_own_subreaper.get() {
+            self.collect_legacies(&self.record);
+        }
         self.bequeath_usage(&self.record);
         self.note_orphans();
         // A vfork child may outlive its parent. Its time is then all that is left to count.
@@ -220,14 +224,18 @@ impl Process {
         (posted.packet.nr() == libc::SYS_exit as u64).then_some(posted.sequence)
     }
 
-    /// Its program is over. Counts what its body has reported so far, and returns that body.
+    /// Its program is over. Counts what its body has reported so far, or told with a call, and returns that body.
     fn drop_body(&mut self) -> Option<Rc<RemoteBody>> {
         self.recovery.forget();
         // Before its parent can hear of the end, and remove those files.
         self.deputy.iter_mut().for_each(|deputy| deputy.copies = Default::default());
         self.record.facts.borrow_mut().recovering = None;
-        let body = self.record.copies.borrow_mut().end();
-        body.inspect(|body| self.record.add_used_away(body.used(None)))
+        let body = self.record.copies.borrow_mut().end()?;
+        let reported = body.report.get().usage;
+        let since_ns = self.threads.slots().map(|slot| slot.cpu_ns).max().unwrap_or(0).saturating_sub(reported.cpu_ns);
+        body.note_usage(reported + Usage { cpu_ns: since_ns, user_ns: since_ns, ..Usage::default() });
+        self.record.add_used_away(body.used(None));
+        Some(body)
     }
 
     /// The process is ending. If a vfork child still needs its memory, its body is only stopped, and ends with that child.

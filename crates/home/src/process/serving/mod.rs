@@ -62,6 +62,7 @@ impl Process {
             slot.owe_repeat();
             return Ok(());
         }
+        slot.cpu_ns = call.cpu_ns;
         anyhow::ensure!(slot.posted.is_none() && slot.waiting.is_none(), "a thread made two calls at once");
         if let Err(obstacle) = copies_view {
             self.recall = Some(Recall { reason: obstacle.to_string(), native_call: Some(tid) });

@@ -15,7 +15,7 @@ use roam_protocol::views::View;
 
 use crate::process::Process;
 use crate::process::thread::Thread;
-use crate::record::{Legacy, Record};
+use crate::record::{Legacy, Mail, Record};
 use crate::trace::transfer::Transfer;
 use crate::trace::{details, signalfd};
 
@@ -28,6 +28,10 @@ pub fn asks_usage(nr: u64, args: &[u64; 6]) -> bool {
         libc::SYS_waitid => args[4] != 0,
         _ => false,
     }
+}
+
+pub fn is_wait(nr: u64) -> bool {
+    matches!(nr as i64, libc::SYS_wait4 | libc::SYS_waitid)
 }
 
 /// Has a parked process stop from now on whenever it asks for its own CPU time. Until it leaves, the kernel's answer is right.
@@ -77,6 +81,9 @@ impl Process {
         }
         if registers.call() == Some(libc::SYS_clock_gettime as u64) {
             self.refresh_clock(args[0] as i32).await;
+        }
+        if self.filters.shows_waits && registers.call().is_some_and(is_wait) && result >= 0 {
+            self.note_reapings();
         }
         let children = || self.children_away(&self.record);
         let add_rusage =
@@ -159,18 +166,25 @@ impl Process {
     }
 
     fn process_away(&self, pid: Pid) -> Usage {
-        let dead = || self.record.children.borrow().legacy(pid).filter(|_| self.job.tracer.has_died(pid.0));
-        dead().map(|legacy| legacy.own).or_else(|| Some(self.job.record(pid)?.away())).unwrap_or_default()
+        let dead =
+            self.job.tracer.has_died(pid.0).then(|| self.legacy_of_child(pid).or_else(|| self.legacy_of_zombie(pid)));
+        dead.flatten().map(|legacy| legacy.own).or_else(|| Some(self.job.record(pid)?.away())).unwrap_or_default()
     }
 
     /// With its own children's, as `wait4` reports it.
     fn child_away(&self, pid: Pid) -> Usage {
-        let dead = self.record.children.borrow().legacy(pid);
+        let dead = self.legacy_of_child(pid);
         let legacy = dead.or_else(|| self.job.record(pid).map(|child| self.legacy_of(&child))).unwrap_or_default();
         legacy.own + legacy.children
     }
 
+    fn legacy_of_child(&self, pid: Pid) -> Option<Legacy> {
+        self.adopt_zombies();
+        self.record.children.borrow().legacy(pid)
+    }
+
     fn legacy_of(&self, record: &Record) -> Legacy {
+        self.pass_on_zombies(record);
         let facts = record.facts.borrow();
         let (shown, first_thread) = (facts.shown, facts.threads_shown.get(&record.pid).copied().unwrap_or_default());
         Legacy { own: record.away(), children: record.children.borrow_mut().waited_for(), shown, first_thread }
@@ -179,7 +193,58 @@ impl Process {
     /// `None` also if it had used nothing away.
     pub fn legacy_of_zombie(&self, pid: Pid) -> Option<Legacy> {
         let stat = Stat::of_thread(pid.0).ok().filter(|stat| stat.state == 'Z')?;
-        self.job.record(Pid(stat.parent()))?.children.borrow().legacy(pid)
+        let of_parent = self.job.record(Pid(stat.parent())).and_then(|parent| parent.children.borrow().legacy(pid));
+        of_parent.or_else(|| self.job.zombies.borrow().legacy(pid))
+    }
+
+    /// For a thread that is entering a watched `prctl`.
+    pub fn note_subreaper(&self, args: &[u64; 6]) {
+        self.job.has_subreaper.set(true);
+        if args[0] as i32 == libc::PR_SET_CHILD_SUBREAPER {
+            self.record.facts.borrow_mut().is_subreaper = args[1] != 0;
+            if args[1] != 0 && !self.job.has_own_subreaper.replace(true) {
+                self.job.processes.all().iter().for_each(|record| record.post(Mail::Spread));
+            }
+        }
+    }
+
+    /// For a process that shows its waits, and is stopped after one. Its zombies that have gone are its own to count.
+    pub fn note_reapings(&self) {
+        self.record.facts.borrow_mut().shows_waits = true;
+        self.children_away(&self.record);
+    }
+
+    /// The kernel hands zombies to a subreaper before the keeper hears of their parent's end.
+    fn adopt_zombies(&self) {
+        if self.record.facts.borrow().is_subreaper {
+            self.job.tracer.collect_all();
+            self.job.processes.all().iter().for_each(|record| self.pass_on_zombies(record));
+        }
+    }
+
+    /// If this process has ended, the accounts of the zombies that it has left go to whoever has adopted them.
+    fn pass_on_zombies(&self, parent: &Record) {
+        if !self.job.tracer.has_died(parent.pid.0) {
+            return;
+        }
+        if !parent.facts.borrow().shows_waits {
+            parent.children.borrow_mut().find_gone();
+        }
+        let parent_of =
+            |pid: Pid| Stat::of_thread(pid.0).ok().filter(|stat| stat.state == 'Z').map(|stat| Pid(stat.parent()));
+        let left = parent.children.borrow_mut().give_up(|pid| parent_of(pid) != Some(parent.pid));
+        for (pid, legacy) in left {
+            // One that has gone already was reaped by the nearest subreaper.
+            let reaper = parent_of(pid).or_else(|| self.subreaper_above(parent));
+            self.hand_over(pid, legacy, reaper);
+        }
+    }
+
+    fn subreaper_above(&self, record: &Record) -> Option<Pid> {
+        let reaper_of = |record: &Record| self.job.record(record.reaper.get()?);
+        let mut ancestors =
+            std::iter::successors(reaper_of(record), |it| reaper_of(it)).take(self.job.processes.count());
+        ancestors.find(|it| it.facts.borrow().is_subreaper).map(|it| it.pid)
     }
 
     /// This process has ended, and the kernel has found other parents for its children.
@@ -192,20 +257,32 @@ impl Process {
 
     /// What the children that a process has waited for had used away.
     pub fn children_away(&self, parent: &Record) -> Usage {
-        // The task of a child that was in a move may not have heard of its death yet.
+        self.adopt_zombies();
+        self.collect_legacies(parent);
+        parent.children.borrow_mut().waited_for()
+    }
+
+    /// The task of a child that was in a move may not have heard of its death yet.
+    pub fn collect_legacies(&self, parent: &Record) {
         let children = self.job.processes.all().into_iter().filter(|child| child.reaper.get() == Some(parent.pid));
         children.filter(|child| self.job.tracer.has_died(child.pid.0)).for_each(|child| self.bequeath_usage(&child));
-        parent.children.borrow_mut().waited_for()
     }
 
     /// Hands the account of a dead process to its parent.
     pub fn bequeath_usage(&self, dead: &Record) {
         let legacy = self.legacy_of(dead);
-        let parent = dead.reaper.get().filter(|_| (legacy.own + legacy.children).cpu_ns > 0);
-        let Some(parent) = parent.and_then(|parent| self.job.record(parent)) else { return };
+        if (legacy.own + legacy.children).cpu_ns > 0 {
+            self.hand_over(dead.pid, legacy, dead.reaper.get());
+        }
+    }
+
+    fn hand_over(&self, dead: Pid, legacy: Legacy, parent: Option<Pid>) {
+        let Some(parent) = parent.and_then(|parent| self.job.record(parent)) else {
+            return self.job.zombies.borrow_mut().add(dead, legacy);
+        };
         let ignored = Fields::of(parent.pid.0, "status").map_or(0, |status| status.number("SigIgn", 16));
         let wants_no_zombies = parent.facts.borrow().wants_no_zombies || ignored & signal_bit(libc::SIGCHLD) != 0;
-        parent.children.borrow_mut().died(dead.pid, legacy, wants_no_zombies);
+        parent.children.borrow_mut().died(dead, legacy, wants_no_zombies);
     }
 
     /// For a thread that is about to set its action for SIGCHLD to the one at this address.

@@ -1,8 +1,8 @@
 //! Gives a process the filters that only some need, since each costs stops for good, in its children too.
 //!
 //! One with threads has to show its transfers: any can be woken by an ignored signal that another thread then takes (see
-//! `process::ignored_signals`). One with a pidfd has to show the waits that do not block. One in a job that has spread
-//! has to show its opens (see `views`), and those of its reads that tell of CPU time: from a signalfd, or from a file under
+//! `process::ignored_signals`). One with a pidfd has to show the waits that do not block, and one in a job with a subreaper all of them. One in a job that has spread
+//! has to show its opens and the messages that it receives (see `views`), and those of its reads that tell of CPU time: from a signalfd, or from a file under
 //! /proc that it keeps open. One that has a filter of its own can be given none, and is followed instead.
 
 use std::io;
@@ -36,6 +36,7 @@ pub struct AddedFilters {
     at_risk: Option<Transfers>,
     shows_polls: bool,
     shows_opens: bool,
+    pub shows_waits: bool,
     pub has_pidfd: bool,
     /// It may have a signalfd for SIGCHLD, or for the signal of a CPU timer.
     pub has_signalfd: bool,
@@ -63,6 +64,10 @@ impl AddedFilters {
         (self.keeps_view, self.shows_reads) = (true, false);
     }
 
+    pub fn note_signalfd(&mut self) {
+        (self.has_signalfd, self.shows_reads) = (true, false);
+    }
+
     /// For a child, a new program, or a process that has made calls away: filters stay, but descriptors may have changed.
     pub fn inherited(self) -> Self {
         Self { at_risk: None, shows_reads: false, ..self }
@@ -75,8 +80,17 @@ impl Process {
         let filters = self.filters;
         let hides_transfers =
             filters.at_risk.is_none_or(|at_risk| at_risk > filters.shown) && self.is_threaded_here(tid);
-        let hides_others = filters.has_pidfd && !filters.shows_polls || self.hides_opens() || self.hides_reads();
+        let hides_others =
+            filters.has_pidfd && !filters.shows_polls || self.hides_waits() || self.hides_opens() || self.hides_reads();
         !filters.is_barred && (hides_transfers || hides_others && self.is_own_thread(tid))
+    }
+
+    pub fn inherit_filters(&mut self, filters: AddedFilters) {
+        (self.filters, self.record.facts.borrow_mut().shows_waits) = (filters, filters.shows_waits);
+    }
+
+    fn hides_waits(&self) -> bool {
+        self.job.has_own_subreaper.get() && !self.filters.shows_waits
     }
 
     fn hides_opens(&self) -> bool {
@@ -207,6 +221,11 @@ impl Process {
         if self.filters.has_pidfd && !self.filters.shows_polls {
             wear(thread, &filter::polled_children()).await?;
             self.filters.shows_polls = true;
+        }
+        if self.hides_waits() {
+            wear(thread, &filter::reapings()).await?;
+            self.filters.shows_waits = true;
+            self.note_reapings();
         }
         if self.hides_opens() {
             wear(thread, &filter::opens(ZONE)).await?;

@@ -183,7 +183,7 @@ impl Process {
             self.thread(tid)?.tracee.set_registers(registers.before_call(nr))?;
             return self.proceed(tid, 0);
         }
-        let thread = self.thread(tid)?;
+        let (is_reaping, thread) = (self.filters.shows_waits && accounting::is_wait(nr), self.thread(tid)?);
         if is_native && waits::is_watched(nr, &args) && thread.resumed.is_none() {
             Entry::fault_in(&thread.tracee, nr, &registers).await;
             thread.entry.note(&thread.tracee, nr, &args);
@@ -203,8 +203,8 @@ impl Process {
         } else if matches!(nr as i64, libc::SYS_mremap | libc::SYS_mprotect | libc::SYS_brk) {
             self.before_growth(tid, nr, &args)?;
         } else if nr == libc::SYS_prctl as u64 {
-            self.job.has_subreaper.set(true);
-        } else if accounting::asks_usage(nr, &args) {
+            self.note_subreaper(&args);
+        } else if accounting::asks_usage(nr, &args) || is_reaping {
             thread.asks_usage = true;
         } else if nr == libc::SYS_prlimit64 as u64 || filter::is_truncation(nr) {
             thread.needs_exit_stop = true;

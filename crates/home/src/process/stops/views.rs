@@ -22,6 +22,7 @@ use crate::process::Process;
 use crate::process::serving::mapped_files::maps_for_stores;
 use crate::record::{Legacy, Mail, MoveOrder, Record};
 use crate::trace::views::{self, ProcFile, Read, Unread};
+use crate::trace::{control, signalfd};
 
 /// A followed call costs about 70 µs, so this keeps following below 2% of the process's life.
 const LIFE_FOR_EACH_CALL: Duration = Duration::from_millis(5);
@@ -68,11 +69,16 @@ impl Process {
             && (self.views.calls_to_follow > 0 || self.is_followed_for_filters() || has_cause() && has_budget())
     }
 
-    /// For a thread that is entering a watched call. Only the open's result will tell whether the file is under /proc.
+    /// For a thread that is entering a watched call. Only the result of an open, or of a receipt, will tell whether the file is under /proc.
     pub async fn watch_open(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
         let address = match nr as i64 {
             libc::SYS_open if self.deputy.is_none() => args[0],
             libc::SYS_openat if self.deputy.is_none() => args[1],
+            _ if self.deputy.is_none() && self.job.has_spread.get() => {
+                let thread = self.thread(tid)?;
+                thread.needs_exit_stop |= control::may_receive_descriptors(&thread.tracee, nr, args);
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         let thread = self.thread(tid)?;
@@ -105,18 +111,12 @@ impl Process {
         let may_read = self.views.is_reader || self.deputy.is_none();
         match nr as i64 {
             _ if result < 0 => {}
-            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => match ProcFile::behind(tid, result as i32) {
-                Some(ProcFile { view: Some(view), .. }) => {
-                    self.views.is_reader = true;
-                    if view.has_counters() && self.deputy.is_none() {
-                        (self.views.calls_to_follow, self.views.may_keep_one) = (CALLS_TO_READ, true);
-                    } else if view.has_counters() {
-                        self.filters.note_kept_view();
-                    }
-                }
-                Some(ProcFile { pid, .. }) => self.force_home(pid, REACHED).await,
-                None => self.hide_spare(tid, result as i32).await,
-            },
+            libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => self.note_descriptor(tid, result as i32).await,
+            libc::SYS_pidfd_getfd => self.note_received(tid, vec![result as i32]).await?,
+            libc::SYS_recvmsg | libc::SYS_recvmmsg => {
+                let descriptors = control::received_descriptors(&self.thread(tid)?.tracee, nr, &args, result as u64);
+                self.note_received(tid, descriptors).await?;
+            }
             libc::SYS_prlimit64 if args[0] as i32 != 0 && args[2] != 0 => {
                 let target = views::process_of(Pid(args[0] as i32)).and_then(|pid| self.job.record(pid));
                 target.inspect(|target| target.post(Mail::Limited));
@@ -131,6 +131,36 @@ impl Process {
             _ => _ = self.note_for_reads(tid, nr, &args)?,
         }
         Ok(result)
+    }
+
+    /// The thread has just got this descriptor.
+    async fn note_descriptor(&mut self, tid: Pid, descriptor: i32) {
+        match ProcFile::behind(tid, descriptor) {
+            Some(ProcFile { view: Some(view), .. }) => {
+                self.views.is_reader = true;
+                if view.has_counters() && self.deputy.is_none() {
+                    (self.views.calls_to_follow, self.views.may_keep_one) = (CALLS_TO_READ, true);
+                } else if view.has_counters() {
+                    self.filters.note_kept_view();
+                }
+            }
+            Some(ProcFile { pid, .. }) => self.force_home(pid, REACHED).await,
+            None => self.hide_spare(tid, descriptor).await,
+        }
+    }
+
+    /// Another process has opened these, and any of its threads may be the one to read them.
+    async fn note_received(&mut self, tid: Pid, descriptors: Vec<i32>) -> std::io::Result<()> {
+        let tracee = self.thread(tid)?.tracee.clone();
+        for descriptor in descriptors {
+            self.note_descriptor(tid, descriptor).await;
+            if signalfd::is_behind(&tracee, descriptor) {
+                self.filters.note_signalfd();
+            } else if views::shows_counters(&tracee, descriptor) {
+                self.filters.note_kept_view();
+            }
+        }
+        Ok(())
     }
 
     /// If the descriptor is of the folder that lists a deputy's threads, its spare one must go before that is read.

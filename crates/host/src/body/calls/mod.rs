@@ -279,7 +279,8 @@ impl Body {
         let thread = self.thread(tid)?;
         let is_return = thread.call().is_some_and(|call| matches!(call.then, Then::ReturnFromSignal));
         let precedes_repeat = thread.is_repeating && is_return;
-        self.session.send_call(self.handle.epoch, Call { precedes_repeat, ..call });
+        let cpu_ns = self.meter(|meter| meter.cpu_ns());
+        self.session.send_call(self.handle.epoch, Call { precedes_repeat, cpu_ns, ..call });
         self.log.strike_at_random(sequence)
     }
 
