@@ -9,7 +9,7 @@ Both came with [putting an unread line back](bug-confined-type-ahead.md). Ctrl-C
 A line that is put back is edited a second time, in modes that the job may have chosen.
 
 ## Fix
-The relay forgets the line on SIGINT, SIGQUIT, SIGTSTP and SIGCONT, and when another program changes the modes. It puts none back if the job has ever changed them.
+The relay forgets the line on SIGINT, SIGQUIT, SIGTSTP and SIGCONT, and when another program changes the modes. It puts none back that was read in modes of the job's, and restores the user's first.
 So what goes back is only what the terminal gave, in order and in the user's own modes. More than 2 KiB is not put back either, since a full terminal drops keys without an error.
 
 ## Test

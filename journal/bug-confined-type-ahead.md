@@ -10,12 +10,14 @@ The relay cannot see whether the job waits in `poll`, so it passes one line on. 
 In part. The relay now puts the line back with `TIOCSTI`, in front of what has been typed since, and with the echo off (`put_back` in `os/src/confine/tty.rs`). It uses its own copy, and only if the job has read none of it,
 so the job cannot choose what the shell runs. If keys come in meanwhile, or the text has control characters, all is thrown away as before.
 
+At first nothing went back once the job [had set the terminal's modes](bug-cancelled-line.md). Now a line does if it was read in the user's own modes, whether or not with the echo, and those are restored before it is retyped.
+So a prompt for a password, or an editor that has ended, no longer costs the lines that are typed later.
+
 **Still open** where `dev.tty.legacy_tiocsti` is 0, as many distributions have it. A terminal has no other way to take input back, and none to show input without giving it up.
-It is also open on every kernel once the job [has set the terminal's modes](bug-cancelled-line.md), since the line may have been read in those.
 The keeper's privilege would override the setting, but must not be used against an administrator's choice. Passing a line on only when the job is seen in `read` would leave each program that polls without input.
 
 ## Test
-`tests/cases/returned-line`. `tests/cases/confined-type-ahead` is expected to fail on every kernel: its job turns the echo off and on again before the line is typed.
+`tests/cases/returned-line` and `confined-type-ahead`, whose job turns the echo off and on again. `refused-type-ahead` is the latter under a filter that refuses `TIOCSTI`, and is expected to fail.
 
 ## Cost
 A key that is pressed just as the job ends may not be echoed.

@@ -1,15 +1,23 @@
-# A confined job can still have the terminal emulator answer into the shell
+# A confined job could still have the terminal emulator answer into the shell
 
-**Open.**
-
-## How it shows
-A question reaches the emulator through `| tee`, on a terminal that is not UTF-8, or when Ctrl-C cuts a harmless sequence short. The answer is typed into the shell.
+## How it showed
+A question reached the emulator on a terminal that is not UTF-8, or when Ctrl-C cut a harmless sequence short. The job's modes stayed after a stop under dash, or if a second confined job restored them.
 
 ## Cause
-In these cases the emulator does not read the job's output as [the relay's filter](bug-terminal-answer.md) does.
+In the first two the emulator does not read the output as [the relay's filter](bug-terminal-answer.md) does. And a relay undid modes only at its job's end, and took whatever it had found for the user's.
 
-## What was tried
-That file weighs three fixes for Ctrl-C. None has been built.
+## Fix
+- **A cut.** The kernel's flush never falls within a write of up to 2 KiB. So once a sequence has been shown, each write begins with `ESC \`, which ends any open one (`os/src/confine/screen.rs`).
+  A sequence that went out only in part is sent again whole. Waiting for the signal would not do: it can come between the look and the write, and does not come in the background.
+- **Bytes.** Unless the terminal has `IUTF8`, `ESC \` follows each character with a byte that would start a sequence. The byte 0x9a is a whole question, so its characters become `?` if the locale is not UTF-8 either.
+- **A stop.** The relay takes the job's modes off when that loses the foreground, and puts them back after `fg`.
+- **Two jobs.** A relay locks the terminal's device while that has its job's modes. Another job's modes wait for the lock.
+
+[A pipe](bug-piped-question.md) is still open. By reading, so is the byte 0x9a on a terminal that is not UTF-8 although its locale says so, or when a cut and a short write both fall inside a character. That answer has no text of the job's.
 
 ## Test
-`tests/cases/terminal-answer-left`, which is expected to fail.
+`tests/cases/terminal-answer-left`, `screen::tests` and `escapes::tests`. The case's way through `tee` has moved to `piped-question` unchanged, and the way `pair` is new.
+
+## Cost
+Logs of `script` have many an `ESC \` in coloured output. A relay wakes 50 times a second while its job has modes of its own.
+Of two confined jobs on one terminal, only one at a time can change the modes.

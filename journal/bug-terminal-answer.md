@@ -32,11 +32,11 @@ when a program first asks for its place. `roam run --confine . stty ...` has no 
 - A terminal that is not set to UTF-8 sees controls inside ordinary characters.
 - Outside the foreground the terminal's modes are the shell's to set. bash restores its own when a job stops, but dash does not. Nor can the relay tell a second confined job on the same terminal from a pager, whose modes it must leave alone.
 
-`tests/cases/terminal-answer-left` shows these and the next, and is expected to fail.
+All but [the pipe](bug-piped-question.md) were [mended later](bug-terminal-answer-left.md), and so was the next.
 
 ## Attacks
 **Ctrl-C can make a question out of a sequence that draws.** The kernel then throws away all but the 4,095 bytes that the emulator is about to read. If those end in the first two bytes of `ESC [ m`, a later `c` makes `ESC [ c`.
-The job cannot press the key, but a flood of output invites it. This is open, and the ways that were weighed each cost more than they gain while `| tee` remains:
+The job cannot press the key, but a flood of output invites it. These ways were weighed, and the last was later taken:
 
 | way | why not |
 |---|---|

@@ -22,10 +22,10 @@ The keeper hides the command's end from its parent until the relay has passed on
 
 ## Cost
 A process for each terminal, which wakes five times a second. Keys arrive 10 ms later. Lines that are typed ahead go to a job whose input is the terminal, since a wait in `poll` cannot be seen.
-A shell inside the job has no job control, `/dev/tty` does not follow a session that the job starts, and `TOSTOP` is ignored. After `setsid`, reading the terminal fails. Devices inside the job's folders cannot be opened.
+`/dev/tty` does not follow a session that the job starts, and `TOSTOP` is ignored. After `setsid`, reading the terminal fails. Devices inside the job's folders cannot be opened.
 
 ## Attacks
 SIGKILL of the relay gave the job an end of file, and status 0. Now the kernel sends the command SIGPWR first (`Alarm` in `relay.rs`; `terminal::a_confined_job_whose_relay_is_killed...`). The keeper records only that signal, not why it came.
 
 Compared with a native run under bash: Python's prompt with Ctrl-Z and `fg`, Ctrl-Z with the echo off, `read -n`, and 200 pasted lines were the same. A quoted Ctrl-D that is sent alone reads as an end of file.
-Open: [confined-type-ahead](bug-confined-type-ahead.md), on some kernels, and [confined-job-control](bug-confined-job-control.md).
+Open: [confined-type-ahead](bug-confined-type-ahead.md), on some kernels. A shell inside the job [got job control later](bug-confined-job-control.md).

@@ -8,9 +8,9 @@ KEPT_BYTES = 4095
 
 
 def change(edit):
-    modes = termios.tcgetattr(0)
+    modes = termios.tcgetattr(2)
     edit(modes)
-    termios.tcsetattr(0, termios.TCSANOW, modes)
+    termios.tcsetattr(2, termios.TCSANOW, modes)
 
 
 def silence(modes):
@@ -33,6 +33,15 @@ def job():
         open("written", "w").close()
         signal.sigwait([signal.SIGINT])
         os.write(1, b"c")
+    elif way == "pair" and sys.argv[2] == "job":
+        change(erase_by_x)
+        time.sleep(1)
+        print("set", flush=True)
+        time.sleep(1)
+    elif way == "pair":
+        input()
+        change(silence)
+        sys.stdin.read()
     else:
         change(erase_by_x)
         time.sleep(1)
@@ -45,6 +54,7 @@ if len(sys.argv) > 2:
 shell, master = pty.fork()
 if shell == 0:
     command = f"roam run --confine . python3 {__file__} {way} job" + " | tee log" * (way == "piped")
+    command += f" | roam run --confine . python3 {__file__} pair second" * (way == "pair")
     os.execvp("dash", ["dash", "-mc", f"trap : INT; {command}; sleep 1; echo over; read _"])
 if way == "cut":
     while not os.path.exists("written"):

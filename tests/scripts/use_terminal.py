@@ -36,4 +36,22 @@ def stays():
         print("left behind read", os.read(terminal, 99))
 
 
+def take_foreground(group):
+    signal.signal(signal.SIGTTOU, signal.SIG_IGN)
+    os.setpgid(0, group)
+    try:
+        os.tcsetpgrp(0, os.getpgrp())
+    except PermissionError:
+        pass
+    return "done" if os.tcgetpgrp(0) == os.getpgrp() else "refused"
+
+
+def leads():
+    print("leads:", take_foreground(0))
+
+
+def joins():
+    print("joins:", take_foreground(int(sys.argv[2])))
+
+
 globals()[sys.argv[1]]()

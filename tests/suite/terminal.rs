@@ -98,6 +98,40 @@ fn ctrl_c_ctrl_z_fg_and_reading_work_for_a_confined_job() {
 }
 
 #[test]
+fn ctrl_c_ctrl_z_fg_and_reading_work_for_a_confined_shell() {
+    job_control_works("roam run --confine . --on n1", "");
+}
+
+#[test]
+fn a_confined_job_can_pass_the_foreground_on_but_not_take_it() {
+    let lab = Lab::with_nodes(1);
+    lab.node(0).install(&program("use_terminal.py"));
+    let mut terminal = Terminal::open(&lab, "");
+
+    terminal.press("PS1=$((6*7))'> ' roam run --confine . bash --norc -i\n", "42> ");
+    terminal.press("true | cat /dev/tty & wait %1\n", "Stopped");
+    terminal.expect("42> ");
+    terminal.press("fg\n", "cat /dev/tty");
+    terminal.press("\x04", "42> ");
+    terminal.press("suspend\n", PROMPT);
+    terminal.press("fg\n", "42> ");
+    terminal.press("exit\n", PROMPT);
+
+    // A script has no way to get the foreground back.
+    let job = "roam run --confine . ./use_terminal.py";
+    terminal.press(&format!("sh -c '{job} leads; echo $((6*7))?; read a; echo got $a'\n"), "leads: done");
+    terminal.expect("42?");
+    terminal.press("mine\n", "got mine");
+    terminal.expect(PROMPT);
+    terminal.press(&format!("{job} joins $$\n"), "joins: refused");
+    terminal.expect(PROMPT);
+    terminal.press(&format!("{job} leads & wait\n"), "leads: refused");
+    terminal.expect(PROMPT);
+    terminal.job.send("exit 0\n");
+    terminal.job.wait().ok();
+}
+
+#[test]
 fn a_confined_job_has_a_terminal_of_its_own_that_follows_the_users() {
     let lab = Lab::with_nodes(2);
     lab.node(0).install(&program("use_terminal.py"));

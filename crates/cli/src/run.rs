@@ -2,7 +2,7 @@
 
 use std::env;
 use std::ffi::OsString;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -91,7 +91,7 @@ impl Run {
             self.command.join(" ".as_ref()).to_string_lossy().chars().take(COMMAND_LIMIT_CHARS).collect();
         let recover = (self.recover || self.no_recover).then_some(self.recover);
         // Only the reply tells whether the site confines the job.
-        let (relays_pipe, ties) = io::pipe()?;
+        let (relays_pipe, ties) = roam_os::confine::ties()?;
         let mut options = RunOptions {
             shared_pipes: Vec::new(),
             relays_pipe: Some(relays_pipe.as_raw_fd()),

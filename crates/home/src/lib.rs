@@ -40,6 +40,7 @@ mod commands;
 mod process;
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
@@ -128,12 +129,7 @@ async fn tell_of_changed_files(job: Rc<Job>) {
 }
 
 /// To be called by `roam run` once it is seized: shows the keeper the few calls that it has to know of.
-pub fn enter_job(
-    shows_baseline: bool,
-    shows_cpus: bool,
-    confined_to: &[PathBuf],
-    ties: io::PipeWriter,
-) -> io::Result<()> {
+pub fn enter_job(shows_baseline: bool, shows_cpus: bool, confined_to: &[PathBuf], ties: OwnedFd) -> io::Result<()> {
     if shows_cpus {
         roam_os::seccomp::wear(&roam_abi::filter::cpu_count())?;
     }

@@ -167,6 +167,32 @@ pub(crate) fn signal_descriptor(signals: &[i32]) -> io::Result<OwnedFd> {
     }
 }
 
+/// Takes the signals that are pending on such a descriptor.
+pub(crate) fn take_signals(descriptor: &OwnedFd) -> Vec<Arrival> {
+    let mut records = [0; 8 * size_of::<libc::signalfd_siginfo>()];
+    let count = rustix::io::read(descriptor, &mut records).unwrap_or(0);
+    let arrival = |record: &[u8]| {
+        let word = |at: usize| i32::from_ne_bytes(std::array::from_fn(|index| record[at + index]));
+        Arrival { signal: word(0), from_kernel: word(8) == libc::SI_KERNEL }
+    };
+    records[..count].chunks_exact(size_of::<libc::signalfd_siginfo>()).map(arrival).collect()
+}
+
+/// While `work` lasts, this blocked signal fails a call with EINTR, and has no other effect.
+pub(crate) fn interrupted_by<T>(signal: i32, work: impl FnOnce() -> T) -> T {
+    extern "C" fn nothing(_: i32) {}
+    let mut others = signal_set(libc::sigfillset);
+    // SAFETY: a zeroed action is a valid one, its handler does nothing, and `others` is an initialised set.
+    unsafe {
+        let action = libc::sigaction { sa_sigaction: nothing as *const () as usize, ..std::mem::zeroed() };
+        libc::sigaction(signal, &action, ptr::null_mut());
+        libc::sigdelset(&mut others, signal);
+    }
+    let (mask, outcome) = (set_mask(&others), work());
+    set_mask(&mask);
+    outcome
+}
+
 /// `kill(2)`, for any signal, real-time ones included. That the target is gone is no error.
 pub fn send_signal(target: i32, signal: i32) {
     // SAFETY: the call takes no pointers.

@@ -50,6 +50,19 @@ impl Stat {
         self.field(4) as i32
     }
 
+    pub fn group(&self) -> i32 {
+        self.field(5) as i32
+    }
+
+    pub fn session(&self) -> i32 {
+        self.field(6) as i32
+    }
+
+    /// That of its controlling terminal.
+    pub fn foreground_group(&self) -> i32 {
+        self.field(8) as i32
+    }
+
     pub fn minor_faults(&self) -> u64 {
         self.field(10)
     }

@@ -35,7 +35,7 @@ pub struct RunOptions {
     pub confine: Option<Vec<PathBuf>>,
     /// Names of nodes and groups, or `all`. With none, it is left to the site.
     pub hosts: Vec<String>,
-    /// The caller's descriptor for a pipe that the relays of a confined job hold open until they have caught up with its end.
+    /// The caller's descriptor for a socket whose other end the relays of a confined job hold open until they have caught up with its end.
     pub relays_pipe: Option<i32>,
     /// The caller's descriptors for the input pipes of a confined job that others can read too.
     pub shared_pipes: Vec<i32>,

@@ -213,8 +213,12 @@ pub fn confined() -> Vec<Instruction> {
     let untraced = Decision::when(is!(0 & (CLONE_VM | CLONE_THREAD | CLONE_VFORK) => CLONE_VM), trap, kill);
     // In a namespace of its own it could mount its cgroup, and freeze or kill what else of its user's is there.
     let unless_cgroups = Decision::when(has!(0: CLONE_NEWCGROUP), refuse.clone(), ALLOW);
+    // The keeper answers these for the job's terminal.
+    let foreground = Decision::when(is!(1: libc::TIOCGPGRP, libc::TIOCSPGRP), TRACE, ALLOW);
     compile(refuse.clone(), |nr| match nr {
-        _ if nr == __NR_ioctl => Decision::when(is!(1: libc::TIOCSTI, libc::TIOCLINUX), refuse.clone(), ALLOW),
+        _ if nr == __NR_ioctl => {
+            Decision::when(is!(1: libc::TIOCSTI, libc::TIOCLINUX), refuse.clone(), foreground.clone())
+        }
         _ if nr == __NR_prlimit64 => {
             Decision::when(is!(0: 0), ALLOW, Decision::when(null(2, "no new limit"), ALLOW, refuse.clone()))
         }

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io::{self, PipeWriter};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -96,7 +96,7 @@ fn target_among<'a>(link: &Path, files: &[&'a Inherited]) -> Option<&'a Inherite
     files.iter().find(|file| file.is_same(&status) || is_below(file)).copied()
 }
 
-pub fn relay_terminals(all: &[Inherited], ties: &PipeWriter) -> io::Result<Terminals> {
+pub fn relay_terminals(all: &[Inherited], ties: &OwnedFd) -> io::Result<Terminals> {
     let controlling = rustix::fs::open("/dev/tty", OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
     // The job is given the real `/dev/tty` only if that leads nowhere.
     let controlling = match controlling {

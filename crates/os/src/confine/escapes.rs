@@ -11,7 +11,13 @@ use rustix::termios::Winsize;
 use super::cursor::Cursor;
 
 const BELL: u8 = 0x07;
-const ESCAPE: u8 = 0x1b;
+pub const ESCAPE: u8 = 0x1b;
+/// It ends any sequence or string, and does nothing else.
+pub const TERMINATOR: &[u8] = b"\x1b\\";
+/// As controls, these bytes start a sequence or a string.
+const INTRODUCERS: [u8; 6] = [0x90, 0x98, 0x9b, 0x9d, 0x9e, 0x9f];
+/// And this one is a whole question.
+const IDENTIFY: u8 = 0x9a;
 /// Enough for two colours and every attribute.
 const LONGEST_SEQUENCE_BYTES: usize = 256;
 /// The last bytes of the control sequences that move the cursor, erase, insert, scroll, and set tabs, colours and margins.
@@ -24,9 +30,19 @@ const OTHER_SCREEN: u16 = 1049;
 const INPUT_MODES: [u16; 7] = [1, KEYPAD, 1000, 1002, 1003, 1006, 2004];
 const KEYPAD: u16 = 66;
 
+/// Whether the emulator takes the bytes of a character together. If not, some of them are controls.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Encoding {
+    #[default]
+    Utf8,
+    /// The locale says so, but the terminal does not. Or it is Linux's console, which a change of fonts takes out of UTF-8.
+    Doubtful,
+    Bytes,
+}
+
 #[derive(Default)]
 pub struct Escapes {
-    is_linux_console: bool,
+    encoding: Encoding,
     /// The start of a sequence or of a character.
     pending: Vec<u8>,
     /// Within a title, a link, a picture or the like, none of which is passed on.
@@ -47,10 +63,22 @@ pub struct Filtered {
     pub answers: Vec<u8>,
 }
 
+impl Encoding {
+    /// `is_utf8` is what the terminal's modes say. The rest is in the user's environment.
+    pub fn of_user(is_utf8: bool) -> Self {
+        let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let locale = ["LC_ALL", "LC_CTYPE", "LANG"].into_iter().find_map(variable).unwrap_or_default();
+        match is_utf8 {
+            true if !variable("TERM").is_some_and(|kind| kind.starts_with("linux")) => Self::Utf8,
+            false if !locale.to_lowercase().replace('-', "").contains("utf8") => Self::Bytes,
+            _ => Self::Doubtful,
+        }
+    }
+}
+
 impl Escapes {
-    /// `kind` is the user's `$TERM`.
-    pub fn new(kind: &str) -> Self {
-        Self { is_linux_console: kind.starts_with("linux"), ..Self::default() }
+    pub fn new(encoding: Encoding) -> Self {
+        Self { encoding, ..Self::default() }
     }
 
     pub fn filter(&mut self, output: &[u8], size: Winsize, is_in_front: bool) -> Filtered {
@@ -59,6 +87,11 @@ impl Escapes {
         self.give_modes();
         output.iter().for_each(|byte| self.take(*byte));
         std::mem::take(&mut self.filtered)
+    }
+
+    /// Whether the emulator has modes that change what keys send.
+    pub fn has_given_modes(&self) -> bool {
+        !self.given.is_empty()
     }
 
     fn take(&mut self, byte: u8) {
@@ -94,10 +127,14 @@ impl Escapes {
             Ok(character) if character.starts_with(char::is_control) => self.pending.clear(),
             Ok(character) => {
                 character.chars().for_each(|character| self.cursor.print(character));
-                self.filtered.text.append(&mut self.pending);
-                // After a change of fonts that console takes this byte for the start of a sequence. An empty one ends it.
-                if self.is_linux_console && byte == 0x9b {
-                    self.filtered.text.extend(b"\x1b\\");
+                let bytes = std::mem::take(&mut self.pending);
+                if self.encoding == Encoding::Bytes && bytes.contains(&IDENTIFY) {
+                    return self.filtered.text.push(b'?');
+                }
+                self.filtered.text.extend(&bytes);
+                // No later byte of a character can complete a sequence.
+                if self.encoding != Encoding::Utf8 && bytes.iter().any(|byte| INTRODUCERS.contains(byte)) {
+                    self.filtered.text.extend(TERMINATOR);
                 }
             }
             Err(error) if error.error_len().is_none() => {}
@@ -110,11 +147,7 @@ impl Escapes {
     }
 
     fn take_in_sequence(&mut self, byte: u8) {
-        let is_last = match self.pending[1..] {
-            [] => byte >= b'0' && byte != b'[',
-            [b'[', ..] => byte >= b'@',
-            _ => byte >= b'0',
-        };
+        let is_last = is_last_byte(&self.pending[1..], byte);
         if self.pending.len() < LONGEST_SEQUENCE_BYTES {
             self.pending.push(byte);
         }
@@ -178,6 +211,15 @@ impl Escapes {
             write_mode(&mut self.filtered.text, *mode, due.contains(mode));
         }
         self.given = due;
+    }
+}
+
+/// Whether the byte ends a sequence that has had these since its ESC.
+pub fn is_last_byte(before: &[u8], byte: u8) -> bool {
+    match before {
+        [] => byte >= b'0' && byte != b'[',
+        [b'[', ..] => byte >= b'@',
+        _ => byte >= b'0',
     }
 }
 
@@ -253,7 +295,14 @@ mod tests {
 
     #[test]
     fn no_character_starts_a_sequence_on_the_linux_console() {
-        assert_eq!(Escapes::new("linux").filter("\x0eÛ6n".as_bytes(), SIZE, true).text, "\x0eÛ\x1b\\6n".as_bytes());
+        let text = Escapes::new(Encoding::Doubtful).filter("\x0eÛ6n".as_bytes(), SIZE, true).text;
+        assert_eq!(text, "\x0eÛ\x1b\\6n".as_bytes());
+    }
+
+    #[test]
+    fn no_character_asks_an_emulator_that_takes_bytes() {
+        let text = Escapes::new(Encoding::Bytes).filter("é⛔cÐ$qÚ".as_bytes(), SIZE, true).text;
+        assert_eq!(text, "é⛔\x1b\\cÐ\x1b\\$q?".as_bytes());
     }
 
     #[test]

@@ -7,16 +7,18 @@
 mod cursor;
 mod descriptors;
 mod escapes;
+mod foreground;
 mod landlock;
 mod pipe;
 mod relay;
+mod screen;
 mod terminal;
 mod tty;
 
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::fs::{self, File};
-use std::io::{self, PipeWriter};
+use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -30,7 +32,7 @@ use rustix::process::{getegid, geteuid, pivot_root};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, UnshareFlags};
 
 pub use self::pipe::{seal as seal_pipe, shared_inputs as shared_input_pipes};
-pub use self::relay::Relays;
+pub use self::relay::{Relays, ties};
 
 /// Readable, where they exist. None of them should hold a socket, or anything of a user's.
 const SYSTEM: [&str; 11] =
@@ -57,7 +59,7 @@ struct Part {
 
 /// For a process with one thread. `folders` are canonical paths, to which it may go on writing. The keeper has the other
 /// end of `ties`, as [`Relays`], and has sealed the [`shared_input_pipes`].
-pub fn confine(folders: &[PathBuf], ties: PipeWriter) -> io::Result<()> {
+pub fn confine(folders: &[PathBuf], ties: OwnedFd) -> io::Result<()> {
     let inherited = descriptors::list()?;
     let named_pipes = pipe::named_inputs(&inherited);
     let rules = landlock::Rules::new(!named_pipes.is_empty());

@@ -1,19 +1,23 @@
 //! A relay is a process of the user's, outside the job and its confinement, that stands between the job and a descriptor
 //! which it must not have. It stays in the caller's session and process group.
 
-use std::fs::File;
-use std::io::{self, IoSlice, PipeWriter};
+use std::cell::OnceCell;
+use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::fs::{FileType, OFlags, fcntl_setfl};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::fs::{FileType, OFlags, Statx, fcntl_setfl, makedev};
+use rustix::io::Errno;
+use rustix::net::{self, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{PidfdFlags, getpid, pidfd_open};
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Mutex;
 
 use crate::inherit::{HeldSignals, OneThread};
+use crate::procfs::Stat;
 use crate::task::{borrow_descriptor, cached_status};
 
 /// A relay needs microseconds to finish, unless it is stopped or its terminal is.
@@ -23,22 +27,90 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Tie {
     /// Readable once the first process has ended.
     pub(super) first: OwnedFd,
-    pipe: PipeWriter,
+    /// The relay of the controlling terminal is asked to choose the foreground on it.
+    pub(super) line: OwnedFd,
 }
 
 /// The keeper's end of the ties.
-pub struct Relays(File);
+pub struct Relays {
+    line: AsyncFd<OwnedFd>,
+    /// What [`announce`] has sent.
+    terminal: OnceCell<Message>,
+    /// The number of the last request.
+    asked: Mutex<u64>,
+}
+
+type Message = [u64; 3];
+
+/// The keeper's end, and that of the relays.
+pub fn ties() -> io::Result<(OwnedFd, OwnedFd)> {
+    Ok(net::socketpair(net::AddressFamily::UNIX, net::SocketType::SEQPACKET, net::SocketFlags::CLOEXEC, None)?)
+}
+
+/// Tells the keeper which terminal stands for the one that controls the caller's session.
+pub(super) fn announce(ties: &OwnedFd, terminal: BorrowedFd) -> io::Result<()> {
+    let (status, session) = (rustix::fs::fstat(terminal)?, Stat::of_thread(std::process::id() as i32)?.session());
+    Ok(send(ties, [status.st_dev, status.st_ino, session as u64])?)
+}
+
+fn send(line: impl AsFd, message: Message) -> rustix::io::Result<()> {
+    let bytes = message.map(u64::to_ne_bytes);
+    net::send(line, bytes.as_flattened(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL).map(drop)
+}
+
+fn receive(line: impl AsFd) -> rustix::io::Result<Message> {
+    let mut bytes = [[0; 8]; 3];
+    let (count, _) = net::recv(line, bytes.as_flattened_mut(), RecvFlags::DONTWAIT)?;
+    if count == size_of::<Message>() { Ok(bytes.map(u64::from_ne_bytes)) } else { Err(Errno::PIPE) }
+}
+
+impl Tie {
+    /// Answers a request of the keeper's, if there is one.
+    pub(super) fn answer(&self, choose_foreground: impl FnOnce(i32) -> rustix::io::Result<()>) {
+        if let Ok([number, group, _]) = receive(&self.line) {
+            let errno = choose_foreground(group as i32).map_or_else(Errno::raw_os_error, |()| 0);
+            let _ = send(&self.line, [number, errno as u64, 0]);
+        }
+    }
+}
 
 impl Relays {
-    /// `number` is the tracee's descriptor for the pipe's other end.
+    /// `number` is the tracee's descriptor for that end.
     pub fn of(tid: i32, number: i32) -> io::Result<Self> {
-        let pipe = borrow_descriptor(tid, number)?;
-        let is_pipe = FileType::from_raw_mode(cached_status(&pipe, "")?.stx_mode.into()) == FileType::Fifo;
-        if is_pipe { Ok(Self(pipe.into())) } else { Err(io::ErrorKind::InvalidInput.into()) }
+        let line = borrow_descriptor(tid, number)?;
+        let is_socket = FileType::from_raw_mode(cached_status(&line, "")?.stx_mode.into()) == FileType::Socket;
+        if !is_socket || net::sockopt::socket_domain(&line)? != net::AddressFamily::UNIX {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        Ok(Self { line: crate::watch(line)?, terminal: OnceCell::new(), asked: Mutex::new(0) })
+    }
+
+    /// Whether the file is the job's terminal, and the one that it stands for controls the process.
+    pub fn stands_for_controlling(&self, file: &Statx, process: &Stat) -> bool {
+        // It was sent before the job's first call.
+        let terminal = self.terminal.get_or_init(|| receive(&self.line).unwrap_or_default());
+        let device = makedev(file.stx_dev_major, file.stx_dev_minor);
+        *terminal == [device, file.stx_ino, process.session() as u64] && process.field(7) != 0
+    }
+
+    /// Has the relay call `tcsetpgrp`. Returns 0 or an error's number.
+    pub async fn choose_foreground(&self, group: i32) -> i32 {
+        let exchange = async {
+            let mut asked = self.asked.lock().await;
+            *asked += 1;
+            send(&self.line, [*asked, group as u64, 0])?;
+            loop {
+                let reply = self.line.async_io(tokio::io::Interest::READABLE, |line| Ok(receive(line)?)).await?;
+                if reply[0] == *asked {
+                    return io::Result::Ok(reply[1] as u8);
+                }
+            }
+        };
+        tokio::time::timeout(PATIENCE, exchange).await.ok().and_then(Result::ok).map_or(libc::EIO, i32::from)
     }
 
     pub fn wait(&self) -> io::Result<()> {
-        let [events] = wait([(self.0.as_fd(), PollFlags::HUP)], Some(PATIENCE))?;
+        let [events] = wait([(self.line.as_fd(), PollFlags::HUP)], Some(PATIENCE))?;
         if events.is_empty() { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
     }
 }
@@ -73,9 +145,9 @@ impl Drop for Alarm {
 }
 
 /// Runs `work` in a new process, in which signals are blocked and only the descriptors in `needed` are open.
-pub(super) fn start(ties: &PipeWriter, needed: &[i32], work: impl FnOnce(Tie) -> io::Result<()>) -> io::Result<()> {
-    let tie = Tie { first: pidfd_open(getpid(), PidfdFlags::empty())?, pipe: ties.try_clone()? };
-    let needed = [needed, &[tie.first.as_raw_fd(), tie.pipe.as_raw_fd()]].concat();
+pub(super) fn start(ties: &OwnedFd, needed: &[i32], work: impl FnOnce(Tie) -> io::Result<()>) -> io::Result<()> {
+    let tie = Tie { first: pidfd_open(getpid(), PidfdFlags::empty())?, line: ties.try_clone()? };
+    let needed = [needed, &[tie.first.as_raw_fd(), tie.line.as_raw_fd()]].concat();
     let unneeded: Vec<_> = open_descriptors()?.into_iter().filter(|number| !needed.contains(number)).collect();
     let one_thread = OneThread::check()?;
     // The keeper does not hear of this child, and the command gets neither a SIGCHLD nor a child that it has not made.

@@ -5,25 +5,28 @@
 //! passes input on only while the job is in the foreground and its first process lives. It filters the output, and takes the
 //! job's modes back at its end, so that the job has no say in what the shell reads next.
 
-use std::io::{self, PipeWriter};
+use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_lock};
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::termios::{QueueSelector, Winsize, tcflush, tcgetwinsize, tcsetwinsize};
 
-use super::escapes::{Escapes, Filtered};
+use super::escapes::{Encoding, Escapes, Filtered};
+use super::foreground::{self, Foreground};
 use super::relay::{self, Alarm, Tie, wait};
+use super::screen::Screen;
 use super::tty::{self, Modes};
-use crate::inherit::{send_signal, signal_descriptor};
-use crate::procfs::Stat;
+use crate::inherit::{send_signal, signal_descriptor, take_signals};
 use crate::task::reopen;
 
 /// Nothing tells the relay that the job has begun to read, or has come to the foreground. So it looks.
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
+/// Nor is it told of a stop, after which the job's modes must be gone before the user types.
+const MODES_LOOK_PERIOD: Duration = Duration::from_millis(20);
 const BUSY_LOOK_PERIOD: Duration = Duration::from_millis(1);
 /// Input is first left to other readers for this long, such as a pager after the job, or a prompt for a password.
 const OTHERS_TURN: Duration = Duration::from_millis(10);
@@ -65,7 +68,14 @@ struct Relay<'a> {
     jobs_modes: Option<Modes>,
     /// Those that it had before.
     users_modes: Modes,
+    /// The job's have been taken off, until it is in the foreground again.
+    are_modes_suspended: bool,
+    /// The outer terminal, which is locked while it has the job's modes. Another relay would take those for the user's.
+    modes_lock: Option<OwnedFd>,
+    foreground: Foreground,
+    readers_seen: Instant,
     escapes: Escapes,
+    screen: Screen,
     size: Winsize,
     input_since: Option<Instant>,
     last_passed: Instant,
@@ -74,12 +84,12 @@ struct Relay<'a> {
 }
 
 /// `numbers` are the job's descriptors for it.
-pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &PipeWriter) -> io::Result<Terminal> {
+pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &OwnedFd) -> io::Result<Terminal> {
     let flags = OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC;
     let (seat, outer) = match tty::is_in_front(terminal) {
         Ok(_) => (Seat::Controlled, rustix::fs::open("/dev/tty", flags, Mode::empty())?),
         Err(_) => match reopen(terminal, flags) {
-            Ok(outer) if !controls_a_session(tty::device(terminal)?)? => (Seat::Free, outer.into()),
+            Ok(outer) if !controls_a_session(tty::device(terminal)?) => (Seat::Free, outer.into()),
             Ok(outer) => (Seat::Foreign, outer.into()),
             Err(_) => (Seat::Foreign, terminal.try_clone_to_owned()?),
         },
@@ -87,7 +97,12 @@ pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &PipeWriter) -> io::Re
     let (master, number) = tty::open_master()?;
     let (inner, modes, size) = (tty::open_slave(&master, flags)?, Modes::of(&outer)?, tcgetwinsize(&outer)?);
     tcsetwinsize(&inner, size)?;
-    let needed = [outer.as_raw_fd(), master.as_raw_fd(), inner.as_raw_fd()];
+    if seat == Seat::Controlled {
+        relay::announce(ties, inner.as_fd())?;
+    }
+    let (foreground, modes_lock) = (Foreground::new()?, tty::open_device(&outer).ok());
+    let mut needed = vec![outer.as_raw_fd(), master.as_raw_fd(), inner.as_raw_fd(), foreground.descriptor()];
+    needed.extend(modes_lock.iter().map(AsRawFd::as_raw_fd));
     let mut relay = Relay {
         outer,
         master: master.as_fd(),
@@ -99,7 +114,12 @@ pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &PipeWriter) -> io::Re
         has_new_modes: false,
         jobs_modes: None,
         users_modes: modes,
-        escapes: Escapes::new(&std::env::var("TERM").unwrap_or_default()),
+        are_modes_suspended: false,
+        modes_lock,
+        foreground,
+        readers_seen: Instant::now(),
+        escapes: Escapes::new(Encoding::of_user(modes.is_utf8())),
+        screen: Screen::default(),
         size,
         input_since: None,
         last_passed: Instant::now(),
@@ -115,9 +135,8 @@ pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &PipeWriter) -> io::Re
     Ok(Terminal { seat, path: format!("/dev/pts/{number}").into(), master })
 }
 
-fn controls_a_session(device: u32) -> io::Result<bool> {
-    let pids = std::fs::read_dir("/proc")?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    Ok(pids.filter_map(|pid| Stat::of_thread(pid).ok()).any(|stat| stat.field(7) == u64::from(device)))
+fn controls_a_session(device: u32) -> bool {
+    foreground::processes().any(|(_, stat)| stat.field(7) == u64::from(device))
 }
 
 impl Relay<'_> {
@@ -135,53 +154,90 @@ impl Relay<'_> {
         let resizes = signal_descriptor(&[libc::SIGWINCH])?;
         // The keys that send these throw away what was typed ahead. And during a stop the shell has read later lines.
         let cancels = signal_descriptor(&[libc::SIGINT, libc::SIGQUIT, libc::SIGTSTP, libc::SIGCONT])?;
+        let mut is_asked = self.seat == Seat::Controlled;
         loop {
             let is_awaited = self.is_in_front() && self.input_since.is_none();
             let outer = (self.outer.as_fd(), if is_awaited { PollFlags::IN } else { PollFlags::HUP });
             let [master, resized, cancelled, first] =
                 [self.master, resizes.as_fd(), cancels.as_fd(), tie.first.as_fd()].map(|it| (it, PollFlags::IN));
+            let keeper = if is_asked { (tie.line.as_fd(), PollFlags::IN) } else { first };
             let period = match self.input_since {
                 Some(_) => self.last_passed.elapsed().clamp(BUSY_LOOK_PERIOD, OTHERS_TURN),
+                None if self.jobs_modes.is_some_and(|it| it != self.users_modes) || self.escapes.has_given_modes() => {
+                    MODES_LOOK_PERIOD
+                }
                 None => LOOK_PERIOD,
             };
-            let events = wait([outer, master, resized, cancelled, first], Some(period))?;
+            let events = wait([outer, master, resized, cancelled, first, keeper], Some(period))?;
             if events[0].contains(PollFlags::HUP) {
                 return Err(Errno::IO.into());
             }
             let _ = read(&resizes, &mut [0; 256]);
-            if read(&cancels, &mut [0; 512]).is_ok() {
-                self.last_input.clear();
-            }
+            self.foreground.follow(self.outer.as_fd());
             let has_ended = !events[4].is_empty();
             self.pass_size()?;
             for _ in 0..if has_ended { MOST_READS } else { 1 } {
                 self.pass_output()?;
             }
             self.pass_modes()?;
+            self.heed_cancels(&cancels)?;
             if has_ended {
                 return if self.is_in_front() && self.modes.has_lines() { self.return_unread() } else { Ok(()) };
             } else if events.iter().all(PollFlags::is_empty) {
                 self.restore_extproc()?;
+            } else if is_asked {
+                tie.answer(|group| self.foreground.choose(self.outer.as_fd(), group));
+                is_asked = !events[5].contains(PollFlags::HUP);
             }
             self.pass_input()?;
         }
     }
 
-    /// Undoes the job's modes, unless another program has set its own since.
+    fn heed_cancels(&mut self, cancels: &OwnedFd) -> io::Result<()> {
+        let signals = take_signals(cancels);
+        if !signals.is_empty() {
+            self.last_input.clear();
+        }
+        if signals.iter().any(|it| it.from_kernel && it.signal != libc::SIGCONT) && self.modes.flushes() {
+            self.screen.close_sequence(&self.outer)?;
+            if ioctl_fionread(&self.inner)? > 0 {
+                tcflush(&self.inner, QueueSelector::IFlush)?;
+                // The word of that is not the job's.
+                self.copy_output()?;
+            }
+        }
+        Ok(())
+    }
+
     fn give_back(&mut self) -> io::Result<()> {
-        if self.is_in_front() && self.jobs_modes == Some(Modes::of(&self.outer)?) {
+        self.undo_modes()?;
+        self.foreground.give_back(self.outer.as_fd());
+        self.screen.show(&self.outer, &self.escapes.filter(&[], self.size, false).text)
+    }
+
+    /// Undoes the job's modes, unless another program has set its own since. Returns whether it did.
+    fn undo_modes(&mut self) -> io::Result<bool> {
+        let outer = Modes::of(&self.outer)?;
+        let are_jobs = self.jobs_modes.take() == Some(outer);
+        if are_jobs && outer != self.users_modes {
             self.users_modes.set(&self.outer, false)?;
         }
-        show(&self.outer, &self.escapes.filter(&[], self.size, false).text)
+        self.lock_modes(FlockOperation::NonBlockingUnlock);
+        Ok(are_jobs)
+    }
+
+    /// Returns false if another relay has the lock.
+    fn lock_modes(&self, operation: FlockOperation) -> bool {
+        self.modes_lock.as_ref().is_none_or(|lock| fcntl_lock(lock, operation) != Err(Errno::AGAIN))
     }
 
     /// Processes that outlive the first can still write, and read an end of file.
     fn finish(self, tie: Tie) -> io::Result<()> {
-        let Self { outer, master, inner, mut escapes, .. } = self;
+        let Self { outer, master, inner, mut escapes, mut screen, .. } = self;
         drop((tie, inner));
         while wait([(master, PollFlags::IN), (outer.as_fd(), PollFlags::HUP)], Some(LOOK_PERIOD))?[1].is_empty() {
             // This fails once nobody has the inner terminal open.
-            copy_output(master, &outer, &mut escapes, false)?;
+            copy_output(master, &outer, &mut escapes, &mut screen, false)?;
             if tty::has_reader(tty::open_slave(master, OFlags::RDONLY | OFlags::NONBLOCK)?) {
                 write(master, &[Modes::of(master)?.end_of_file()])?;
             }
@@ -189,13 +245,13 @@ impl Relay<'_> {
         Ok(())
     }
 
-    /// Only a whole line goes back, and not after modes of the job's, by which it could split the line or change its bytes.
-    fn return_unread(&self) -> io::Result<()> {
+    /// Only a whole line goes back, and only in the user's modes. In its own, the job could split the line or change its bytes.
+    fn return_unread(&mut self) -> io::Result<()> {
         let unread = ioctl_fionread(&self.inner)? as usize;
         if unread == 0 {
             return Ok(());
         }
-        let is_untouched = unread == self.last_input.len() && self.jobs_modes.is_none();
+        let is_untouched = unread == self.last_input.len() && (self.jobs_modes.is_none() || self.undo_modes()?);
         let is_back = is_untouched && tty::put_back(self.outer.as_fd(), &self.last_input).is_ok();
         // The line is for one reader, and the shell must not run the rest of what was typed ahead without it.
         Ok(tcflush(if is_back { &self.inner } else { &self.outer }, QueueSelector::IFlush)?)
@@ -226,7 +282,8 @@ impl Relay<'_> {
 
     fn copy_output(&mut self) -> io::Result<u8> {
         let is_in_front = self.is_in_front();
-        let (flags, has_answered) = copy_output(self.master, &self.outer, &mut self.escapes, is_in_front)?;
+        let (flags, has_answered) =
+            copy_output(self.master, &self.outer, &mut self.escapes, &mut self.screen, is_in_front)?;
         if has_answered {
             // An unread answer could pass for that line.
             self.last_input.clear();
@@ -246,22 +303,42 @@ impl Relay<'_> {
 
     /// What the job sets goes out, and what others set comes in.
     fn pass_modes(&mut self) -> io::Result<()> {
+        let is_in_front = self.is_in_front();
+        if is_in_front {
+            self.has_new_modes |= std::mem::take(&mut self.are_modes_suspended);
+        } else if self.jobs_modes.is_some() {
+            // Some shells, such as dash, do not restore their own when a job stops.
+            self.are_modes_suspended = self.undo_modes()?;
+        }
         let (outer, inner) = (Modes::of(&self.outer)?, Modes::of(&self.inner)?);
         self.has_new_modes |= std::mem::replace(&mut self.modes, inner) != inner;
         if inner == outer {
             self.has_new_modes = false;
-        } else if !self.is_in_front() {
+        } else if !is_in_front {
             self.has_new_modes.then(|| self.stop_job(libc::SIGTTOU));
-        } else if std::mem::take(&mut self.has_new_modes) {
-            if self.jobs_modes != Some(outer) {
-                self.users_modes = outer;
-            }
-            inner.set(&self.outer, false)?;
-            self.jobs_modes = Some(inner);
+        } else if self.has_new_modes {
+            self.give_modes(inner)?;
         } else {
             // The line would be edited anew in these, which may be another confined job's.
             self.last_input.clear();
             self.set_inner_modes(outer)?;
+        }
+        Ok(())
+    }
+
+    /// They wait while the terminal has those of another confined job.
+    fn give_modes(&mut self, modes: Modes) -> io::Result<()> {
+        if !self.lock_modes(FlockOperation::NonBlockingLockExclusive) {
+            return Ok(());
+        }
+        let outer = Modes::of(&self.outer)?;
+        if self.jobs_modes != Some(outer) {
+            self.users_modes = outer;
+        }
+        modes.set(&self.outer, false)?;
+        (self.jobs_modes, self.has_new_modes) = (Some(modes), false);
+        if modes == self.users_modes {
+            self.lock_modes(FlockOperation::NonBlockingUnlock);
         }
         Ok(())
     }
@@ -287,6 +364,10 @@ impl Relay<'_> {
         }
         let [outer, inner] = [&self.outer, &self.inner].map(|it| (it.as_fd(), PollFlags::IN));
         let [typed, unread] = wait([outer, inner], Some(Duration::ZERO))?.map(|events| !events.is_empty());
+        if is_reading && (typed && self.input_since.is_none() || self.readers_seen.elapsed() >= LOOK_PERIOD) {
+            self.foreground.stop_other_readers(self.inner.as_fd());
+            self.readers_seen = Instant::now();
+        }
         self.input_since = typed.then(|| self.input_since.unwrap_or_else(Instant::now));
         // A job that waits in `poll` cannot be seen to. Modes that others have set for single keys are a pager's.
         let may_poll =
@@ -308,6 +389,9 @@ impl Relay<'_> {
             Err(error) => return Err(error.into()),
         }
         write(self.master, &self.last_input)?;
+        if self.jobs_modes.is_some_and(|modes| !modes.edits_like(self.users_modes)) {
+            self.last_input.clear();
+        }
         Ok(())
     }
 }
@@ -317,6 +401,7 @@ fn copy_output(
     master: BorrowedFd,
     outer: &OwnedFd,
     escapes: &mut Escapes,
+    screen: &mut Screen,
     is_in_front: bool,
 ) -> io::Result<(u8, bool)> {
     let mut packet = [0; 1 + INPUT_BYTES];
@@ -326,24 +411,7 @@ fn copy_output(
         count => count?,
     };
     let Filtered { text, answers } = escapes.filter(&packet[1..count], tcgetwinsize(outer)?, is_in_front);
-    show(outer, &text)?;
+    screen.show(outer, &text)?;
     // A job that asks and never reads loses them.
     Ok((packet[0], !answers.is_empty() && write(master, &answers).is_ok()))
-}
-
-fn show(outer: &OwnedFd, output: &[u8]) -> io::Result<()> {
-    let mut text = output.to_vec();
-    // Both terminals would add a return to each newline.
-    if !text.is_empty() && Modes::of(outer)?.adds_returns() {
-        let mut next = output.iter().skip(1);
-        text.retain(|byte| (*byte, next.next()) != (b'\r', Some(&b'\n')));
-    }
-    let mut rest = &text[..];
-    while !rest.is_empty() {
-        match write(outer, rest) {
-            Err(Errno::AGAIN) => _ = wait([(outer.as_fd(), PollFlags::OUT)], None)?,
-            count => rest = &rest[count?..],
-        }
-    }
-    Ok(())
 }

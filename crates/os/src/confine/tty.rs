@@ -3,11 +3,13 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
-use rustix::fs::OFlags;
+use rustix::fs::{Mode, OFlags, major, minor};
 use rustix::io::{Errno, ioctl_fionread};
+use rustix::process::Pid;
 
 /// Half of what a terminal holds. A full one drops keys without a word, and has more waiting that would get in front.
 const MOST_RETYPED_BYTES: usize = 2048;
+const PSEUDO_TERMINALS: u32 = 136;
 
 /// The kernel's `termios`.
 #[repr(C)]
@@ -46,6 +48,21 @@ impl Modes {
         self.local & libc::ICANON != 0
     }
 
+    pub fn is_utf8(self) -> bool {
+        self.input & libc::IUTF8 != 0
+    }
+
+    /// Whether Ctrl-C throws away what has been typed.
+    pub fn flushes(self) -> bool {
+        self.local & libc::NOFLSH == 0
+    }
+
+    /// Whether the same keys make the same line in both.
+    pub fn edits_like(self, other: Self) -> bool {
+        let [own, other] = [self, other].map(|it| Self { output: 0, ..it.without(libc::ECHO | libc::ECHONL) });
+        own == other
+    }
+
     fn without(self, local: u32) -> Self {
         Self { local: self.local & !local, ..self }
     }
@@ -71,8 +88,30 @@ pub fn device(terminal: impl AsFd) -> io::Result<u32> {
 
 /// Whether this process is in the foreground. It fails unless that is its controlling terminal.
 pub fn is_in_front(terminal: impl AsFd) -> io::Result<bool> {
-    // SAFETY: the request writes one PID, which is 0 for a group of another PID namespace. `getpgrp` takes nothing.
-    unsafe { ioctl(terminal, libc::TIOCGPGRP, 0).map(|group: i32| group == libc::getpgrp()) }
+    // SAFETY: the request writes one PID.
+    unsafe { ioctl(terminal, libc::TIOCGPGRP, 0).map(|group: i32| group == own_group()) }
+}
+
+/// It is 0 for a group of another PID namespace.
+pub fn own_group() -> i32 {
+    // SAFETY: it takes nothing.
+    unsafe { libc::getpgrp() }
+}
+
+/// `tcsetpgrp`, with the kernel's own check that this process still has the foreground, which a blocked SIGTTOU turns off.
+pub fn pass_foreground(terminal: BorrowedFd, group: Pid) -> rustix::io::Result<()> {
+    let outcome = crate::inherit::interrupted_by(libc::SIGTTOU, || rustix::termios::tcsetpgrp(terminal, group));
+    outcome.map_err(|error| if error == Errno::INTR { Errno::PERM } else { error })
+}
+
+/// The terminal under its own name, even if it was opened as `/dev/tty`, which all terminals have in common.
+pub fn open_device(terminal: impl AsFd) -> io::Result<OwnedFd> {
+    let device = u64::from(device(terminal)?);
+    let path = match (major(device), minor(device)) {
+        (PSEUDO_TERMINALS, number) => format!("/dev/pts/{number}"),
+        (major, minor) => format!("/dev/char/{major}:{minor}"),
+    };
+    Ok(rustix::fs::open(path, OFlags::RDWR | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?)
 }
 
 /// Whether some process waits in a `read`. It holds a lock meanwhile, which a read of nothing tries for if it must not block.
@@ -112,7 +151,7 @@ fn retype(terminal: BorrowedFd, silent: Modes, line: &[u8]) -> io::Result<()> {
 /// The master of a new pseudo-terminal, and its slave's number. Each read of it begins with a byte of `TIOCPKT` flags.
 pub fn open_master() -> io::Result<(OwnedFd, u32)> {
     let flags = OFlags::RDWR | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let master = rustix::fs::open("/dev/ptmx", flags, rustix::fs::Mode::empty())?;
+    let master = rustix::fs::open("/dev/ptmx", flags, Mode::empty())?;
     // SAFETY: each request reads or writes one such number.
     let number = unsafe {
         ioctl(&master, libc::TIOCSPTLCK, 0i32)?;

@@ -57,7 +57,7 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
         let _ = job.store.set(Store::open(&recovery.folder).context("making a file for the logs of --recover")?);
     }
     if let Some(number) = job.spec.options.relays_pipe.filter(|_| job.spec.options.is_confined()) {
-        let _ = job.descriptor_relays.set(Relays::of(pid.0, number).context("taking the pipe of its relays")?);
+        let _ = job.descriptor_relays.set(Relays::of(pid.0, number).context("taking the line to its relays")?);
         job.reports.terminal.remember(pid);
     }
     for number in &job.spec.options.shared_pipes {

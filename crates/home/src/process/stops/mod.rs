@@ -7,6 +7,7 @@ pub mod catching_up;
 mod cpu_deadlines;
 mod cpus;
 pub mod filters;
+mod foreground;
 mod leak_checks;
 mod parking;
 pub mod recipients;
@@ -233,6 +234,7 @@ impl Process {
             self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
+            self.answer_for_terminal(tid, registers).await?;
             self.watch_open(tid, nr, &args).await?;
             self.before_timing(nr, &args).await;
             self.translate_deadline(tid, registers).await?;

@@ -1,0 +1,134 @@
+//! Job control inside a confined job. The kernel allows that only on the controlling terminal, which the job cannot open.
+//!
+//! So the keeper passes a `tcsetpgrp` on the job's own terminal to the relay, which makes it on the user's. The kernel then
+//! sends Ctrl-C and Ctrl-Z to the right group. The relay joins that group, and so is in the foreground just when the job is.
+
+use std::fs;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
+
+use rustix::io::Errno;
+use rustix::process::{Pid, setpgid};
+use rustix::termios::{tcgetpgrp, tcsetpgrp};
+
+use super::tty;
+use crate::inherit::send_signal;
+use crate::procfs::{self, Fields, Stat};
+
+const F_GETOWN_EX: i32 = 16;
+
+pub struct Foreground {
+    /// Its owner is the group in which the job began. Unlike a number, that never comes to mean a later group.
+    first_group: UnixDatagram,
+    keeper: u64,
+    has_chosen: bool,
+}
+
+impl Foreground {
+    /// For the job's first process.
+    pub fn new() -> io::Result<Self> {
+        let (first_group, owner) = (UnixDatagram::unbound()?, -tty::own_group());
+        // SAFETY: it takes a number.
+        crate::check(unsafe { libc::fcntl(first_group.as_raw_fd(), libc::F_SETOWN, owner) }.into())?;
+        Ok(Self { first_group, keeper: tracer_of(std::process::id() as i32), has_chosen: false })
+    }
+
+    pub fn descriptor(&self) -> i32 {
+        self.first_group.as_raw_fd()
+    }
+
+    /// `None` once it is empty.
+    fn first_group(&self) -> Option<Pid> {
+        let mut kind_and_owner = [0i32; 2];
+        // SAFETY: that is the structure which the request fills.
+        unsafe { libc::fcntl(self.first_group.as_raw_fd(), F_GETOWN_EX, &raw mut kind_and_owner) };
+        Pid::from_raw(kind_and_owner[1])
+    }
+
+    /// The job can pass the foreground on among its own groups while it has it, but can never take it.
+    pub fn choose(&mut self, terminal: BorrowedFd, group: i32) -> rustix::io::Result<()> {
+        let group = Pid::from_raw(group.max(0)).ok_or(Errno::INVAL)?;
+        let is_jobs = Some(group) == self.first_group() || self.is_jobs_own(group.as_raw_pid());
+        if !is_jobs || !tty::is_in_front(terminal).unwrap_or(false) {
+            return Err(Errno::PERM);
+        }
+        tty::pass_foreground(terminal, group)?;
+        self.has_chosen = true;
+        // A group whose last process has just gone keeps the foreground, and the relay could not get that back.
+        setpgid(None, Some(group)).inspect_err(|_| {
+            if let Some(own) = Pid::from_raw(tty::own_group()).filter(|_| tcgetpgrp(terminal) == Ok(group)) {
+                let _ = tcsetpgrp(terminal, own);
+            }
+        })
+    }
+
+    /// After a stop, the user's shell gives the terminal to the group that it knows.
+    pub fn follow(&self, terminal: BorrowedFd) {
+        if self.has_chosen
+            && let Some(first) = self.first_group()
+            && tcgetpgrp(terminal) == Ok(first)
+        {
+            let _ = setpgid(None, Some(first));
+        }
+    }
+
+    /// A caller without job control of its own would be left in the background.
+    pub fn give_back(&mut self, terminal: BorrowedFd) {
+        if let Some(first) = self.first_group().filter(|_| self.has_chosen) {
+            let _ = self.choose(terminal, first.as_raw_pid());
+        }
+    }
+
+    /// Stops the job's other groups if they wait in a read of its terminal, as the kernel would on the controlling one.
+    pub fn stop_other_readers(&self, inner: BorrowedFd) {
+        let (true, Ok(inner), Ok(own)) = (self.has_chosen, rustix::fs::fstat(inner), own_stat()) else { return };
+        let is_reader = |tid: &i32| {
+            let file = descriptor_being_read(*tid).and_then(|it| fs::metadata(format!("/proc/{tid}/fd/{it}")).ok());
+            file.is_some_and(|file| (file.dev(), file.ino()) == (inner.st_dev, inner.st_ino))
+        };
+        for (pid, stat) in processes().filter(|(_, it)| it.session() == own.session() && it.group() != own.group()) {
+            if stat.group() > 1 && numbers_in(&format!("/proc/{pid}/task")).any(|tid| is_reader(&tid)) {
+                send_signal(-stat.group(), libc::SIGTTIN);
+            }
+        }
+    }
+
+    /// Any process of the job can join a group of the user's, so it has to have made this one, or be alone in it.
+    fn is_jobs_own(&self, group: i32) -> bool {
+        let is_in_job = |pid| self.keeper != 0 && tracer_of(pid) == self.keeper;
+        let is_outsider = |(pid, stat): (i32, Stat)| {
+            stat.group() == group && pid != std::process::id() as i32 && !is_in_job(pid) && is_alive(pid)
+        };
+        // Under `hidepid` a member may be out of sight.
+        is_in_job(group) || Stat::of_thread(1).is_ok() && !processes().any(is_outsider)
+    }
+}
+
+fn own_stat() -> io::Result<Stat> {
+    Stat::of_thread(std::process::id() as i32)
+}
+
+fn is_alive(pid: i32) -> bool {
+    Stat::of_thread(pid).is_ok_and(|stat| !['Z', 'X'].contains(&stat.state) || stat.threads() > 1)
+}
+
+fn tracer_of(pid: i32) -> u64 {
+    Fields::of(pid, "status").map_or(0, |status| status.number("TracerPid", 10))
+}
+
+fn descriptor_being_read(tid: i32) -> Option<u32> {
+    let call = procfs::read(tid, "syscall").ok()?;
+    let mut words = call.split(' ');
+    let is_read = [libc::SYS_read, libc::SYS_readv, libc::SYS_splice].contains(&words.next()?.parse().ok()?);
+    u32::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok().filter(|_| is_read)
+}
+
+pub fn processes() -> impl Iterator<Item = (i32, Stat)> {
+    numbers_in("/proc").filter_map(|pid| Some((pid, Stat::of_thread(pid).ok()?)))
+}
+
+fn numbers_in(folder: &str) -> impl Iterator<Item = i32> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
