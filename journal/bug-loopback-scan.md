@@ -16,7 +16,7 @@ It refuses loopback and unspecified addresses, unless home's own link came from 
 None.
 
 ## What is left
-A member can still have another knock at any other address, by such an order or by gossip, and so learn of a port that a firewall opens only to that node. It cannot choose what is sent there.
+Other addresses, and gossip, were [mended later](bug-knock-elsewhere.md).
 
 ## Attacks
 The test fails if the refusal is taken out. That the runner asks for the refusal was only read.

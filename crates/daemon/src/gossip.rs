@@ -1,6 +1,7 @@
 //! Everything that the daemon says over UDP: membership, and the hints that placement lives on.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use roam_faults::Bug;
 use roam_net::identity::Identity;
+use roam_net::proof;
 use roam_net::seal::{self, Opened, Seal};
 use roam_protocol::local::{Advice, Destination};
 use roam_protocol::membership::{Member, Members, ROUND, Record, Summary};
@@ -35,6 +37,9 @@ const DATAGRAMS_OF_RECORDS: usize = 16;
 /// How many members are told that this node stops.
 const GOODBYES: usize = 8;
 const POLL_TIMEOUT: Duration = Duration::from_millis(200);
+/// How many addresses are being proved at a time, and how many proofs are remembered.
+const MOST_PROVING: usize = 16;
+const MOST_PROVED: usize = 32_768;
 
 #[derive(Serialize, Deserialize)]
 pub enum Datagram {
@@ -78,6 +83,9 @@ pub struct Gossip {
     /// The nodes that a listing is waiting for.
     polled: RefCell<Vec<NodeId>>,
     heard: Notify,
+    /// Addresses with another port than this node's.
+    proving: RefCell<HashSet<SocketAddr>>,
+    proved: RefCell<HashSet<SocketAddr>>,
 }
 
 impl Gossip {
@@ -94,6 +102,8 @@ impl Gossip {
             seal: RefCell::new(Seal::new(identity)),
             polled: RefCell::default(),
             heard: Notify::new(),
+            proving: RefCell::default(),
+            proved: RefCell::default(),
         })
     }
 
@@ -202,12 +212,41 @@ impl Daemon {
         members.up().for_each(|member| self.gossip.send_sealed(member.address, &sealed));
     }
 
+    /// Whether this node may connect to the address on a member's word. That must not lead it to any service but roam, so
+    /// another port than its own has to be proved first. Gossip repeats what is passed over meanwhile.
+    fn may_call(self: &Rc<Self>, address: SocketAddr) -> bool {
+        if address.port() == self.settings.port() || self.gossip.proved.borrow().contains(&address) {
+            return true;
+        }
+        let mut proving = self.gossip.proving.borrow_mut();
+        if proving.len() < MOST_PROVING && proving.insert(address) {
+            spawn_local(self.clone().prove(address));
+        }
+        false
+    }
+
+    async fn prove(self: Rc<Self>, address: SocketAddr) {
+        if proof::prove(&self.identity, address).await.is_ok() {
+            let mut proved = self.gossip.proved.borrow_mut();
+            if proved.len() >= MOST_PROVED {
+                proved.clear();
+            }
+            proved.insert(address);
+        }
+        self.gossip.proving.borrow_mut().remove(&address);
+    }
+
     fn unseal(self: &Rc<Self>, from: SocketAddr, sealed: &[u8]) {
+        if let Some(answer) = proof::answer(&self.identity, sealed) {
+            return self.gossip.send_sealed(from, &answer);
+        }
         let own = self.gossip.members.borrow().own().peer();
         let opened = self.gossip.seal.borrow_mut().open(self.now(), from, sealed, &own);
         match opened {
             Opened::Contents(plain) => self.receive(from, &plain),
             Opened::Answer(to, sealed) => self.gossip.send_sealed(to, &sealed),
+            // The source of a datagram can be forged.
+            Opened::Outdated(_) | Opened::Foreign(..) if !self.may_call(from) => {}
             // A node that has met nobody does not know its own address.
             Opened::Outdated(peer) => drop(spawn_local(self.clone().fetch_charter(Peer { address: from, ..peer }))),
             Opened::Foreign(peer, protocol) => {
@@ -225,7 +264,9 @@ impl Daemon {
     fn receive(self: &Rc<Self>, source: SocketAddr, plain: &[u8]) {
         match postcard::from_bytes(plain).ok() {
             Some(Datagram::Records(entries)) => self.receive_records(source, entries),
-            Some(Datagram::Hints(hints)) if hints.from.node != *self.node() => self.receive_hints(hints),
+            Some(Datagram::Hints(hints)) if hints.from.node != *self.node() && self.may_call(hints.from.address) => {
+                self.receive_hints(hints)
+            }
             Some(Datagram::Hints(_)) => {}
             Some(Datagram::Prompt { host, key }) => self.advise(key, Advice::Prompt(Destination::Node(host))),
             Some(Datagram::Outranked(version)) => self.placing.node.borrow_mut().outrank(version),
@@ -261,7 +302,8 @@ impl Daemon {
         self.gossip.heard.notify_waiters();
     }
 
-    fn receive_records(&self, source: SocketAddr, entries: Vec<(Record, Option<Report>)>) {
+    fn receive_records(self: &Rc<Self>, source: SocketAddr, mut entries: Vec<(Record, Option<Report>)>) {
+        entries.retain(|(record, _)| record.member.node == *self.node() || self.may_call(record.member.address));
         let mut members = self.gossip.members.borrow_mut();
         let generation = members.own().generation;
         for (record, report) in entries {

@@ -6,8 +6,8 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use roam_net::frame;
 use roam_net::link::{self, Door, Stream};
+use roam_net::{frame, proof};
 use roam_protocol::cpu::Class;
 use roam_protocol::listing::JobRow;
 use roam_protocol::local::JobLabel;
@@ -127,8 +127,11 @@ impl Daemon {
                 Request::CallBack => {
                     let is_heard = self.gossip.members.borrow().is_up(&node);
                     let by_tcp = match self.find_member(&node).await {
-                        Ok(peer) => link::dial(&self.identity, &peer, Door::Charter).await.is_ok(),
-                        Err(_) => false,
+                        // The asker has chosen the address, and can time the reply.
+                        Ok(peer) if proof::prove(&self.identity, peer.address).await.is_ok() => {
+                            link::dial(&self.identity, &peer, Door::Charter).await.is_ok()
+                        }
+                        _ => false,
                     };
                     Response::CalledBack { by_tcp, is_heard }
                 }

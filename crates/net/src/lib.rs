@@ -10,6 +10,7 @@ pub mod identity;
 pub mod link;
 pub mod local;
 pub mod pages;
+pub mod proof;
 pub mod relay;
 mod reread;
 pub mod seal;

@@ -5,9 +5,9 @@
 mod packer;
 mod pieces;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -23,13 +23,14 @@ use crate::blob::Blob;
 use crate::frame;
 use crate::identity::Identity;
 use crate::link::{self, Door, Stream};
-use crate::relay;
+use crate::{proof, relay};
 
 /// How long a connection is kept for the next move, which then needs no handshake.
 const KEEP: Duration = Duration::from_secs(10);
 const KEPT_FOR_EACH_PEER: usize = 2;
 /// One thread can compress about twice what a gigabit link carries, and memory often shrinks to a quarter.
 const THREADS: usize = 3;
+const MOST_PROVED: usize = 4096;
 
 /// The other end of a transfer that a peer asks for.
 pub trait MemoryAccess: Send + Sync + 'static {
@@ -47,6 +48,8 @@ struct Shared {
     transfers: AtomicUsize,
     gentle: AtomicBool,
     shuns_loopback: AtomicBool,
+    /// Only a runner has this: the addresses at which a member has answered it.
+    proved: OnceLock<Mutex<HashSet<SocketAddr>>>,
     kept: Mutex<HashMap<NodeId, Vec<(Instant, Stream)>>>,
 }
 
@@ -57,6 +60,11 @@ impl Shared {
                 io::ErrorKind::InvalidInput,
                 format!("{} is no other node's address", peer.address),
             ));
+        }
+        let proved = || Some(self.proved.get()?.lock().expect("never poisoned"));
+        if proved().is_some_and(|proved| !proved.contains(&peer.address)) {
+            proof::prove(&self.identity, peer.address).await?;
+            proved().filter(|proved| proved.len() < MOST_PROVED).map(|mut proved| proved.insert(peer.address));
         }
         link::dial(&self.identity, peer, Door::Runner(self.key)).await
     }
@@ -70,8 +78,8 @@ fn is_loopback(address: IpAddr) -> bool {
 
 impl PageTransport {
     pub fn new(identity: Identity, key: JobKey) -> Self {
-        let (threads, transfers, gentle, shuns_loopback, kept) = Default::default();
-        Self(Arc::new(Shared { identity, key, threads, transfers, gentle, shuns_loopback, kept }))
+        let (threads, transfers, gentle, shuns_loopback, proved, kept) = Default::default();
+        Self(Arc::new(Shared { identity, key, threads, transfers, gentle, shuns_loopback, proved, kept }))
     }
 
     /// While this is set, sending takes under 2% of the cores, since the node's owner needs all of them.
@@ -84,8 +92,9 @@ impl PageTransport {
     }
 
     /// For a runner, whose peers are named by the job's home at this address. A home on another machine must not learn from
-    /// the errors what listens on this one's loopback.
+    /// the errors what listens on this one's loopback, or anywhere else that only this one can reach.
     pub fn serve_home_at(&self, address: IpAddr) {
+        self.0.proved.get_or_init(Mutex::default);
         self.0.shuns_loopback.store(!is_loopback(address), Ordering::Relaxed);
     }
 
