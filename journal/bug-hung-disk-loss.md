@@ -13,4 +13,4 @@ It is used only while a server is mounted. Otherwise the loss is seen when the d
 `tests/cases/hung-disk-loss`.
 
 ## Cost
-That delay, which a fatal signal has too (`tests/cases/hung-disk-signal`). Ending it would take a spare thread for every deputy on every machine, and would still give a process at home the wrong status.
+That delay, which a fatal signal has too. It was [ended later](bug-hung-disk-signal.md) for a process whose parent is in the job.

@@ -1,15 +1,19 @@
-# A fatal signal waits for a hung local disk
+# A fatal signal waited for a hung local disk
 
-**Open.**
-
-## How it shows
-A process that reads from a hung local disk at home is sent SIGTERM, and ends only when the disk answers. Natively it ends at once.
+## How it showed
+A process that read from a hung local disk at home was sent SIGTERM, and ended only when the disk answered. Natively it ends at once.
 
 ## Cause
-Only SIGKILL ends a killable wait of a traced thread. With a file server mounted, [a spare thread](bug-hung-server-loss.md) takes the signal instead. With none mounted there is no such thread.
+Only SIGKILL ends a killable wait of a traced thread. That gives [the wrong status](bug-hung-disk-loss.md), so it was not sent for a local disk. Nor did the keeper look for such signals unless a file server was mounted.
 
-## What was tried
-Sending SIGKILL after some seconds ended the wait, but gave [the wrong status](bug-hung-disk-loss.md), and was undone. A spare thread in every deputy would not help a process at home ([hung-server-status](bug-hung-server-status.md)).
+## Fix
+The keeper also looks while any thread of the machine waits for a disk. If another thread can take the signal, it does. If none can, and the parent is in the job, the process is killed and the parent is shown the true signal (`home/src/process/life/true_status.rs`).
+The parent is halted first, and its calls are followed until it has reaped the child. The status is corrected in `wait4`, `waitid` and the details of SIGCHLD, however those are taken. This serves a hung file server too.
+
+**Still open** if the parent is outside the job, as the user's shell is: see [hung-server-status](bug-hung-server-status.md). A zombie's `/proc/PID/stat`, a pidfd's information, and a subreaper that adopts the zombie still show SIGKILL.
 
 ## Test
-`tests/cases/hung-disk-signal`, which is expected to fail.
+`tests/cases/hung-disk-signal`, which now checks the status too; `hung-child-status`, with a parent at home and one away; and `hung-server-status`.
+
+## Cost
+Each keeper reads `/proc/stat` once a second, and its running threads' `status` while the disk is busy. The end comes 4 to 5 s after the signal. A parent that never reaps such a child stays followed, which slows its calls.

@@ -6,8 +6,9 @@ A single-threaded process at home that waits for a hung file server dies of SIGK
 ## Cause
 Only a pending SIGKILL ends such a wait. Linux sets that, together with the status of another signal, in two places: as the signal is sent, if the thread is not traced; and when some thread of the process takes it.
 
-## Not fixed
-So an exact fix needs one of these, and none is to be had:
+## Fixed only for a parent in the job
+The last way below [has been built](bug-hung-disk-signal.md) for such a parent.
+For any other, an exact fix needs one of these, and none is to be had:
 
 | way | why not |
 |---|---|
@@ -17,7 +18,6 @@ So an exact fix needs one of these, and none is to be had:
 | send SIGKILL, and correct what `wait` returns | the parent may be outside the job, as the user's shell is |
 
 That leaves a choice between a late end and a wrong status. A server may hang for hours, so there it is SIGKILL. A local disk that takes seconds is usually only busy, and SIGKILL there [was tried and undone](bug-hung-disk-loss.md).
-For a threaded process on a local disk an exact end is possible, but only by looking at every thread of every job each second.
 
 ## Test
-`tests/cases/hung-server-status` and `tests/cases/hung-disk-signal`, which are expected to fail.
+`tests/cases/hung-server-status`. `hung-first-process` has a parent outside the job, and is expected to fail.

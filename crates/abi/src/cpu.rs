@@ -101,6 +101,9 @@ impl Registers {
 pub struct SignalInfo(pub [u64; 16]);
 
 impl SignalInfo {
+    /// Where a SIGCHLD has its `si_status`.
+    pub const STATUS: u64 = 24;
+
     pub fn from_kernel(signal: i32) -> Self {
         let mut words = [0; 16];
         (words[0], words[1]) = (signal as u64, libc::SI_KERNEL as u64);
@@ -126,6 +129,15 @@ impl SignalInfo {
 
     pub fn sender(&self) -> i32 {
         self.0[2] as i32
+    }
+
+    pub fn status(&self) -> i32 {
+        self.0[Self::STATUS as usize / 8] as i32
+    }
+
+    pub fn with_status(mut self, status: i32) -> Self {
+        self.0[Self::STATUS as usize / 8] = u64::from(status as u32);
+        self
     }
 
     /// To `si_utime` and `si_stime` of a SIGCHLD.

@@ -224,6 +224,11 @@ pub(crate) fn open(tid: i32, name: &str) -> io::Result<File> {
     })
 }
 
+/// Whether any thread of the machine is.
+pub fn is_any_waiting_for_disk() -> bool {
+    fs::read_to_string("/proc/stat").is_ok_and(|text| !text.contains("\nprocs_blocked 0\n"))
+}
+
 /// Fails if the file is longer than `limit_bytes`.
 pub fn read_to_end(file: &File, limit_bytes: u64) -> io::Result<Vec<u8>> {
     // These files claim to be empty, so `fs::read` would ask for their size and then read 32 bytes at first, and 32 more.

@@ -196,6 +196,7 @@ impl Process {
                     self.on_stuck(victim, signal);
                     Ok(())
                 }
+                Mail::Doomed(child, signal) => Box::pin(self.on_doomed_child(child, signal)).await,
                 Mail::Spread => {
                     self.stop_for_filters();
                     Ok(())

@@ -29,8 +29,17 @@ struct Dead {
     is_gone: bool,
 }
 
+/// A child that is killed in place of this signal.
+struct Doomed {
+    pid: Pid,
+    signal: i32,
+    is_reaped: bool,
+}
+
 #[derive(Default)]
 pub struct Children {
+    /// The oldest first.
+    doomed: Vec<Doomed>,
     /// Used by descendants that it has waited for, and that are no longer listed.
     forgotten: Usage,
     /// The oldest first.
@@ -65,9 +74,34 @@ impl Children {
 
     /// A new child has this PID, so an earlier one that had it is gone.
     pub fn note_reuse(&mut self, pid: Pid) {
+        self.doomed.retain(|doomed| doomed.pid != pid);
         for dead in self.dead.extract_if(.., |dead| dead.pid == pid) {
             self.forgotten += Dead { is_gone: true, ..dead }.counted();
         }
+    }
+
+    pub fn doom(&mut self, pid: Pid, signal: i32) {
+        let surplus = self.doomed.iter().filter(|doomed| doomed.is_reaped).count().saturating_sub(MOST_GONE);
+        self.doomed.extract_if(.., |doomed| doomed.is_reaped).take(surplus).for_each(drop);
+        self.doomed.push(Doomed { pid, signal, is_reaped: false });
+    }
+
+    pub fn true_signal(&self, pid: Pid) -> Option<i32> {
+        self.doomed.iter().find(|doomed| doomed.pid == pid).map(|doomed| doomed.signal)
+    }
+
+    pub fn has_ever_doomed(&self) -> bool {
+        !self.doomed.is_empty()
+    }
+
+    /// Whether a wait may yet report one of those.
+    pub fn awaits_doomed(&self) -> bool {
+        self.doomed.iter().any(|doomed| !doomed.is_reaped)
+    }
+
+    pub fn note_reaped(&mut self) {
+        let awaited = self.doomed.iter_mut().filter(|doomed| !doomed.is_reaped);
+        awaited.for_each(|doomed| doomed.is_reaped = Stat::of_thread(doomed.pid.0).is_err());
     }
 
     pub fn legacy(&self, pid: Pid) -> Option<Legacy> {

@@ -91,6 +91,8 @@ pub enum Mail {
     Stray(Pid),
     /// It, or this vfork child of its own, waits in the kernel although it has this fatal signal.
     Stuck(Pid, i32),
+    /// This child of its own is about to be killed in place of this signal.
+    Doomed(Pid, i32),
     /// The search for a host on which to replay it has ended.
     Replay(anyhow::Result<ReservedHost>),
     /// The copies of this later image have been made.

@@ -20,8 +20,13 @@ pub fn is_behind(thread: &Tracee, descriptor: i32) -> bool {
 }
 
 /// Adds to each SIGCHLD among the `len` bytes that have been read what its child has used `away`, and has CPU timers' signals
-/// come from the kernel.
-pub fn amend(read: Transfer, len: u64, away: impl Fn(Pid) -> Usage) -> io::Result<()> {
+/// come from the kernel. A child may have been killed in place of its `true_signal`.
+pub fn amend(
+    read: Transfer,
+    len: u64,
+    away: impl Fn(Pid) -> Usage,
+    true_signal: impl Fn(Pid) -> Option<i32>,
+) -> io::Result<()> {
     let mut received = read.received(len)?;
     for record in received.iter_mut().flat_map(|bytes| bytes.as_chunks_mut::<RECORD_BYTES>().0) {
         let number = |offset: usize| i32::from_ne_bytes(record.as_chunks().0[offset / 4]);
@@ -29,6 +34,11 @@ pub fn amend(read: Transfer, len: u64, away: impl Fn(Pid) -> Usage) -> io::Resul
             (number(offset_of!(signalfd_siginfo, ssi_signo)), number(offset_of!(signalfd_siginfo, ssi_pid)));
         let code = number(offset_of!(signalfd_siginfo, ssi_code));
         if signal == libc::SIGCHLD && (libc::CLD_EXITED..=libc::CLD_CONTINUED).contains(&code) {
+            let status = offset_of!(signalfd_siginfo, ssi_status);
+            let is_killed = (code, number(status)) == (libc::CLD_KILLED, libc::SIGKILL);
+            if let Some(signal) = true_signal(Pid(sender)).filter(|_| is_killed) {
+                record.as_chunks_mut().0[status / 4] = signal.to_ne_bytes();
+            }
             let Usage { user_ns, system_ns, .. } = away(Pid(sender));
             let times = &mut record.as_chunks_mut().0[offset_of!(signalfd_siginfo, ssi_utime) / 8..];
             for (ticks, ns) in times.iter_mut().zip([user_ns, system_ns]) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use roam_abi::cpu::signal_bit;
 use roam_faults::{Bug, point};
 use roam_image::script::{self, Script};
-use roam_os::procfs::CoreTimes;
+use roam_os::procfs::{CoreTimes, Stat};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
@@ -92,10 +92,7 @@ impl Process {
             }
             for group in groups {
                 let Some(taker) = self.take_parked_thread(group).await else {
-                    // Without a server it waits for a local disk, and has had no spare thread by which to end rightly.
-                    if self.job.servers.are_mounted() {
-                        self.end_wait_for_server(group, &mut last_runs);
-                    }
+                    self.end_killable_wait(group, signal, &mut last_runs);
                     continue;
                 };
                 if let Err(error) = self.deliver_fatal_signal(&taker, signal).await
@@ -121,16 +118,24 @@ impl Process {
         }
     }
 
-    /// With no thread to take the signal, only SIGKILL can end the wait. That changes the status, so it is sent only where it helps.
+    /// With no thread to take the signal, only SIGKILL can end the wait. That changes the status, unless the parent is in the job,
+    /// so it is sent only where it helps. A local disk is seldom more than busy, and is not worth a wrong status.
     /// A thread that still runs now and then is being answered, so its call will end. `last_runs` has each one's CPU time, and since when.
-    fn end_wait_for_server(&self, group: Pid, last_runs: &mut HashMap<Pid, (u64, Instant)>) {
+    fn end_killable_wait(&self, group: Pid, signal: i32, last_runs: &mut HashMap<Pid, (u64, Instant)>) {
         for (tid, thread) in self.threads.iter().filter(|(_, thread)| thread.group == group) {
             let latest = (CoreTimes::of(tid.0).map_or(0, |times| times.running_ns), Instant::now());
             let last_run = last_runs.entry(*tid).or_insert(latest);
             if last_run.0 != latest.0 {
                 *last_run = latest;
             } else if last_run.1.elapsed() >= SERVER_PATIENCE && servers::is_in_killable_wait(&thread.tracee) {
-                kill(thread);
+                let has_parent =
+                    || Stat::of_thread(group.0).is_ok_and(|it| self.job.record(Pid(it.parent())).is_some());
+                let patience = if has_parent() { 2 * SERVER_PATIENCE } else { SERVER_PATIENCE };
+                if self.prepare_parent(group, signal)
+                    || self.job.servers.are_mounted() && last_run.1.elapsed() >= patience
+                {
+                    kill(thread);
+                }
             }
         }
     }

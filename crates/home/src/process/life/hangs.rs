@@ -1,4 +1,4 @@
-//! Keeps a hung file server from delaying a fatal signal, or any process but the one that waits for it. See `trace::servers`.
+//! Keeps a hung file server or disk from delaying a fatal signal, or any process but the one that waits for it. See `trace::servers`.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -37,7 +37,8 @@ pub async fn find_stuck_threads(job: Rc<Job>) {
     let mut earlier = Vec::new();
     loop {
         sleep(LOOK_GAP).await;
-        let (threads, mut stuck) = (if job.servers.are_mounted() { job.tracer.running() } else { vec![] }, vec![]);
+        let may_hang = job.servers.are_mounted() || procfs::is_any_waiting_for_disk();
+        let (threads, mut stuck) = (if may_hang { job.tracer.running() } else { vec![] }, vec![]);
         for threads in threads.chunks(THREADS_AT_ONCE) {
             stuck.extend(threads.iter().filter_map(stuck_with_signal));
             sleep(REST).await;

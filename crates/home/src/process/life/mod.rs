@@ -5,3 +5,4 @@ pub mod deaths;
 mod failed_births;
 pub mod hangs;
 pub mod strays;
+mod true_status;

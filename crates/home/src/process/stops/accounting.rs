@@ -299,7 +299,7 @@ impl Process {
             let away = self.process_away(Pid(info.sender()));
             info.add_child_ticks(away.user_ns / TICK_NS, away.system_ns / TICK_NS);
         }
-        info
+        self.with_true_status(info)
     }
 
     /// The details of a signal that `sigtimedwait` has taken, and for which there has been no stop.
@@ -315,7 +315,8 @@ impl Process {
         let tracee = self.thread(tid)?.tracee.clone();
         let is_of_signals = self.filters.has_signalfd && signalfd::is_behind(&tracee, args[0] as i32);
         if is_of_signals {
-            signalfd::amend(Transfer::new(&tracee, nr, args), len, |child| self.process_away(child))?;
+            let true_signal = |child| self.record.children.borrow().true_signal(child);
+            signalfd::amend(Transfer::new(&tracee, nr, args), len, |child| self.process_away(child), true_signal)?;
         }
         Ok(is_of_signals)
     }

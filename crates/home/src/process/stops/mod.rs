@@ -323,6 +323,7 @@ impl Process {
         if std::mem::take(&mut thread.asks_usage) {
             self.correct_usage(tid).await?;
         }
+        self.correct_status(tid)?;
         self.ignored.drop_awaited(&self.threads, tid)?;
         if self.deputy.is_none() {
             self.amend_native_call(tid).await?;
@@ -378,7 +379,8 @@ impl Process {
 
     /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
     pub fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
-        let is_followed = self.is_followed() || self.catch_up.follows(tid) && !self.thread(tid)?.is_held();
+        let has_cause = self.catch_up.follows(tid) || self.record.children.borrow().awaits_doomed();
+        let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();
         let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
         let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;
         let needs_finishing = thread.asks_usage
