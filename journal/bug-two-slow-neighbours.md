@@ -1,15 +1,19 @@
-# Two hosts with slow links delay a third's large calls
+# Two hosts with slow links delayed a third's large calls
 
-**Open.**
-
-## How it shows
-Two processes on hosts with links of 10 Mbit/s each write 64 MB at a time. Writes of 3 MB by a sibling on a fast host wait for them, for up to a minute each.
+## How it showed
+Two processes on hosts with links of 10 Mbit/s each wrote 64 MB at a time. Writes of 3 MB by a sibling on a fast host waited for them, for up to a minute each.
 
 ## Cause
-Large calls [take turns in a budget](bug-big-reads.md). A slow one moves to a spare budget, but there is only one, so the second slow call keeps the usual budget.
+Large calls [take turns in a budget](bug-big-reads.md). A slow one moves to a spare budget, but there was only one, so the second slow call kept the usual budget.
 
-## Why it is not mended
-A spare budget for each host would let a job with many slow hosts fill home's memory again, which kills it. A cure has to send a call's data in pieces straight into its deputy.
+## Fix
+The budgets are there only to save home's memory. So a slow call that finds the spare one taken leaves the usual one all the same, if the job could still take ten times as much at home as all such calls have (`Overflow` in `home/src/calls/budget.rs`).
+That covers three copies of it, and of a like call in each budget. A desktop with 8 GB free has room for a dozen slow hosts.
+
+**Still open** on a home with less. There the wait is the lesser evil, since a keeper that is killed takes its job with it. A cure would have to send a call's data in pieces straight into its deputy.
 
 ## Test
-`tests/cases/two-slow-neighbours`, which is expected to fail.
+`tests/cases/two-slow-neighbours`. `slow-neighbours-full-home` is expected to fail.
+
+## Cost
+On a slow network a keeper can use more memory. A fast host still waits until each slow call before it has been found slow, which takes 2.3 s for 64 MB.

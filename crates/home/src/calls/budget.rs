@@ -5,9 +5,10 @@
 //!
 //! Nothing can deadlock here, since a call has its room for only so long, whatever it is waiting for at home.
 //! Nor can one host that is slow or silent hold up the others: its calls move to a spare budget, and it never has more than one budget's worth.
+//! Calls that find the spare budget taken may use a part of home's free memory instead.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use roam_protocol::marshal::MAX_SIZE;
@@ -18,6 +19,9 @@ const BUDGET_BYTES: u64 = 64 << 20;
 /// A call is slow if it takes this much longer than it would at that speed, which is under half of a gigabit link's.
 const SLACK: Duration = Duration::from_secs(1);
 const BYTES_PER_MICROSECOND: u64 = 50;
+/// For three copies of such a slow call, and of a like one in each budget, with a little to spare.
+const FREE_BYTES_PER_SLOW_BYTE: u64 = 10;
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 /// For one direction, as one host sees it. Room is granted in the order in which it was asked for.
 #[derive(Clone)]
@@ -26,6 +30,37 @@ pub struct Budget {
     /// These two are the whole job's.
     usual: Arc<Semaphore>,
     spare: Arc<Semaphore>,
+    overflow: Arc<Overflow>,
+}
+
+/// The slow calls that are in no budget, in both directions.
+#[derive(Default)]
+pub struct Overflow {
+    free_bytes: AtomicU64,
+    taken_bytes: AtomicU64,
+}
+
+struct Overflowing<'a>(&'a Overflow, u64);
+
+impl Overflow {
+    /// What the job could still take at home.
+    pub fn set_free_bytes(&self, bytes: u64) {
+        self.free_bytes.store(bytes, SeqCst);
+    }
+
+    async fn enter(&self, bytes: u64) -> Overflowing<'_> {
+        let fits = |all: &u64| *all <= self.free_bytes.load(SeqCst) / FREE_BYTES_PER_SLOW_BYTE;
+        while self.taken_bytes.fetch_update(SeqCst, SeqCst, |taken| taken.checked_add(bytes).filter(fits)).is_err() {
+            tokio::time::sleep(LOOK_PERIOD).await;
+        }
+        Overflowing(self, bytes)
+    }
+}
+
+impl Drop for Overflowing<'_> {
+    fn drop(&mut self) {
+        self.0.taken_bytes.fetch_sub(self.1, SeqCst);
+    }
 }
 
 /// A call's part of the budget, or its place in the queue. Dropping it gives that up.
@@ -35,16 +70,17 @@ pub struct Room {
     _wanted: oneshot::Sender<()>,
 }
 
-impl Default for Budget {
-    fn default() -> Self {
-        let whole = || Arc::new(Semaphore::new(BUDGET_BYTES as usize));
-        Self { own: whole(), usual: whole(), spare: whole() }
-    }
+fn whole() -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(BUDGET_BYTES as usize))
 }
 
 impl Budget {
+    pub fn new(overflow: Arc<Overflow>) -> Self {
+        Self { own: whole(), usual: whole(), spare: whole(), overflow }
+    }
+
     pub fn for_another_host(&self) -> Self {
-        Self { own: Self::default().own, ..self.clone() }
+        Self { own: whole(), ..self.clone() }
     }
 
     /// `tenure` begins when the room is granted. Once that ends or the room is dropped, and then `leaving` has ended, the bytes are free.
@@ -54,7 +90,7 @@ impl Budget {
         tenure: impl Future<Output = ()> + Send + 'static,
         leaving: impl Future<Output = ()> + Send + 'static,
     ) -> Room {
-        let (Self { own, usual, spare }, (_wanted, mut dropped)) = (self.clone(), oneshot::channel());
+        let (Self { own, usual, spare, overflow }, (_wanted, mut dropped)) = (self.clone(), oneshot::channel());
         let room = Room { is_granted: Arc::default(), _wanted };
         let is_granted = room.is_granted.clone();
         tokio::spawn(async move {
@@ -73,7 +109,11 @@ impl Budget {
             };
             let step_aside = async {
                 tokio::time::sleep(SLACK + Duration::from_micros(bytes.min(MAX_SIZE) / BYTES_PER_MICROSECOND)).await;
-                let _spare = spare.acquire_many(part).await;
+                let _instead = tokio::select! {
+                    biased;
+                    spare = spare.acquire_many(part) => Ok(spare),
+                    overflowing = overflow.enter(bytes) => Err(overflowing),
+                };
                 drop(taken);
                 std::future::pending().await
             };
@@ -100,7 +140,7 @@ mod tests {
 
     #[tokio::test]
     async fn room_passes_on_when_it_is_dropped_or_its_tenure_ends() {
-        let (budget, (end, ended)) = (Budget::default(), oneshot::channel());
+        let (budget, (end, ended)) = (Budget::new(Arc::default()), oneshot::channel());
         let first = budget.ask(4 * BUDGET_BYTES, pending(), ready(()));
         let blocked = budget.ask(BUDGET_BYTES, async { ended.await.unwrap() }, ready(()));
         let last = budget.ask(1, pending(), ready(()));

@@ -22,7 +22,7 @@ pub use self::connection::{BACKLOG_LIMIT, Incoming, Shared};
 pub use self::host::{Host, RemoteBody, ReservedHost};
 pub use self::images::{ImageCopy, StoredPages};
 pub use self::stamp::Stamper;
-use crate::calls::budget::Budget;
+use crate::calls::budget::{Budget, Overflow};
 
 const MOST_THREADS: usize = 4;
 
@@ -30,6 +30,7 @@ pub struct Links {
     shared: Arc<Shared>,
     /// For large calls on their way home, and for large replies.
     budgets: [Budget; 2],
+    pub overflow: Arc<Overflow>,
     /// Each link holds a reference to its thread's handle.
     threads: RefCell<Vec<Arc<Handle>>>,
 }
@@ -43,8 +44,9 @@ pub struct Link {
 
 impl Links {
     pub fn new(shared: Shared) -> Self {
-        let (budgets, threads) = Default::default();
-        Self { shared: Arc::new(shared), budgets, threads }
+        let (overflow, threads): (Arc<Overflow>, _) = Default::default();
+        let budgets = std::array::from_fn(|_| Budget::new(overflow.clone()));
+        Self { shared: Arc::new(shared), budgets, overflow, threads }
     }
 
     pub fn stamp(&self) -> Stamp {
