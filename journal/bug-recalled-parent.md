@@ -10,7 +10,7 @@ Its body has a copy of the old contents, and must not read that after any news f
 The stale mappings are covered with guard regions, and the process is then copied while it runs (`host/src/body/moves/stale.rs`). A thread that touches one, or names one in a call, waits for the end of the move.
 Guards were chosen over `mprotect` because the program can undo that without the runner's knowledge. Letting the process run with its stale copy would have been a wrong answer.
 
-The process is still frozen if such a mapping is writable or executable, or has pages of its own, or if the host's Linux is older than 6.15 (`tests/cases/recalled-writer`).
+The process is still frozen if the host's Linux is older than 6.15. Mappings that are writable or executable were [covered later](bug-recalled-writer.md).
 
 ## Test
 `tests/cases/recalled-parent`. `tests/cases/stale-during-return` checks that the old contents are never seen.

@@ -1,15 +1,21 @@
-# A large parent whose writable mapping is stale sees a lost child late
+# A large parent whose writable mapping was stale saw a lost child late
 
-**Open.**
-
-## How it shows
-A parent has to come home because a file that it maps has changed. If the mapping is writable or executable, the parent is frozen for the whole copy, and hears of a lost child only then.
+## How it showed
+A parent had to come home because a file that it maps had changed. If the mapping was writable or executable, the parent was frozen for the whole copy, and heard of a lost child only then.
 
 ## Cause
 It must not read its old copy of the file. A read-only mapping is [covered with guard regions](bug-recalled-parent.md), so that the process can run meanwhile. Those would discard the pages that the process has written.
 
-## What was tried
-Nothing beyond that fix.
+## Fix
+The runner saves those pages, covers the whole mapping, and puts them back at the next freeze (`host/src/body/moves/stale.rs`). They travel with the last image. They cannot stay readable, since a truncation may have taken them.
+
+Whatever could change or copy a saved page meanwhile waits for the end of the move: `munmap`, `mmap` and `madvise` that reach into the mapping, a fork or a new thread, and a thread's exit, at which the kernel marks robust mutexes.
+The file cache leaves a read into the mapping to home. No reply can find its buffer covered, since a freeze withdraws every call.
+
+The process is still frozen if the kernel may write to the mapping without a call, as for a stack, or if the runner's bodies have more than 8 MB of such pages, or before Linux 6.15.
 
 ## Test
-`tests/cases/recalled-writer`, which is expected to fail.
+`tests/cases/recalled-writer`, whose mapping is now also executable and has a written page. `written-during-return` checks that page after a load, a `readv`, an `madvise` and a fork.
+
+## Cost
+Up to 8 MB in a runner, and a second filter on a body for each stale mapping.

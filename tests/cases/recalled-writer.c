@@ -1,5 +1,11 @@
-// The program of recalled-parent, with a mapping that is writable.
+// The program of recalled-parent, with a mapping that is executable, and that it has written to.
 #include <sys/mman.h>
 
-#define mmap(address, length, protection, ...) mmap(address, length, (protection) | PROT_WRITE, __VA_ARGS__)
+static void *written(char *mapping) {
+    if (mapping != MAP_FAILED)
+        *mapping = 1;
+    return mapping;
+}
+
+#define mmap(address, length, protection, ...) written(mmap(address, length, (protection) | PROT_WRITE | PROT_EXEC, __VA_ARGS__))
 #include "recalled-parent.c"

@@ -95,7 +95,7 @@ impl Precopy {
     }
 
     /// Readies `pages` to be sent while the process runs, which it must not have done since the image was taken.
-    /// Writing up to `slack_bytes` meanwhile never slows it down. `covered` has no pages of its own, and cannot be read.
+    /// Writing up to `slack_bytes` meanwhile never slows it down. `covered` cannot be read, so its pages go with the last image.
     pub fn start_round(
         &mut self,
         image: &Image,

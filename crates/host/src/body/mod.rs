@@ -72,6 +72,9 @@ struct Body {
     departure: Option<Box<Departure>>,
     /// Where it maps files that have changed, while it runs on its way home.
     covered: Vec<Range<u64>>,
+    /// Where it wears the filters for that.
+    once_covered: Vec<Range<u64>>,
+    saved: Vec<moves::stale::Saved>,
     /// While some of its memory is on the disk.
     page_file: Option<PageFile>,
     /// It wears `filter::on_disk`.
@@ -118,6 +121,8 @@ impl Body {
             phase: Phase::Arriving,
             departure: None,
             covered: Vec::new(),
+            once_covered: Vec::new(),
+            saved: Vec::new(),
             page_file: None,
             has_run_on_disk: false,
             full_speed_until: Instant::now(),

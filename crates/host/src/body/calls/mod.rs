@@ -119,7 +119,7 @@ impl Body {
         if waits::is_for_zero(nr, &args, |address, len| tracee.read(address, len).ok()) {
             return self.refuse(tid, nr, "waits for a zero that it could miss during a move");
         }
-        if args.iter().any(|arg| self.is_covered(*arg)) {
+        if self.needs_covered(nr, &args) {
             return self.go_home(tid, stale::REASON.to_owned(), true);
         }
         let is_repeat = std::mem::take(&mut self.thread(tid)?.is_repeating) && !self.log.is_replayed();

@@ -145,6 +145,7 @@ impl Body {
         let (result, moved_to) = match asked {
             Asked::Read(ref buffers, offset) => {
                 let (buffers, start) = (buffers.list(&thread)?, offset.unwrap_or(from));
+                buffers.iter().all(|(address, len)| !self.touches_covered(*address..address + len)).then_some(())?;
                 let len = buffers.iter().map(|(_, len)| len).sum::<u64>().min(file.len.saturating_sub(start));
                 let longest = self.session.cache.borrow().blocks.capacity_bytes() / 2;
                 (len <= longest && start <= file.len.max(ALWAYS_SEEKABLE)).then_some(())?;

@@ -100,7 +100,7 @@ impl Body {
         let is_frozen = matches!(self.phase, Phase::Frozen);
         let mut departure = self.departure.take().filter(|_| is_frozen).context("home thawed a running body")?;
         let (leader, runner) = (self.tracee(self.pid)?, self.session.runner.clone());
-        if self.page_file.is_some() || !self.cover_stale(stale).await? {
+        if self.page_file.is_some() || !self.cover_stale(stale, &departure.image).await? {
             // It will not run in any case.
             departure.precopy = None;
         } else if departure.precopy.is_none() {
