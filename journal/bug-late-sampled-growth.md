@@ -23,7 +23,7 @@ A process that has [come home for that read](bug-big-reads-fill-home.md) has roo
 ## What is left
 | way | why it is not granted |
 |---|---|
-| one large `readv` | A filter cannot see its length, and some C libraries use it for every read |
+| one large `readv` | A filter cannot see its length, and some C libraries use it for every read. It has [since been granted](bug-vectored-read-kills.md) |
 | memory that is touched long after it was allocated, and copies on write | No call comes before that. The allocation counts again from the first sample that shows growth |
 
 `tests/cases/unseen-growth` tries the first two, and is expected to fail.

@@ -16,7 +16,7 @@ A read whose buffer begins in a shared mapping is not asked about (`home/src/pro
 One look at the mappings for each read of 16 MB or more. A read into shared memory that has no disk behind it is again seen only by samples.
 
 ## What is left
-Only the buffer's first page is looked at. One that begins in private memory and goes on in a shared mapping is still held.
+Only the buffer's first page was looked at, until [mixed-read-buffer](bug-mixed-read-buffer.md) was mended.
 
 ## Attacks
 A second reader ran these on nodes of 1 GB, and found nothing that the fix has made worse.

@@ -116,6 +116,13 @@ impl Fields {
     }
 }
 
+/// The process's part of the shared memory that it has touched, or none if all that is less than `least_bytes`.
+pub fn shared_bytes(pid: i32, least_bytes: u64) -> u64 {
+    let bytes = |file, key| Fields::of(pid, file).map_or(0, |fields| fields.number(key, 10) << 10);
+    // For the second, the kernel walks the page tables.
+    if bytes("status", "RssShmem") < least_bytes { 0 } else { bytes("smaps_rollup", "Pss_Shmem") }
+}
+
 /// How many threads of a process are in one of these states. `stat` is the process's, whose state is only its first thread's.
 pub fn threads_in(states: &[char], pid: i32, stat: &Stat) -> u32 {
     if stat.threads() <= 1 {

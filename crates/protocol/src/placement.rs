@@ -59,6 +59,9 @@ pub struct Claim {
     pub bytes: u64,
     /// At home: what its processes have allocated and are about to touch, if that is much of what is left.
     pub pledged_bytes: u64,
+    /// At home: what its processes have there, and what those on their way will bring, which no hold can stop.
+    pub used_bytes: u64,
+    pub arriving_bytes: u64,
     /// At home: it waits for memory that guests have.
     pub needs_guests_memory: bool,
 }
@@ -71,9 +74,13 @@ pub struct Grant {
     pub bytes: u64,
     /// What it may add instead if it cannot go on otherwise.
     pub most_bytes: u64,
-    /// At home: the part of that which other jobs have allocated before it, and the memory that guests could give up besides.
+    /// At home: what it may add in all for parents that have to hear of a lost child.
+    pub last_bytes: u64,
+    /// At home: the part of `most_bytes` which other jobs have allocated before it, and the memory that guests could give up besides.
     pub others_pledged_bytes: u64,
     pub guests_bytes: u64,
+    /// At home: the most by which `most_bytes` would grow if its other jobs left.
+    pub other_jobs_bytes: u64,
     pub pressure: Option<Pressure>,
     /// The node has granted cores to guests. At home, processes beyond a job's grant would take those.
     pub has_guests: bool,

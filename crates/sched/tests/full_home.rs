@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use roam_protocol::Pid;
 use roam_protocol::local::Destination;
-use roam_protocol::placement::Grant;
+use roam_protocol::placement::{Grant, Outlook, Pressure, Vacancy};
+use roam_protocol::{NodeId, Pid};
 use roam_sched::job::{Mode, Order, Sample, Scheduler};
 
 const STEP: Duration = Duration::from_millis(100);
@@ -96,4 +96,37 @@ fn an_allocation_that_is_tried_is_sampled_before_a_fast_core_can_fill_home() {
     decide(&mut scheduler, STEP, 1, HOME_BYTES);
     assert!(!scheduler.is_held(Pid(0)));
     assert!(scheduler.tick_period().as_secs_f64() * 24e9 < f64::from(32 << 20), "{:?}", scheduler.tick_period());
+}
+
+/// A large process is copied while it runs, for seconds.
+#[test]
+fn a_process_that_fills_its_home_while_it_leaves_is_held() {
+    let mut scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 1, HOME_BYTES);
+    scheduler.exec(Duration::ZERO, Pid(1), None, "program", Duration::ZERO);
+    let (mut samples, mut leaving) = ([Sample { runnable: 1, ..Sample::default() }; 2], None);
+    for now in (1..200).map(|step| STEP * step) {
+        for (pid, sample) in (0..).map(Pid).zip(&mut samples).filter(|(pid, _)| !scheduler.is_held(*pid)) {
+            sample.resident_bytes += if leaving == Some(pid) { 10 << 20 } else { 0 };
+            (sample.at, sample.cpu, sample.faults) = (now, sample.cpu + STEP / 2, sample.resident_bytes / 4096);
+        }
+        scheduler.to_sample().into_iter().for_each(|pid| scheduler.sampled(pid, samples[pid.0 as usize]));
+        let used_bytes: u64 = samples.iter().map(|sample| sample.resident_bytes).sum();
+        assert!(used_bytes <= HOME_BYTES + (20 << 20), "it has grown to {used_bytes}");
+        let vacancy =
+            Vacancy { host: NodeId("host".into()), spare_cores: 1, borrowed_cores: 0, free_bytes: HOME_BYTES };
+        scheduler.advised(Outlook { share: 2, vacancies: vec![vacancy], host_cores: 1, shortfall: None });
+        for order in scheduler.poll(now) {
+            match order {
+                Order::Move(pid, ..) => leaving = leaving.or(Some(pid)),
+                Order::Claim(place, _) => {
+                    let bytes = HOME_BYTES.saturating_sub(used_bytes);
+                    let pressure = (bytes == 0 && place == Destination::Home).then_some(Pressure::Memory);
+                    let grant = Grant { cores: 1, bytes, most_bytes: bytes, pressure, ..Grant::default() };
+                    scheduler.answered(now, place, Some(grant));
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(leaving.is_some_and(|pid| scheduler.is_held(pid)));
 }

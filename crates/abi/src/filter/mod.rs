@@ -308,6 +308,18 @@ pub fn reads(descriptors: Range<u64>, stub: Range<u64>) -> Vec<Instruction> {
     })
 }
 
+/// Worn as well at home by a process that has allocated enough for a large read. A filter cannot see the length of these.
+pub fn vectored_reads(stub: Range<u64>) -> Vec<Instruction> {
+    compile(ALLOW, |nr| match is_vectored_read(nr.into()) {
+        true => Decision::called_from(stub.clone(), ALLOW, TRACE),
+        false => ALLOW,
+    })
+}
+
+pub fn is_vectored_read(nr: u64) -> bool {
+    matches!(nr as i64, libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2)
+}
+
 /// Stands in for seccomp's strict mode, which Linux refuses to a process that has a filter.
 pub fn strict() -> Vec<Instruction> {
     let forbid = Decision::Verdict(SECCOMP_RET_TRACE | u32::from(STRICT_STOP));

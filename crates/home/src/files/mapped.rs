@@ -68,6 +68,17 @@ impl Mapped {
         self.name().as_os_str().as_encoded_bytes().starts_with(b"/memfd:")
     }
 
+    /// If it is shared memory, and so has no disk behind it: how much of it has no page yet.
+    pub fn unfilled_memory_bytes(&self) -> Option<u64> {
+        const BLOCK_BYTES: u64 = 512;
+        let name = self.name();
+        let is_named = |start: &&str| name.as_os_str().as_encoded_bytes().starts_with(start.as_bytes());
+        ["/dev/zero ", "/dev/shm/", "/memfd:", "/SYSV"].iter().find(|start| is_named(start))?;
+        let (flags, wanted) = (AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE | StatxFlags::BLOCKS);
+        let status = statx(&**self.place, "", flags, wanted).ok()?;
+        Some(status.stx_size.saturating_sub(status.stx_blocks * BLOCK_BYTES))
+    }
+
     /// Opens it on a thread of its server, for `work`.
     pub async fn with_open<T: Send + 'static>(
         &self,

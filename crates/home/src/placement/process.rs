@@ -4,13 +4,14 @@
 //! Its process tells it what happens and wakes it when `due`. It asks for a reservation in the background, and the answer comes
 //! back through the process's inbox as a `MoveOrder`.
 
+use roam_os::procfs::shared_bytes;
 use roam_os::task::Task;
 use std::rc::Rc;
 use std::time::Duration;
 
-use roam_protocol::NodeId;
 use roam_protocol::local::Destination;
-use roam_sched::job::Arrival;
+use roam_protocol::{NodeId, Pid};
+use roam_sched::job::{Arrival, Scheduler};
 use tokio::time::Instant;
 
 use crate::hosts;
@@ -27,6 +28,8 @@ const WORTHWHILE: Duration = Duration::from_millis(100);
 const BLOCKED: Duration = Duration::from_millis(1);
 /// Under `--shuffle`, one move in this many goes home, so that every kind of move is made.
 const SHUFFLE_ROUND: u64 = 4;
+const CONFIRMATION_POLL: Duration = Duration::from_millis(2);
+const MUCH_SHARED_BYTES: u64 = 16 << 20;
 const ACCESSES_PER_MOVE: u32 = 3;
 const MOST_SPARED_CALLS: u32 = 16;
 /// Under `--shuffle`, a process stays this many times as long as its move took, or moves would crowd out all else.
@@ -101,6 +104,30 @@ impl Placing {
         self.job.balancer.tell(|policy, now| policy.needs_home(now, self.record.pid, fills_bytes))
     }
 
+    /// Whether home has granted the memory for its return. If not, and it asks again, the policy makes room.
+    pub async fn may_return(&self) -> bool {
+        self.await_verdict(Scheduler::may_return).await
+    }
+
+    /// The same if it can go on where it is.
+    pub async fn may_return_at_will(&self) -> bool {
+        self.await_verdict(Scheduler::may_return_at_will).await
+    }
+
+    async fn await_verdict(&self, ask: fn(&mut Scheduler, Duration, Pid) -> Option<bool>) -> bool {
+        loop {
+            match self.job.balancer.tell(|policy, now| ask(policy, now, self.record.pid)) {
+                Some(has_room) => return has_room,
+                None => tokio::time::sleep(CONFIRMATION_POLL).await,
+            }
+        }
+    }
+
+    pub fn is_held_on_full_home(&self) -> bool {
+        self.record.is_held_here()
+            && self.job.balancer.consult(|policy, _| policy.is_held_on_full_home(self.record.pid))
+    }
+
     pub fn speed_in_place(&self) -> f32 {
         self.job.balancer.consult(|policy, _| policy.speed_in_place(self.record.pid))
     }
@@ -128,7 +155,7 @@ impl Placing {
         !self.record.is_held_here()
     }
 
-    fn follow_grant(&self) {
+    pub fn follow_grant(&self) {
         self.follow_policy();
         if self.record.is_held_here() {
             self.record.post(Mail::Holding);
@@ -182,6 +209,8 @@ impl Placing {
         self.job.sample(&self.record);
         let outgrew_host = self.job.balancer.consult(|scheduler, _| scheduler.has_outgrown_host(self.record.pid));
         self.job.balancer.tell(|policy, now| policy.moved(now, self.record.pid, self.place(), arrival));
+        let shared_bytes = if self.record.is_away() { shared_bytes(self.record.pid.0, MUCH_SHARED_BYTES) } else { 0 };
+        self.job.balancer.consult(|policy, _| policy.leaves_at_home(self.record.pid, shared_bytes));
         // An exec on the way to the halt has held it for a move, and this was that move.
         self.release_unless_seeking();
         self.follow_policy();
@@ -221,8 +250,11 @@ impl Placing {
 
     /// The policy gave this order before something happened that it did not know of.
     pub fn is_stale(&self, order: &MoveOrder) -> bool {
-        let is_policys = order.asker.is_none() && !self.job.balancer.is_directed;
-        is_policys && !self.job.balancer.consult(|policy, _| policy.is_to_move(self.record.pid))
+        self.is_policys(order) && !self.job.balancer.consult(|policy, _| policy.is_to_move(self.record.pid))
+    }
+
+    pub fn is_policys(&self, order: &MoveOrder) -> bool {
+        order.asker.is_none() && !self.job.balancer.is_directed
     }
 
     /// An order has come, and the process need wait for it no longer.

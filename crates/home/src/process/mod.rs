@@ -52,6 +52,7 @@ use self::stops::catching_up::CatchUp;
 use self::stops::filters::AddedFilters;
 use self::stops::recipients::Passing;
 use self::stops::views::TraceBudget;
+use self::stops::wakes::Wakes;
 use self::thread::{State, Thread, Threads};
 use crate::fscache::SharedFiles;
 use crate::job::Job;
@@ -100,6 +101,7 @@ struct Process {
     cpu_watch: CpuWatch,
     ignored: IgnoredSignals,
     catch_up: CatchUp,
+    wakes: Wakes,
     ctrl_c: CtrlC,
     passing: Vec<Passing>,
     filters: AddedFilters,
@@ -140,6 +142,7 @@ impl Process {
             cpu_watch: CpuWatch::default(),
             ignored: IgnoredSignals::default(),
             catch_up: CatchUp::default(),
+            wakes: Wakes::default(),
             ctrl_c: CtrlC::default(),
             passing: Vec::new(),
             filters: AddedFilters::default(),
@@ -168,6 +171,7 @@ impl Process {
         self.recall_if_copies_are_stale();
         self.handle_lost_child();
         self.go_on_catching_up()?;
+        self.review_brief_wake();
         self.go_on_with_ctrl_c()?;
         if let Some((tid, status)) = self.threads.next_status() {
             self.on_status(tid, status).await
@@ -269,6 +273,7 @@ impl Process {
             self.next_repeat_look().map(|(due, _)| due),
             self.next_image_check(),
             self.catch_up.next_look(),
+            self.wakes.next_look(),
             self.ctrl_c.due(),
         ]
         .into_iter()

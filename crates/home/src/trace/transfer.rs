@@ -275,7 +275,7 @@ impl<'a> Transfer<'a> {
         sockopt::socket_timeout(self.socket()?, direction).ok()??.as_nanos().try_into().ok()
     }
 
-    fn buffers(self) -> Option<Vec<Buffer>> {
+    pub fn buffers(self) -> Option<Vec<Buffer>> {
         let [first, start, len, _, _, flags] = self.args;
         match self.nr {
             SYS_getrandom => Some(vec![(first, start)]),

@@ -8,10 +8,10 @@ use roam_protocol::local::Destination;
 
 use super::claims::Sites;
 use super::process::{Process, State};
-use super::site::Site;
+use super::site::{LOOK_BYTES, Site};
 use super::stall::Urgency;
 use super::table::{Birth, Table};
-use super::{Order, Reason};
+use super::{Order, Reason, room};
 
 /// An allocation that has not been granted for this long may be one that is hardly used, by a process that others wait for.
 const OVERDUE: Duration = Duration::from_secs(10);
@@ -33,16 +33,21 @@ fn ungranted(now: Duration, table: &Table, home: &Site) -> Vec<Birth> {
     pledged.retain(|(_, process)| {
         let has_room = match process.state {
             State::Running => home.grants_pledge(process, room_bytes, earlier_bytes),
-            // It is not sampled while it moves, so all must fit.
+            // It is about to leave, and gains little by a trial.
             State::Moving { .. } => process.pledged_bytes() <= room_bytes.saturating_sub(earlier_bytes),
             State::Held { .. } => true,
         };
-        let goes_on =
-            has_room || now < process.awake_until || (process.urgency == Some(Urgency::LastResort) && is_alone(table));
+        let goes_on = has_room || now < process.awake_until || has_last_memory(process, table);
         earlier_bytes = earlier_bytes.saturating_add(if goes_on { process.pledged_bytes() } else { 0 });
         !goes_on
     });
     pledged.into_iter().map(|(birth, _)| *birth).collect()
+}
+
+/// Whether the process may go on although home is full.
+fn has_last_memory(process: &Process, table: &Table) -> bool {
+    let is_only_large = || room::only_large(table).is_some_and(|(_, large)| large.pid == process.pid);
+    process.urgency == Some(Urgency::LastResort) && (is_alone(table) || is_only_large())
 }
 
 /// Whether at most one of the job's processes is at work.
@@ -59,19 +64,39 @@ pub(super) fn save_memory(now: Duration, table: &mut Table, sites: &Sites, order
     for process in table.processes.values_mut() {
         process.meter.pledge.is_overdue |=
             matches!(process.state, State::Held { since, reason: Reason::Memory, .. } if now >= since + OVERDUE);
+        // A small process gets home's last memory at once. That is no leave to grow large in it.
+        if process.urgency == Some(Urgency::LastResort) && !process.has_waited_for_room && room::is_large(process) {
+            process.urgency = Some(Urgency::Alone);
+        }
     }
-    let (is_alone, mut cannot_fit) = (is_alone(table), false);
+    if let Some(process) = room::waiting_in_vain(now, table, sites).and_then(|birth| table.processes.get_mut(&birth)) {
+        (process.urgency, process.has_waited_for_room) = (Some(Urgency::LastResort), true);
+        process.run(&table.kinds);
+        orders.push(Order::Release(process.pid));
+    }
+    let mut cannot_fit = false;
     let mut chosen = BTreeSet::from_iter(ungranted(now, table, &sites[&Destination::Home]));
+    // A parent that is held hears of its lost child late, but one that is killed never does.
+    for (&birth, process) in table.processes.iter_mut().filter(|(_, process)| now < process.awake_until) {
+        let is_hungry = process.runs_at_home() && process.meter.own_bytes() > process.woken_at_bytes + LOOK_BYTES;
+        if is_hungry && sites[&Destination::Home].is_exhausted() {
+            process.awake_until = now;
+            chosen.insert(birth);
+        }
+    }
     let mut immature: BTreeMap<&Destination, Vec<(u64, u64, u64)>> = BTreeMap::new();
-    for (&birth, process) in
-        table.processes.iter().filter(|(_, process)| process.is_running() && now >= process.awake_until)
-    {
+    let may_be_held =
+        |process: &Process| (process.is_running() || process.runs_at_home()) && now >= process.awake_until;
+    for (&birth, process) in table.processes.iter().filter(|(_, process)| may_be_held(process)) {
         let site = &sites[&process.place];
         let is_essential = process.urgency >= Some(Urgency::Essential);
-        // A launcher counts too: each child that it adds may hold a copy of its memory.
-        let swells = process.meter.is_growing || (process.is_launcher(now) && process.meter.is_runnable());
+        // A launcher counts too: each child that it adds may hold a copy of its memory. So does a parent that writes to
+        // pages which it shares with a child, although its size stays the same.
+        let is_launching = process.is_launcher(now) && process.meter.is_runnable();
+        let is_copying = process.children > 0 && process.meter.is_faulting && room::is_large(process);
+        let swells = process.meter.is_growing || is_launching || is_copying;
         if swells && process.is_home() && site.is_out_of_memory() {
-            let goes_on = process.urgency == Some(Urgency::LastResort) && is_alone;
+            let goes_on = has_last_memory(process, table);
             cannot_fit |= goes_on;
             chosen.extend((!goes_on).then_some(birth));
         } else if is_essential {

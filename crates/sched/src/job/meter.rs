@@ -23,6 +23,8 @@ const POLLING: f32 = 0.25;
 /// One that has computed for this long without growing is not expected to, whatever its siblings did.
 const FULL_GROWN: Duration = Duration::from_secs(10);
 const PAGE_BYTES: u64 = 4096;
+/// A fork costs its parent fewer faults than this.
+const MANY_FAULTS: u64 = 256;
 
 pub(super) struct Meter {
     last: Sample,
@@ -37,6 +39,7 @@ pub(super) struct Meter {
     /// What it used between the last two samples.
     pub latest_rate: f32,
     pub is_growing: bool,
+    pub is_faulting: bool,
     pub pledge: Pledge,
     pub call: CallAtHome,
     /// For how long it has been busy without growing much beyond this size.
@@ -70,6 +73,7 @@ impl Meter {
             recent_demand: 1.0,
             latest_rate: 1.0,
             is_growing: false,
+            is_faulting: false,
             pledge: Pledge::default(),
             call: CallAtHome::default(),
             steady_for: Duration::ZERO,
@@ -85,7 +89,7 @@ impl Meter {
     /// It runs in a new place or after a hold, and is taken to fill so many cores until it shows otherwise.
     pub fn restart(&mut self, cores: f32) {
         (self.rate, self.latest_rate, self.load, self.waiting) = (cores, cores, cores, 0.0);
-        self.recent_demand = cores;
+        (self.recent_demand, self.is_faulting) = (cores, false);
         (self.has_baseline, self.is_growing, self.last.is_paused, self.last.disk_bytes) = (false, false, false, 0);
     }
 
@@ -106,6 +110,7 @@ impl Meter {
         self.call.observe(&self.last, &sample);
         let (own_before, last) = (self.own_bytes(), std::mem::replace(&mut self.last, sample));
         self.is_growing = self.own_bytes() > own_before;
+        self.is_faulting = sample.faults.saturating_sub(last.faults) >= MANY_FAULTS;
         let interval = sample.at.saturating_sub(last.at);
         if !std::mem::replace(&mut self.has_baseline, true)
             || interval.is_zero()
@@ -185,6 +190,10 @@ impl Meter {
 
     pub fn resident_bytes(&self) -> u64 {
         self.last.resident_bytes
+    }
+
+    pub fn untouched_bytes(&self) -> u64 {
+        self.last.untouched_bytes.unwrap_or(0)
     }
 
     /// The memory that it does not share with its family. A page that a fork has copied shows only as a fault.

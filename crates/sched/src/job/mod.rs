@@ -60,11 +60,15 @@ const FAST_TICK: Duration = Duration::from_millis(12);
 const FASTEST_TICK: Duration = Duration::from_millis(3);
 /// The same while one uses an allocation that does not fit. A fast core has been seen to fill 22 MB of huge pages in this time.
 const OVERDRAWN_TICK: Duration = Duration::from_millis(1);
+/// Samples come this many times as often while the job could fill home without an allocation, which allows for such a core.
+const HASTE_FOR_RESERVATIONS: f32 = 4.0;
 /// How long a process stays where it is after a move, and after a user's move.
 const STAY: Duration = Duration::from_secs(2);
 const CHOSEN_STAY: Duration = Duration::from_secs(20);
 /// The memory that home never grants has room for a process of this size that has to come back.
 const SMALL_RETURN_BYTES: u64 = 16 << 20;
+/// A return waits this long for home's daemon, which may be dead, to confirm its room.
+const TIME_TO_CONFIRM: Duration = Duration::from_secs(1);
 /// An allocation of this size ends a heavy start. Libraries make smaller ones as they load.
 const WORK_ALLOCATION_BYTES: u64 = 16 << 20;
 /// No core is kept for a move for longer than this, and none is put off for longer because it would be slow. Otherwise a
@@ -283,24 +287,75 @@ impl Scheduler {
         timed_bytes.into_iter().for_each(|bytes| self.table.move_speed.record(bytes, took));
     }
 
+    /// The shared memory that a process which has just moved still has at home.
+    pub fn leaves_at_home(&mut self, pid: Pid, bytes: u64) {
+        self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.bytes_left_at_home = bytes);
+    }
+
     /// A process has a call to make that works only at home, and may add `fills_bytes` to it. Returns whether it may come at once.
     /// If guests or the job's other processes are in the way, it is ordered home when they no longer are.
     pub fn needs_home(&mut self, now: Duration, pid: Pid, fills_bytes: u64) -> bool {
         let running = self.table.get(pid).filter(|process| process.is_running());
         let bytes = running.map_or(0, |process| process.meter.resident_bytes().saturating_add(fills_bytes));
-        if bytes <= SMALL_RETURN_BYTES {
-            return true;
+        bytes <= SMALL_RETURN_BYTES || self.begin_return(now, pid, bytes, fills_bytes)
+    }
+
+    /// Whether a process that has to come home, or has been ordered to, may set out. The job's other returns and those of
+    /// other jobs count on the same room, so this is unknown until the daemon has heard of it.
+    pub fn may_return(&mut self, now: Duration, pid: Pid) -> Option<bool> {
+        let is_large = |process: &Process| !process.is_home() && process.bytes_to_return() > SMALL_RETURN_BYTES;
+        let Some((process, _)) = self.table.get_mut(pid).filter(|(process, _)| is_large(process)) else {
+            return Some(true);
+        };
+        let (bytes, fills_bytes) = (process.bytes_to_return(), process.meter.call.bytes());
+        let State::Moving { to: Destination::Home, since, .. } = process.state else {
+            process.stay(now);
+            return (!self.begin_return(now, pid, bytes, fills_bytes)).then_some(false);
+        };
+        let comes_regardless = process.comes_regardless;
+        if !site_mut(&mut self.sites, &Destination::Home).hears_since(since) && now < since + TIME_TO_CONFIRM {
+            return None;
         }
         self.count_usage(now);
+        let has_room = comes_regardless || !self.sites[&Destination::Home].is_out_of_memory();
+        self.table.get_mut(pid).into_iter().filter(|_| !has_room).for_each(|(process, _)| process.stay(now));
+        Some(has_room)
+    }
+
+    /// The same for one that can do without its return, for which no room is made. If it then sets out, it asks again.
+    pub fn may_return_at_will(&mut self, now: Duration, pid: Pid) -> Option<bool> {
+        let room_bytes = self.sites[&Destination::Home].room_for_return().max(SMALL_RETURN_BYTES);
+        let process = self.table.get(pid).filter(|process| !process.is_home() && !process.is_moving());
+        if process.is_some_and(|process| process.bytes_to_return() > room_bytes) {
+            return Some(false);
+        }
+        let verdict = self.may_return(now, pid);
+        if let Some((process, _)) = self.table.get_mut(pid).filter(|_| verdict.is_some()) {
+            process.needs_home = false;
+            if matches!(process.state, State::Moving { to: Destination::Home, .. }) {
+                process.stay(now);
+            }
+        }
+        verdict
+    }
+
+    /// `fills_bytes` are part of `bytes`.
+    fn begin_return(&mut self, now: Duration, pid: Pid, bytes: u64, fills_bytes: u64) -> bool {
+        self.count_usage(now);
         let home = &self.sites[&Destination::Home];
-        let (must_wait, fits) = (home.can_make_room_for(bytes), bytes <= home.room_for_return());
-        let Some((process, _)) = self.table.get_mut(pid) else { return true };
         // A buffer that could never fit is most likely far larger than what is read into it.
-        process.meter.call = CallAtHome::filling(if must_wait || fits { fills_bytes } else { 0 });
+        let may_fill = bytes <= home.room_for_return() || home.can_make_room_for(bytes);
+        let (bytes, fills_bytes) = if may_fill { (bytes, fills_bytes) } else { (bytes - fills_bytes, 0) };
+        let fits = bytes <= home.room_for_return().max(SMALL_RETURN_BYTES);
+        // Other jobs have more than they know of, such as their families' snapshots.
+        let must_wait = !fits && (home.can_make_room_for(bytes) || !room::time_for_other_jobs(home).is_zero());
+        let Some((process, _)) = self.table.get_mut(pid) else { return true };
+        process.meter.call = CallAtHome::filling(fills_bytes);
         match must_wait {
             true => process.needs_home = true,
-            false => process.state = State::Moving { to: Destination::Home, since: now, held_for: None },
+            false => process.state = State::Moving { to: Destination::Home, since: now, held_for: process.held_for() },
         }
+        process.comes_regardless = !must_wait && !fits;
         !must_wait
     }
 
@@ -324,10 +379,9 @@ impl Scheduler {
     /// A move that was ordered did not happen.
     pub fn move_failed(&mut self, now: Duration, pid: Pid) {
         if let Some((process, _)) = self.table.get_mut(pid)
-            && let State::Moving { held_for, .. } = process.state
+            && process.is_moving()
         {
-            let held = |reason| State::Held { since: now, reason, is_announced: true };
-            process.state = held_for.map_or(State::Running, held);
+            process.stay(now);
             process.is_on_trial = false;
             process.back_off(now);
         }
@@ -350,7 +404,9 @@ impl Scheduler {
     /// A child of this process was lost with its host, and it has been promised to see that in time.
     pub fn lost_child(&mut self, now: Duration, pid: Pid) {
         self.woken(pid);
-        self.table.get_mut(pid).into_iter().for_each(|(process, _)| process.awake_until = now + TIME_TO_LOOK);
+        if let Some((process, _)) = self.table.get_mut(pid) {
+            (process.awake_until, process.woken_at_bytes) = (now + TIME_TO_LOOK, process.meter.own_bytes());
+        }
     }
 
     /// Whether a signal has stopped the process.
@@ -368,6 +424,12 @@ impl Scheduler {
         let is_held =
             |process: &Process| matches!(process.state, State::Held { .. } | State::Moving { held_for: Some(_), .. });
         self.table.get(pid).is_some_and(|process| is_held(process) && !process.has_turn())
+    }
+
+    /// Whether it is held because home's last memory is gone.
+    pub fn is_held_on_full_home(&self, pid: Pid) -> bool {
+        let is_full = self.sites[&Destination::Home].is_out_of_memory();
+        is_full && self.table.get(pid).is_some_and(|process| process.is_home() && process.lacks_memory())
     }
 
     /// Whether it runs only for now, and will be held again.
@@ -439,8 +501,8 @@ impl Scheduler {
     }
 
     pub fn to_sample(&self) -> Vec<Pid> {
-        let running = self.table.processes.values().filter(|process| process.is_home() && process.may_run());
-        running.map(|process| process.pid).collect()
+        let is_running = |process: &&Process| process.runs_at_home() || (process.is_home() && process.has_turn());
+        self.table.processes.values().filter(is_running).map(|process| process.pid).collect()
     }
 
     /// Whether all its processes are running at home, so that births and ends can wait for the next tick.
@@ -517,11 +579,8 @@ impl Scheduler {
             | self.table.needs_watching(now);
         let longest = if is_urgent { FAST_TICK } else { TICK };
         self.tick_period = if self.mode.spreads() { self.time_to_fill_home().min(longest) } else { TICK };
-        let is_growing = self
-            .table
-            .processes
-            .values()
-            .any(|process| process.is_home() && process.is_running() && process.meter.is_growing);
+        let is_growing =
+            self.table.processes.values().any(|process| process.runs_at_home() && process.meter.is_growing);
         Claims { now, sites: &mut self.sites, outlook: &mut self.outlook, lack, orders: &mut orders }
             .make(self.home_slots, is_growing);
         if (cannot_fit || (is_any_held && self.stall.is_stuck())) && !std::mem::replace(&mut self.has_warned, true) {
@@ -558,7 +617,11 @@ impl Scheduler {
             return OVERDRAWN_TICK;
         }
         let cores = home.usage.load.clamp(1.0, self.home_slots.max(1) as f32);
-        let seconds = home.room_bytes() as f32 / 2.0 / (cores * FILL_BYTES_PER_CORE_SECOND);
+        // No call comes before the use of what was reserved earlier, so only samples can stop that.
+        let running = self.table.processes.values().filter(|process| process.runs_at_home());
+        let reserved_bytes = running.map(|process| process.meter.untouched_bytes()).fold(0, u64::saturating_add);
+        let haste = if reserved_bytes > home.room_bytes() { HASTE_FOR_RESERVATIONS } else { 1.0 };
+        let seconds = home.room_bytes() as f32 / 2.0 / (haste * cores * FILL_BYTES_PER_CORE_SECOND);
         Duration::from_secs_f32(seconds).max(if home.usage.load >= 0.5 { FASTEST_TICK } else { FAST_TICK })
     }
 
@@ -579,6 +642,8 @@ impl Scheduler {
                 }
             }
         }
+        let left_at_home = processes.values().map(|process| process.bytes_left_at_home);
+        site_mut(&mut self.sites, &Destination::Home).usage.add_left_behind(left_at_home.fold(0, u64::saturating_add));
         self.sites.values_mut().for_each(|site| site.observe(now));
         site_mut(&mut self.sites, &Destination::Home).disown_freed_bytes();
     }

@@ -81,6 +81,12 @@ pub(super) struct Process {
     pub has_outgrown_host: bool,
     /// It has a call to make that works only at home, and waits for the memory there.
     pub needs_home: bool,
+    /// Shared memory does not move.
+    pub bytes_left_at_home: u64,
+    /// It is on its way home although that has no room, since waiting would not help or has not.
+    pub comes_regardless: bool,
+    /// It had waited for memory, at its full size, when it was last started.
+    pub has_waited_for_room: bool,
     /// It was started or sent here against the guesses, which no longer count for it.
     pub is_on_trial: bool,
     /// The time in which its host has given it next to no CPU time.
@@ -90,6 +96,8 @@ pub(super) struct Process {
     pub stays_until: Duration,
     /// It is not held before this, so that it can hear of a lost child.
     pub awake_until: Duration,
+    /// Its size when that began.
+    pub woken_at_bytes: u64,
     /// What calls home left of its speed when it was last away, and until when that is believed.
     pub tried_speed: Option<(f32, Duration)>,
     /// How long it had to wait after its last attempt to be away came to nothing.
@@ -124,11 +132,15 @@ impl Process {
             urgency: None,
             has_outgrown_host: false,
             needs_home: false,
+            bytes_left_at_home: 0,
+            comes_regardless: false,
+            has_waited_for_room: false,
             is_on_trial: false,
             starved: Spell::default(),
             has_failed_on_host: false,
             stays_until: now,
             awake_until: now,
+            woken_at_bytes: 0,
             tried_speed: None,
             retry: Duration::ZERO,
         }
@@ -167,6 +179,13 @@ impl Process {
     /// Whether its job holds it, its host has paused it, or it cannot come home.
     pub fn lacks_room(&self) -> bool {
         self.held_for().is_some() || self.meter.is_paused() || self.needs_home
+    }
+
+    pub fn lacks_memory(&self) -> bool {
+        matches!(
+            self.state,
+            State::Held { reason: Reason::Memory, .. } | State::Moving { held_for: Some(Reason::Memory), .. }
+        )
     }
 
     /// Whether it takes part of a core where it is. A process that is making way for a sibling is back in a moment.
@@ -275,6 +294,20 @@ impl Process {
 
     pub fn is_small(&self) -> bool {
         self.image_bytes() <= SMALL_IMAGE_BYTES
+    }
+
+    /// Whether it runs at home, be that on its way to a host.
+    pub fn runs_at_home(&self) -> bool {
+        self.is_home() && matches!(self.state, State::Running | State::Moving { held_for: None, .. })
+    }
+
+    /// The move that it was to make is off.
+    pub fn stay(&mut self, now: Duration) {
+        self.comes_regardless = false;
+        if let State::Moving { held_for, .. } = self.state {
+            self.state =
+                held_for.map_or(State::Running, |reason| State::Held { since: now, reason, is_announced: true });
+        }
     }
 
     /// One that has been ordered to move is held until it has.

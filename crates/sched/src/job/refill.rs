@@ -18,7 +18,7 @@ use super::site::{Packing, Site, bytes_needed, work_left};
 use super::stall::{Stall, Urgency};
 use super::table::{Birth, HOME_SLACK, Table};
 use super::turn::NEGLIGIBLE_BYTES;
-use super::{Order, Reason};
+use super::{Order, Reason, room};
 
 /// A core waits 30 to 100 ms for its next process, which is worth hiding if they are shorter than this.
 const SHORT: Duration = Duration::from_secs(30);
@@ -254,10 +254,12 @@ impl Refill<'_> {
     fn bring_home(&mut self, waiting: Waiting) -> bool {
         let bytes = self.table.processes[&waiting.birth].bytes_to_return();
         let home = self.sites.entry(Destination::Home).or_default();
-        let comes = home.room_for_return() >= bytes || self.stall.is_stuck();
+        let fits = home.room_for_return() >= bytes;
+        let comes = fits || (self.stall.is_stuck() && self.stall.asleep_for() >= room::time_for_other_jobs(home));
         if comes {
             self.stall.spend(bytes);
             self.start(waiting, Destination::Home, None);
+            self.table.processes.entry(waiting.birth).and_modify(|process| process.comes_regardless = !fits);
         } else {
             home.usage.keep(bytes);
         }
@@ -446,7 +448,8 @@ impl Refill<'_> {
         let to = &mut self.sites.entry(place.clone()).or_default().usage;
         let has_link = to.receiving.has_room_for(process);
         to.expect(&place, process, kinds, lengths);
-        process.urgency = urgency;
+        (process.urgency, process.comes_regardless) = (urgency, false);
+        process.has_waited_for_room = process.lacks_memory() && room::is_large(process);
         process.is_on_trial &= process.place == place;
         process.has_outgrown_host |= process.meter.is_paused();
         if process.place == place {

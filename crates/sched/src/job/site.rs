@@ -5,9 +5,9 @@ use std::time::Duration;
 use roam_protocol::local::Destination;
 use roam_protocol::placement::{Claim, Grant, Pressure};
 
-use super::Reason;
+use super::SMALL_RETURN_BYTES;
 use super::kinds::Kinds;
-use super::process::{Process, Role, State};
+use super::process::{Process, Role};
 use super::table::Lengths;
 use crate::{RENEWAL, TICK};
 
@@ -26,7 +26,7 @@ const LINK_BYTES: u64 = 32 << 20;
 /// A job always asks for this much more than it has, or a guest would be paused for every page that it touches.
 const SLACK_BYTES: u64 = 4 << 20;
 /// No hold stops a parent that has lost a child, so a full home keeps this much for each that may have to run for that.
-const LOOK_BYTES: u64 = 8 << 20;
+pub(super) const LOOK_BYTES: u64 = 8 << 20;
 /// It is kept for at least this long, which is well over the time that it takes to notice a loss.
 const LOOK_KEPT: Duration = Duration::from_secs(20);
 /// Other jobs hear of a job's pledges once they are this part of what is left, which spares the daemon on a roomy node.
@@ -46,6 +46,8 @@ pub(super) struct Site {
     claim: Claim,
     claimed: Duration,
     answered: Duration,
+    /// When the claim was made that `grant` answers.
+    granted_for: Duration,
     /// While a claim is unanswered: what the job had there when it made it.
     open_on_bytes: Option<u64>,
     is_prompted: bool,
@@ -134,11 +136,7 @@ impl Usage {
         self.pledged_bytes = self.pledged_bytes.saturating_add(process.pledged_bytes());
         if process.is_home() {
             self.arriving_bytes = self.arriving_bytes.saturating_add(process.meter.call.bytes());
-            let lacks_memory = matches!(
-                process.state,
-                State::Held { reason: Reason::Memory, .. } | State::Moving { held_for: Some(Reason::Memory), .. }
-            );
-            let may_be_woken = process.children > 0 && (process.is_busy() || lacks_memory);
+            let may_be_woken = process.children > 0 && (process.is_busy() || process.lacks_memory());
             self.look_bytes += if may_be_woken { LOOK_BYTES } else { 0 };
         }
         if process.uses_core() {
@@ -182,6 +180,11 @@ impl Usage {
             self.arriving_bytes = self.arriving_bytes.saturating_add(bytes);
             self.receiving.add(process);
         }
+    }
+
+    /// Counts memory of processes that are elsewhere.
+    pub fn add_left_behind(&mut self, bytes: u64) {
+        self.bytes = self.bytes.saturating_add(bytes);
     }
 
     /// Keeps memory for a process that waits for it, from all that are not essential.
@@ -396,15 +399,26 @@ impl Site {
         self.grant.guests_bytes
     }
 
+    pub fn other_jobs_bytes(&self) -> u64 {
+        self.grant.other_jobs_bytes
+    }
+
+    /// Whether the node has answered a claim that was made at this time or later. If there is none, one is made soon.
+    pub fn hears_since(&mut self, time: Duration) -> bool {
+        self.is_prompted |= self.claimed < time;
+        self.granted_for >= time
+    }
+
     /// What a process that comes for a call can have, beside what those there are about to touch.
     pub fn room_for_return(&self) -> u64 {
         self.room_bytes().saturating_sub(self.usage.pledged_bytes)
     }
 
-    /// Whether these bytes do not fit, but would without guests and the job's processes that are there or on their way.
+    /// Whether these bytes do not fit, but would without guests and the processes of all jobs that are there or on their way.
     pub fn can_make_room_for(&self, bytes: u64) -> bool {
+        let Grant { most_bytes, guests_bytes, other_jobs_bytes, .. } = self.grant;
         let most_bytes =
-            self.grant.most_bytes.saturating_add(self.granted_on_bytes).saturating_add(self.grant.guests_bytes);
+            [self.granted_on_bytes, guests_bytes, other_jobs_bytes].into_iter().fold(most_bytes, u64::saturating_add);
         bytes > self.room_for_return() && bytes <= most_bytes
     }
 
@@ -415,6 +429,11 @@ impl Site {
 
     pub fn is_out_of_memory(&self) -> bool {
         self.known_room_bytes() == Some(0)
+    }
+
+    /// Whether the memory that is kept for parents is gone too, so that the kernel is about to kill something.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_out_of_memory() && self.usage.bytes >= self.grant.last_bytes.saturating_add(self.granted_on_bytes)
     }
 
     /// The cores that it has, with those that it has asked for and may get in a moment.
@@ -461,7 +480,9 @@ impl Site {
     pub fn for_home(&self, claim: Claim) -> Claim {
         let is_notable = self.usage.pledged_bytes >= self.room_bytes() / NOTABLE_PLEDGE_DIVISOR;
         let pledged_bytes = if is_notable { self.usage.pledged_bytes } else { 0 };
-        Claim { pledged_bytes, needs_guests_memory: self.needs_guests_memory, ..claim }
+        let Usage { bytes: used_bytes, arriving_bytes, .. } = self.usage;
+        let arriving_bytes = if arriving_bytes > SMALL_RETURN_BYTES { arriving_bytes } else { 0 };
+        Claim { pledged_bytes, used_bytes, arriving_bytes, needs_guests_memory: self.needs_guests_memory, ..claim }
     }
 
     /// Whether the node should hear this claim now. `period` is how often it should in any case.
@@ -471,8 +492,9 @@ impl Site {
         let gives_up = claim.cores < self.cores() || has_shifted;
         let lacks_memory = claim.bytes > self.grant.bytes && claim.bytes / 4 * 3 > self.claim.bytes;
         let (pledged, told) = (claim.pledged_bytes, self.claim.pledged_bytes);
-        let concerns_others =
-            pledged.min(told) < pledged.max(told) / 2 || claim.needs_guests_memory != self.claim.needs_guests_memory;
+        let concerns_others = pledged.min(told) < pledged.max(told) / 2
+            || claim.arriving_bytes.abs_diff(self.claim.arriving_bytes) > SMALL_RETURN_BYTES
+            || claim.needs_guests_memory != self.claim.needs_guests_memory;
         self.is_prompted
             || gives_up
             || concerns_others
@@ -500,7 +522,7 @@ impl Site {
         }
         self.granted_on_bytes = self.open_on_bytes.take().unwrap_or(self.usage.bytes);
         self.is_short = grant.most_bytes > 0 && grant.bytes < self.claim.bytes;
-        (self.grant, self.answered) = (grant, now);
+        (self.grant, self.answered, self.granted_for) = (grant, now, self.claimed);
     }
 
     /// Nothing is sent there for a while, and so its cores go back.

@@ -120,6 +120,10 @@ impl Stall {
 
     /// Whether nothing has run for so long that the job's user should hear of it.
     pub fn is_stuck(&self) -> bool {
-        self.checked >= self.last_busy + 2 * ASLEEP.1
+        self.asleep_for() >= 2 * ASLEEP.1
+    }
+
+    pub fn asleep_for(&self) -> Duration {
+        self.checked.saturating_sub(self.last_busy)
     }
 }

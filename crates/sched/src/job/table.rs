@@ -301,7 +301,7 @@ impl Table {
             Role::Sleeper => process.kind.is_forked() && now < process.since + POOL_WATCH,
             _ => process.meter.is_growing,
         };
-        self.processes.values().any(|process| process.is_home() && process.is_running() && is_of_interest(process))
+        self.processes.values().any(|process| process.runs_at_home() && is_of_interest(process))
     }
 
     /// Whether a held newborn is only waiting to hear what its kind is like.

@@ -177,8 +177,13 @@ impl Capacity {
         (above(5).saturating_sub(promised_bytes), above(16))
     }
 
-    /// Whether the node's own jobs should stop growing.
-    pub fn home_is_short(&self) -> bool {
-        self.available_bytes < self.limits.total_bytes / 6
+    /// The same with half of what is never granted otherwise.
+    pub fn last_home_bytes(&self) -> u64 {
+        self.available_bytes.saturating_sub(self.limits.total_bytes / 32)
+    }
+
+    /// Whether the node's own jobs should stop growing, once so much has come home.
+    pub fn home_is_short(&self, arriving_bytes: u64) -> bool {
+        self.available_bytes.saturating_sub(arriving_bytes) < self.limits.total_bytes / 6
     }
 }

@@ -176,8 +176,8 @@ impl Ledger {
         tenant.pledged_since = (claim.pledged_bytes > 0).then(|| tenant.pledged_since.unwrap_or(now));
         tenant.renewed = (claim != Claim::default()).then_some(now);
         self.settle();
-        let (cores, pressure) = (self.tenants[&key].cores, self.pressure_on(home));
-        let (bytes, most_bytes) = self.memory_for(home, claim.bytes, cores);
+        let (cores, pressure) = (self.tenants[&key].cores, self.pressure_on(key, home));
+        let (bytes, most_bytes) = self.memory_for(key, home, claim.bytes, cores);
         let tenant = self.tenant(key, home);
         tenant.told = (cores, pressure);
         if bytes > 0 {
@@ -187,13 +187,23 @@ impl Ledger {
         let mut grant = Grant { cores, bytes, most_bytes, pressure, has_guests, ..Grant::default() };
         if *home == self.node {
             grant.others_pledged_bytes = self.pledged_before(self.tenants[&key].pledged_since.unwrap_or(Duration::MAX));
+            grant.last_bytes = self.capacity.last_home_bytes();
             grant.guests_bytes = self.tenants.values().map(|tenant| tenant.used_bytes).sum();
+            // What is on its way is taken from `most_bytes`, and a second time as it lands.
+            let bytes = |claim: &Claim| claim.used_bytes.saturating_add(claim.arriving_bytes.saturating_mul(2));
+            grant.other_jobs_bytes = self.others_sum(key, bytes);
         }
         Ok(grant)
     }
 
     fn own_jobs(&self) -> impl Iterator<Item = &Tenant> {
         self.tenants.values().filter(|tenant| tenant.home == self.node)
+    }
+
+    /// Over the claims of the node's own jobs, except for this one.
+    fn others_sum(&self, key: JobKey, bytes: fn(&Claim) -> u64) -> u64 {
+        let others = self.tenants.iter().filter(|(other, tenant)| **other != key && tenant.home == self.node);
+        others.map(|(_, job)| bytes(&job.claim)).fold(0, u64::saturating_add)
     }
 
     fn pledged_before(&self, time: Duration) -> u64 {
@@ -206,9 +216,13 @@ impl Ledger {
     }
 
     /// What the job asked for if that is free, and its cores' part of what is plentiful. Also all that is free.
-    fn memory_for(&self, home: &NodeId, asked_bytes: u64, cores: u32) -> (u64, u64) {
-        let (free, most) = match self.pressure_on(home) {
-            _ if *home == self.node => self.capacity.home_bytes(self.promised_bytes()),
+    fn memory_for(&self, key: JobKey, home: &NodeId, asked_bytes: u64, cores: u32) -> (u64, u64) {
+        let (free, most) = match self.pressure() {
+            _ if *home == self.node => {
+                let (free, most) = self.capacity.home_bytes(self.promised_bytes());
+                let most = most.saturating_sub(self.others_sum(key, |claim| claim.arriving_bytes));
+                (free.min(most), most)
+            }
             Some(_) => (0, 0),
             None => (self.free_memory_bytes(), self.free_memory_bytes()),
         };
@@ -290,9 +304,9 @@ impl Ledger {
 
     /// The jobs whose grants have changed since they last asked, with their homes.
     pub(super) fn misinformed(&self) -> impl Iterator<Item = (JobKey, &NodeId)> {
-        let is_wrong = |tenant: &Tenant| tenant.told != (tenant.cores, self.pressure_on(&tenant.home));
+        let is_wrong = |key, tenant: &Tenant| tenant.told != (tenant.cores, self.pressure_on(key, &tenant.home));
         let present = self.tenants.iter().filter(|(_, tenant)| tenant.renewed.is_some() || tenant.guests > 0);
-        present.filter(move |(_, tenant)| is_wrong(tenant)).map(|(key, tenant)| (*key, &tenant.home))
+        present.filter(move |(key, tenant)| is_wrong(**key, tenant)).map(|(key, tenant)| (*key, &tenant.home))
     }
 
     pub fn home_of(&self, key: JobKey) -> Option<&NodeId> {
@@ -407,8 +421,9 @@ impl Ledger {
         self.drain.or(memory).or(is_in_use.then_some(Pressure::Owner))
     }
 
-    fn pressure_on(&self, home: &NodeId) -> Option<Pressure> {
-        if *home == self.node { self.capacity.home_is_short().then_some(Pressure::Memory) } else { self.pressure() }
+    fn pressure_on(&self, key: JobKey, home: &NodeId) -> Option<Pressure> {
+        let is_short = || self.capacity.home_is_short(self.others_sum(key, |claim| claim.arriving_bytes));
+        if *home == self.node { is_short().then_some(Pressure::Memory) } else { self.pressure() }
     }
 
     /// What has been granted and is not in use yet.

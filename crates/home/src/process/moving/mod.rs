@@ -63,10 +63,13 @@ impl Process {
         pinned.or(self.sharing.reason_to_stay(Instant::now())).or(has_native_call).or(lends).or(is_lost).or(is_behind)
     }
 
-    pub async fn obey(&mut self, order: MoveOrder) -> anyhow::Result<()> {
+    pub async fn obey(&mut self, mut order: MoveOrder) -> anyhow::Result<()> {
         // One that waits for a core would gain nothing by being let run. `--shuffle 0` wants a move between two calls.
         let waits = self.record.is_held_here() || self.job.spec.options.shuffle_ms == Some(0);
         self.placing.answered(&order);
+        if matches!(order.to, Ok(None)) && self.placing.is_policys(&order) && !self.placing.may_return().await {
+            order.to = Err(anyhow!("its home has no room for it"));
+        }
         if let Ok(to) = &order.to {
             self.consider_new_replay(self.node_of(to.as_ref()));
         }
@@ -83,6 +86,10 @@ impl Process {
             return Ok(());
         }
         self.record.hold.update(|hold| hold.filter(|hold| *hold == Hold::ForRoom));
+        if !self.placing.may_return().await {
+            self.put_off_return(recall).await;
+            return self.release_all().await;
+        }
         // A thread that needs home for a call waits at that call, and meanwhile the process can take its signals.
         // One that maps a file that has changed runs until it needs that file.
         let is_stale = recall.reason == STALE;
@@ -197,13 +204,17 @@ impl Process {
             }
             (Cause::Recall(recall), Err(refusal)) => {
                 self.refuse(Some(self.job.home().clone()), refusal, false);
-                // The body must not get an answer that only home could have given rightly.
-                self.recall = Some(recall);
-                tokio::time::sleep(RECALL_RETRY).await;
-                self.handle_death();
+                self.put_off_return(recall).await;
             }
         }
         self.release_all().await
+    }
+
+    /// No call is served meanwhile, since the body must not get an answer that only home could have given rightly.
+    async fn put_off_return(&mut self, recall: Recall) {
+        self.recall = Some(recall);
+        tokio::time::sleep(RECALL_RETRY).await;
+        self.handle_death();
     }
 
     fn note_moved(&mut self, row: &MoveRow, reason: &str) {

@@ -49,7 +49,8 @@ impl Process {
             Request::Packet(packet) if spare::shows_any(packet) => self.dismiss_all_spares().await,
             _ => {}
         }
-        let call = self.consider_access(call);
+        let call = self.consider_access(call).await;
+        let call = self.consider_shared_read(call);
         let copies_view = match &call.request {
             Request::Packet(packet) => self.check_copy(tid, packet.nr(), packet.args()),
             _ => Ok(()),

@@ -22,7 +22,7 @@ const MOVE_CPU_NS: u64 = 2_000_000;
 
 impl Process {
     /// Turns an access into a call for the deputy thread, or into a reason to come home. Leaves other calls as they are.
-    pub fn consider_access(&mut self, call: Call) -> Call {
+    pub async fn consider_access(&mut self, call: Call) -> Call {
         let Request::Access(access) = &call.request else { return call };
         if let Ok(slot) = self.threads.slot(call.tid) {
             // The thread has gone on to other things.
@@ -31,10 +31,12 @@ impl Process {
         }
         self.placing.accesses_shared_memory();
         self.ctrl_c.note_access();
-        let request = match self.sharing.affords(access, self.computed_away_ns()) {
-            true => Request::Packet(Packet::of_access(access, call.tid)),
-            false => Request::CannotShare(sharing::HEAVY.to_owned()),
-        };
+        // To go on slowly is better than to wait for room at home.
+        let request =
+            match self.sharing.affords(access, self.computed_away_ns()) || !self.placing.may_return_at_will().await {
+                true => Request::Packet(Packet::of_access(access, call.tid)),
+                false => Request::CannotShare(sharing::HEAVY.to_owned()),
+            };
         Call { request, ..call }
     }
 

@@ -37,6 +37,9 @@ pub struct AddedFilters {
     shows_polls: bool,
     shows_opens: bool,
     pub shows_waits: bool,
+    shows_vectored_reads: bool,
+    /// It has allocated enough at once for a read that has to be granted: see `allocations`.
+    pub has_large_buffer: bool,
     pub has_pidfd: bool,
     /// It may have a signalfd for SIGCHLD, or for the signal of a CPU timer.
     pub has_signalfd: bool,
@@ -80,8 +83,11 @@ impl Process {
         let filters = self.filters;
         let hides_transfers =
             filters.at_risk.is_none_or(|at_risk| at_risk > filters.shown) && self.is_threaded_here(tid);
-        let hides_others =
-            filters.has_pidfd && !filters.shows_polls || self.hides_waits() || self.hides_opens() || self.hides_reads();
+        let hides_others = filters.has_pidfd && !filters.shows_polls
+            || self.hides_waits()
+            || self.hides_opens()
+            || self.hides_reads()
+            || self.hides_vectored_reads();
         !filters.is_barred && (hides_transfers || hides_others && self.is_own_thread(tid))
     }
 
@@ -95,6 +101,10 @@ impl Process {
 
     fn hides_opens(&self) -> bool {
         self.job.has_spread.get() && self.deputy.is_none() && !self.filters.shows_opens
+    }
+
+    fn hides_vectored_reads(&self) -> bool {
+        self.filters.has_large_buffer && self.deputy.is_none() && !self.filters.shows_vectored_reads
     }
 
     fn hides_reads(&self) -> bool {
@@ -231,6 +241,10 @@ impl Process {
             wear(thread, &filter::opens(ZONE)).await?;
             self.filters.shows_opens = true;
             self.filters.note_kept_view();
+        }
+        if self.hides_vectored_reads() {
+            wear(thread, &filter::vectored_reads(ZONE)).await?;
+            self.filters.shows_vectored_reads = true;
         }
         if self.hides_reads() {
             self.show_reads(thread).await?;

@@ -13,6 +13,7 @@ mod parking;
 pub mod recipients;
 mod strict_mode;
 pub mod views;
+pub mod wakes;
 
 use crate::calls::duplicate::Affected;
 use roam_abi::cpu::{PAGE, Registers, SignalInfo, bytes_of, signal_bit, words_of};
@@ -96,6 +97,7 @@ impl Process {
                 self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
                 self.thread(tid)?.note_entry();
                 self.catch_up_with_call(tid)?;
+                self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
                 self.proceed(tid, 0)
             }
@@ -147,7 +149,7 @@ impl Process {
             tracee.interrupt()?;
         }
         if disposition.action == Action::Handle && (is_held || self.placing.has_turn()) {
-            self.end_hold();
+            self.wake_for_handler(tid, signal);
         }
         let signal = self.pass_to_recipient(tid, signal, disposition)?;
         recipients::restore_details(&tracee)?;
@@ -379,7 +381,8 @@ impl Process {
 
     /// Resumes a thread, to stop again at its next entry to or exit from a call if the keeper has to see that.
     pub fn resume(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
-        let has_cause = self.catch_up.follows(tid) || self.record.children.borrow().awaits_doomed();
+        let has_cause =
+            self.catch_up.follows(tid) || self.wakes.follows(tid) || self.record.children.borrow().awaits_doomed();
         let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();
         let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
         let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;

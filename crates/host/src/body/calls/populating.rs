@@ -6,12 +6,14 @@
 use std::time::Duration;
 
 use libc::{MAP_NONBLOCK, MAP_POPULATE, SYS_madvise, SYS_mmap};
-use roam_abi::cpu::{PAGE, USER_END};
+use roam_abi::cpu::{PAGE, USER_END, words_of};
+use roam_abi::filter::is_vectored_read;
 use roam_abi::shape::Arg;
 use roam_abi::table;
 use roam_image::memory::pages;
 use roam_image::script::{Script, is_error};
 use roam_os::maps;
+use roam_os::tracee::Tracee;
 use roam_protocol::link::EmptyBuffer;
 use roam_protocol::{Pid, ranges};
 
@@ -30,6 +32,21 @@ pub fn fills_much([_, len, protection, flags, ..]: &[u64; 6]) -> bool {
     *flags as i32 & (MAP_POPULATE | MAP_NONBLOCK) == MAP_POPULATE
         && *protection as i32 & libc::PROT_WRITE != 0
         && *len > STEP_BYTES
+}
+
+/// The address and the length of each buffer that a call writes to.
+fn outputs(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Vec<(u64, u64)> {
+    if is_vectored_read(nr) {
+        let len = args[2].min(libc::UIO_MAXIOV as u64) as usize * size_of::<libc::iovec>();
+        let vectors = thread.read(args[1], len).unwrap_or_default();
+        let mut words = words_of(&vectors);
+        return std::iter::from_fn(|| words.next().zip(words.next())).collect();
+    }
+    let of_arg = |(arg, address): (&Arg, &u64)| match arg {
+        Arg::Out(len, _) => Some((*address, stated(*len, args)?)),
+        _ => None,
+    };
+    table::shape(nr, args).unwrap_or_default().iter().zip(args).filter_map(of_arg).collect()
 }
 
 impl Body {
@@ -79,12 +96,15 @@ impl Body {
 
     /// What a call such as `read` may fill, which home must have room for if it is made there.
     pub fn empty_buffer(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<Option<EmptyBuffer>> {
-        let mut bytes = 0;
-        for (arg, &address) in table::shape(nr, args).unwrap_or_default().iter().zip(args) {
-            let Arg::Out(len, _) = arg else { continue };
-            let Some(len) = stated(*len, args).filter(|len| *len > STEP_BYTES && address < USER_END) else { continue };
+        let (tracee, mut bytes) = (self.tracee(tid)?, 0);
+        let buffers = outputs(&tracee, nr, args);
+        if buffers.iter().map(|(_, len)| *len).fold(0, u64::saturating_add) <= STEP_BYTES {
+            return Ok(None);
+        }
+        let pagemap = tracee.task()?.pagemap()?;
+        for (address, len) in buffers.into_iter().filter(|(address, _)| *address < USER_END) {
             let buffer = pages(address / PAGE * PAGE, len.min(MOST_TRANSFER_BYTES).min(USER_END - address));
-            let touched = maps::own_pages(&self.tracee(tid)?.task()?.pagemap()?, buffer.clone(), true);
+            let touched = maps::own_pages(&pagemap, buffer.clone(), true);
             bytes += buffer.end - buffer.start - touched.map_or(0, |pages| ranges::bytes(&pages));
         }
         Ok((bytes > 0).then_some(EmptyBuffer { nr, descriptor: args[0], bytes }))

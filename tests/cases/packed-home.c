@@ -1,0 +1,62 @@
+// packed-home WAY MEGABYTES: takes so much memory, says its PID, and ends well once the file `end` exists. The ways:
+//   plain    does no more
+//   ticking  begins once the file `go` exists, and grows at 1 GB/s at most under a timer of 20 ms
+//   call     once `go` exists, makes a call that works only at home, and ends
+//   sharing  once `go` exists, uses shared memory far too often to gain from being away, and says so
+//   mapping  maps the file `table`, and ends once that has changed
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, READ_WRITE = PROT_READ | PROT_WRITE };
+
+static void await(const char *file) {
+    while (access(file, F_OK))
+        usleep(10000);
+}
+
+static void on_tick(int signal) {}
+
+int main(int argc, char **argv) {
+    const char *way = argv[1];
+    size_t bytes = atol(argv[2]) << 20;
+    volatile char *shared = mmap(NULL, PAGE, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    // Like a reservation that a worker has inherited, this has long ceased to count when it is touched.
+    volatile char *memory = mmap(NULL, bytes, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    madvise((void *)memory, bytes, MADV_NOHUGEPAGE);
+    if (strcmp(way, "ticking") == 0) {
+        await("go");
+        signal(SIGALRM, on_tick);
+        setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL);
+    }
+    for (size_t at = 0; at < bytes; at += PAGE) {
+        memory[at] = 1;
+        for (volatile int step = 0; strcmp(way, "ticking") == 0 && step < 10000; step++) {
+        }
+    }
+    volatile char *table = strcmp(way, "mapping") ? NULL : mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);
+    dprintf(1, "%d\n", getpid());
+    if (strcmp(way, "call") == 0) {
+        await("go");
+        munlock((void *)memory, PAGE);
+        // Another return that was begun with this one is over by then.
+        return sleep(2);
+    }
+    while (table && *table == 0)
+        usleep(10000);
+    if (table)
+        return 0;
+    if (strcmp(way, "sharing") == 0) {
+        await("go");
+        for (int step = 0; step < 5000; step++)
+            ++*shared;
+        dprintf(1, "done\n");
+    }
+    await("end");
+    return 0;
+}
