@@ -34,6 +34,6 @@ A second reader had ten Python workers write 9 MB each, on a home of 260 MB: to 
 Their parent read in a random order, also by `splice` and `tee`, and meanwhile stopped them, sent ignored signals and moved them between two hosts and home, once under `--recover`. No byte was lost or doubled in six runs.
 Nor was one in three more under `--recover`, in which their host lost power during the reading and 8 to 10 of them were recovered.
 
-But [a cut write comes up short if another thread closes its descriptor](bug-closed-in-write.md), as one that is moved always has. That is open.
+But [a cut write came up short if another thread closed its descriptor](bug-closed-in-write.md), as one that was moved always had. That has been mended.
 
 The case `blocked-writes-fill-home` lost only its mark, and is as strict as before.

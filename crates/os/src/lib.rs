@@ -38,3 +38,11 @@ pub fn watch(descriptor: std::os::fd::OwnedFd) -> std::io::Result<tokio::io::uni
     // SAFETY: an `OwnedFd` stays the same open descriptor until it is dropped.
     Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(descriptor, tokio::io::Interest::READABLE) }?)
 }
+
+/// The same for room to write.
+pub fn watch_for_room(
+    descriptor: std::os::fd::OwnedFd,
+) -> std::io::Result<tokio::io::unix::AsyncFd<std::os::fd::OwnedFd>> {
+    // SAFETY: an `OwnedFd` stays the same open descriptor until it is dropped.
+    Ok(unsafe { tokio::io::unix::AsyncFd::register_with_interest(descriptor, tokio::io::Interest::WRITABLE) }?)
+}

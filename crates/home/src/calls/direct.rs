@@ -338,7 +338,9 @@ impl Loan {
             _ if table::changes_mappings(packet.nr()) => true,
             _ if spare::shows_own(packet) || spare::shows_any(packet) => true,
             libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
-            _ => affected == Affected::All || affected != Affected::None && self.is_writing(),
+            _ if affected == Affected::None => false,
+            _ if self.threads.iter().any(|thread| thread.slot.write_to(affected).is_some()) => true,
+            _ => affected == Affected::All || self.is_writing(),
         };
         (!is_special && self.threads[at].slot.is_small(packet) && packet.is_well_formed()).then_some(affected)
     }

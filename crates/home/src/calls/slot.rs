@@ -19,7 +19,7 @@ use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE, USUAL_SCRATCH_BYTES};
 use tokio::time::Instant;
 
 use super::budget::Room;
-use super::duplicate::WrittenDescriptors;
+use super::duplicate::{Affected, WrittenDescriptors};
 use super::kept_writes::KeptWrite;
 use super::mailbox::Mailbox;
 use crate::trace::interrupted::SavedCall;
@@ -133,6 +133,12 @@ impl Slot {
     /// Whether it has no call, made or yet to be made.
     pub fn is_idle(&self) -> bool {
         self.posted.is_none() && self.waiting.is_none() && self.saved_call.is_none()
+    }
+
+    /// Its call, if that is a write to one of these descriptors.
+    pub fn write_to(&self, affected: Affected) -> Option<&PostedCall> {
+        let is_write = |nr| matches!(nr as i64, libc::SYS_write | libc::SYS_writev | libc::SYS_sendto);
+        self.posted.as_ref().filter(|call| is_write(call.packet.nr()) && affected.covers(call.args[0] as i32))
     }
 
     /// Its call will not be made, or not be answered.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
 
 use roam_abi::cpu::{Registers, signal_bit};
 use roam_abi::waits;
@@ -16,11 +17,13 @@ use roam_protocol::usage::Usage;
 use roam_stub::code;
 
 use super::kills::Kill;
+use crate::calls::duplicate::Affected;
 use crate::calls::slot::{Progress, Review, Slot};
 use crate::trace::call_tracing::CallTracing;
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
 use crate::trace::substitution::Substitution;
 use crate::trace::transfer::Transfer;
+use crate::trace::written_file::WrittenFile;
 
 /// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
 /// they must not wait until the child has a core.
@@ -58,6 +61,8 @@ pub struct Thread {
     /// The same once it is back in.
     pub resumed: Option<Resumed>,
     pub entry: Entry,
+    /// Set while it is in a write whose descriptor another thread may close. The reader gets no end of file until this is dropped.
+    pub written_file: Option<Rc<WrittenFile>>,
     /// Its call asks for CPU time, so the answer needs correcting.
     pub asks_usage: bool,
     /// The flags that it gave to the `mmap` that it is in, if the keeper has changed them.
@@ -159,6 +164,24 @@ impl Threads {
         self.get(&tid).is_none_or(|thread| thread.tracee.is_dying()) || self.values().any(takes_over)
     }
 
+    /// For a deputy that is about to close these descriptors.
+    pub fn keep_written_files(&mut self, affected: Affected) {
+        for thread in self.values_mut().filter(|thread| thread.written_file.is_none()) {
+            let call = thread.slot.as_ref().and_then(|slot| slot.write_to(affected));
+            let call = call.map(|call| Transfer::new(&thread.tracee, call.packet.nr(), call.args));
+            thread.written_file = call.and_then(|call| WrittenFile::of(call, thread.group));
+        }
+    }
+
+    /// Lets go of those of a deputy's writes that have been answered or withdrawn.
+    pub fn drop_written_files(&mut self) {
+        for thread in self.values_mut().filter(|thread| thread.written_file.is_some() && !thread.is_in_call()) {
+            if thread.slot.as_ref().is_some_and(|slot| slot.posted.is_none()) {
+                thread.written_file = None;
+            }
+        }
+    }
+
     pub fn are_dying(&self) -> bool {
         self.values().all(|thread| thread.tracee.is_dying())
     }
@@ -181,6 +204,7 @@ impl Thread {
             interrupted: None,
             resumed: None,
             entry: Entry::default(),
+            written_file: None,
             asks_usage: false,
             given_flags: None,
             needs_exit_stop: false,
@@ -215,14 +239,18 @@ impl Thread {
         self.interrupted.is_some() || self.slot.as_ref().is_some_and(|slot| slot.saved_call.is_some())
     }
 
+    /// The call that it has been taken out of, if it has stopped with these registers.
+    pub fn interruption(&self, registers: &Registers, entry: Entry) -> Option<Interrupted> {
+        Interrupted::of(&self.tracee, registers, entry, self.written_file.as_deref())
+    }
+
     /// Takes a thread that has trapped out of whatever call it was in, and notes what that call owes it.
     pub fn park(&mut self) -> io::Result<()> {
         let registers = waits::without_restart_call(self.tracee.registers()?);
         if let Some(nr) = registers.call() {
             self.entry.note_bytes(&self.tracee, &registers);
             self.entry.began_ns.get_or_insert_with(monotonic_ns);
-            let interrupted =
-                Interrupted::of(&self.tracee, &registers, self.entry).filter(|_| !self.is_idling(&registers));
+            let interrupted = self.interruption(&registers, self.entry).filter(|_| !self.is_idling(&registers));
             if interrupted.is_some() {
                 self.entry.unwrite(&self.tracee, nr, &registers.args());
             }
@@ -231,9 +259,19 @@ impl Thread {
             self.interrupted = interrupted;
         }
         if self.interrupted.is_none() && self.slot.is_none() {
-            self.entry.began_ns = None;
+            (self.entry.began_ns, self.written_file) = (None, None);
         }
         self.state = State::Parked;
+        Ok(())
+    }
+
+    /// For a parked thread that has rivals. If it has been taken out of a write, one of them may close the descriptor next.
+    pub fn keep_written_file(&mut self) -> io::Result<()> {
+        if self.interrupted.is_some() && self.written_file.is_none() {
+            let registers = self.tracee.registers()?;
+            self.written_file =
+                WrittenFile::of(Transfer::new(&self.tracee, registers.rax, registers.args()), self.group);
+        }
         Ok(())
     }
 
@@ -249,7 +287,7 @@ impl Thread {
         let registers = self.tracee.registers()?;
         self.entry.note(&self.tracee, registers.orig_rax, &registers.args());
         self.entry.deadline_ns = interrupted.deadline_ns.or(self.entry.deadline_ns);
-        self.resumed = Some(interrupted.enter(&self.tracee, flood)?);
+        self.resumed = Some(interrupted.enter(&self.tracee, flood, self.written_file.clone())?);
         Ok(())
     }
 
@@ -354,8 +392,6 @@ impl Thread {
         let (orig_rax, rax, rcx) = (call.packet.nr(), result as u64, code::served());
         let mut leaving = Registers { orig_rax, rax, rcx, ..idle.at(code::served()) };
         leaving.set_args(call.args);
-        Interrupted::of(&self.tracee, &leaving, self.entry)
-            .filter(|interrupted| interrupted.explains(&leaving))
-            .map(|_| leaving)
+        self.interruption(&leaving, self.entry).filter(|interrupted| interrupted.explains(&leaving)).map(|_| leaving)
     }
 }

@@ -5,9 +5,10 @@
 //! so that the timeout is the time that is left and a transfer goes on where it stopped.
 
 use std::io;
+use std::rc::Rc;
 
 use roam_abi::cpu::{CpuClock, Registers, words_of};
-use roam_abi::errno::ERESTARTNOINTR;
+use roam_abi::errno::{ERESTARTNOINTR, ERESTARTSYS};
 use roam_abi::waits::{self, Form};
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
@@ -16,6 +17,7 @@ use roam_os::tracee::Tracee;
 
 use super::control::{Control, OUTCOME};
 use super::transfer::Transfer;
+use super::written_file::{Relay, WrittenFile};
 
 const NS_PER_S: u64 = 1_000_000_000;
 const NS_PER_MS: u64 = 1_000_000;
@@ -99,6 +101,7 @@ pub struct Resumed {
     pub is_expired: bool,
     output: Output,
     borrowed: Borrowed,
+    relay: Option<Relay>,
 }
 
 /// The room below a thread's red zone that holds a call's changed arguments, and what was there before. It may be past the
@@ -170,15 +173,17 @@ fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
 }
 
 impl Interrupted {
-    /// The call that a stopped thread has been taken out of, if any.
-    pub fn of(thread: &Tracee, registers: &Registers, entry: Entry) -> Option<Self> {
+    /// The call that a stopped thread has been taken out of, if any. `file` is the one that it was writing to.
+    pub fn of(thread: &Tracee, registers: &Registers, entry: Entry, file: Option<&WrittenFile>) -> Option<Self> {
         let (nr, args, result) = (registers.call()?, registers.args(), registers.result());
         let transfer = Transfer::new(thread, nr, args);
-        let expiry_ns = |done| Some(entry.began_ns?.saturating_add(transfer.timeout_ns(done)?));
+        let expiry_ns =
+            |done| Some(entry.began_ns.filter(|_| file.is_none())?.saturating_add(transfer.timeout_ns(done)?));
         if result > 0 {
             let done = result as u64;
+            let has_lost_file = || file.is_some_and(|file| file.is_closed(thread)) && transfer.rest(done).is_some();
             // A 32-bit program's numbers mean other calls.
-            return (registers.is_64_bit() && transfer.is_short(done)).then(|| Self {
+            return (registers.is_64_bit() && (transfer.is_short(done) || has_lost_file())).then(|| Self {
                 deadline_ns: waits::timeout(nr, &args).and(entry.deadline_ns),
                 done,
                 expiry_ns: expiry_ns(done),
@@ -237,12 +242,17 @@ impl Interrupted {
     }
 
     /// Changes the call that the thread is entering into what is left of it, which the signals in `flood` will not wake.
-    pub fn enter(self, thread: &Tracee, flood: u64) -> io::Result<Resumed> {
+    pub fn enter(self, thread: &Tracee, flood: u64, file: Option<Rc<WrittenFile>>) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
         let (done, expiry_ns, borrowed) = (self.done, self.expiry_ns, Borrowed::default());
-        let mut resumed = Resumed { nr, args, done, expiry_ns, is_expired: false, output: Output::None, borrowed };
-        if self.done > 0 {
+        let closed = file.filter(|file| file.is_closed(thread));
+        let relay = closed.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
+        let mut resumed =
+            Resumed { nr, args, done, expiry_ns, is_expired: false, output: Output::None, borrowed, relay };
+        if resumed.relay.is_some() {
+            registers.orig_rax = libc::SYS_pause as u64;
+        } else if self.done > 0 {
             let rest = self.rest(Transfer::new(thread, nr, args), &registers, &mut resumed.borrowed);
             (registers.orig_rax, args, resumed.output) =
                 rest.unwrap_or((libc::SYS_sched_yield as u64, args, Output::None));
@@ -290,6 +300,21 @@ fn block_in_call(thread: &Tracee, nr: u64, args: &mut [u64; 6], room: u64, signa
 }
 
 impl Resumed {
+    /// For a thread that is leaving a write to `file`. Gives it the result that it would have had with its descriptor still open.
+    pub fn finish_write(&mut self, thread: &Tracee, file: &WrittenFile) -> io::Result<()> {
+        let registers = thread.registers()?;
+        let result = match self.relay.take() {
+            Some(relay) => relay.finish(thread)?,
+            // It was closed just after the keeper had looked.
+            None if registers.result() == -i64::from(libc::EBADF) => {
+                file.note_refusal();
+                -ERESTARTSYS
+            }
+            None => return Ok(()),
+        };
+        thread.set_registers(Registers { orig_rax: self.nr, rax: result as u64, ..registers })
+    }
+
     /// For a thread that is leaving the call. A terminal's timeout starts again with each byte.
     pub fn has_restarted_timeout(&self, thread: &Tracee) -> io::Result<bool> {
         Ok(self.done > 0 && thread.registers()?.result() > 0 && Transfer::new(thread, self.nr, self.args).is_raw_read())

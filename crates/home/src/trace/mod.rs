@@ -15,3 +15,4 @@ pub mod substitution;
 pub mod terminal;
 pub mod transfer;
 pub mod views;
+pub mod written_file;

@@ -209,11 +209,16 @@ impl<'a> Transfer<'a> {
     /// Whether it writes plain bytes to a pipe or a stream, and waits for the reader however long that takes.
     pub fn is_patient_write(self) -> bool {
         let is_stream = |socket| sockopt::socket_type(socket) == Ok(SocketType::STREAM);
-        matches!(self.nr, SYS_write | SYS_writev | SYS_sendto)
-            && self.flags() & !(libc::MSG_NOSIGNAL | libc::MSG_MORE) == 0
+        self.is_plain_write()
             && (self.file().is_ok_and(|file| kind_of(file).is_fifo()) || self.socket().is_some_and(is_stream))
             && self.socket_timeout_ns().is_none()
             && self.waits_for_all(0)
+    }
+
+    /// Whether it writes nothing but bytes, as far as its arguments tell.
+    pub fn is_plain_write(self) -> bool {
+        matches!(self.nr, SYS_write | SYS_writev | SYS_sendto)
+            && self.flags() & !(libc::MSG_NOSIGNAL | libc::MSG_MORE) == 0
     }
 
     /// The most that `received` can be.

@@ -147,6 +147,10 @@ impl Process {
         }
         // So that a close is the last one if it would be natively.
         self.close_duplicates(Affected::by(&packet));
+        self.threads.drop_written_files();
+        if matches!(packet.nr() as i64, libc::SYS_close | libc::SYS_dup2 | libc::SYS_dup3 | libc::SYS_close_range) {
+            self.threads.keep_written_files(Affected::by(&packet));
+        }
         let (thread, nr) = (self.threads.at(tid)?, packet.nr());
         let slot = thread.slot.as_mut().context("no slot")?;
         let began_ns = roam_os::clock::monotonic_ns();
@@ -213,6 +217,7 @@ impl Process {
         let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
         let PostedCall { sequence, packet, args, .. } = slot.posted.take().context("no call in hand")?;
         let _room = slot.room.take();
+        self.thread(tid)?.written_file = None;
         tracing::trace!(%tid, call = table::name(packet.nr()), result);
         let result = match self.amend_call(tid, packet.nr(), args, result).await {
             Ok(result) => result,

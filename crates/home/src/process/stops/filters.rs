@@ -23,6 +23,7 @@ use crate::record::Mail;
 use crate::trace::terminal::RawRead;
 use crate::trace::transfer::Transfer;
 use crate::trace::views::{is_read, shows_counters};
+use crate::trace::written_file::WrittenFile;
 use crate::trace::{details, signalfd, transfer};
 
 /// The descriptors that are looked at in all of a job's processes together, which takes about half a second, and the least in each.
@@ -187,6 +188,7 @@ impl Process {
         let (is_threaded, thread) = (self.is_threaded_here(tid), self.thread(tid)?);
         if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() {
             (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
+            thread.written_file = WrittenFile::of(Transfer::new(&thread.tracee, nr, *args), thread.group);
         }
         let is_raw_read = is_threaded && Transfer::new(&thread.tracee, nr, *args).is_raw_read();
         thread.terminal_read = is_raw_read.then_some(TerminalRead::Undisturbed);

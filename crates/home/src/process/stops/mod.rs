@@ -34,7 +34,7 @@ use crate::process::thread::State;
 use crate::trace::details;
 use crate::trace::disposition::{Action, Disposition, ignored_signals};
 use crate::trace::fuse;
-use crate::trace::interrupted::{Entry, Interrupted};
+use crate::trace::interrupted::Entry;
 use crate::trace::substitution::Substitution;
 
 const SYS_IO_PGETEVENTS: i64 = 333;
@@ -81,6 +81,9 @@ impl Process {
             Status::Trap | Status::GroupStop => {
                 self.note_last_call(tid)?;
                 self.thread(tid)?.park()?;
+                if has_rivals {
+                    self.thread(tid)?.keep_written_file()?;
+                }
                 self.release(tid).await
             }
             Status::Signal(signal) if thread.slot.is_some() => self.on_deputy_signal(tid, signal).await,
@@ -127,7 +130,10 @@ impl Process {
     fn on_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
         let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
         let tracee = thread.tracee.clone();
-        let is_asleep = Interrupted::of(&tracee, &tracee.registers()?, Entry::default()).is_some();
+        let is_asleep = thread.interruption(&tracee.registers()?, Entry::default()).is_some();
+        if !is_asleep && !thread.is_in_call() {
+            thread.written_file = None;
+        }
         let disposition = Disposition::of(&tracee, signal)?;
         if self.put_aside(tid, disposition.action, is_asleep)? {
             if is_asleep {
@@ -291,6 +297,9 @@ impl Process {
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.catch_up.finish_skipped(&self.threads.at(tid)?.tracee)?;
         let thread = self.thread(tid)?;
+        if let Some((resumed, file)) = thread.resumed.as_mut().zip(thread.written_file.as_ref()) {
+            resumed.finish_write(&thread.tracee, file)?;
+        }
         thread.substitution.take().map_or(Ok(()), |substitution| substitution.undo(&thread.tracee))?;
         self.finish_foreign_return(tid)?;
         self.fill_cpu_list(tid).await?;
@@ -345,10 +354,10 @@ impl Process {
         }
         let thread = self.thread(tid)?;
         thread.entry.began_ns.get_or_insert_with(monotonic_ns);
-        let interrupted = Interrupted::of(&tracee, &registers, thread.entry).filter(|_| !thread.is_idling(&registers));
+        let interrupted = thread.interruption(&registers, thread.entry).filter(|_| !thread.is_idling(&registers));
         thread.entry.timed_bytes = interrupted.map_or(0, |_| done_before);
         match interrupted {
-            None if thread.slot.is_none() => thread.entry.began_ns = None,
+            None if thread.slot.is_none() => (thread.entry.began_ns, thread.written_file) = (None, None),
             Some(interrupted) if !must_park => {
                 if interrupted.explains(&registers) {
                     thread.tracing.rewind(&tracee, registers, interrupted)?;
