@@ -16,5 +16,4 @@ A further SIGINT does not wait. The delayed one is sent before `exit_group`, and
 ## Cost
 A second Ctrl-C within the delay can find a worker as it takes a lock.
 
-**Still open:** during the delay the process can hear of what the sender did afterwards (`tests/cases/ctrl-c-overtaken`). Sending the signal at each call
-would mend that, but a pool's worker reads its queue under the lock. That was not tried.
+During the delay the process could still hear of what the sender did afterwards: see [ctrl-c-overtaken](bug-ctrl-c-overtaken.md).

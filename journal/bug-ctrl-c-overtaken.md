@@ -1,15 +1,23 @@
-# A delayed SIGINT is overtaken by its sender's later writes
+# A delayed SIGINT was overtaken by its sender's later writes
 
-**Open.**
-
-## How it shows
-A process that is away and keeps using shared memory is sent SIGINT from outside its job, and its input is then closed. It finds the end of the input first.
+## How it showed
+A process that was away and kept using shared memory was sent SIGINT from outside its job, and its input was then closed. It found the end of the input first.
 
 ## Cause
 The signal is delayed for up to 1.1 s, so that it does not find a pool's worker [as it takes a lock](bug-ctrl-c-hangs-pool.md).
 
-## What was tried
-Nothing yet. Sending the signal before each call would mend it, but a pool's worker reads its queue under that lock ([ctrl-c-miscounted](bug-ctrl-c-miscounted.md)).
+## Fix
+The delay ends as soon as a call has a result that may tell of something later, or another signal is sent for a handler. The result is kept back until the deputy has stopped for the signal, so the two reach the body together.
+A thread that is in a call is not taking a lock, so that moment is safe.
+
+Three kinds of result do not end it: accesses to shared memory, writes that succeed, and reads of bytes that were in their pipe when the signal came. Without the last, a pool's worker
+would be interrupted between the length of a message and its body, and would leave half a message to the next reader (`home/src/process/serving/ctrl_c.rs`).
 
 ## Test
-`tests/cases/ctrl-c-overtaken`, which is expected to fail.
+`tests/cases/ctrl-c-overtaken`. `ctrl-c-hangs-pool` and `ctrl-c-miscounted` guard the delay itself.
+
+## Cost
+During the delay, that process's calls all go through the tracing thread.
+
+## What is left
+The process can still hear of the sender first through shared memory, or through a pipe whose older bytes another reader has taken.

@@ -182,7 +182,7 @@ impl Process {
             Ok(tracee.interrupt()?)
         } else if let Some(tid) = self.next_attached() {
             self.release(tid).await
-        } else if let Some((tid, result)) = self.threads.finished_call() {
+        } else if let Some((tid, result)) = self.threads.finished_call().filter(|_| !self.ctrl_c.keeps_results()) {
             self.on_result(tid, result).await
         } else if let Some(recall) = self.recall.take_if(|_| self.transit.is_none() && !self.record.is_recovering()) {
             Box::pin(self.come_home(recall)).await

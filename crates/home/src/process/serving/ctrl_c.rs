@@ -3,14 +3,19 @@
 //! Python dies with a lock that it takes while a signal is pending. Natively that moment lasts microseconds. But a body waits a
 //! round trip at each access to the lock, and a signal that is on its way would find it there. So the keeper waits until the
 //! accesses pause, stops the body, and sends the signal if no access has crossed that order. Nothing in the job knows when a
-//! key was pressed, but a sender that goes on to write to the job can tell (tests/cases/ctrl-c-overtaken).
+//! key was pressed, but a sender can go on to write to the job. So the delay ends before any result that may tell of that.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use roam_abi::cpu::SignalInfo;
+use roam_os::task;
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
+use roam_protocol::access::{CHANGE_CALL, EXCHANGE_CALL};
 use roam_protocol::link::News;
+use rustix::fs::{FileType, Statx};
 use tokio::time::Instant;
 
 use crate::calls::slot::{PostedCall, Progress};
@@ -24,17 +29,41 @@ const PAUSE: Duration = Duration::from_millis(30);
 /// Longer than an order's round trip while home's one core deals with forty signals, which was up to 40 ms.
 const STOPPING: Duration = Duration::from_millis(120);
 const LONGEST_DELAY: Duration = Duration::from_millis(1000);
+/// A pool's queues are older than the two descriptors that a worker has for each elder sibling.
+const MOST_DESCRIPTORS: usize = 64;
 
 #[derive(Default)]
 pub struct CtrlC {
     last_access: Option<Instant>,
     delayed: Option<Box<Delayed>>,
+    /// It has been sent, and no thread has stopped for it yet.
+    is_on_its_way: bool,
+    /// No call is answered before that stop, or this time.
+    awaited_until: Option<Instant>,
 }
 
 struct Delayed {
     info: SignalInfo,
     deadline: Instant,
     stage: Stage,
+    /// By descriptor, the bytes that its pipes held when the signal came, less those that it has read since.
+    older_bytes: BTreeMap<i32, u64>,
+}
+
+impl Delayed {
+    /// Whether a call's result is known to tell of nothing that happened after the signal. That lets a pool's worker
+    /// read a whole message from its queue, rather than leave half of one to the next.
+    fn admits(&mut self, call: &PostedCall, result: i64) -> bool {
+        match call.packet.nr() as i64 {
+            libc::SYS_futex | libc::SYS_process_vm_readv | libc::SYS_process_vm_writev => true,
+            libc::SYS_write => result > 0,
+            libc::SYS_read if result > 0 => {
+                let older = self.older_bytes.get_mut(&(call.args[0] as i32));
+                older.filter(|bytes| **bytes >= result as u64).map(|bytes| *bytes -= result as u64).is_some()
+            }
+            nr => [CHANGE_CALL, EXCHANGE_CALL].contains(&(nr as u64)),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -71,7 +100,19 @@ impl CtrlC {
         self.delayed.as_ref().is_some_and(|delayed| !matches!(delayed.stage, Stage::AwaitingPause))
     }
 
+    pub fn is_delayed(&self) -> bool {
+        self.delayed.is_some() || self.keeps_results()
+    }
+
+    pub fn keeps_results(&self) -> bool {
+        self.awaited_until.is_some()
+    }
+
     pub fn due(&self) -> Option<Instant> {
+        self.next_stage().into_iter().chain(self.awaited_until).min()
+    }
+
+    fn next_stage(&self) -> Option<Instant> {
         let delayed = self.delayed.as_ref()?;
         Some(match delayed.stage {
             Stage::AwaitingPause => delayed.deadline.min(self.last_access? + PAUSE),
@@ -89,6 +130,14 @@ impl Process {
 
     /// For a deputy thread that has stopped for a signal. Returns true if that is to come later.
     pub fn delay_ctrl_c(&mut self, tid: Pid, signal: i32, action: Action) -> io::Result<bool> {
+        if signal == libc::SIGINT {
+            (self.ctrl_c.is_on_its_way, self.ctrl_c.awaited_until) = (false, None);
+        } else if action == Action::Handle && self.ctrl_c.delayed.is_some() {
+            let code = self.thread(tid)?.tracee.signal_info()?.code();
+            if matches!(code, libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL) {
+                self.end_ctrl_c_delay()?;
+            }
+        }
         if signal != libc::SIGINT || action != Action::Handle || self.ctrl_c.last_access.is_none() {
             return Ok(false);
         }
@@ -114,13 +163,32 @@ impl Process {
             (Some(libc::SYS_futex), _) => self.ctrl_c.note_access(),
             _ => {}
         }
-        let deadline = Instant::now() + LONGEST_DELAY;
-        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause }));
+        let (deadline, older_bytes) = (Instant::now() + LONGEST_DELAY, bytes_in_pipes(&tracee, self.pid));
+        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause, older_bytes }));
         Ok(true)
     }
 
+    /// For a call that has this result. Returns true if that has to wait, so as to travel with the signal.
+    pub fn sends_ctrl_c_first(&mut self, tid: Pid, result: i64) -> io::Result<bool> {
+        let Some(delayed) = self.ctrl_c.delayed.as_mut() else { return Ok(false) };
+        if self.threads.slot(tid)?.posted.as_ref().is_none_or(|call| delayed.admits(call, result)) {
+            return Ok(false);
+        }
+        self.end_ctrl_c_delay()?;
+        let is_awaited = self.ctrl_c.is_on_its_way && recipients::can_take(tid, libc::SIGINT);
+        self.ctrl_c.awaited_until = is_awaited.then(|| Instant::now() + LONGEST_DELAY);
+        Ok(is_awaited)
+    }
+
+    fn end_ctrl_c_delay(&mut self) -> io::Result<()> {
+        self.send_delayed_ctrl_c()?;
+        self.ctrl_c.delayed = None;
+        self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))
+    }
+
     pub fn go_on_with_ctrl_c(&mut self) -> io::Result<()> {
-        let (Some(due), now) = (self.ctrl_c.due(), Instant::now()) else { return Ok(()) };
+        self.ctrl_c.awaited_until.take_if(|until| *until <= Instant::now());
+        let (Some(due), now) = (self.ctrl_c.next_stage(), Instant::now()) else { return Ok(()) };
         // One that sleeps in a call must be interrupted there. At home its calls are not seen, and it could fork.
         let can_stop = self.record.is_away() && self.threads.slots().all(|slot| slot.posted.is_none());
         if let Some(delayed) = self.ctrl_c.delayed.as_mut().filter(|_| due <= now || !self.record.is_away()) {
@@ -140,6 +208,16 @@ impl Process {
         let Some(delayed) = delayed else { return Ok(()) };
         delayed.stage = Stage::Sent { until: Instant::now() + PAUSE, is_crossed: false };
         let info = recipients::marked(delayed.info);
+        self.ctrl_c.is_on_its_way = true;
         self.any_thread()?.queue_signal(self.pid.0, &info, false)
     }
+}
+
+fn bytes_in_pipes(thread: &Tracee, group: Pid) -> BTreeMap<i32, u64> {
+    let Ok(task) = thread.task() else { return BTreeMap::new() };
+    let is_pipe = |file: Statx| FileType::from_raw_mode(file.stx_mode.into()).is_fifo();
+    let bytes = |number| rustix::io::ioctl_fionread(task::borrow_descriptor(group.0, number).ok()?).ok();
+    let numbers = task.descriptors().into_iter().flatten().take(MOST_DESCRIPTORS);
+    let pipes = numbers.filter(|number| task.descriptor_status(*number).is_ok_and(is_pipe));
+    pipes.filter_map(|number| Some((number, bytes(number)?))).collect()
 }

@@ -26,6 +26,7 @@ impl Process {
         let body = self.record.live().filter(|body| self.record.copies.borrow().admits(body.epoch))?;
         let is_quiet = !self.record.is_held_here()
             && !self.record.is_recovering()
+            && !self.ctrl_c.is_delayed()
             && !self.placing.shuffles_at_calls()
             && self.record.inbox.borrow().is_empty()
             && self.threads.values().all(|thread| thread.slot.is_some() && !thread.is_parked())

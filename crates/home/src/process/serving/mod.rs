@@ -189,6 +189,9 @@ impl Process {
             return Ok(self.ignored.review_terminal_read(&mut self.threads, tid, result, &self.job.tracer)?);
         }
         thread.terminal_read = None;
+        if self.sends_ctrl_c_first(tid, result)? {
+            return Ok(());
+        }
         self.threads.slot(tid)?.mailbox.clear();
         if Bug::RepeatedCall.is_planted()
             && self.job.next_number().is_multiple_of(100)

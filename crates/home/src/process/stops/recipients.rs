@@ -135,7 +135,7 @@ fn tells_of_end(info: &SignalInfo) -> bool {
 }
 
 /// One that waits for a disk would keep the handler waiting too.
-fn can_take(tid: Pid, signal: i32) -> bool {
+pub fn can_take(tid: Pid, signal: i32) -> bool {
     Fields::of(tid.0, "status").is_ok_and(|status| {
         status.number("SigBlk", 16) & signal_bit(signal) == 0
             && !matches!(status.all("State").next(), Some("D" | "Z" | "X"))
