@@ -1,15 +1,20 @@
-# A resumed call borrows bytes below the stack
+# A resumed call borrowed bytes below the stack
 
-**Open.**
-
-## How it shows
-While a call that was woken in vain goes on waiting at home, another thread finds up to 80 changed bytes below a stack with less than 208 to spare.
+## How it showed
+While a call that was woken in vain went on waiting at home, another thread found up to 80 changed bytes below a stack with less than 208 to spare.
 
 ## Cause
-The keeper puts the arguments of the resumed call there.
+The keeper put the time that was left, and the call's signal mask, below the red zone. Putting the old bytes back afterwards had mended only [the rest of tiny-stack](bug-tiny-stack.md).
 
-## What was tried
-They are now put back afterwards, which mended [the rest of tiny-stack](bug-tiny-stack.md). A page of roam's own for them has not been built.
+## Fix
+They now go into the padding between the end of the vDSO's file and the end of its page (`home/src/trace/spare_memory.rs`). That belongs to no object of the program's, a tracer can write there as it sets a breakpoint, and the kernel needs only to read it.
+A page of roam's own would show among the mappings, and mapping it takes a call that the process's own filter may forbid.
 
 ## Test
-`tests/cases/borrowed-stack`, which is expected to fail.
+`tests/cases/borrowed-stack`.
+
+## Cost
+Such a process has its own copy of one page of the vDSO. Each resumed wait with a `timespec` takes some ten calls more of the keeper's.
+
+## What is left
+The stack is still used for what the kernel has to write to, in a resumed `recvmmsg` with a timeout or `recvmsg` with a control buffer, and when the padding is full. On Linux 7.3 it has room for 26 calls at once.

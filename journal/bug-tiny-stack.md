@@ -21,9 +21,7 @@ One more locked instruction for each call. A call that meets another thread's in
 A body has 64 KB more of address space.
 
 ## What is left
-While a resumed call waits at home, another thread would find up to 80 changed bytes below a stack with less than 208 to spare, and what it wrote there would be undone (`tests/cases/borrowed-stack`).
-Putting the bytes back was the attempt. Doing so sooner is not possible, since a tracer has no stop between the kernel's reading of the arguments and the end of the call.
-A page of roam's for them would show among the process's mappings, and mapping it takes a call that the process's own filter may forbid. That has not been built.
+While a resumed call waited at home, another thread could still find the changed bytes: see [borrowed-stack](bug-borrowed-stack.md).
 
 ## Attacks
 Four threads read a cached file and called `fstat`, `getuid` and `getrusage` as fast as they could, with faulting buffers, a handler that made such a call every 3 ms, and forks.

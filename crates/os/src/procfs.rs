@@ -219,6 +219,13 @@ impl Arguments {
     }
 }
 
+/// One of the `AT_*` values that the kernel gave a 64-bit program at its start.
+pub fn auxiliary_value(tid: i32, key: u64) -> Option<u64> {
+    let bytes = read_to_end(&open(tid, "auxv").ok()?, LONGEST_BYTES).ok()?;
+    let mut words = roam_abi::cpu::words_of(&bytes);
+    std::iter::from_fn(|| words.next().zip(words.next())).find(|(found, _)| *found == key).map(|(_, value)| value)
+}
+
 /// Names and arguments need not be UTF-8.
 pub fn read(tid: i32, name: &str) -> io::Result<String> {
     Ok(String::from_utf8_lossy(&read_to_end(&open(tid, name)?, LONGEST_BYTES)?).into_owned())

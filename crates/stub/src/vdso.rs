@@ -51,6 +51,17 @@ pub fn entry_for(entries: &Entries, nr: u64) -> Option<u64> {
     Some(entries[index]).filter(|entry| *entry != 0)
 }
 
+/// The length of a vDSO's file, which ends with its table of sections. The rest of its last page is padding.
+pub fn used_len(vdso: &[u8]) -> Option<usize> {
+    let file = ElfFile64::<Endianness>::parse(vdso).ok()?;
+    let (header, endian) = (file.elf_header(), file.endian());
+    let table_len = u64::from(header.e_shnum.get(endian)) * u64::from(header.e_shentsize.get(endian));
+    let ends =
+        file.elf_program_headers().iter().map(|it| it.p_vaddr.get(endian).saturating_add(it.p_memsz.get(endian)));
+    Some(ends.fold(header.e_shoff.get(endian).saturating_add(table_len), u64::max) as usize)
+        .filter(|len| *len <= vdso.len())
+}
+
 /// The offset of a `syscall` instruction, which is all that a tracer needs to make a process do anything.
 pub fn call_site(vdso: &[u8]) -> Option<u64> {
     vdso.windows(2).position(|bytes| bytes == b"\x0f\x05").map(|offset| offset as u64)

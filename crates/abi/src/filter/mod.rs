@@ -19,10 +19,12 @@ use linux_raw_sys::prctl::{
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
 pub use self::exposure::{Exposure, exposure};
-pub use self::transfers::{Transfers, ends_threads, is_transfer, sets_terminal_modes, threaded, transfers_after};
+pub use self::transfers::{
+    Transfers, ends_threads, is_open, is_transfer, long_reads, sets_terminal_modes, threaded, transfers_after,
+};
 pub use self::watch::{advice, watch, watched_arguments};
 use crate::cpu::PAGE;
-use crate::rule::null;
+use crate::rule::{Rule, null};
 use crate::table::{self, Duty, Route};
 use crate::waits::{self, Form, Timeout};
 
@@ -255,9 +257,37 @@ pub fn reapings() -> Vec<Instruction> {
 }
 
 /// Worn as well by a job that can write to a FUSE file system. A close that is woken there cannot be made again, and a server
-/// that has given up storing a file may have lost its data.
+/// that has given up storing a file may have lost its data. Nor can a call be repeated that has made or removed a name.
 pub fn stores() -> Vec<Instruction> {
-    compile(ALLOW, |nr| if stored_argument(nr.into()).is_some() { TRACE } else { ALLOW })
+    compile(ALLOW, |nr| match stored_argument(nr.into()) {
+        Some(_) => TRACE,
+        None => Decision::of(naming_rule(nr), &|changes_names| if *changes_names { TRACE } else { ALLOW }),
+    })
+}
+
+/// Whether the call makes or removes a name, of a file or of an attribute, so that it can fail if it is made twice.
+pub fn changes_names(nr: u64, args: &[u64; 6]) -> bool {
+    *naming_rule(nr as u32).decide(args)
+}
+
+fn naming_rule(nr: u32) -> &'static Rule<bool> {
+    const YES: Rule<bool> = Rule::Always(true);
+    const NO: Rule<bool> = Rule::Always(false);
+    const IS_NEW: u32 = O_CREAT | O_EXCL;
+    const OPEN: Rule<bool> = cases! { is!(1 & IS_NEW => IS_NEW) => YES, else NO };
+    const OPENAT: Rule<bool> = cases! { is!(2 & IS_NEW => IS_NEW) => YES, else NO };
+    const SETXATTR: Rule<bool> = cases! { has!(4: XATTR_CREATE) => YES, else NO };
+    match nr {
+        _ if nr == __NR_open => &OPEN,
+        _ if nr == __NR_openat => &OPENAT,
+        _ if [__NR_setxattr, __NR_lsetxattr, __NR_fsetxattr].contains(&nr) => &SETXATTR,
+        _ if [__NR_removexattr, __NR_lremovexattr, __NR_fremovexattr].contains(&nr) => &YES,
+        _ if [__NR_mkdir, __NR_mkdirat, __NR_mknod, __NR_mknodat].contains(&nr) => &YES,
+        _ if [__NR_link, __NR_linkat, __NR_symlink, __NR_symlinkat].contains(&nr) => &YES,
+        _ if [__NR_rename, __NR_renameat, __NR_renameat2].contains(&nr) => &YES,
+        _ if [__NR_rmdir, __NR_unlink, __NR_unlinkat].contains(&nr) => &YES,
+        _ => &NO,
+    }
 }
 
 /// The argument that names the descriptor whose file this call closes, syncs or resizes, and whether that matters only if it

@@ -1,7 +1,7 @@
 //! The calls that a threaded process at home stops at, besides those of the job's filter.
 //!
 //! Which small transfers a wake-up can cut short depends on their descriptors, and a filter cannot see those. So there are
-//! three filters, and a process wears the next as soon as it may have a descriptor that needs it.
+//! three filters, and a process wears the next as soon as it may have a descriptor that needs it. A fourth is for long reads.
 
 use std::ops::Range;
 
@@ -11,6 +11,7 @@ use linux_raw_sys::net::{SO_RCVTIMEO_NEW, SO_RCVTIMEO_OLD, SO_SNDBUF, SO_SNDTIME
 
 use super::compile::{Decision, Instruction, compile};
 use super::{ALLOW, TRACE};
+use crate::cpu::PAGE;
 use crate::rule::Rule::{self, Always};
 use crate::rule::Test;
 
@@ -42,9 +43,31 @@ pub fn threaded(watched: Transfers, stub: Range<u64>) -> Vec<Instruction> {
             true => Decision::when(SETS_MODES, TRACE, widening),
             false => widening,
         };
-        let decision = if ends_threads(nr.into()) { TRACE } else { transfer(nr, watched).unwrap_or(widening) };
+        let decision = match nr {
+            _ if ends_threads(nr.into()) || nr == __NR_openat2 => TRACE,
+            _ if nr == __NR_open => Decision::when(has!(1: O_DIRECTORY, O_PATH), ALLOW, TRACE),
+            _ if nr == __NR_openat => Decision::when(has!(2: O_DIRECTORY, O_PATH), ALLOW, TRACE),
+            _ => transfer(nr, watched).unwrap_or(widening),
+        };
         Decision::called_from(stub.clone(), ALLOW, decision)
     })
+}
+
+/// For a process that has had a device open which, like /dev/urandom, looks out for signals after each page that it has read.
+pub fn long_reads(stub: Range<u64>) -> Vec<Instruction> {
+    compile(ALLOW, |nr| {
+        let decision = match nr {
+            _ if nr == __NR_read || nr == __NR_pread64 => Decision::at_least(2, PAGE + 1, TRACE, ALLOW),
+            _ if [__NR_readv, __NR_preadv, __NR_preadv2].contains(&nr) => TRACE,
+            _ => ALLOW,
+        };
+        Decision::called_from(stub.clone(), ALLOW, decision)
+    })
+}
+
+/// Whether the call gives a descriptor of which only its result tells what has to be watched.
+pub fn is_open(nr: u64) -> bool {
+    [__NR_open, __NR_openat, __NR_openat2].contains(&(nr as u32))
 }
 
 /// Whether the call ends the process's other threads, and so would do away with a fatal signal that one of them has taken.
@@ -82,6 +105,7 @@ fn transfer(nr: u32, watched: Transfers) -> Option<Decision> {
         _ if [__NR_read, __NR_readv, __NR_preadv2, __NR_accept, __NR_accept4, __NR_connect].contains(&nr) => {
             from(Transfers::All)
         }
+        _ if nr == __NR_pread64 || nr == __NR_preadv => ALLOW,
         _ => return None,
     })
 }

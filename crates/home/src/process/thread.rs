@@ -321,9 +321,9 @@ impl Thread {
     }
 
     /// A thread is entering a call afresh.
-    pub fn note_entry(&mut self) {
+    pub fn note_entry(&mut self, is_always_traced: bool) {
         // Unless the exit is seen too, this time would be taken for that of a later call.
-        if self.tracing.traces_calls() && self.slot.is_none() {
+        if (is_always_traced || self.tracing.traces_calls()) && self.slot.is_none() {
             self.entry.began_ns = Some(monotonic_ns());
         }
     }

@@ -16,6 +16,7 @@ use roam_os::procfs::{CoreTimes, Fields};
 use roam_os::tracee::Tracee;
 
 use super::control::{Control, OUTCOME};
+use super::spare_memory::Borrowed;
 use super::transfer::Transfer;
 use super::written_file::{Relay, WrittenFile};
 
@@ -102,25 +103,6 @@ pub struct Resumed {
     output: Output,
     borrowed: Borrowed,
     relay: Option<Relay>,
-}
-
-/// The room below a thread's red zone that holds a call's changed arguments, and what was there before. It may be past the
-/// end of a coroutine's stack.
-#[derive(Default)]
-struct Borrowed(Vec<(u64, Vec<u8>)>);
-
-impl Borrowed {
-    fn room(&mut self, thread: &Tracee, registers: &Registers, len: usize) -> u64 {
-        let address = registers.spare_stack(len as u64);
-        self.0.push((address, thread.read(address, len).unwrap_or_default()));
-        address
-    }
-
-    fn give_back(&self, thread: &Tracee) {
-        for (address, bytes) in self.0.iter().rev() {
-            thread.write_some(*address, bytes);
-        }
-    }
 }
 
 /// What the rest of a call puts elsewhere than the call itself would, if it transfers anything.
@@ -225,7 +207,7 @@ impl Interrupted {
     fn rest(&self, whole: Transfer, registers: &Registers, borrowed: &mut Borrowed) -> Option<(u64, [u64; 6], Output)> {
         let Transfer { thread, nr, args } = whole.rest(self.done)?.continuing(self.done);
         if let Some(control) = Control::of(thread, whole.nr as u64, &whole.args) {
-            let header = borrowed.room(thread, registers, size_of::<libc::msghdr>() + size_of::<libc::iovec>());
+            let header = borrowed.stack(thread, registers, size_of::<libc::msghdr>() + size_of::<libc::iovec>());
             let copied = control.copy_header(header, args[1], args[2]);
             control.set_len(self.control_used);
             let (from, to, len) = (header + OUTCOME.start, whole.args[1] + OUTCOME.start, OUTCOME.count());
@@ -264,22 +246,23 @@ impl Interrupted {
             let put = |address, fraction| thread.write_words(address, &[seconds, fraction]).is_ok();
             match timeout.form {
                 Form::Millis => *arg = left_ns.div_ceil(NS_PER_MS),
-                Form::Timespec => {
-                    let copy = resumed.borrowed.room(thread, &registers, TIMESPEC_LEN);
+                // It tells the time that was left at its last message.
+                Form::Timespec if nr == libc::SYS_recvmmsg as u64 => {
+                    let copy = resumed.borrowed.stack(thread, &registers, TIMESPEC_LEN);
                     if put(copy, ns) {
-                        let to = std::mem::replace(arg, copy);
-                        // It tells the time that was left at its last message.
-                        if nr == libc::SYS_recvmmsg as u64 {
-                            resumed.output = Output::Copy { from: copy, to, len: TIMESPEC_LEN };
-                        }
+                        resumed.output =
+                            Output::Copy { from: copy, to: std::mem::replace(arg, copy), len: TIMESPEC_LEN };
                     }
+                }
+                Form::Timespec => {
+                    *arg = resumed.borrowed.constant(thread, &registers, |_| [seconds, ns, 0]).unwrap_or(*arg)
                 }
                 Form::UpdatedTimespec => drop(put(*arg, ns)),
                 Form::UpdatedTimeval => drop(put(*arg, ns.div_ceil(NS_PER_US))),
             }
         }
-        if flood != 0 && waits::mask_argument(nr, &args).is_some() {
-            block_in_call(thread, nr, &mut args, resumed.borrowed.room(thread, &registers, 48), flood);
+        if flood != 0 {
+            block_in_call(thread, &registers, &mut args, &mut resumed.borrowed, flood);
         }
         registers.set_args(args);
         thread.set_registers(registers)?;
@@ -287,14 +270,21 @@ impl Interrupted {
     }
 }
 
-/// Points a call that has a signal mask of its own at a larger one, in three words of `room`.
-fn block_in_call(thread: &Tracee, nr: u64, args: &mut [u64; 6], room: u64, signals: u64) -> Option<()> {
-    let arg = waits::mask_argument(nr, args)?;
+/// Points a call that has a signal mask of its own at a larger one.
+fn block_in_call(
+    thread: &Tracee,
+    registers: &Registers,
+    args: &mut [u64; 6],
+    borrowed: &mut Borrowed,
+    signals: u64,
+) -> Option<()> {
+    let arg = waits::mask_argument(registers.orig_rax, args)?;
     // `pselect6` and its like pass the mask's address and size in a structure.
     let is_indirect = arg == 5;
     let [address, size] = if is_indirect { thread.read_words(args[arg]).ok()? } else { [args[arg], 0] };
     let [mask] = if address == 0 { [thread.mask().ok()?] } else { thread.read_words(address).ok()? };
-    thread.write_words(room, &[mask | signals, room, if address == 0 { 8 } else { size }]).ok()?;
+    let room =
+        borrowed.constant(thread, registers, |room| [mask | signals, room, if address == 0 { 8 } else { size }])?;
     args[arg] = if is_indirect { room + 8 } else { room };
     Some(())
 }

@@ -11,6 +11,7 @@ pub mod privileges;
 pub mod servers;
 pub mod signalfd;
 pub mod spare;
+mod spare_memory;
 pub mod substitution;
 pub mod terminal;
 pub mod transfer;

@@ -29,6 +29,8 @@ use super::terminal::RawRead;
 
 /// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals between pages.
 const MEMORY_DEVICES: u32 = 1;
+/// The minor number of /dev/null among those.
+const NULL_DEVICE: u32 = 3;
 /// The kernel's `MAX_RW_COUNT`.
 const MOST_BYTES: u64 = (1 << 31) - PAGE;
 const MOST_VECTORS: u64 = libc::UIO_MAXIOV as u64;
@@ -67,28 +69,54 @@ pub fn may_be_short(nr: u64, args: &[u64; 6], done: u64) -> bool {
     }
 }
 
-/// Which of a threaded process's transfers a wake-up could cut short, going by the descriptors that it has now.
-pub fn at_risk(thread: &Tracee) -> io::Result<Transfers> {
-    let of_descriptor = |number: i32| {
+/// Which of a threaded process's transfers a wake-up could cut short.
+#[derive(Clone, Copy, Default)]
+pub struct AtRisk {
+    pub transfers: Transfers,
+    pub long_reads: bool,
+}
+
+impl AtRisk {
+    /// Going by the descriptors that it has now.
+    pub fn of(thread: &Tracee) -> io::Result<Self> {
+        let least = Self { transfers: Transfers::Large, long_reads: false };
+        Ok(thread.task()?.descriptors()?.fold(least, |at_risk, number| at_risk.with_descriptor(thread, number)))
+    }
+
+    pub fn with_descriptor(self, thread: &Tracee, number: i32) -> Self {
         let write = Transfer::new(thread, SYS_write as u64, [number as u64, 0, 0, 0, 0, 0]);
-        let file = write.file().ok()?;
-        if (Transfer { nr: SYS_read, ..write }).raw_read().is_some_and(|read| read.least_bytes > 1) {
-            return Some(Transfers::All);
-        } else if !kind_of(file).is_socket() {
-            return (kind_of(file).is_char_device() && file.stx_rdev_major != MEMORY_DEVICES)
-                .then_some(Transfers::Writes);
+        let Ok(file) = write.file() else { return self };
+        let is_device = kind_of(file).is_char_device();
+        if is_device && file.stx_rdev_major == MEMORY_DEVICES {
+            return Self { long_reads: self.long_reads || file.stx_rdev_minor != NULL_DEVICE, ..self };
         }
-        let socket = write.socket()?;
-        let has_timeout = |direction| sockopt::socket_timeout(&socket, direction).is_ok_and(|it| it.is_some());
-        let is_roomy = sockopt::socket_send_buffer_size(&socket).is_ok_and(|bytes| bytes >= ROOMY_BUFFER_BYTES);
-        let takes_whole = is_roomy && sockopt::socket_domain(&socket) == Ok(AddressFamily::UNIX)
-            || sockopt::socket_type(&socket) != Ok(SocketType::STREAM);
-        match has_timeout(Timeout::Recv) || has_timeout(Timeout::Send) {
-            true => Some(Transfers::All),
-            false => (!takes_whole).then_some(Transfers::Writes),
-        }
-    };
-    Ok(thread.task()?.descriptors()?.filter_map(of_descriptor).fold(Transfers::Large, Transfers::max))
+        let is_of_records = || (Transfer { nr: SYS_read, ..write }).raw_read().is_some_and(|read| read.least_bytes > 1);
+        self.with(match is_device {
+            true if is_of_records() => Transfers::All,
+            true => Transfers::Writes,
+            false => kind_of(file).is_socket().then(|| write.socket()).flatten().map_or(Transfers::None, at_risk_on),
+        })
+    }
+
+    pub fn with(self, transfers: Transfers) -> Self {
+        Self { transfers: self.transfers.max(transfers), ..self }
+    }
+
+    pub fn exceeds(self, other: Self) -> bool {
+        self.transfers > other.transfers || self.long_reads && !other.long_reads
+    }
+}
+
+fn at_risk_on(socket: OwnedFd) -> Transfers {
+    let has_timeout = |direction| sockopt::socket_timeout(&socket, direction).is_ok_and(|it| it.is_some());
+    let is_roomy = sockopt::socket_send_buffer_size(&socket).is_ok_and(|bytes| bytes >= ROOMY_BUFFER_BYTES);
+    let takes_whole = is_roomy && sockopt::socket_domain(&socket) == Ok(AddressFamily::UNIX)
+        || sockopt::socket_type(&socket) != Ok(SocketType::STREAM);
+    match has_timeout(Timeout::Recv) || has_timeout(Timeout::Send) {
+        true => Transfers::All,
+        false if takes_whole => Transfers::None,
+        false => Transfers::Writes,
+    }
 }
 
 impl<'a> Transfer<'a> {

@@ -370,6 +370,10 @@ impl Process {
         let (code, mut bytes) = read_vdso(thread, &regions)?;
         ensure!(regions.is_sorted_by(|one, next| one.range.end == next.range.start), "it has rearranged its vDSO");
         let site = code + vdso::call_site(&bytes).context(NO_VDSO)?;
+        // It may have been forked while a resumed call had its arguments in the padding.
+        if let Some(len) = vdso::used_len(&bytes) {
+            bytes[len..].fill(0);
+        }
         let entries = vdso::redirect(&mut bytes).context(NO_VDSO)?;
         let file = self.job.files.invent(&bytes)?;
         let stand_in = |region: &Region| Mapping {

@@ -21,10 +21,10 @@ use crate::process::moving::deputy;
 use crate::process::thread::{TerminalRead, Thread};
 use crate::record::Mail;
 use crate::trace::terminal::RawRead;
-use crate::trace::transfer::Transfer;
+use crate::trace::transfer::{AtRisk, Transfer};
 use crate::trace::views::{is_read, shows_counters};
 use crate::trace::written_file::WrittenFile;
-use crate::trace::{details, signalfd, transfer};
+use crate::trace::{details, signalfd};
 
 /// The descriptors that are looked at in all of a job's processes together, which takes about half a second, and the least in each.
 /// A pool's workers have two for each elder sibling, so there can be tens of millions (journal/bug-wide-pool-exit.md).
@@ -32,9 +32,9 @@ const LOOKS: (usize, usize) = (1 << 16, 32);
 
 #[derive(Clone, Copy, Default)]
 pub struct AddedFilters {
-    shown: Transfers,
+    shown: AtRisk,
     /// `None` until its descriptors have been looked at.
-    at_risk: Option<Transfers>,
+    at_risk: Option<AtRisk>,
     shows_polls: bool,
     shows_opens: bool,
     pub shows_waits: bool,
@@ -83,7 +83,7 @@ impl Process {
     pub fn lacks_filter(&self, tid: Pid) -> bool {
         let filters = self.filters;
         let hides_transfers =
-            filters.at_risk.is_none_or(|at_risk| at_risk > filters.shown) && self.is_threaded_here(tid);
+            filters.at_risk.is_none_or(|at_risk| at_risk.exceeds(filters.shown)) && self.is_threaded_here(tid);
         let hides_others = filters.has_pidfd && !filters.shows_polls
             || self.hides_waits()
             || self.hides_opens()
@@ -162,8 +162,25 @@ impl Process {
         self.deputy.is_none() && self.is_own_thread(tid) && self.threads.has_rivals(&self.threads[&tid])
     }
 
+    /// Whether the thread has to stop at every call, for want of a filter that shows its transfers.
+    pub fn is_always_traced(&self, tid: Pid) -> bool {
+        self.filters.has_own && self.is_threaded_here(tid)
+    }
+
+    /// For a thread that is leaving a call.
+    pub fn note_opened(&mut self, tid: Pid) -> io::Result<()> {
+        let Some(at_risk) = self.filters.at_risk.filter(|_| self.is_threaded_here(tid)) else { return Ok(()) };
+        let tracee = &self.threads[&tid].tracee;
+        let registers = tracee.registers()?;
+        if registers.call().is_some_and(filter::is_open) && registers.result() >= 0 {
+            self.filters.at_risk = Some(at_risk.with_descriptor(tracee, registers.result() as i32));
+        }
+        Ok(())
+    }
+
     /// For a thread that is entering a watched call.
     pub fn note_for_filters(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> io::Result<()> {
+        let (was_traced, is_threaded) = (self.is_always_traced(tid), self.is_threaded_here(tid));
         let (filters, tracee) = (&mut self.filters, &self.threads.at(tid)?.tracee);
         let needed = match filter::sets_terminal_modes(nr, args)
             && tracee.read_words(args[2]).is_ok_and(RawRead::is_of_records)
@@ -171,7 +188,8 @@ impl Process {
             true => Transfers::All,
             false => filter::transfers_after(nr, args),
         };
-        filters.at_risk = filters.at_risk.map(|at_risk| at_risk.max(needed));
+        // What it opens between its spells with threads is not seen at the call's exit.
+        filters.at_risk = filters.at_risk.filter(|_| is_threaded || !filter::is_open(nr)).map(|it| it.with(needed));
         filters.has_pidfd |= nr == libc::SYS_pidfd_open as u64;
         filters.has_ring |= matches!(nr as i64, libc::SYS_io_setup | libc::SYS_io_uring_setup);
         filters.is_barred |= match nr as i64 {
@@ -185,7 +203,11 @@ impl Process {
             _ => false,
         };
         self.thread(tid)?.needs_exit_stop |= self.note_for_reads(tid, nr, args)? && self.deputy.is_none();
-        let (is_threaded, thread) = (self.is_threaded_here(tid), self.thread(tid)?);
+        if self.is_always_traced(tid) && !was_traced && !self.filters.has_ring {
+            self.threads.interrupt(|thread| thread.tracee.tid() != tid.0 && self.may_wake(thread));
+        }
+        let thread = self.thread(tid)?;
+        thread.needs_exit_stop |= is_threaded && filter::is_open(nr);
         if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() {
             (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
             thread.written_file = WrittenFile::of(Transfer::new(&thread.tracee, nr, *args), thread.group);
@@ -252,10 +274,14 @@ impl Process {
             self.show_reads(thread).await?;
         }
         if self.is_threaded_here(tid) {
-            let at_risk = self.filters.at_risk.map_or_else(|| transfer::at_risk(thread), Ok)?;
-            if at_risk > self.filters.shown {
-                wear(thread, &filter::threaded(at_risk, ZONE)).await?;
-                self.filters.shown = at_risk;
+            let at_risk = self.filters.at_risk.map_or_else(|| AtRisk::of(thread), Ok)?;
+            if at_risk.transfers > self.filters.shown.transfers {
+                wear(thread, &filter::threaded(at_risk.transfers, ZONE)).await?;
+                self.filters.shown.transfers = at_risk.transfers;
+            }
+            if at_risk.long_reads && !self.filters.shown.long_reads {
+                wear(thread, &filter::long_reads(ZONE)).await?;
+                self.filters.shown.long_reads = true;
             }
             self.filters.at_risk = Some(at_risk);
         }

@@ -98,7 +98,8 @@ impl Process {
             Status::Syscall if thread.tracee.is_entering_call()? => {
                 self.trace_budget.spent_calls += u64::from(self.is_followed());
                 self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
-                self.thread(tid)?.note_entry();
+                let is_always_traced = self.is_always_traced(tid);
+                self.thread(tid)?.note_entry(is_always_traced);
                 self.catch_up_with_call(tid)?;
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
@@ -251,7 +252,8 @@ impl Process {
         self.handle_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
         let is_served = |(arg, if_written): (usize, bool)| fuse::info_of(tid.0, args[arg] as i32, if_written).is_some();
-        if is_native && filter::stored_argument(nr).is_some_and(is_served) {
+        // Only a walk of its path would tell whether such a call reaches a server, and that could wait for one.
+        if is_native && (filter::stored_argument(nr).is_some_and(is_served) || filter::changes_names(nr, &args)) {
             return self.shield_call(tid, registers);
         }
         self.proceed(tid, 0)
@@ -337,6 +339,7 @@ impl Process {
         self.correct_status(tid)?;
         self.ignored.drop_awaited(&self.threads, tid)?;
         if self.deputy.is_none() {
+            self.note_opened(tid)?;
             self.amend_native_call(tid).await?;
         }
         let thread = self.thread(tid)?;
@@ -393,13 +396,13 @@ impl Process {
         let has_cause =
             self.catch_up.follows(tid) || self.wakes.follows(tid) || self.record.children.borrow().awaits_doomed();
         let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();
-        let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
+        let (is_always_traced, flood, thread) = (self.is_always_traced(tid), self.ignored.flood(), self.thread(tid)?);
         let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;
         let needs_finishing = thread.asks_usage
             || thread.needs_exit_stop
             || thread.foreign_frame.is_some()
             || thread.substitution.is_some();
-        let is_traced = thread.tracing.traces_calls() && !thread.is_held();
+        let is_traced = (is_always_traced || thread.tracing.traces_calls()) && !thread.is_held();
         if thread.resumed.is_some() || thread.kill.is_some() || needs_finishing || is_followed || is_traced {
             return Ok(thread.tracee.resume_to_call(signal)?);
         }
