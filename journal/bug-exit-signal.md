@@ -11,11 +11,10 @@ as many `exec`s behind it as the parent had. That check is meant for a parent th
 ## Fix
 In part. The keeper ignores every signal but SIGCHLD, SIGTERM, SIGSEGV and SIGBUS. It still learns of the end, from the last thread's SIGCHLD.
 
-**Still open** for those last three, for the two signals that the C library keeps to itself, and for SIGKILL and SIGSTOP, which nothing can ignore. So a job can end or stop its own keeper, and no other.
-A tracer cannot let go of a zombie, and to change the signal at the birth would change what the parent gets.
+Those three, SIGKILL and SIGSTOP were mended later: see [exit-signal-kills](bug-exit-signal-kills.md).
 
 ## Test
-`tests/cases/exit-signal`. `tests/cases/exit-signal-kills` is expected to fail.
+`tests/cases/exit-signal`.
 
 ## Cost
 Root has to end a keeper by SIGTERM or SIGKILL.

@@ -87,11 +87,29 @@ pub fn shed_inheritance() -> io::Result<Vec<OwnedFd>> {
 }
 
 /// For a tracer that starts no programs. Linux sends it a tracee's exit signal, which `clone` lets be any, if a thread other than
-/// the leader is the last to end. SIGTERM is left for ending the tracer, and SIGSEGV and SIGBUS for Rust's report of an overflow.
+/// the leader is the last to end. A SIGTERM that somebody has sent still ends the tracer, and so does a fault of its own.
 pub fn ignore_exit_signals() {
-    const KEPT: [i32; 4] = [libc::SIGCHLD, libc::SIGTERM, libc::SIGSEGV, libc::SIGBUS];
-    for signal in (1..=libc::SIGRTMAX()).filter(|signal| !KEPT.contains(signal)) {
+    /// The C library keeps this one for `pthread_cancel`, and refuses to set its action. It has a handler for its other one.
+    const SIGCANCEL: i32 = 32;
+    for signal in (1..=libc::SIGRTMAX()).filter(|signal| ![libc::SIGCHLD, libc::SIGTERM].contains(signal)) {
         set_ignored(signal, true);
+    }
+    // SAFETY: the kernel's `sigaction` has four words, zeros are a valid one of the library's, and the handler makes only
+    // async-signal-safe calls.
+    unsafe {
+        libc::syscall(libc::SYS_rt_sigaction, SIGCANCEL, &[libc::SIG_IGN, 0, 0, 0], 0usize, size_of::<u64>());
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = end_unless_exit_signal as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
+        libc::sigaction(libc::SIGTERM, &action, ptr::null_mut());
+    }
+}
+
+extern "C" fn end_unless_exit_signal(signal: i32, info: &libc::siginfo_t, _context: *mut libc::c_void) {
+    if !(libc::CLD_EXITED..=libc::CLD_DUMPED).contains(&info.si_code) {
+        set_ignored(signal, false);
+        // SAFETY: the call takes no pointers.
+        unsafe { libc::raise(signal) };
     }
 }
 

@@ -114,7 +114,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time or bear on its accounts and deadlines, may allocate or fill much, map a file for stores, truncate one, reach into or kill another process, queue a signal for one thread, may ask for an untraced child,
+/// that pin, report others' CPU time or bear on its accounts and deadlines, may allocate or fill much, map a file for stores, truncate one, reach into or kill another process, queue a signal for one thread, may ask for an untraced child or for an exit signal that the keeper cannot ignore,
 /// get or reap by a pidfd or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     let stub = halt / PAGE * PAGE..halt / PAGE * PAGE + PAGE;
@@ -136,7 +136,11 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             _ if nr == __NR_pidfd_open || nr == __NR_rt_tgsigqueueinfo => TRACE,
             _ if is_truncation(nr.into()) => TRACE,
             _ if nr == __NR_signalfd || nr == __NR_signalfd4 => TRACE,
-            _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), TRACE, by_row),
+            _ if nr == __NR_clone => {
+                let by_signal = Decision::when(is!(0 & CSIGNAL => SIGKILL), TRACE, by_row);
+                let by_signal = Decision::when(is!(0 & CSIGNAL => SIGSTOP), TRACE, by_signal);
+                Decision::when(has!(0: CLONE_UNTRACED), TRACE, by_signal)
+            }
             // A filter cannot read its flags.
             _ if nr == __NR_clone3 => TRACE,
             _ if nr == __NR_get_robust_list => Decision::when(is!(0: 0), ALLOW, TRACE),

@@ -156,7 +156,10 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(prctl) if call.args[0] as i32 == libc::PR_SET_CHILD_SUBREAPER => true,
             Some(pidfd_open | pidfd_getfd | fanotify_mark | umount2 | rt_tgsigqueueinfo) => true,
             Some(signalfd | signalfd4 | clone3 | truncate | ftruncate) => true,
-            Some(clone) => call.args[0] as i32 & libc::CLONE_UNTRACED != 0,
+            Some(clone) => {
+                let flags = call.args[0] as i32;
+                flags & libc::CLONE_UNTRACED != 0 || [libc::SIGKILL, libc::SIGSTOP].contains(&(flags & libc::CSIGNAL))
+            }
             Some(socket | socketpair) => call.args[0] as i32 == libc::AF_UNIX,
             Some(fcntl) if matches!(call.args[1] as i32, libc::F_SETLEASE | libc::F_NOTIFY) => true,
             Some(inotify_add_watch) => {

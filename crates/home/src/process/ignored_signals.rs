@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use roam_abi::cpu::{Registers, signal_bit};
 use roam_image::interrupted::EINTR;
-use roam_os::procfs::Fields;
+use roam_os::procfs::{Fields, Stat};
 use roam_os::tracee::Tracee;
 use roam_os::tracer::Tracer;
 use roam_protocol::Pid;
@@ -25,6 +25,14 @@ const FLOOD_REPEATS: u32 = 16;
 const FLOOD_GAP: Duration = Duration::from_secs(1);
 /// A SIGCHLD names the first child that has ended since the last was taken. This many may end meanwhile.
 const REMEMBERED_CHILDREN: usize = 1024;
+const EXIT_SIGNAL_FIELD: usize = 38;
+
+/// Takes SIGKILL or SIGSTOP out of the low byte of a `clone`'s flags. Linux would send a threaded child's exit signal to its tracer
+/// too, which can ignore any other. So the keeper sends these itself.
+pub fn withhold_exit_signal(flags: &mut u64) -> Option<i32> {
+    let signal = (*flags & libc::CSIGNAL as u64) as i32;
+    matches!(signal, libc::SIGKILL | libc::SIGSTOP).then(|| *flags &= !(libc::CSIGNAL as u64)).map(|()| signal)
+}
 
 /// What is known of the ignored signals that a process gets.
 #[derive(Default)]
@@ -45,6 +53,8 @@ struct Untraced {
     threads: RefCell<BTreeMap<Pid, Tracee>>,
     has_lost_child: Cell<bool>,
     has_had_threads: Cell<bool>,
+    /// A parent that has run another program since the birth gets SIGCHLD, whatever the child's exit signal.
+    execs: Cell<u64>,
     /// The latest is first.
     ended: RefCell<VecDeque<EndedChild>>,
 }
@@ -66,9 +76,14 @@ impl IgnoredSignals {
         self.repeats.insert((earlier.saturating_add(1), Instant::now())).0
     }
 
-    pub fn expect_death_of(&self, child: &Tracee, forker: Tracee) {
-        let untraced = self.untraced.clone();
+    pub fn expect_death_of(&self, child: &Tracee, forker: Tracee, withheld: Option<(Tracee, i32)>) {
+        let (untraced, execs, tid) = (self.untraced.clone(), self.untraced.execs.get(), child.tid());
         child.before_reaping(move || {
+            // An exec of its own, or a new parent, has made that SIGCHLD.
+            let has_none = || Stat::of_thread(tid).is_ok_and(|stat| stat.field(EXIT_SIGNAL_FIELD) == 0);
+            if let Some((parent, signal)) = withheld.filter(|_| untraced.execs.get() == execs && has_none()) {
+                let _ = parent.signal_process(signal);
+            }
             untraced.has_lost_child.set(true);
             for thread in untraced.threads.take().into_values() {
                 // One that has just died has a status to say so.
@@ -105,6 +120,7 @@ impl IgnoredSignals {
     pub fn forget_program(&mut self) {
         self.flood = 0;
         self.untraced.threads.take();
+        self.untraced.execs.update(|execs| execs + 1);
     }
 
     pub fn note_stop(&mut self, threads: &mut Threads, tid: Pid) {

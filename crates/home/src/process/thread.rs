@@ -77,6 +77,8 @@ pub struct Thread {
     pub opens_cpu_list: Option<Box<(Registers, String)>>,
     /// The kernel has been handed another call than the one that it made.
     pub substitution: Option<Box<Substitution>>,
+    /// The child that it is making has asked for this exit signal, and gets none.
+    pub withheld_exit_signal: Option<i32>,
     pub tracing: CallTracing,
     pub kill: Option<Kill>,
     /// It has been resumed with this signal, which ends its process.
@@ -212,6 +214,7 @@ impl Thread {
             grows_cpu_set: false,
             opens_cpu_list: None,
             substitution: None,
+            withheld_exit_signal: None,
             tracing: CallTracing::default(),
             kill: None,
             fatal_signal: None,

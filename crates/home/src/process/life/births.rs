@@ -23,6 +23,7 @@ use super::strays::await_orphan;
 use crate::job::Job;
 use crate::process::Process;
 use crate::process::clock_lead::{CLOCK_PATIENCE, lead_over_home};
+use crate::process::ignored_signals::withhold_exit_signal;
 use crate::process::kills::overdue_signal;
 use crate::process::thread::State;
 use crate::process::thread::Thread;
@@ -104,6 +105,9 @@ impl Process {
     /// Adds a newborn to this process if it shares its memory. Otherwise returns it as a process of its own.
     fn adopt(&mut self, parent: Pid, child: Pid, flags: u64) -> anyhow::Result<Option<Process>> {
         let (group, forker) = (self.thread(parent)?.group, self.thread(parent)?.tracee.clone());
+        // The kernel gives a sibling the exit signal of its maker.
+        let withheld = self.thread(parent)?.withheld_exit_signal.take().filter(|_| flags & PARENT == 0);
+        let withheld = self.threads.get(&group).map(|leader| leader.tracee.clone()).zip(withheld);
         self.handle_kinship(flags);
         self.record.children.borrow_mut().note_reuse(child);
         self.job.cpus.iter().for_each(|cpus| cpus.inherit(parent, child));
@@ -118,7 +122,7 @@ impl Process {
             if flags & THREAD == 0 {
                 self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
                 self.record.facts.borrow_mut().vfork_children.insert(child);
-                self.ignored.expect_death_of(&tracee, forker);
+                self.ignored.expect_death_of(&tracee, forker, withheld);
             } else {
                 self.ignored.note_thread();
             }
@@ -131,7 +135,7 @@ impl Process {
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
         pass_on(&process.thread(child)?.tracee);
         self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
-        self.ignored.expect_death_of(&process.thread(child)?.tracee, forker);
+        self.ignored.expect_death_of(&process.thread(child)?.tracee, forker, withheld);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
         process.inherit_filters(self.filters.inherited());
@@ -146,7 +150,8 @@ impl Process {
     pub async fn clone_deputy(&mut self, tid: Pid, sequence: u64, flags: u64) -> anyhow::Result<()> {
         point("fork-asked", self.pid).await;
         self.send_delayed_ctrl_c()?;
-        let tracee = self.thread(tid)?.tracee.clone();
+        let (tracee, asked_flags, mut flags) = (self.thread(tid)?.tracee.clone(), flags, flags);
+        let withheld = withhold_exit_signal(&mut flags);
         let (mask, mut result) = (tracee.mask()?, self.try_clone(&tracee, flags).await?);
         // Spare threads count against the limits on processes.
         if result == -i64::from(libc::EAGAIN) && self.job.servers.are_mounted() {
@@ -157,7 +162,8 @@ impl Process {
             // From a trap, it runs until it takes the signal, or enters its wait because another thread has.
             tracee.resume_to_trap(0)?;
             tracee.stop().await?;
-            self.threads.slot(tid)?.waiting = Some(Call::new(tid, (sequence, 0), Request::Clone { flags }));
+            self.threads.slot(tid)?.waiting =
+                Some(Call::new(tid, (sequence, 0), Request::Clone { flags: asked_flags }));
             self.thread(tid)?.needs_exit_stop = true;
             return Ok(());
         } else if is_error(result) {
@@ -165,6 +171,7 @@ impl Process {
             return Ok(());
         }
         let child = Pid(result as i32);
+        self.thread(tid)?.withheld_exit_signal = withheld;
         let Some(mut process) = self.adopt(tid, child, flags)? else {
             self.reply(tid, sequence, Outcome::Born { tid: child, epoch: None }, Vec::new());
             if self.has_host_refused(&tracee, child).await

@@ -27,10 +27,11 @@ use roam_stub::code;
 
 use crate::calls::slot::Review;
 use crate::process::Process;
+use crate::process::ignored_signals::withhold_exit_signal;
 use crate::process::kills::{Kill, overdue_signal};
 use crate::process::life::deaths::FatalSignal;
 use crate::process::serving::mapped_files::maps_for_stores;
-use crate::process::thread::State;
+use crate::process::thread::{State, Thread};
 use crate::trace::details;
 use crate::trace::disposition::{Action, Disposition, ignored_signals};
 use crate::trace::fuse;
@@ -229,9 +230,11 @@ impl Process {
             self.thread(tid)?.kill = Kill::foresee(&self.job, tid, &args);
         } else if nr == libc::SYS_clone as u64 && thread.slot.is_none() {
             // The child inherits the filters, and without a tracer every call that they show would fail.
-            thread.tracee.set_registers(Registers { rdi: args[0] & !(libc::CLONE_UNTRACED as u64), ..registers })?;
+            let mut rdi = args[0] & !(libc::CLONE_UNTRACED as u64);
+            thread.withheld_exit_signal = withhold_exit_signal(&mut rdi);
+            thread.substitution = Substitution::make(&thread.tracee, &[], |_| Registers { rdi, ..registers })?;
         } else if nr == libc::SYS_clone3 as u64 && thread.slot.is_none() {
-            thread.substitution = without_untraced(&thread.tracee, registers).await?;
+            amend_clone3(thread, registers).await?;
         } else if nr == filter::HALT_CALL && registers.rip == code::halted() {
             anyhow::bail!("a thread ran into the stub's end");
         }
@@ -302,6 +305,7 @@ impl Process {
         if let Some((resumed, file)) = thread.resumed.as_mut().zip(thread.written_file.as_ref()) {
             resumed.finish_write(&thread.tracee, file)?;
         }
+        thread.withheld_exit_signal = None;
         thread.substitution.take().map_or(Ok(()), |substitution| substitution.undo(&thread.tracee))?;
         self.finish_foreign_return(tid)?;
         self.fill_cpu_list(tid).await?;
@@ -412,15 +416,22 @@ impl Process {
     }
 }
 
-/// Hands the kernel a copy of the arguments of a `clone3` that asks for an untraced child, without that flag.
-async fn without_untraced(thread: &Tracee, registers: Registers) -> std::io::Result<Option<Box<Substitution>>> {
-    const UNTRACED: u64 = libc::CLONE_UNTRACED as u64;
-    let (address, len) = (registers.rdi, registers.rsi.min(PAGE));
-    thread.fault_in(address, len).await;
-    let mut words: Vec<_> = words_of(&thread.peek(address, len as usize).unwrap_or_default()).collect();
-    let Some(flags) = words.first_mut().filter(|flags| **flags & UNTRACED != 0) else { return Ok(None) };
-    *flags &= !UNTRACED;
-    Substitution::make(thread, &bytes_of(&words), |rdi| Registers { rdi, ..registers })
+/// Hands the kernel a copy of the arguments of a `clone3`, if they ask for an untraced child or an exit signal that is withheld.
+async fn amend_clone3(thread: &mut Thread, registers: Registers) -> std::io::Result<()> {
+    let (tracee, address, len) = (&thread.tracee, registers.rdi, registers.rsi.min(PAGE));
+    tracee.fault_in(address, len).await;
+    let given: Vec<_> = words_of(&tracee.peek(address, len as usize).unwrap_or_default()).collect();
+    let mut words = given.clone();
+    let [flags, _, _, _, exit_signal, ..] = &mut words[..] else { return Ok(()) };
+    *flags &= !(libc::CLONE_UNTRACED as u64);
+    // With these the kernel refuses any exit signal.
+    let takes_signal = *flags & (libc::CLONE_THREAD | libc::CLONE_PARENT) as u64 == 0;
+    let withheld = takes_signal.then(|| withhold_exit_signal(exit_signal)).flatten();
+    if words != given {
+        thread.substitution = Substitution::make(tracee, &bytes_of(&words), |rdi| Registers { rdi, ..registers })?;
+        thread.withheld_exit_signal = withheld.filter(|_| thread.substitution.is_some());
+    }
+    Ok(())
 }
 
 /// A CPU timer that expired on a host is raised by the keeper, but the program must see it come from the kernel.
