@@ -9,8 +9,11 @@ An interrupted call is made again, and so looks the number up again. By then the
 
 ## Fix
 The keeper has a duplicate of the pipe or the stream socket for as long as such a write lasts (`home/src/trace/written_file.rs`). It takes that when a threaded process at home enters the write,
-when a deputy is about to close the descriptor, or when the thread is parked in the call. If the number no longer leads to that file as the call is resumed, the thread is put into `pause` instead,
+when a deputy is about to close the descriptor, or when the thread is parked in the call. When the call is resumed, the thread is put into `pause` instead,
 and the keeper writes the rest from the thread's memory, without ever waiting in the write. The thread's result is what the keeper had written when it woke, so handlers, SIGPIPE, further moves and cut writes need no rules of their own.
+On a Unix socket the keeper names the thread's process as the sender, since the reader would otherwise be told that root had written.
+
+At first the keeper did so only if the number no longer led to the file. But after a move all threads start at once, and in one run of eight the number changed hands between that look and the kernel's.
 
 A duplicate in the process itself would show in `/proc/PID/fd` and be inherited. A `close` that waited for the write would hang the programs that close a descriptor in order to cancel one.
 
@@ -18,8 +21,9 @@ A duplicate in the process itself would show in `/proc/PID/fd` and be inherited.
 `tests/cases/closed-in-write`. `tests/cases/closed-write-ends` reuses the number, and ends the write in three ways on three kinds of file, at home, away and shuffled. All of its 27 rounds failed before.
 
 ## Cost
-A watched write of a threaded process at home takes a look at its descriptor, and for a pipe or a socket some six calls more of the keeper's. While a deputy's write has such a duplicate, that process's calls all go through the tracing thread.
+A watched write of a threaded process at home takes a look at its descriptor, and for a pipe or a socket some seven calls more of the keeper's. The rest of a threaded process's resumed write is copied once more, by the tracing thread,
+and its `/proc/PID/syscall` shows `pause`. While a deputy's write has such a duplicate, that process's calls all go through the tracing thread.
 
 ## What is left
 Other calls still look their descriptors up again: reads, `sendmsg`, writes to a terminal or a socket with a timeout, and at home a write of at most 4 KiB, which no filter shows.
-So does a write whose number is given to another file within the microseconds between the keeper's look and the kernel's.
+So does any write of a process with a seccomp filter of its own, and one to another user's pipe that has a name, or on Linux before 6.4.

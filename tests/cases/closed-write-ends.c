@@ -15,7 +15,7 @@ enum { PIPE, NAMED_PIPE, SOCKET, KINDS };
 enum { ALL_READ, HANDLER, READER_GONE, ENDINGS };
 
 static unsigned char sent[LEN], got[LEN + 1];
-static int ends[2];
+static int ends[2], strangers;
 static volatile int broken_pipes;
 
 static void handle(int signal) {
@@ -27,13 +27,23 @@ static void *send_all(void *is_vectored) {
     return (void *)(is_vectored ? writev(ends[1], parts, 2) : write(ends[1], sent, LEN));
 }
 
+// A socket also tells who has sent the bytes.
+static long receive(void *into, long most) {
+    union { struct cmsghdr header; char room[CMSG_SPACE(sizeof(struct ucred))]; } control;
+    struct msghdr message = {.msg_iov = &(struct iovec){into, most}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+    long len = recvmsg(ends[0], &message, 0);
+    if (len > 0) strangers += memcmp(CMSG_DATA(&control.header), &(struct ucred){getpid(), getuid(), getgid()}, sizeof(struct ucred)) != 0;
+    return len < 0 ? read(ends[0], into, most) : len;
+}
+
 static long read_up_to(long done, long most) {
-    for (long len; done < most && (len = read(ends[0], got + done, most - done)) > 0;) done += len;
+    for (long len; done < most && (len = receive(got + done, most - done)) > 0;) done += len;
     return done;
 }
 
 static int open_ends(int kind) {
-    if (kind != NAMED_PIPE) return kind == PIPE ? pipe(ends) : socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+    if (kind == PIPE) return pipe(ends);
+    if (kind == SOCKET) return socketpair(AF_UNIX, SOCK_STREAM, 0, ends) || setsockopt(ends[0], SOL_SOCKET, SO_PASSCRED, &(int){1}, sizeof(int));
     if (mkfifo("named", 0600)) return -1;
     ends[0] = open("named", O_RDONLY | O_NONBLOCK), ends[1] = open("named", O_WRONLY);
     return fcntl(ends[0], F_SETFL, 0) || unlink("named");
@@ -57,7 +67,7 @@ static int is_right(int kind, int ending) {
     if (ending != READER_GONE) len = read_up_to(len, LEN + 1), close(ends[0]);
     int is_astray = read(other[0], &(char){0}, 1) != -1;
     close(ends[1]), close(other[0]), close(other[1]);
-    return !is_astray && len >= FIRST_PART && !memcmp(sent, got, len) && ((long)written == LEN) == (ending == ALL_READ) &&
+    return !is_astray && !strangers && len >= FIRST_PART && !memcmp(sent, got, len) && ((long)written == LEN) == (ending == ALL_READ) &&
            (ending == READER_GONE ? (long)written >= len : (long)written == len) &&
            broken_pipes == (ending == READER_GONE && kind != SOCKET);
 }

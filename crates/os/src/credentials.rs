@@ -119,6 +119,8 @@ pub(crate) enum Privilege {
     Schedule,
     /// Giving a pipe of the user's to another owner.
     GiveAway,
+    /// Naming a tracee as the sender of bytes on a Unix socket.
+    NameSender,
 }
 
 impl Privilege {
@@ -133,6 +135,7 @@ impl Privilege {
             Self::Lease => CapabilitySet::LEASE,
             Self::Schedule => CapabilitySet::SYS_NICE,
             Self::GiveAway => CapabilitySet::CHOWN,
+            Self::NameSender => CapabilitySet::SYS_ADMIN | CapabilitySet::SETUID | CapabilitySet::SETGID,
         };
         let before = USER.get().and_then(|_| thread::capabilities(None).ok());
         let Some(before) = before.filter(|before| !before.effective.contains(needed)) else { return work() };

@@ -6,7 +6,8 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
@@ -15,10 +16,11 @@ use std::path::PathBuf;
 use roam_abi::cpu::PAGE;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, Statx, StatxFlags};
 use rustix::io::Errno;
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, UCred};
+use rustix::process::{Gid, Pid, PidfdFlags, PidfdGetfdFlags, Uid};
 
 use crate::credentials::{Privilege, is_jobs_user};
-use crate::procfs::read_to_end;
+use crate::procfs::{Fields, LONGEST_BYTES, read_to_end};
 use crate::tracee::gone;
 
 /// Holds the thread's folder under /proc. As a descriptor, it gives only what the job's user could have by its path.
@@ -105,6 +107,21 @@ impl Task {
     /// See `cached_status`. Tracing has to know what kind of file even an undumpable process is waiting for.
     pub fn descriptor_status(&self, number: i32) -> io::Result<Statx> {
         self.even_if_undumpable(|| cached_status(&self.folder, format!("fd/{number}")))
+    }
+
+    /// Sends bytes on a Unix socket with the credentials that its own call would give them. The reader would otherwise be told
+    /// the keeper's, which are root's.
+    pub fn send_in_its_name(&self, socket: impl AsFd, bytes: &[u8], flags: SendFlags) -> io::Result<usize> {
+        let status = self.even_if_undumpable(|| self.open("status", OFlags::RDONLY))?;
+        let status = Fields::from_text(&read_to_end(&status, LONGEST_BYTES)?);
+        let id = |key| status.words(key).next().and_then(|word| word.parse::<u32>().ok()).ok_or(Errno::PERM);
+        let pid = Pid::from_raw(id("Tgid")? as i32).ok_or(Errno::PERM)?;
+        let sender = UCred { pid, uid: Uid::from_raw(id("Uid")?), gid: Gid::from_raw(id("Gid")?) };
+        let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
+        let mut control = SendAncillaryBuffer::new(&mut room);
+        control.push(SendAncillaryMessage::ScmCredentials(sender)).then_some(()).ok_or(Errno::PERM)?;
+        Ok(Privilege::NameSender
+            .exercise(|| rustix::net::sendmsg(socket, &[IoSlice::new(bytes)], &mut control, flags))?)
     }
 
     /// The file behind one of its descriptors, open with `O_PATH`.

@@ -8,7 +8,7 @@ use std::io;
 use std::rc::Rc;
 
 use roam_abi::cpu::{CpuClock, Registers, words_of};
-use roam_abi::errno::{ERESTARTNOINTR, ERESTARTSYS};
+use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::waits::{self, Form};
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
@@ -163,9 +163,12 @@ impl Interrupted {
             |done| Some(entry.began_ns.filter(|_| file.is_none())?.saturating_add(transfer.timeout_ns(done)?));
         if result > 0 {
             let done = result as u64;
-            let has_lost_file = || file.is_some_and(|file| file.is_closed(thread)) && transfer.rest(done).is_some();
+            let is_short = || match file.filter(|file| !file.is_refused()) {
+                Some(file) => transfer.rest(done).is_some() && !file.has_error(),
+                None => transfer.is_short(done),
+            };
             // A 32-bit program's numbers mean other calls.
-            return (registers.is_64_bit() && (transfer.is_short(done) || has_lost_file())).then(|| Self {
+            return (registers.is_64_bit() && is_short()).then(|| Self {
                 deadline_ns: waits::timeout(nr, &args).and(entry.deadline_ns),
                 done,
                 expiry_ns: expiry_ns(done),
@@ -228,8 +231,7 @@ impl Interrupted {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
         let (done, expiry_ns, borrowed) = (self.done, self.expiry_ns, Borrowed::default());
-        let closed = file.filter(|file| file.is_closed(thread));
-        let relay = closed.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
+        let relay = file.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
         let mut resumed =
             Resumed { nr, args, done, expiry_ns, is_expired: false, output: Output::None, borrowed, relay };
         if resumed.relay.is_some() {
@@ -290,19 +292,13 @@ fn block_in_call(
 }
 
 impl Resumed {
-    /// For a thread that is leaving a write to `file`. Gives it the result that it would have had with its descriptor still open.
-    pub fn finish_write(&mut self, thread: &Tracee, file: &WrittenFile) -> io::Result<()> {
-        let registers = thread.registers()?;
-        let result = match self.relay.take() {
-            Some(relay) => relay.finish(thread)?,
-            // It was closed just after the keeper had looked.
-            None if registers.result() == -i64::from(libc::EBADF) => {
-                file.note_refusal();
-                -ERESTARTSYS
-            }
-            None => return Ok(()),
-        };
-        thread.set_registers(Registers { orig_rax: self.nr, rax: result as u64, ..registers })
+    /// For a thread that is leaving the call. If the keeper has written in its place, that becomes its result.
+    /// Returns how many bytes those were.
+    pub fn finish_relay(&mut self, thread: &Tracee) -> io::Result<u64> {
+        let Some(relay) = self.relay.take() else { return Ok(0) };
+        let result = relay.finish(thread)?;
+        thread.set_registers(Registers { orig_rax: self.nr, rax: result as u64, ..thread.registers()? })?;
+        Ok(result.max(0) as u64)
     }
 
     /// For a thread that is leaving the call. A terminal's timeout starts again with each byte.

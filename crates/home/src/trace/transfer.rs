@@ -161,6 +161,18 @@ impl<'a> Transfer<'a> {
         Some(Self { args, ..self })
     }
 
+    /// The address and length of each piece of its buffers from byte `done` on, as far as one call goes.
+    pub fn pieces_after(self, done: u64) -> Vec<(u64, u64)> {
+        let mut end = 0u64;
+        let piece = |(start, len): Buffer| {
+            let begin = end;
+            end = end.saturating_add(len).min(MOST_BYTES);
+            let from = begin.max(done);
+            (from < end).then(|| (start.wrapping_add(from - begin), end - from))
+        };
+        self.buffers().unwrap_or_default().into_iter().filter_map(piece).collect()
+    }
+
     /// On a stream, `sendmmsg` counts a message of which only a part has gone.
     fn rest_of_last_message(self, done: u64) -> Option<Self> {
         let length = self.last_length(done).filter(|_| self.nr == SYS_sendmmsg)?;
@@ -482,7 +494,7 @@ fn kind_of(file: Statx) -> FileType {
 }
 
 /// An error that has ended a transfer is for the program's next call to find.
-fn has_error(socket: &OwnedFd) -> bool {
+pub fn has_error(socket: &OwnedFd) -> bool {
     let mut polled = [PollFd::new(socket, PollFlags::empty())];
     rustix::event::poll(&mut polled, Some(&Default::default())).is_ok() && polled[0].revents().contains(PollFlags::ERR)
 }

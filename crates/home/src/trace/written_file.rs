@@ -1,38 +1,48 @@
 //! The pipe or socket to which a thread is writing, in case another thread closes the descriptor meanwhile.
 //!
-//! Natively the call keeps its file. One that is resumed looks the number up again, and would find nothing or another file.
-//! So the keeper has a duplicate until the call ends. If the number has ceased to lead there, it writes the rest itself,
-//! while the thread sleeps in `pause` and takes its signals as it would in the call.
+//! Natively the call keeps its file. One that is made again looks the number up again, and may find nothing or another file. No look
+//! beforehand can rule that out while other threads run. So the keeper has a duplicate until the call ends, and writes the rest
+//! itself. The thread sleeps in `pause` meanwhile, and takes its signals as it would in the call.
 
 use std::cell::Cell;
+use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 
 use roam_abi::errno::ERESTARTSYS;
 use roam_os::task;
-use roam_os::tracee::Tracee;
+use roam_os::tracee::{Tracee, gone};
 use roam_protocol::Pid;
-use rustix::fs::{FileType, OFlags, Statx};
+use rustix::fs::{FileType, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use rustix::net::sockopt::{self, Timeout};
-use rustix::net::{SendFlags, SocketType};
+use rustix::net::{AddressFamily, SendFlags, SocketType};
 use tokio::task::AbortHandle;
 
-use super::transfer::Transfer;
+use super::transfer::{Transfer, has_error};
 
 /// What a pipe holds.
 const CHUNK_BYTES: u64 = 64 << 10;
+/// Of the errors of a first write, those that the keeper may get although the thread would not.
+const REFUSALS: [Errno; 7] =
+    [Errno::PERM, Errno::ACCESS, Errno::OPNOTSUPP, Errno::MFILE, Errno::NFILE, Errno::NOSPC, Errno::NOMEM];
 
 pub struct WrittenFile {
     file: OwnedFd,
-    number: i32,
-    is_pipe: bool,
-    /// A call on the number has been refused.
+    kind: Kind,
+    /// The keeper cannot write to it, so the call has to go by the number after all.
     is_refused: Cell<bool>,
 }
 
-/// The keeper's writing of one of the thread's buffers. It ends with this.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Pipe,
+    UnixSocket,
+    InternetSocket,
+}
+
+/// The keeper's writing of the rest of the call. It ends with this.
 pub struct Relay {
     task: AbortHandle,
     outcome: Rc<Outcome>,
@@ -52,54 +62,81 @@ impl WrittenFile {
         let kind = FileType::from_raw_mode(thread.task().ok()?.descriptor_status(number).ok()?.stx_mode.into());
         // No other kind is borrowed, since closing it could wait for a server.
         (kind.is_fifo() || kind.is_socket()).then_some(())?;
-        let file = task::borrow_descriptor(thread.tid(), number).or_else(|_| task::borrow_descriptor(group.0, number));
-        let (file, is_pipe) = (file.ok()?, kind.is_fifo());
+        let borrow = |tid| task::borrow_descriptor(tid, number);
+        let file = borrow(thread.tid()).or_else(|_| borrow(group.0)).ok()?;
         let flags = rustix::fs::fcntl_getfl(&file).ok()?;
+        (flags.intersects(OFlags::RWMODE) && !flags.contains(OFlags::NONBLOCK)).then_some(())?;
+        // The number may have changed hands since the look.
+        let is_pipe = FileType::from_raw_mode(task::cached_status(&file, "").ok()?.stx_mode.into()).is_fifo();
         let is_patient_stream = || {
             sockopt::socket_type(&file) == Ok(SocketType::STREAM)
                 && sockopt::socket_timeout(&file, Timeout::Send) == Ok(None)
         };
-        let waits = flags.intersects(OFlags::RWMODE) && !flags.contains(OFlags::NONBLOCK);
-        (waits && (is_pipe || is_patient_stream()))
-            .then(|| Rc::new(Self { file, number, is_pipe, is_refused: false.into() }))
+        let kind = match (!is_pipe && is_patient_stream()).then(|| sockopt::socket_domain(&file)) {
+            None if is_pipe => Kind::Pipe,
+            Some(Ok(AddressFamily::UNIX)) => Kind::UnixSocket,
+            Some(Ok(AddressFamily::INET | AddressFamily::INET6)) => Kind::InternetSocket,
+            _ => return None,
+        };
+        Some(Rc::new(Self { file, kind, is_refused: false.into() }))
     }
 
-    /// Whether its number no longer leads to it.
-    pub fn is_closed(&self, thread: &Tracee) -> bool {
-        let identity = |file: Statx| (file.stx_dev_major, file.stx_dev_minor, file.stx_ino);
-        let present = thread.task().and_then(|task| task.descriptor_status(self.number));
-        self.is_refused.get() || present.map(identity).ok() != task::cached_status(&self.file, "").map(identity).ok()
+    pub fn is_refused(&self) -> bool {
+        self.is_refused.get()
     }
 
-    pub fn note_refusal(&self) {
-        self.is_refused.set(true);
+    /// A socket's error ends a write that has sent something, and is for the next call to find.
+    pub fn has_error(&self) -> bool {
+        self.kind != Kind::Pipe && has_error(&self.file)
     }
 
-    /// Begins to write the buffer in which byte `done` of the call lies. The thread is interrupted when that has ended.
+    /// Begins to write the call's bytes from `done` on. The thread is interrupted when that has ended.
     pub fn relay(self: Rc<Self>, call: Transfer, done: u64) -> Option<Relay> {
-        let [_, start, len, flags, ..] = call.rest(done)?.args;
-        let raises_sigpipe = self.is_pipe || done == 0 && flags as i32 & libc::MSG_NOSIGNAL == 0;
+        let [_, _, _, flags, ..] = call.rest(done).filter(|_| !self.is_refused())?.args;
+        let pieces = call.pieces_after(done);
+        let raises_sigpipe = self.kind == Kind::Pipe || done == 0 && flags as i32 & libc::MSG_NOSIGNAL == 0;
         let (thread, outcome) = (call.thread.clone(), Rc::<Outcome>::default());
         let noted = outcome.clone();
         let task = tokio::task::spawn_local(async move {
-            let written = self.write_all(&thread, start, len, &noted.bytes).await;
-            noted.errno.set(written.err().map(|error| error.raw_os_error().unwrap_or(libc::EIO)));
+            let written = self.write_all(&thread, &pieces, done > 0, &noted.bytes).await;
+            let errno = written.err().map(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO));
+            self.is_refused.set(errno.is_some_and(|errno| REFUSALS.contains(&errno)));
+            noted.errno.set(errno.filter(|_| !self.is_refused()).map(Errno::raw_os_error));
             // One that has just died has a status to say so.
             let _ = thread.interrupt();
         });
         Some(Relay { task: task.abort_handle(), outcome, raises_sigpipe })
     }
 
-    async fn write_all(&self, thread: &Tracee, start: u64, len: u64, done: &Cell<u64>) -> io::Result<()> {
-        let watched = roam_os::watch_for_room(self.file.try_clone()?)?;
+    async fn write_all(
+        &self,
+        thread: &Tracee,
+        pieces: &[(u64, u64)],
+        has_begun: bool,
+        done: &Cell<u64>,
+    ) -> io::Result<()> {
+        let (watched, mut own_end) = (roam_os::watch_for_room(self.file.try_clone()?)?, None);
+        let len: u64 = pieces.iter().map(|(_, len)| len).sum();
         while done.get() < len {
-            let (next, chunk_len) = (start.wrapping_add(done.get()), CHUNK_BYTES.min(len - done.get()));
-            thread.fault_in(next, chunk_len).await;
-            let mut chunk = vec![0; chunk_len as usize];
-            let readable = Some(thread.read_some(next, &mut chunk)).filter(|len| *len > 0).ok_or(Errno::FAULT)?;
-            match self.write_at_once(&chunk[..readable]) {
+            let chunk = gather(thread, pieces, done.get()).await;
+            if thread.has_final_status() {
+                return Err(gone());
+            } else if (has_begun || done.get() > 0) && self.has_error() {
+                return Err(Errno::IO.into());
+            } else if chunk.is_empty() {
+                return Err(Errno::FAULT.into());
+            }
+            match self.write_at_once(thread, own_end.as_ref(), &chunk) {
                 Ok(written) => done.set(done.get() + written as u64),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => watched.writable().await?.clear_ready(),
+                // A named pipe, or any before Linux 6.4.
+                Err(error)
+                    if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP)
+                        && self.kind == Kind::Pipe
+                        && own_end.is_none() =>
+                {
+                    own_end = Some(self.open_own_end().await?)
+                }
                 Err(error) => return Err(error),
             }
             tokio::task::yield_now().await;
@@ -107,24 +144,50 @@ impl WrittenFile {
         Ok(())
     }
 
-    /// `O_NONBLOCK` cannot be set, since others may share the open file.
-    fn write_at_once(&self, bytes: &[u8]) -> io::Result<usize> {
-        if !self.is_pipe {
-            return Ok(rustix::net::send(&self.file, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?);
+    /// `O_NONBLOCK` cannot be set on the duplicate, since the program shares that.
+    fn write_at_once(&self, thread: &Tracee, own_end: Option<&File>, bytes: &[u8]) -> io::Result<usize> {
+        let (flags, parts) = (SendFlags::DONTWAIT | SendFlags::NOSIGNAL, [IoSlice::new(bytes)]);
+        match (self.kind, own_end) {
+            (Kind::InternetSocket, _) => Ok(rustix::net::send(&self.file, bytes, flags)?),
+            (Kind::UnixSocket, _) => thread.task()?.send_in_its_name(&self.file, bytes, flags),
+            (Kind::Pipe, Some(mut own_end)) => own_end.write(bytes),
+            (Kind::Pipe, None) => Ok(rustix::io::pwritev2(&self.file, &parts, u64::MAX, ReadWriteFlags::NOWAIT)?),
         }
-        match rustix::io::pwritev2(&self.file, &[IoSlice::new(bytes)], u64::MAX, ReadWriteFlags::NOWAIT) {
-            // A named pipe, or any before Linux 6.4.
-            Err(Errno::OPNOTSUPP) => match task::reopen(&self.file, OFlags::WRONLY | OFlags::NONBLOCK) {
-                Err(error) if error.raw_os_error() == Some(libc::ENXIO) => Err(Errno::PIPE.into()),
-                own => own?.write(bytes),
-            },
-            written => Ok(written?),
+    }
+
+    /// A named pipe may lie on a file server.
+    async fn open_own_end(&self) -> io::Result<File> {
+        let (file, packets) = (self.file.try_clone()?, rustix::fs::fcntl_getfl(&self.file)? & OFlags::DIRECT);
+        match tokio::task::spawn_blocking(move || task::reopen(file, OFlags::WRONLY | OFlags::NONBLOCK)).await? {
+            Ok(own_end) => Ok(rustix::fs::fcntl_setfl(&own_end, OFlags::NONBLOCK | packets).map(|()| own_end)?),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::NXIO) => Err(Errno::PIPE.into()),
+            Err(_) => Err(Errno::ACCESS.into()),
         }
     }
 }
 
+/// The next bytes after the first `skipped`, up to any fault. A small `writev` has to reach its pipe in one piece.
+async fn gather(thread: &Tracee, pieces: &[(u64, u64)], mut skipped: u64) -> Vec<u8> {
+    let mut chunk = Vec::new();
+    for &(start, len) in pieces {
+        let (into, filled) = (skipped.min(len), chunk.len());
+        let (from, wanted) = (start.wrapping_add(into), (len - into).min(CHUNK_BYTES - filled as u64) as usize);
+        skipped -= into;
+        if wanted > 0 {
+            thread.fault_in(from, wanted as u64).await;
+            chunk.resize(filled + wanted, 0);
+            let read = thread.read_some(from, &mut chunk[filled..]);
+            if read < wanted {
+                chunk.truncate(filled + read);
+                break;
+            }
+        }
+    }
+    chunk
+}
+
 impl Relay {
-    /// For the thread as it leaves its `pause`. Returns what a write of that buffer would have.
+    /// For the thread as it leaves its `pause`. Returns what a write of that rest would have.
     pub fn finish(self, thread: &Tracee) -> io::Result<i64> {
         match (self.outcome.bytes.get(), self.outcome.errno.get()) {
             (0, Some(libc::EPIPE)) if self.raises_sigpipe => {

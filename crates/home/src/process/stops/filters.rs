@@ -206,11 +206,12 @@ impl Process {
         if self.is_always_traced(tid) && !was_traced && !self.filters.has_ring {
             self.threads.interrupt(|thread| thread.tracee.tid() != tid.0 && self.may_wake(thread));
         }
-        let thread = self.thread(tid)?;
+        let thread = self.threads.at(tid)?;
         thread.needs_exit_stop |= is_threaded && filter::is_open(nr);
         if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() {
             (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
-            thread.written_file = WrittenFile::of(Transfer::new(&thread.tracee, nr, *args), thread.group);
+            let call = (!self.filters.is_barred).then(|| Transfer::new(&thread.tracee, nr, *args));
+            thread.written_file = call.and_then(|call| WrittenFile::of(call, thread.group));
         }
         let is_raw_read = is_threaded && Transfer::new(&thread.tracee, nr, *args).is_raw_read();
         thread.terminal_read = is_raw_read.then_some(TerminalRead::Undisturbed);

@@ -23,6 +23,7 @@ use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
+use roam_protocol::usage::Usage;
 use roam_stub::code;
 
 use crate::calls::slot::Review;
@@ -82,7 +83,7 @@ impl Process {
             Status::Trap | Status::GroupStop => {
                 self.note_last_call(tid)?;
                 self.thread(tid)?.park()?;
-                if has_rivals {
+                if has_rivals && self.filters.allow_keepers_calls() {
                     self.thread(tid)?.keep_written_file()?;
                 }
                 self.release(tid).await
@@ -301,9 +302,11 @@ impl Process {
 
     async fn on_call_exit(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.catch_up.finish_skipped(&self.threads.at(tid)?.tracee)?;
-        let thread = self.thread(tid)?;
-        if let Some((resumed, file)) = thread.resumed.as_mut().zip(thread.written_file.as_ref()) {
-            resumed.finish_write(&thread.tracee, file)?;
+        let thread = self.threads.at(tid)?;
+        if let Some(resumed) = &mut thread.resumed {
+            let relayed = Usage { written_bytes: resumed.finish_relay(&thread.tracee)?, ..Usage::default() };
+            self.record.add_used_away(relayed);
+            thread.used_away += relayed;
         }
         thread.withheld_exit_signal = None;
         thread.substitution.take().map_or(Ok(()), |substitution| substitution.undo(&thread.tracee))?;
