@@ -16,9 +16,9 @@ The keeper already stopped each `prlimit` for another process. If the new limit 
 Such a call asks the host for the size of its target.
 
 ## What is left
-A process outside the job is not traced, so `prlimit --pid` from a shell still has that effect. `tests/cases/limited-from-shell` shows it.
+A process outside the job is not traced, so `prlimit --pid` from a shell needs [another fix](bug-limited-from-shell.md).
 The limit is set on the deputy with no stop, and only `CAP_SYS_RESOURCE` could raise it again.
-No way round has been built. Keeping the guest's addresses reserved in its deputy would not be enough: Linux refuses even a mapping that only replaces another while a process is over its limit,
+Keeping the guest's addresses reserved in its deputy would not be enough: Linux refuses even a mapping that only replaces another while a process is over its limit,
 so the deputy would have to follow each of the body's allocations as it is made.
 
 ## Attacks

@@ -1,4 +1,4 @@
-// Maps 64 MB and prints its PID. Once the file `go` is there, it makes a call that needs home.
+// Maps 64 MB and prints its PID. Once the file `go` is there, it makes a call that needs home, and must then be refused more.
 #include <stdio.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -8,5 +8,5 @@ int main(void) {
     dprintf(STDOUT_FILENO, "%d\n", getpid());
     while (access("go", F_OK) != 0)
         usleep(50000);
-    return munlock(area, 1) != 0;
+    return munlock(area, 1) != 0 || mmap(NULL, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED;
 }

@@ -121,6 +121,8 @@ pub(crate) enum Privilege {
     GiveAway,
     /// Naming a tracee as the sender of bytes on a Unix socket.
     NameSender,
+    /// Raising a tracee's hard limit.
+    RaiseLimit,
 }
 
 impl Privilege {
@@ -136,6 +138,7 @@ impl Privilege {
             Self::Schedule => CapabilitySet::SYS_NICE,
             Self::GiveAway => CapabilitySet::CHOWN,
             Self::NameSender => CapabilitySet::SYS_ADMIN | CapabilitySet::SETUID | CapabilitySet::SETGID,
+            Self::RaiseLimit => CapabilitySet::SYS_RESOURCE,
         };
         let before = USER.get().and_then(|_| thread::capabilities(None).ok());
         let Some(before) = before.filter(|before| !before.effective.contains(needed)) else { return work() };

@@ -151,6 +151,7 @@ impl CoreTimes {
 }
 
 /// `u64::MAX` stands for no limit.
+#[derive(Clone, Copy, PartialEq)]
 pub struct Limit {
     pub soft: u64,
     pub hard: u64,

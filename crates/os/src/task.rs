@@ -20,7 +20,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, UCred};
 use rustix::process::{Gid, Pid, PidfdFlags, PidfdGetfdFlags, Uid};
 
 use crate::credentials::{Privilege, is_jobs_user};
-use crate::procfs::{Fields, LONGEST_BYTES, read_to_end};
+use crate::procfs::{Fields, LONGEST_BYTES, Limit, read_to_end};
 use crate::tracee::gone;
 
 /// Holds the thread's folder under /proc. As a descriptor, it gives only what the job's user could have by its path.
@@ -183,6 +183,15 @@ impl Task {
                 return;
             }
         }
+    }
+
+    /// For a thread that is stopped, and so keeps its ID until this process has reaped it.
+    pub fn raise_limit(&self, resource: u32, Limit { soft, hard }: Limit) -> io::Result<()> {
+        let limit = libc::rlimit { rlim_cur: soft, rlim_max: hard };
+        check_traced(self.tid)?;
+        // SAFETY: the kernel reads `limit`, and writes nothing through a null pointer.
+        let raise = || crate::check(unsafe { libc::prlimit(self.tid, resource, &limit, std::ptr::null_mut()) }.into());
+        Privilege::RaiseLimit.exercise(raise).map(drop)
     }
 
     pub(crate) fn even_if_undumpable<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {

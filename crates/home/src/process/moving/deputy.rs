@@ -23,6 +23,7 @@ use roam_protocol::ranges::{self, Ranges};
 use roam_stub::layout::{MAX_THREADS, SCRATCH, SCRIPT, ZONE};
 use roam_stub::vdso;
 
+use super::lowered_limits::FormerLimits;
 use super::retries::FailedReturns;
 use crate::calls::mailbox::Segment;
 use crate::calls::slot::Slot;
@@ -56,6 +57,7 @@ pub struct Deputy {
     pub failed_returns: FailedReturns,
     /// From the capture until the commit, during which they are stopped.
     cpu_timers: Option<CpuTimers>,
+    former_limits: FormerLimits,
 }
 
 impl Process {
@@ -73,6 +75,7 @@ impl Process {
             thread::abort_sequence(&tracee, tracee.rseq()?)?;
             step_out_of(&tracee, &vdso).await?;
         }
+        let former_limits = FormerLimits::of(&leader)?;
         let segment =
             self.job.mailboxes.install(&leader, site, &self.record.wakeup).await.context("making mailboxes")?;
         let deputy = self.deputy.insert(Deputy {
@@ -84,6 +87,7 @@ impl Process {
             untold: Ranges::new(),
             failed_returns: FailedReturns::default(),
             cpu_timers: None,
+            former_limits,
         });
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
@@ -210,6 +214,14 @@ impl Process {
 
     /// Maps the image's memory around the deputy's files. Returns where its pages may go; `empty` undoes this.
     pub async fn make_room(&mut self, image: &Image) -> anyhow::Result<Memory> {
+        let (thread, deputy) = (self.any_thread()?, self.deputy.as_ref().context("no deputy")?);
+        let lifted = deputy.former_limits.lift_for(image, &thread).await?;
+        let room = self.map_image(image).await;
+        lifted.put_back(&thread).await?;
+        room
+    }
+
+    async fn map_image(&mut self, image: &Image) -> anyhow::Result<Memory> {
         let (leader, deputy) = (self.any_thread()?, self.deputy.as_ref().context("no deputy")?);
         let mut tids: Vec<_> = image.threads.iter().map(|thread| thread.tid).collect();
         tids.sort();

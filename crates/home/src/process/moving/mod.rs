@@ -4,6 +4,7 @@
 //! the process running where it was. `steps` carries out the machine's actions, and `deputy` does their work at home.
 
 pub mod deputy;
+mod lowered_limits;
 mod precopy;
 mod retries;
 mod steps;
