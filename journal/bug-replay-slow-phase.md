@@ -10,17 +10,18 @@ One pace served the whole log, although only a part of the first run had been sl
 A thread's lead cannot be older than its last entry in the log, or the last moment at which all were at rest. The runner keeps track of that (`Progress::unchecked_since`), and the lower pace holds
 only from there until every thread has met the log again after the difference. The program now gets all of its samples.
 
-A second race extends the stretch to the end of the log, since there may be any number more. If no pace for the stretch helps, the whole log is slowed as before, so that no recovery is lost that used to work.
+A second race at first extended the stretch to the end of the log, so work between two races was still slowed. Each race now adds a stretch of its own, at the same pace, which takes one try. After six, the last goes on to the end.
+If no pace for the stretches helps, the whole log is slowed as before, so that no recovery is lost that used to work.
 
 ## What is left
-Work between two races, or during one, is still slowed. A pace for each race would take up to eight replays for each. An exact answer needs a count of each thread's instructions, which hosts cannot be relied on to have.
+Work during a race, or after the sixth of many, is still slowed. An exact answer needs a count of each thread's instructions, which hosts cannot be relied on to have.
 
 ## Test
-`work_outside_a_race_keeps_its_pace`. `tests/cases/replay-slow-phase` has the program, and also the one with two races, for which it is expected to fail.
+`work_outside_a_race_keeps_its_pace`. `tests/cases/replay-slow-phase` has the program, and also one with two races. `the_rest_of_a_log_with_many_races_is_slowed` is for the bound.
 
 ## Cost
-Protocol: a replay's plan and its progress each have a new field. A replay that cannot be exact may be made up to 19 times instead of ten.
+Protocol: a replay's plan and its progress each have a new field. A replay that cannot be exact may be made up to 25 times instead of ten.
 
 ## Attacks
 If the race's outcome is printed only after the worker has been joined, the stretch is not found and the whole log is slowed. The process is recovered, but with 47% of its samples, against 42% before the fix.
-So the fix does nothing for such a program, and does it no harm.
+So the fix does nothing for such a program, and does it no harm. `tests/cases/replay-hidden-race` shows that, and is expected to fail.

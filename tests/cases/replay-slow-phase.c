@@ -3,6 +3,7 @@
 //
 //   sample   samples until an alarm, for a second
 //   race     says after half a second whether a worker is done. That needs half as long, but is not done while `is_slowed`
+//   hidden   the same, but says so only after the worker has ended
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
@@ -36,14 +37,16 @@ static void *work(void *unused) {
     return NULL;
 }
 
-static void race(void) {
+static void race(int is_hidden) {
     pthread_t worker;
     is_over = is_done = 0;
     pthread_create(&worker, NULL, work, NULL);
     usleep(500000);
-    printf("done: %d\n", is_done);
+    int was_done = is_done;
+    if (!is_hidden) printf("done: %d\n", was_done);
     is_over = 1;
     pthread_join(worker, NULL);
+    if (is_hidden) printf("done: %d\n", was_done);
 }
 
 static void await(const char *file) {
@@ -58,7 +61,7 @@ int main(int count, char **arguments) {
     await("go");
     uint64_t samples = 0;
     for (int at = 1; at < count; at++) {
-        if (!strcmp(arguments[at], "race")) race();
+        if (strcmp(arguments[at], "sample")) race(!strcmp(arguments[at], "hidden"));
         else samples = sample_for_a_second();
     }
     puts("ready");

@@ -98,6 +98,9 @@ pub struct ReplayPlan {
     pub pages: Option<SealedPages>,
 }
 
+/// Each costs a try. The last goes on to the end of the log.
+const MOST_STRETCHES: usize = 6;
+
 /// What differs between the tries of one replay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manner {
@@ -105,9 +108,9 @@ pub struct Manner {
     pub signals_early: bool,
     /// How much of each `Entry::Computed` is waited for.
     pace_percent: u64,
-    /// Where the pace applies, if not to the whole log: from the first of these entries until every thread has met the log
-    /// after the second.
-    stretch: Option<(u64, u64)>,
+    /// Where the pace applies, if not to the whole log: from the first entry of each pair until every thread has met the log
+    /// after the second. There is one for each race that has been found, in the order of the log.
+    stretches: [Option<(u64, u64)>; MOST_STRETCHES],
     /// How the try at the next higher pace had ended.
     before: Progress,
 }
@@ -128,7 +131,8 @@ impl Progress {
 }
 
 impl Manner {
-    pub const FIRST: Self = Self { signals_early: false, pace_percent: 100, stretch: None, before: Progress::NONE };
+    pub const FIRST: Self =
+        Self { signals_early: false, pace_percent: 100, stretches: [None; MOST_STRETCHES], before: Progress::NONE };
     const LEAST_PACE_PERCENT: u64 = 25;
 
     /// For another host, which may be no faster than the one that was lost.
@@ -142,25 +146,32 @@ impl Manner {
 
     /// For a replay that has got so far.
     pub fn pace_percent_at(&self, Progress { entries, unchecked_since, .. }: Progress) -> u64 {
-        let is_within = self.stretch.is_none_or(|(from, until)| entries >= from && unchecked_since < until);
+        let is_within = self.stretches[0].is_none()
+            || self.stretches.iter().flatten().any(|&(from, until)| entries >= from && unchecked_since < until);
         if is_within { self.pace_percent } else { Self::FIRST.pace_percent }
     }
 
     /// For the try after one that has diverged. Work that is ended by time must get as far as it had. So the pace falls only
     /// while the host shows itself too fast for it, in steps so small that they take little more than the host's lead, and
-    /// only in the stretch that led to the difference, unless that does not help.
+    /// only in the stretches that led to differences, unless that does not help.
     pub fn next(self, progress: Progress) -> Option<Self> {
         let Progress { entries, unchecked_since, .. } = progress;
-        match self.stretch {
+        let (mut stretches, count) = (self.stretches, self.stretches.iter().flatten().count());
+        let stretch = (unchecked_since < entries).then_some((unchecked_since, entries));
+        match stretches.into_iter().flatten().last() {
             _ if !self.signals_early => Some(Self { signals_early: true, ..self }),
             None if self.is_slowed() => self.slower(progress),
             None => {
-                let stretch = (unchecked_since < entries).then_some((unchecked_since, entries));
-                Self { stretch, ..self }.slower(progress)
+                stretches[0] = stretch;
+                Self { stretches, ..self }.slower(progress)
             }
-            // A second race, of which there may be any number.
+            // A further race. If its stretch is not known, or there are too many, all the rest is slowed.
             Some((from, until)) if unchecked_since >= until => {
-                Some(Self { stretch: Some((from, u64::MAX)), before: progress, ..self })
+                match stretch.filter(|_| count < MOST_STRETCHES) {
+                    Some(stretch) => stretches[count] = Some(stretch),
+                    None => stretches[count - 1] = Some((from, u64::MAX)),
+                }
+                Some(Self { stretches, before: progress, ..self })
             }
             // A thread may show only later what it had seen of another's lead.
             Some(_) => self.slower(progress).or_else(|| self.at_full_pace().slower(progress)),
@@ -310,7 +321,18 @@ mod tests {
         let third = Manner::FIRST.next(racing(10, 20)).and_then(|it| it.next(racing(10, 20))).unwrap();
         assert_eq!(places.map(|place| third.pace_percent_at(place)), [100, 85, 85, 100]);
         let fourth = third.next(racing(30, 40)).unwrap();
-        assert_eq!(places.map(|place| fourth.pace_percent_at(place)), [100, 85, 85, 85]);
+        assert_eq!(places.map(|place| fourth.pace_percent_at(place)), [100, 85, 85, 100]);
+        assert_eq!([racing(30, 35), at(41, false)].map(|place| fourth.pace_percent_at(place)), [85, 100]);
+    }
+
+    #[test]
+    fn the_rest_of_a_log_with_many_races_is_slowed() {
+        let races = (0..8).map(|race: u64| racing(race.max(1) * 20, race.max(1) * 20 + 10));
+        let last = races.fold(Manner::FIRST, |manner, race| manner.next(race).unwrap());
+        assert_eq!(
+            [at(115, false), at(135, false), at(999, false)].map(|place| last.pace_percent_at(place)),
+            [100, 85, 85]
+        );
     }
 
     #[test]
