@@ -16,4 +16,4 @@ The parent is halted first, and its calls are followed until it has reaped the c
 `tests/cases/hung-disk-signal`, which now checks the status too; `hung-child-status`, with a parent at home and one away; and `hung-server-status`.
 
 ## Cost
-Each keeper reads `/proc/stat` once a second, and its running threads' `status` while the disk is busy. The end comes 4 to 5 s after the signal. A parent that never reaps such a child stays followed, which slows its calls.
+Each keeper reads `/proc/stat` once a second, and its running threads' `status` if the disk was busy twice in a row. The end comes 4 to 5 s after the signal. A parent that never reaps such a child stays followed, which slows its calls.

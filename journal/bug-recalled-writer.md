@@ -16,6 +16,7 @@ The process is still frozen if the kernel may write to the mapping without a cal
 
 ## Test
 `tests/cases/recalled-writer`, whose mapping is now also executable and has a written page. `written-during-return` checks that page after a load, a `readv`, an `madvise` and a fork.
+`recalled-large-writer` has written 16 MB, and is expected to fail.
 
 ## Cost
 Up to 8 MB in a runner, and a second filter on a body for each stale mapping.

@@ -34,10 +34,11 @@ const LONGEST_POLL: Duration = Duration::from_millis(250);
 
 /// Tells each process of a fatal signal that it has left untaken for two looks in a row.
 pub async fn find_stuck_threads(job: Rc<Job>) {
-    let mut earlier = Vec::new();
+    let (mut earlier, mut is_disk_busy) = (Vec::new(), false);
     loop {
         sleep(LOOK_GAP).await;
-        let may_hang = job.servers.are_mounted() || procfs::is_any_waiting_for_disk();
+        let was_disk_busy = std::mem::replace(&mut is_disk_busy, procfs::is_any_waiting_for_disk());
+        let may_hang = job.servers.are_mounted() || was_disk_busy && is_disk_busy;
         let (threads, mut stuck) = (if may_hang { job.tracer.running() } else { vec![] }, vec![]);
         for threads in threads.chunks(THREADS_AT_ONCE) {
             stuck.extend(threads.iter().filter_map(stuck_with_signal));
