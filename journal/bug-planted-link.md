@@ -34,3 +34,6 @@ Landlock's `MAKE_SYM` was tried as a cure. It kept the link from being made, but
 One narrower rule would hold whatever is renamed later: allow a link only if its target has no `..`, and is relative or lies in the job's or the system's folders. It was not built.
 It refuses the links of `node_modules/.bin` and of many archives. And a filter cannot read a target, so the keeper would have to make every link itself, or a second thread could change the target after the check.
 Nor would any rule for new links be enough. A job can rename a link that its user has made, such as `data -> ~/results.csv`, to `log`.
+
+Renaming such links when the job ends was weighed again, since that loses nothing. It would pass the case, but `(sleep 1; ln -s ...) &` gets round it, and it cannot tell a link that the user made meanwhile.
+A sound rule that allows `node_modules/.bin` exists: no link may climb above the job's folder. To hold it, the keeper would have to make every `symlink`, `link` and `rename` itself, search each renamed folder for links, and refuse `io_uring`. That was not built.

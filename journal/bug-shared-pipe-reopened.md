@@ -17,9 +17,15 @@ Something else would have to refuse the job alone. These ways were rejected, on 
 | another user ID for the job | its results would not belong to its user |
 | a relay | it was tried, and gave two readers the same bytes |
 
-One way is left, and has been tried only outside roam. A pipe of mode 0446 whose group is one that nobody has could be opened again for writing by the user, but not by a process of his that was in that group.
-So root would have to put every confined job into such a group. The keeper would write the job's `gid_map` in the middle of `confine`, with `CAP_SETGID`, and `setgroups` could no longer be denied there.
-The job's groups would then differ from the keeper's, which `FileCredentials::assume` refuses, and the file cache and direct writes depend on that. A writer that is itself confined would still fail.
+## What was tried
+**An extra group was built, and undone.** The pipe got mode 0446 and a group that nobody has. The keeper wrote the job's `gid_map` with `CAP_SETGID`, and the job added that group to its own. So the user could open the pipe for writing, and the job could not.
+`shared-pipe-reopened` and `confined-input-pipe` both passed.
+
+But `setgroups` then has to be allowed in a user namespace that the user owns. From outside the job, an ordinary user entered it with `setns`, dropped all his groups, and read a file of mode 0604 that barred his group.
+That gives every user of the machine a right that the kernel withholds on purpose, which is worse than an error with a message. It cannot be closed: `setgroups` can be denied only before `gid_map` is written, and a process can enter only a namespace that its user controls.
+A set-uid helper that only adds the group would be safe, but roam has none, and it would not work under `no_new_privs`.
+
+**fanotify** could let the keeper refuse the job's opens alone. A mark with `FAN_OPEN_PERM` can be put on a pipe, but on Linux 7.3 the open succeeded without an event.
 
 ## Test
 `tests/cases/shared-pipe-reopened`, which is expected to fail.
