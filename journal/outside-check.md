@@ -5,6 +5,34 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
+## At 6753109
+Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 383 faults, 2,912 processes, 2,850 moves seen. The last column names rows of the list.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 7000 small | 28 | 154 | 227 | 23 | 0 | 55% | nothing |
+| 7000 small `--recover` | 26 | 147 | 183 | 2 | 16 | 62% | nothing |
+| 7001 large | 17 | 175 | 26 | 11 | 0 | 56% | nothing |
+| 7001 large `--recover` | 16 | 63 | 30 | 3 | 11 | 51% | nothing |
+| 7002 brisk | 90 | 322 | 350 | 81 | 0 | 71% | nothing |
+| 7002 brisk `--recover` | 90 | 207 | 542 | 23 | 77 | 74% | nothing |
+| 7003 tight | 11 | 102 | 33 | 7 | 0 | 60% | nothing |
+| 7003 tight `--recover` | 11 | 89 | 34 | 1 | 8 | 63% | nothing |
+| 7004 mixed | 12 | 119 | 96 | 13 | 0 | 56% | nothing |
+| 7004 mixed `--recover` | 15 | 99 | 74 | 2 | 6 | 55% | nothing |
+| 7005 calm | 3 | 37 | 9 | 4 | 0 | 80% | nothing |
+| 7005 calm `--recover` | 3 | 37 | 23 | 0 | 3 | 85% | nothing |
+| 7006 crowd | 18 | 512 | 511 | 87 | 0 | 72% | nothing |
+| 7006 crowd `--recover` | 19 | 454 | 645 | 4 | 59 | 84% | nothing |
+| 7007 packed | 12 | 233 | 31 | 24 | 0 | 69% | nothing |
+| 7007 packed `--recover` | 12 | 162 | 36 | 3 | 12 | 60% | A2, P4 |
+
+`commands`: all 32 held.
+
+In 7007 `--recover` the kernel killed a held worker at a home of 1,200 MB, after 12.7 s. Most of that memory was one job's: workers that had been held for memory since 3.3 s, and whose moves to a node that was cut off had failed;
+a snapshot of 235 MB; and a guest of 244 MB that had come home for a `clone` at 12.0 s. At 12.3 s two more of its workers began to run and grow, and at 12.6 s the first worker of another job touched 150 MB that its parent had reserved.
+It is an instance of [the kills on a packed home](bug-packed-home-kills.md).
+
 ## At 840664f
 Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 405 faults, 3,747 processes, 3,043 moves seen. The last column names rows of the list.
 
