@@ -33,6 +33,24 @@ In 7007 `--recover` the kernel killed a held worker at a home of 1,200 MB, after
 a snapshot of 235 MB; and a guest of 244 MB that had come home for a `clone` at 12.0 s. At 12.3 s two more of its workers began to run and grow, and at 12.6 s the first worker of another job touched 150 MB that its parent had reserved.
 It is an instance of [the kills on a packed home](bug-packed-home-kills.md).
 
+Fourteen rows that the check does not reach were tried once each with scripts of their own. Two scripts, for L2 and S8, failed by flaws of their own, and were corrected and run again.
+
+| row | trial |
+|---|---|
+| B15 | 40 homes had three workers each, and four nodes fell idle together. Each had work within 1 s and got one process, and none left again in 45 s. That is an eighth of the brief's herd |
+| B16 | **broken:** a job of many calls took 1.7 times as long as on its home alone ([callers-slower](bug-callers-slower.md)) |
+| B18 | 500 processes of 50 MB ended rightly on eight nodes of 1 GB, with 433 moves. Larger jobs and clusters were not tried |
+| P8 | two bodies stood still from 10 s after their home's crash, and were gone 1 s after it was back |
+| L2 | eight workers of 250 MB on three nodes of 600 MB, and four with both hosts drained, ended rightly. Nobody was killed, and `roam why` gave the lack of memory as a reason |
+| L6 | **broken:** four loops of `find` took 1.6 times as long as without roam (the same file) |
+| M2 | guests took 0.97 of two cores of which one was reserved, stopped 3 s after the hours were changed to exclude them, and ended rightly. The keyboard and reserved memory were not tried |
+| S2 | while a user of a fourth node sent 1.9 million packets at three others, a job spread within 1 s and nothing was lost |
+| S4 | 112 attempts on another user's and root's files, processes and sockets had their native results at home, away, shuffled and under `--recover`, while that user's job read the files on the same host. A set-uid program gained nothing |
+| S6 | while one user held 1,000 silent connections, started 400 followers and waits, and kept asking for listings, another's `run`, `ps` and `jobs` took 1.7 s at most |
+| S7, S12 | random bytes were written into the runners of ten jobs, and into the keepers of ten. Those jobs were lost or killed, but for one, and both daemons and another user's guest went on. This is no aimed attack |
+| S8 | none of 124 attempts to reach the user's own files, processes and sockets succeeded in a confined job, at home, away, shuffled or under `--recover`. A `stat` of `/proc/PID/mem` was let pass |
+| S11 | a body shared no namespace with its host's daemon, and had an empty root. Three neighbours grew to 1,200 MB on a host of 800 MB, and nobody died |
+
 ## At 840664f
 Each run had six cores of its own, so that each node had 0.9 of one. Nothing was left out, and none was repeated. In all: 16 runs, 405 faults, 3,747 processes, 3,043 moves seen. The last column names rows of the list.
 

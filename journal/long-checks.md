@@ -1,0 +1,24 @@
+# The long checks under the stricter rules
+
+`make test` leaves these out. This is every run of them since [the checker's rules were tightened](stricter-checks.md). Each had cores of its own on a machine whose other cores ran other labs.
+None was shortened, except where the table says so.
+
+## At 6753109
+| command | cores | size | result |
+|---|---|---|---|
+| `make test-faults` | 4 | 54 tests, 29 minutes | all passed |
+| `make check-promises` | 6 | 1,193 faults, 13,942 moves seen, 18,807 processes | **failed**: `LossSeenInTime` broke 4, 1, 4 and 1 times in storms 1 to 4 ([starved-keeper](bug-starved-keeper.md)). No other rule broke, and the balance run was clean |
+| `make check-recovery` | 6 | 1,717 faults, 6,282 moves seen, 9,770 processes | passed. 1,077 of 1,113 losses were recovered; 33 were a third loss, two found no disk for their memory, and one had lost both copies of its image |
+| `make check-saturation` | 4 | ten minutes of each kind, on four nodes | passed, and nothing was lost. The slowest signals took 22.7 and 9.7 s. In the crowding run the hosts were only 77 to 81% busy |
+| `make check-large` | | | not run: it wants 50 GB |
+
+Storm 3 was run three more times, to find the cause of its failure:
+
+| program | cores | late losses |
+|---|---|---|
+| dc0dbba | 6 | 1 |
+| 6753109, with nine times the weight for keepers | 6 | 12 |
+| 6753109 | 8 | 1 |
+
+The last of these has another cause. From 174.8 to 178.7 s the keepers of all three homes that were running stood still, with nothing runnable there, and they went on together. So a child was declared lost 4 s late.
+Separate homes share only the machine's kernel and disk, so a stall of one of those is the likely cause. That is an inference: the record does not show what the keepers waited for.
