@@ -22,3 +22,6 @@ Storm 3 was run three more times, to find the cause of its failure:
 
 The last of these has another cause. From 174.8 to 178.7 s the keepers of all three homes that were running stood still, with nothing runnable there, and they went on together. So a child was declared lost 4 s late.
 Separate homes share only the machine's kernel and disk, so a stall of one of those is the likely cause. That is an inference: the record does not show what the keepers waited for.
+
+## At fb53afe
+`make demo` passed in a fresh clone, on eight cores, in under three minutes with the build. All 24 results were equal, and the speed-up was 6.1. The machine already had Rust and the Debian packages.
