@@ -23,5 +23,7 @@ Work during a race, or after the sixth of many, is still slowed. An exact answer
 Protocol: a replay's plan and its progress each have a new field. A replay that cannot be exact may be made up to 25 times instead of ten.
 
 ## Attacks
-If the race's outcome is printed only after the worker has been joined, the stretch is not found and the whole log is slowed. The process is recovered, but with 47% of its samples, against 42% before the fix.
-So the fix does nothing for such a program, and does it no harm. `tests/cases/replay-hidden-race` shows that, and is expected to fail.
+If the race's outcome is printed only after the worker has been joined, the stretch was not found and the whole log was slowed. The process was recovered, but with 47% of its samples, against 42% before the fix.
+Such a stretch now begins where the process last got a second thread (`Progress::threaded_since`, one more field), and the program got all of its samples in 13 runs of 14.
+In the other it got 42%, so `tests/cases/replay-late-outcome` is marked. The cause is not known. Probably an entry of computing fell between the join and the difference, which gives a short and useless stretch.
+That does not help if it has had another thread all along. `tests/cases/replay-hidden-race` shows that, and is expected to fail.

@@ -4,6 +4,7 @@
 //   sample   samples until an alarm, for a second
 //   race     says after half a second whether a worker is done. That needs half as long, but is not done while `is_slowed`
 //   hidden   the same, but says so only after the worker has ended
+//   idler    starts a thread that waits for good
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
@@ -49,6 +50,10 @@ static void race(int is_hidden) {
     if (is_hidden) printf("done: %d\n", was_done);
 }
 
+static void *idle(void *unused) {
+    for (;;) pause();
+}
+
 static void await(const char *file) {
     while (access(file, F_OK)) usleep(20000);
 }
@@ -61,7 +66,8 @@ int main(int count, char **arguments) {
     await("go");
     uint64_t samples = 0;
     for (int at = 1; at < count; at++) {
-        if (strcmp(arguments[at], "sample")) race(!strcmp(arguments[at], "hidden"));
+        if (!strcmp(arguments[at], "idler")) pthread_create(&(pthread_t){0}, NULL, idle, NULL);
+        else if (strcmp(arguments[at], "sample")) race(!strcmp(arguments[at], "hidden"));
         else samples = sample_for_a_second();
     }
     puts("ready");

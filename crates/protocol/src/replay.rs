@@ -122,12 +122,14 @@ pub struct Progress {
     pub entries: u64,
     /// The entry since which some thread had run without meeting the log. No thread's lead is older than that.
     pub unchecked_since: u64,
+    /// The entry at which the process last got a second thread. A lead that was seen and only later shown is no older.
+    pub threaded_since: Option<u64>,
     /// Its threads had run out of work sooner than the first time.
     pub was_ahead: bool,
 }
 
 impl Progress {
-    pub const NONE: Self = Self { entries: 0, unchecked_since: 0, was_ahead: false };
+    pub const NONE: Self = Self { entries: 0, unchecked_since: 0, threaded_since: None, was_ahead: false };
 }
 
 impl Manner {
@@ -162,11 +164,11 @@ impl Manner {
             _ if !self.signals_early => Some(Self { signals_early: true, ..self }),
             None if self.is_slowed() => self.slower(progress),
             None => {
-                stretches[0] = stretch;
+                stretches[0] = stretch.or(progress.threaded_since.map(|from| (from, entries)));
                 Self { stretches, ..self }.slower(progress)
             }
             // A further race. If its stretch is not known, or there are too many, all the rest is slowed.
-            Some((from, until)) if unchecked_since >= until => {
+            Some((from, until)) if unchecked_since >= until && entries > until => {
                 match stretch.filter(|_| count < MOST_STRETCHES) {
                     Some(stretch) => stretches[count] = Some(stretch),
                     None => stretches[count - 1] = Some((from, u64::MAX)),
@@ -294,11 +296,11 @@ mod tests {
 
     /// With every thread at the log.
     fn at(entries: u64, was_ahead: bool) -> Progress {
-        Progress { entries, unchecked_since: entries, was_ahead }
+        Progress { entries, unchecked_since: entries, threaded_since: None, was_ahead }
     }
 
     fn racing(unchecked_since: u64, entries: u64) -> Progress {
-        Progress { entries, unchecked_since, was_ahead: true }
+        Progress { entries, unchecked_since, threaded_since: None, was_ahead: true }
     }
 
     #[test]
@@ -323,6 +325,13 @@ mod tests {
         let fourth = third.next(racing(30, 40)).unwrap();
         assert_eq!(places.map(|place| fourth.pace_percent_at(place)), [100, 85, 85, 100]);
         assert_eq!([racing(30, 35), at(41, false)].map(|place| fourth.pace_percent_at(place)), [85, 100]);
+    }
+
+    #[test]
+    fn a_race_that_shows_only_later_is_looked_for_where_there_were_threads() {
+        let late = Progress { threaded_since: Some(10), ..at(20, true) };
+        let fourth = (0..3).fold(Manner::FIRST, |manner, _| manner.next(late).unwrap());
+        assert_eq!([9, 15, 25].map(|entries| fourth.pace_percent_at(at(entries, false))), [100, 72, 100]);
     }
 
     #[test]

@@ -49,6 +49,9 @@ pub struct Replay {
     previous: Option<Pid>,
     /// For each thread that has computed since its last entry, or the last rest: the first entry that paid for that.
     unchecked: HashMap<Pid, u64>,
+    /// The last entry at which it had only one thread, and the last such that more have followed.
+    alone_at: u64,
+    threaded_since: Option<u64>,
     /// Threads that wait for their turn.
     waiting: HashMap<Pid, Asking>,
     /// The requests that would have gone home. One counts for as long as its thread has a call.
@@ -102,6 +105,8 @@ impl Replay {
             first_since_ns,
             previous: None,
             unchecked: HashMap::new(),
+            alone_at: 0,
+            threaded_since: None,
             has_timer_expired: Cell::new(false),
             trouble: None,
             waiting,
@@ -130,7 +135,7 @@ impl Replay {
     fn position(&self) -> Progress {
         let entries = self.taken();
         let unchecked_since = self.unchecked.values().copied().min().unwrap_or(entries);
-        Progress { entries, unchecked_since, was_ahead: self.pacer.is_ahead() }
+        Progress { entries, unchecked_since, threaded_since: self.threaded_since, was_ahead: self.pacer.is_ahead() }
     }
 
     fn taken(&self) -> u64 {
@@ -280,7 +285,12 @@ impl Body {
 
     /// Returns false if the body has yet to get there.
     async fn take_entry(&mut self) -> anyhow::Result<bool> {
-        let replay = self.replayed()?;
+        let (is_alone, replay) = (self.threads.len() == 1, self.replayed()?);
+        if is_alone {
+            replay.alone_at = replay.taken();
+        } else {
+            replay.threaded_since = Some(replay.alone_at);
+        }
         match replay.entries.front() {
             None if replay.supply == Supply::Exhausted => self.end_replay().await.map(|()| true),
             None => {
