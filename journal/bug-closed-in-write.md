@@ -25,5 +25,5 @@ A watched write of a threaded process at home takes a look at its descriptor, an
 and its `/proc/PID/syscall` shows `pause`. While a deputy's write has such a duplicate, that process's calls all go through the tracing thread.
 
 ## What is left
-Other calls still look their descriptors up again: reads, `sendmsg`, writes to a terminal or a socket with a timeout, and at home a write of at most 4 KiB, which no filter shows.
+Other calls still look their descriptors up again: reads, `sendmsg`, and writes to a terminal or a socket with a timeout.
 So does any write of a process with a seccomp filter of its own, and one to another user's pipe that has a name, or on Linux before 6.4.

@@ -9,7 +9,7 @@ The woken thread leaves its call without a stop if another takes the signal ([th
 ## Fix
 A process gets a further filter as its second thread is born, or as it comes home with several, and its transfers then stop at their entry and exit. A filter sees no descriptors, and watching
 every read and write would slow too many programs, so there are three (`abi/src/filter/transfers.rs`): large and vectored transfers; all writes, once the process has a terminal or a TCP socket;
-and reads too, once it has a socket with a timeout. The keeper looks at the descriptors once, and after that the filter shows the calls that make such ones.
+and reads too, once it has a socket with a timeout. The first two [have since become one](bug-killed-but-writes.md). The keeper looks at the descriptors once, and after that the filter shows the calls that make such ones.
 
 [Long reads, and a process with a seccomp filter of its own](bug-unwatched-calls.md), were mended later. The 256 calls stay for those in [the known issues](../docs/known-issues.md).
 

@@ -1,13 +1,13 @@
 //! The calls that a threaded process at home stops at, besides those of the job's filter.
 //!
-//! Which small transfers a wake-up can cut short depends on their descriptors, and a filter cannot see those. So there are
-//! three filters, and a process wears the next as soon as it may have a descriptor that needs it. A fourth is for long reads.
+//! Which reads a wake-up can cut short depends on their descriptors, and a filter cannot see those. So there are two filters,
+//! and a process wears the second as soon as it may have a descriptor that needs it. A third is for long reads.
 
 use std::ops::Range;
 
-use libc::{AF_INET, AF_INET6, MSG_DONTWAIT, MSG_WAITALL, PIPE_BUF, SOCK_STREAM, SOL_SOCKET};
+use libc::{MSG_DONTWAIT, MSG_WAITALL, SOL_SOCKET};
 use linux_raw_sys::general::*;
-use linux_raw_sys::net::{SO_RCVTIMEO_NEW, SO_RCVTIMEO_OLD, SO_SNDBUF, SO_SNDTIMEO_NEW, SO_SNDTIMEO_OLD};
+use linux_raw_sys::net::{SO_RCVTIMEO_NEW, SO_RCVTIMEO_OLD, SO_SNDTIMEO_NEW, SO_SNDTIMEO_OLD};
 
 use super::compile::{Decision, Instruction, compile};
 use super::{ALLOW, TRACE};
@@ -20,9 +20,7 @@ use crate::rule::Test;
 pub enum Transfers {
     #[default]
     None,
-    /// Those that go in several parts even through a pipe or a Unix socket.
-    Large,
-    /// A terminal or a TCP socket may take a part of any write.
+    /// Any write may go in parts, or overtake a fatal signal. With them come the other calls that wait until they are complete.
     Writes,
     /// On a socket with a timeout, a call that is woken fails with EINTR. A terminal's read that waits for several bytes
     /// returns those that it has.
@@ -31,7 +29,6 @@ pub enum Transfers {
 
 const SETS_MODES: Test =
     is!(1: libc::TCSETS, libc::TCSETSW, libc::TCSETSF, libc::TCSETS2, libc::TCSETSW2, libc::TCSETSF2);
-const SOCKET_TYPE: u32 = 0xf;
 /// `getrandom` looks out for signals only in longer requests.
 const WHOLE_RANDOM_BYTES: u64 = 256;
 
@@ -75,6 +72,11 @@ pub fn ends_threads(nr: u64) -> bool {
     [__NR_exit_group, __NR_execve, __NR_execveat].contains(&(nr as u32))
 }
 
+/// Whether the call is one of those shown that send bytes.
+pub fn is_output(nr: u64) -> bool {
+    [__NR_write, __NR_writev, __NR_pwritev2, __NR_sendto, __NR_sendmsg, __NR_sendmmsg].contains(&(nr as u32))
+}
+
 pub fn is_transfer(nr: u64) -> bool {
     transfer(nr as u32, Transfers::All).is_some()
 }
@@ -92,10 +94,9 @@ pub fn transfers_after(nr: u64, args: &[u64; 6]) -> Transfers {
 
 fn transfer(nr: u32, watched: Transfers) -> Option<Decision> {
     let from = |least| if watched >= least { TRACE } else { ALLOW };
-    let write = Decision::at_least(2, PIPE_BUF as u64 + 1, TRACE, from(Transfers::Writes));
     Some(match nr {
-        _ if nr == __NR_write => write,
-        _ if nr == __NR_sendto => Decision::when(has!(3: MSG_DONTWAIT), ALLOW, write),
+        _ if nr == __NR_write => TRACE,
+        _ if nr == __NR_sendto => Decision::when(has!(3: MSG_DONTWAIT), ALLOW, TRACE),
         _ if nr == __NR_sendmsg => Decision::when(has!(2: MSG_DONTWAIT), ALLOW, TRACE),
         _ if nr == __NR_sendmmsg || nr == __NR_recvmmsg => Decision::when(has!(3: MSG_DONTWAIT), ALLOW, TRACE),
         _ if nr == __NR_recvfrom => Decision::when(has!(3: MSG_WAITALL), TRACE, from(Transfers::All)),
@@ -112,22 +113,10 @@ fn transfer(nr: u32, watched: Transfers) -> Option<Decision> {
 
 fn widening_rule(nr: u32) -> &'static Rule<Transfers> {
     const NONE: Rule<Transfers> = Always(Transfers::None);
-    const WRITES: Rule<Transfers> = Always(Transfers::Writes);
-    const STREAM: Rule<Transfers> = cases! { is!(1 & SOCKET_TYPE => SOCK_STREAM) => WRITES, else NONE };
-    const SOCKET: Rule<Transfers> = cases! { is!(0: AF_INET, AF_INET6) => STREAM, else NONE };
     const OPTION: Rule<Transfers> = cases! {
         is!(2: SO_RCVTIMEO_OLD, SO_SNDTIMEO_OLD, SO_RCVTIMEO_NEW, SO_SNDTIMEO_NEW) => Always(Transfers::All),
-        is!(2: SO_SNDBUF) => WRITES,
         else NONE,
     };
     const SETSOCKOPT: Rule<Transfers> = cases! { is!(1: SOL_SOCKET) => OPTION, else NONE };
-    // Whoever opens a terminal sets it up, or unlocks it.
-    const IOCTL: Rule<Transfers> =
-        cases! { is!(1: libc::TCSETS, libc::TCSETSW, libc::TCSETSF, libc::TIOCSPTLCK) => WRITES, else NONE };
-    match nr {
-        _ if nr == __NR_socket => &SOCKET,
-        _ if nr == __NR_setsockopt => &SETSOCKOPT,
-        _ if nr == __NR_ioctl => &IOCTL,
-        _ => &NONE,
-    }
+    if nr == __NR_setsockopt { &SETSOCKOPT } else { &NONE }
 }

@@ -10,7 +10,7 @@ use roam_os::procfs::{Fields, Stat};
 use roam_protocol::Pid;
 use tokio::time::Instant;
 
-use super::thread::Threads;
+use super::thread::{Thread, Threads};
 use crate::job::Job;
 use crate::trace::disposition::Action;
 
@@ -79,7 +79,22 @@ fn accepts(status: &Fields, signal: i32) -> bool {
     status.number("SigBlk", 16) & signal_bit(signal) == 0 && !matches!(status.all("State").next(), Some("Z" | "X"))
 }
 
-/// For a thread that is about to end the others, by an exit or an exec, or that has forked: a signal that natively would have ended them all by now.
+/// For a native thread that is entering a call afresh: whether `overdue_signal` may find one that was sent to the whole process.
+/// This reads one thread's status rather than all.
+pub fn has_untaken_signal(job: &Job, threads: &Threads, tid: Pid) -> bool {
+    let is_native = |thread: &Thread| thread.slot.is_none() && thread.resumed.is_none() && threads.has_rivals(thread);
+    if !threads.get(&tid).is_some_and(is_native) {
+        return false;
+    }
+    // In this order, since a signal that leaves the queue meanwhile has stopped its thread by the time that it is seen gone.
+    Fields::of(tid.0, "status").is_ok_and(|status| status.number("ShdPnd", 16) != 0)
+        || threads.values().filter(|thread| thread.tracee.tid() != tid.0).any(|thread| {
+            job.tracer.collect(thread.tracee.tid());
+            thread.tracee.signal_in_hand().or(thread.fatal_signal).is_some()
+        })
+}
+
+/// For a thread that is about to write or to end the others, by an exit or an exec, or that has forked: a signal that natively would have ended them all by now.
 pub fn overdue_signal(job: &Job, threads: &Threads, tid: Pid, awaited_signals: u64) -> Option<i32> {
     let group = threads.get(&tid).filter(|thread| threads.has_rivals(thread))?.group;
     // In this order, since a signal that leaves a queue meanwhile has stopped its thread by the time that it is seen gone.

@@ -20,8 +20,8 @@ use roam_os::tracee::Tracee;
 use roam_protocol::marshal::MAX_SIZE;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, Statx};
+use rustix::net::SocketType;
 use rustix::net::sockopt::{self, Timeout};
-use rustix::net::{AddressFamily, SocketType};
 
 use super::control::Control;
 use super::fuse;
@@ -35,8 +35,6 @@ const NULL_DEVICE: u32 = 3;
 const MOST_BYTES: u64 = (1 << 31) - PAGE;
 const MOST_VECTORS: u64 = libc::UIO_MAXIOV as u64;
 const MESSAGE_LEN: u64 = size_of::<mmsghdr>() as u64;
-/// A Unix socket splits a write at a little under half its buffer.
-const ROOMY_BUFFER_BYTES: usize = 4 * libc::PIPE_BUF;
 
 /// An address and a length.
 type Buffer = (u64, u64);
@@ -79,7 +77,7 @@ pub struct AtRisk {
 impl AtRisk {
     /// Going by the descriptors that it has now.
     pub fn of(thread: &Tracee) -> io::Result<Self> {
-        let least = Self { transfers: Transfers::Large, long_reads: false };
+        let least = Self { transfers: Transfers::Writes, long_reads: false };
         Ok(thread.task()?.descriptors()?.fold(least, |at_risk, number| at_risk.with_descriptor(thread, number)))
     }
 
@@ -91,11 +89,9 @@ impl AtRisk {
             return Self { long_reads: self.long_reads || file.stx_rdev_minor != NULL_DEVICE, ..self };
         }
         let is_of_records = || (Transfer { nr: SYS_read, ..write }).raw_read().is_some_and(|read| read.least_bytes > 1);
-        self.with(match is_device {
-            true if is_of_records() => Transfers::All,
-            true => Transfers::Writes,
-            false => kind_of(file).is_socket().then(|| write.socket()).flatten().map_or(Transfers::None, at_risk_on),
-        })
+        let needs_all =
+            is_device && is_of_records() || kind_of(file).is_socket() && write.socket().is_some_and(has_timeout);
+        if needs_all { self.with(Transfers::All) } else { self }
     }
 
     pub fn with(self, transfers: Transfers) -> Self {
@@ -107,16 +103,10 @@ impl AtRisk {
     }
 }
 
-fn at_risk_on(socket: OwnedFd) -> Transfers {
-    let has_timeout = |direction| sockopt::socket_timeout(&socket, direction).is_ok_and(|it| it.is_some());
-    let is_roomy = sockopt::socket_send_buffer_size(&socket).is_ok_and(|bytes| bytes >= ROOMY_BUFFER_BYTES);
-    let takes_whole = is_roomy && sockopt::socket_domain(&socket) == Ok(AddressFamily::UNIX)
-        || sockopt::socket_type(&socket) != Ok(SocketType::STREAM);
-    match has_timeout(Timeout::Recv) || has_timeout(Timeout::Send) {
-        true => Transfers::All,
-        false if takes_whole => Transfers::None,
-        false => Transfers::Writes,
-    }
+fn has_timeout(socket: OwnedFd) -> bool {
+    [Timeout::Recv, Timeout::Send]
+        .into_iter()
+        .any(|it| sockopt::socket_timeout(&socket, it).is_ok_and(|it| it.is_some()))
 }
 
 impl<'a> Transfer<'a> {

@@ -29,7 +29,7 @@ use roam_stub::code;
 use crate::calls::slot::Review;
 use crate::process::Process;
 use crate::process::ignored_signals::withhold_exit_signal;
-use crate::process::kills::{Kill, overdue_signal};
+use crate::process::kills::{Kill, has_untaken_signal, overdue_signal};
 use crate::process::life::deaths::FatalSignal;
 use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::{State, Thread};
@@ -294,7 +294,9 @@ impl Process {
     /// Whether the thread must not make this call, because it would overtake a fatal signal. The process is then dealt that.
     pub fn dies_instead(&mut self, tid: Pid, nr: u64) -> bool {
         let awaited_signals = self.record.facts.borrow().awaited_signals;
-        let overdue = filter::ends_threads(nr).then(|| overdue_signal(&self.job, &self.threads, tid, awaited_signals));
+        let is_late =
+            filter::ends_threads(nr) || filter::is_output(nr) && has_untaken_signal(&self.job, &self.threads, tid);
+        let overdue = is_late.then(|| overdue_signal(&self.job, &self.threads, tid, awaited_signals));
         let Some(signal) = overdue.flatten() else { return false };
         self.fatal_signal.get_or_insert(FatalSignal(self.threads[&tid].group, signal));
         true
