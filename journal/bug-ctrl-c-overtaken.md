@@ -16,6 +16,9 @@ would be interrupted between the length of a message and its body, and would lea
 ## Test
 `tests/cases/ctrl-c-overtaken`. `ctrl-c-hangs-pool` and `ctrl-c-miscounted` guard the delay itself.
 
+With three labs on four cores, the first of those then hung once in ten runs. The likely cause is that a worker's two reads, which now wait for the tracing thread, outlasted the pause that is taken for the end of its accesses.
+So a read that does not end the delay now counts as an access.
+
 ## Cost
 During the delay, that process's calls all go through the tracing thread.
 

@@ -171,7 +171,12 @@ impl Process {
     /// For a call that has this result. Returns true if that has to wait, so as to travel with the signal.
     pub fn sends_ctrl_c_first(&mut self, tid: Pid, result: i64) -> io::Result<bool> {
         let Some(delayed) = self.ctrl_c.delayed.as_mut() else { return Ok(false) };
-        if self.threads.slot(tid)?.posted.as_ref().is_none_or(|call| delayed.admits(call, result)) {
+        let Some(call) = self.threads.slot(tid)?.posted.as_ref() else { return Ok(false) };
+        if delayed.admits(call, result) {
+            // It may be in the middle of a message, or about to release its lock, however long its calls have taken.
+            if call.packet.nr() == libc::SYS_read as u64 {
+                self.ctrl_c.note_access();
+            }
             return Ok(false);
         }
         self.end_ctrl_c_delay()?;
