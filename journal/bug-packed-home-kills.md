@@ -38,7 +38,7 @@ All six are older than the rise. The likeliest reason for that is the third: sin
 - **On a full home, a signal that has just woken a held process runs only its handler** (`home/src/process/stops/wakes.rs`). Placement is not told of that. Otherwise each tick would begin the
   process's wait anew, and a job that has nowhere to go would never reach its last resort.
 
-With these changes, the same four seeds had no kill.
+With these changes, the same four seeds had no kill. Of five more, one had a single kill, which had [a further cause](bug-grown-in-return.md). These runs had the same logging, and six cores.
 
 ## A limit that stalls instead of killing
 That would need no samples, but it would have mended none of these: what it stalls must still be moved or given room, and a return is written by the keeper itself.
@@ -47,6 +47,7 @@ It also needs a cgroup for the job, [which was weighed](bug-home-filled-at-once.
 ## Tests
 `tests/cases/returns-fill-home`, `recall-fills-home`, `second-job-kills` and `timer-fills-home`, each of which had a kill before the fix.
 `a_process_that_fills_its_home_while_it_leaves_is_held` is in `crates/sched/tests/full_home.rs`.
+Each case passed 10 times in 10. On cgroup v2, in an emulated machine, `second-job-kills` passed its one run, and so did `returns-fill-home` and `timer-fills-home` at half the sizes.
 
 ## Cost
 - Claims and grants have new fields, so the protocol has changed.

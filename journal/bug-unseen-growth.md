@@ -3,13 +3,20 @@
 **Open.**
 
 ## How it shows
-Workers fill their home through one large `readv`, or by touching memory long after they reserved it, and the kernel kills one.
+Workers fill their home by touching memory long after they reserved it, and the kernel kills one. So it did when they filled it with one large `readv`, which [has been mended](bug-vectored-read-kills.md).
 
 ## Cause
-Neither is granted beforehand, and a core can fill home's last memory between two samples.
+No call comes before such a store, and a core can fill home's last memory between two samples.
 
 ## What was tried
-[late-sampled-growth](bug-late-sampled-growth.md) has other kinds of growth granted first. Nothing was tried for these two.
+Samples came as often as a core of 8 GB/s demands: every 59 ms on an empty home of 1 GB, in which a core has been seen to fill 1.3 GB of huge pages. They now come four times as often while the job's
+processes at home have more untouched memory than home has room (`time_to_fill_home` in `sched/src/job/mod.rs`). That costs those samples.
+
+This rests on that sum, and not on a run. The case passed 3 times in 3 afterwards, but 20 rounds of its stores after a sleep of 1.5 s had no kill either before or after.
+A keeper that is 30 ms late still loses, so the case stays marked.
+
+Stopping the process without the keeper was weighed, and not built. A cgroup's limit has [its faults](bug-late-growth.md). A counter of page faults can raise SIGTRAP,
+but a program that blocks that signal would not be stopped, and could find it pending.
 
 ## Test
-`tests/cases/unseen-growth`, which is expected to fail.
+`tests/cases/unseen-growth`, which is expected to fail. `a_reservation_that_could_fill_home_is_sampled_before_a_fast_core_can_touch_it` in `crates/sched/tests/full_home.rs` checks the pace.

@@ -2,6 +2,7 @@
 //   plain    does no more
 //   ticking  begins once the file `go` exists, and grows at 1 GB/s at most under a timer of 20 ms
 //   call     once `go` exists, makes a call that works only at home, and ends
+//   swelling the same, but takes twice as much again just before that call
 //   sharing  once `go` exists, uses shared memory far too often to gain from being away, and says so
 //   mapping  maps the file `table`, and ends once that has changed
 #include <fcntl.h>
@@ -22,6 +23,12 @@ static void await(const char *file) {
 
 static void on_tick(int signal) {}
 
+static void swell(size_t bytes) {
+    void *more = mmap(NULL, bytes, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    madvise(more, bytes, MADV_HUGEPAGE);
+    memset(more, 1, bytes);
+}
+
 int main(int argc, char **argv) {
     const char *way = argv[1];
     size_t bytes = atol(argv[2]) << 20;
@@ -41,8 +48,10 @@ int main(int argc, char **argv) {
     }
     volatile char *table = strcmp(way, "mapping") ? NULL : mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);
     dprintf(1, "%d\n", getpid());
-    if (strcmp(way, "call") == 0) {
+    if (strcmp(way, "call") == 0 || strcmp(way, "swelling") == 0) {
         await("go");
+        if (strcmp(way, "swelling") == 0)
+            swell(2 * bytes);
         munlock((void *)memory, PAGE);
         // Another return that was begun with this one is over by then.
         return sleep(2);

@@ -130,3 +130,13 @@ fn a_process_that_fills_its_home_while_it_leaves_is_held() {
     }
     assert!(leaving.is_some_and(|pid| scheduler.is_held(pid)));
 }
+
+#[test]
+fn a_reservation_that_could_fill_home_is_sampled_before_a_fast_core_can_touch_it() {
+    let mut scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 1, HOME_BYTES);
+    for now in (1..30).map(|step| STEP * step) {
+        scheduler.sampled(Pid(0), Sample { at: now, untouched_bytes: Some(2 * HOME_BYTES), ..Sample::default() });
+        decide(&mut scheduler, now, 1, HOME_BYTES);
+    }
+    assert!(scheduler.tick_period().as_secs_f64() * 24e9 < HOME_BYTES as f64 / 2.0, "{:?}", scheduler.tick_period());
+}

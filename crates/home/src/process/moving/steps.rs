@@ -7,13 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use roam_faults::point;
 use roam_protocol::image::Image;
-use roam_protocol::link::{News, Order, Plan, Step, Transfer};
+use roam_protocol::link::{News, Order, Plan, Report, Step, Transfer};
 use roam_protocol::migrate::{Event, Place};
 use roam_protocol::{Epoch, ranges};
 use tokio::time::Instant;
 
 use super::deputy;
 use super::retries::Delay;
+use super::transit::Cause;
 use crate::calls::slot::Progress;
 use crate::link::RemoteBody;
 use crate::process::Process;
@@ -160,12 +161,26 @@ impl Process {
         } else if let Some(recall) = self.recall.as_ref().filter(|_| self.record.next().is_some()) {
             bail!(recall.reason.clone());
         }
+        self.confirm_size(bytes).await?;
         self.transit().copies = self.deputy.as_ref().context("no deputy")?.copies.clone();
         let (wants_round, resident_bytes) = (self.wants_round(bytes), self.record.resident_bytes());
         let (pid, transit) = (self.pid, self.transit());
         tracing::debug!(%pid, bytes, wants_round, frozen = ?transit.frozen_since().map(|at| at.elapsed()), "an image");
         (transit.image, transit.resident_bytes) = (Some(Rc::new(image)), resident_bytes);
         Ok(Some(Event::Frozen { wants_round }))
+    }
+
+    /// A recalled process was given room for the size in its host's last report, and may have grown much since then.
+    async fn confirm_size(&mut self, bytes: u64) -> anyhow::Result<()> {
+        let transit = self.transit();
+        let is_first = matches!(transit.cause, Cause::Recall(_)) && !transit.rounds.have_begun();
+        let Some(body) = self.record.live().filter(|_| is_first) else { return Ok(()) };
+        body.report.update(|report| Report { resident_bytes: report.resident_bytes.max(bytes), ..report });
+        self.job.sample(&self.record);
+        if !self.placing.may_return().await {
+            bail!(Delay("it has outgrown the room that its home had for it".to_owned()));
+        }
+        Ok(())
     }
 
     pub async fn build(&mut self, is_round: bool) -> NextEvent {

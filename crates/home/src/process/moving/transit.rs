@@ -78,7 +78,7 @@ pub struct Transit {
     /// A round is over, and the halt waits until this time for the end of a vfork.
     pub halt_by: Option<Instant>,
     pub failure: Option<anyhow::Error>,
-    cause: Cause,
+    pub cause: Cause,
     from: NodeId,
     carrying: Option<(JoinSet<io::Result<u64>>, Arc<Memory>)>,
     sending_since: Option<Instant>,
