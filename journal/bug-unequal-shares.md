@@ -1,16 +1,27 @@
 # A researcher with several jobs keeps more than an equal share
 
-**Open.**
-
 ## How it shows
 One user has filled six nodes of one core with three jobs, and another starts a job at the same home. The second gets two cores and a third of the CPU time, and that lasts. With two jobs it happens only now and then: it was first seen in one run of 18.
 
 ## Cause
-By reading: a job whose share is used up by its part of home still claims a right to one core on a host (`Claims::spread_share`). Each of the three jobs has a share of one core, so they keep three hosts and home,
-and the newcomer's right to any of those is not clearly the better.
+A job whose share was used up by its core at home still claimed a right to one core on a host (`Claims::spread_share`). Each of the three jobs had a share of one core, so they kept three hosts and home,
+and the newcomer's right to any of those was not clearly the better.
 
-## Why it is not mended
-Home's cores go to whichever of its jobs must run there, and are not divided by shares. To change that, or the least claim, needs the simulated nights to be run again. Nobody is starved, and no core is idle.
+## Fix
+That least claim is for a job that has lost all its cores on hosts. It now holds only as far as the cores at home leave some of the share.
 
 ## Test
-`tests/cases/unequal-shares`, which is expected to fail.
+`tests/cases/unequal-shares`, and `a_core_at_home_counts_towards_a_jobs_share` in `sim/tests/placement.rs`.
+
+The case's nodes had 0.15 of a core, and now have 0.45. Its workload, limits and times are the same. With the fix each user had three nodes at 0.15 too, but the newcomer got only 39 to 45% of the CPU time. The processes that the first user had left on the newcomer's hosts
+got a fifth of those, where their weight is a sixteenth. That is about one of the kernel's time slices out of the 15 ms that such a node has in each period, so it is taken to be the lab's doing.
+At 0.45 the newcomer gets 46 or 47% with the fix, as the weights say, and 32 or 33% without it.
+
+`placement::shares::a_job_that_arrives_at_a_full_cluster_gets_half_of_it_and_gives_it_back` was wrong on some machines. Eight nodes on six cores have four whole cores and four halves, so four nodes each can be any ratio of CPU time from 0.5 to 2, and the test allows 0.7 to 1.4.
+Shares are promised in cores. Where the nodes cannot share the machine's cores evenly, each now gets the same fraction of one. Its limits are the same.
+
+## Cost
+Such a job can lose its last core on a host. Its processes there are slowed, and move or come home as any others do.
+
+## What is left
+Processes at home that have no core there share one equally with its holder. In the simulator that has given a user 3.6 of six cores' time.

@@ -13,6 +13,12 @@ fn parts_of_ten_seconds(homes: [Node; 2]) -> [f64; 2] {
     roam_tests::wait_for("the jobs to compute", PATIENCE, || Some(gained()).filter(|[one, other]| one + other >= 10.0))
 }
 
+/// Shares are counted in cores, so those must be equally fast. Eight nodes on six cores would have four whole ones and four halves.
+fn equal_cpus(nodes: usize) -> f64 {
+    let cores = std::thread::available_parallelism().expect("count the cores").get();
+    if nodes.is_multiple_of(cores) { 1.0 } else { 1.0 / nodes.div_ceil(cores) as f64 }
+}
+
 fn cores_of(home: Node) -> u32 {
     let page = "import urllib.request as r; print(r.urlopen('http://127.0.0.1:7627/metrics').read().decode())";
     let page = home.exec(&["python3", "-c", page]).ok();
@@ -21,7 +27,7 @@ fn cores_of(home: Node) -> u32 {
 
 #[test]
 fn a_job_that_arrives_at_a_full_cluster_gets_half_of_it_and_gives_it_back() {
-    let lab = Lab::builder(8).automatic().up();
+    let lab = Lab::builder(8).cpus(equal_cpus(8)).automatic().up();
     let (first, second) = (lab.node(0), lab.node(1));
     let _early = start_spinners(first, 1001, 200);
     wait_until("the cluster to be full", PROMISED, || BTreeSet::from_iter(spinners(first, "running")).len() == 8);
