@@ -11,7 +11,7 @@ Coming back from the disk adds no mapping and no size, so neither `max_map_count
 Under strict overcommit, a step is made only while 256 MB are left to commit, and is otherwise tried again later.
 
 ## Test
-`tests/cases/no-disk-kills`, which has passed five times in five. What is left under strict overcommit has [a case of its own](bug-strict-overcommit.md).
+`tests/cases/no-disk-kills`, which has passed five times in five. The rule for strict overcommit has since been [replaced](bug-strict-overcommit.md).
 
 On cgroup v2, in an emulated machine and with longer time limits, it passed its one run.
 

@@ -13,14 +13,6 @@ pub struct Policy {
     pub map_count: u64,
 }
 
-/// More than the kernel keeps back for root and for a user's recovery, with room for what others take in a moment.
-const AMPLE_BYTES: u64 = 256 << 20;
-
-/// Whether memory that a process unmaps now can be mapped again at once.
-pub fn can_map_again() -> bool {
-    !Policy::read().is_strict || procfs::meminfo("Committed_AS:") + AMPLE_BYTES <= procfs::meminfo("CommitLimit:")
-}
-
 impl Policy {
     pub fn read() -> Self {
         const ALWAYS: u64 = 1;

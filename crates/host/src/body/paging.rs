@@ -7,6 +7,8 @@
 //! A mapping goes from its end downwards, and keeps its first page. It comes back by growing that page with `mremap`, and
 //! so has all its flags again, and no seam.
 //!
+//! Under strict overcommit the kernel may refuse any new mapping. There the old one stays until the new one exists.
+//!
 //! After a fork two bodies map the file, so neither may change it. Each goes on with a new one, by way of which the old chunks come back.
 
 use std::fs::File;
@@ -22,7 +24,7 @@ use roam_image::memory::{self, span};
 use roam_image::script::{self, Script};
 use roam_os::disk::DiskFile;
 use roam_os::maps::{self, Region};
-use roam_os::overcommit;
+use roam_os::overcommit::Policy;
 use roam_os::tracee::Tracee;
 use roam_protocol::ranges::{self, Ranges};
 
@@ -57,6 +59,8 @@ pub(super) struct PageFile {
     whole_bytes: u64,
     /// The end of the heap, if that is among the chunks.
     pub heap_end: Option<u64>,
+    /// Whether the host has strict overcommit.
+    is_strict: bool,
 }
 
 #[derive(Clone)]
@@ -72,14 +76,18 @@ struct Chunk {
 impl PageFile {
     fn new(session: &Rc<Session>, name: String, body: &Tracee, whole_bytes: u64) -> anyhow::Result<Self> {
         let (pagemap, mut chunks, mut offset) = (body.task()?.pagemap()?, Vec::new(), 0);
-        let (mut heap_end, mut may_fork) = (None, true);
+        let (mut heap_end, mut may_fork, is_strict) = (None, true, Policy::read().is_strict);
         let can_go = |region: &Region| {
             region.inode == 0 && region.has_own_pages && !STAYING_FLAGS.iter().any(|flag| region.has_flag(flag))
         };
         for region in memory::regions(body)?.into_iter().filter(can_go) {
             let movable = region.range.start + PAGE..region.range.end;
             let pages = maps::own_pages(&pagemap, movable.clone(), true)?;
-            for span in divide(movable, &pages).into_iter().rev().filter(|_| ranges::bytes(&pages) >= LEAST_BYTES) {
+            // A chunk is then committed twice for a moment, holes and all.
+            let counted = if is_strict && region.has_flag("ac") { std::slice::from_ref(&movable) } else { &pages };
+            for span in
+                divide(movable.clone(), counted).into_iter().rev().filter(|_| ranges::bytes(&pages) >= LEAST_BYTES)
+            {
                 let pages = ranges::intersect(std::slice::from_ref(&span), &pages);
                 let next_offset = offset + (span.end - span.start);
                 chunks.push(Chunk { span, offset, pages, protection: region.protection });
@@ -87,8 +95,8 @@ impl PageFile {
                 heap_end = heap_end.max((region.name == "[heap]").then_some(region.range.end));
             }
         }
-        let session = session.clone();
-        Ok(Self { session, name, file: None, chunks, on_disk: 0, inherited: 0, may_fork, whole_bytes, heap_end })
+        let (session, file) = (session.clone(), None);
+        Ok(Self { session, name, file, chunks, on_disk: 0, inherited: 0, may_fork, whole_bytes, heap_end, is_strict })
     }
 
     /// The body has forked. Returns the child's page file, and has the child wait like its parent.
@@ -181,6 +189,51 @@ impl Chunk {
     fn offset_of(&self, address: u64) -> u64 {
         self.offset + (address - self.span.start)
     }
+
+    /// Replaces the memory with a mapping of the file. Returns whether the kernel has let that be made.
+    async fn map_file(&self, body: &Tracee, descriptor: i32, is_strict: bool) -> io::Result<bool> {
+        let ([start, len], protection) = (span(&self.span), (self.protection & !libc::PROT_EXEC) as u64);
+        let (address, fixed) = if is_strict { (0, 0) } else { (start, libc::MAP_FIXED) };
+        let flags = (libc::MAP_PRIVATE | libc::MAP_NORESERVE | fixed) as u64;
+        let args = [address, len, protection, flags, descriptor as u64, self.offset];
+        let mapped = Script::one(body, libc::SYS_mmap, &args).await?;
+        if script::is_error(mapped) || !is_strict {
+            return Ok(!script::is_error(mapped));
+        }
+        let is_in_place = relocate(body, mapped as u64, start, len).await?;
+        if !is_in_place {
+            Script::one(body, libc::SYS_munmap, &[mapped as u64, len]).await?;
+        }
+        Ok(is_in_place)
+    }
+
+    /// The arguments of the calls of `mremap` that grow the mapping below over the chunk's place.
+    fn growth(&self) -> impl Iterator<Item = [u64; 4]> {
+        let Range { start, end } = self.span;
+        (start..end)
+            .step_by(GROWTH_BYTES as usize)
+            .map(move |at| [at - PAGE, PAGE, (end - at).min(GROWTH_BYTES) + PAGE, 0])
+    }
+
+    /// Replaces the mapping of the file with empty memory, or puts it back if the kernel refuses that. Returns which.
+    async fn try_to_map_memory(&self, body: &Tracee) -> anyhow::Result<bool> {
+        let ([start, len], flags) = (span(&self.span), (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS) as u64);
+        let aside = Script::one(body, libc::SYS_mmap, &[0, len, libc::PROT_NONE as u64, flags, u64::MAX, 0]).await?;
+        if script::is_error(aside) {
+            return Ok(false);
+        }
+        let is_aside = relocate(body, start, aside as u64, len).await?;
+        let mut has_grown = is_aside;
+        for args in self.growth() {
+            has_grown = has_grown && !script::is_error(Script::one(body, libc::SYS_mremap, &args).await?);
+        }
+        if is_aside && !has_grown {
+            ensure!(relocate(body, aside as u64, start, len).await?, "its host unmapped some of its memory");
+        } else {
+            Script::one(body, libc::SYS_munmap, &[aside as u64, len]).await?;
+        }
+        Ok(has_grown)
+    }
 }
 
 impl Body {
@@ -200,13 +253,7 @@ impl Body {
         let runner = self.session.runner.clone();
         // Another process may have lowered them to less than it has.
         self.lift_limits()?;
-        let outcome = match self.handle.is_paging_out() {
-            _ if !overcommit::can_map_again() => {
-                Ok(Err(anyhow::anyhow!("its host might refuse to map its memory again")))
-            }
-            true => self.page_out().await,
-            false => self.page_in().await,
-        };
+        let outcome = if self.handle.is_paging_out() { self.page_out().await } else { self.page_in().await };
         self.apply_limits()?;
         let on_disk = self.page_file.as_ref().and_then(PageFile::on_disk);
         self.page_file.take_if(|_| on_disk.is_none());
@@ -233,12 +280,9 @@ impl Body {
         // One at a time, since the chunks on the disk must be the first ones.
         let mut outcome = Ok(());
         for chunk in &page_file.chunks[step] {
-            let ([start, len], protection) = (span(&chunk.span), (chunk.protection & !libc::PROT_EXEC) as u64);
-            let flags = (libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE) as u64;
-            let args = [start, len, protection, flags, descriptor as u64, chunk.offset];
-            if script::is_error(session.runner.watchdog.hurry(Script::one(&body, libc::SYS_mmap, &args)).await?) {
-                ensure!(self.regions.at(start).is_some(), "its host unmapped some of its memory");
-                outcome = Err(anyhow::anyhow!("it has too many mappings"));
+            if !session.runner.watchdog.hurry(chunk.map_file(&body, descriptor, page_file.is_strict)).await? {
+                ensure!(self.regions.at(chunk.span.start).is_some(), "its host unmapped some of its memory");
+                outcome = Err(anyhow::anyhow!("its host refuses another mapping"));
                 break;
             }
             page_file.on_disk += 1;
@@ -282,20 +326,40 @@ impl Body {
         if let Err(refusal) = page_file.save(&body, step.clone()).await {
             return Ok(Err(refusal));
         }
-        let mut script = Script::default();
-        for [start, len] in page_file.chunks[step.clone()].iter().rev().map(|chunk| span(&chunk.span)) {
-            script.call(libc::SYS_munmap, &[start, len]);
-            for end in (start..start + len).step_by(GROWTH_BYTES as usize) {
-                let growth = (start + len - end).min(GROWTH_BYTES);
-                script.call(libc::SYS_mremap, &[end - PAGE, PAGE, growth + PAGE, 0]);
+        let (chunks, watchdog) = (page_file.chunks[step.clone()].iter().rev(), &session.runner.watchdog);
+        // The setting may have changed since the memory went.
+        let step = if Policy::read().is_strict {
+            let mut start = step.end;
+            for chunk in chunks {
+                if !watchdog.hurry_in(&body, chunk.try_to_map_memory(&body)).await? {
+                    break;
+                }
+                start -= 1;
             }
+            start..step.end
+        } else {
+            let mut script = Script::default();
+            for chunk in chunks {
+                script.call(libc::SYS_munmap, &span(&chunk.span));
+                chunk.growth().for_each(|args| _ = script.call(libc::SYS_mremap, &args));
+            }
+            watchdog.hurry_script(script, &body).await?;
+            step
+        };
+        if step.is_empty() {
+            return Ok(Err(anyhow::anyhow!("its host refuses to commit its memory")));
         }
-        session.runner.watchdog.hurry_script(script, &body).await?;
         page_file.load(&body, step.clone()).await.context("reading its memory from the disk")?;
         (page_file.on_disk, page_file.inherited) = (step.start, page_file.inherited.min(step.start));
         session.files.shrink_page_file(&page_file.name, bytes_of(&page_file.chunks[..step.start]));
         Ok(Ok(()))
     }
+}
+
+/// Moves a mapping over whatever is at `to`, which commits nothing. Returns whether the kernel has let it.
+async fn relocate(body: &Tracee, from: u64, to: u64, len: u64) -> io::Result<bool> {
+    let flags = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64;
+    Ok(!script::is_error(Script::one(body, libc::SYS_mremap, &[from, len, len, flags, to]).await?))
 }
 
 fn name_for(body: &BodyHandle) -> String {

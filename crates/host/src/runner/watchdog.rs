@@ -106,8 +106,17 @@ impl Watchdog {
 
     /// The same for a script in a body that has run, and may have overwritten the stub.
     pub async fn hurry_script(&self, script: Script, thread: &Tracee) -> anyhow::Result<Results> {
+        self.hurry_in(thread, async { Ok(script.run(thread).await?) }).await
+    }
+
+    /// The same for a step that consists of such scripts.
+    pub async fn hurry_in<T>(
+        &self,
+        thread: &Tracee,
+        step: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
         tokio::select! {
-            results = self.hurry(script.run(thread)) => Ok(results?),
+            outcome = self.hurry(step) => outcome,
             Ok(()) = await_takeover(thread) => {
                 thread.signal_process(libc::SIGKILL)?;
                 Err(TakenOver.into())
