@@ -22,7 +22,7 @@ Its test has one seed and a limit of 0.9. Five other forms of the wait had the s
 
 ## What is left
 A queue that does not fit that grant still gets a quarter, as does one whose size no sibling has shown. Whatever waits for all of it waits until its processes get cores. A queue of 5 GB or more still waits for a minute.
-`tests/cases/large-growers-wait` shows the first of these, and is expected to fail.
+The first of these was mended later: see [large-growers-wait](bug-large-growers-wait.md).
 
 ## Attacks
 A second reader only read it, and ran nothing.

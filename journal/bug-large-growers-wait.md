@@ -1,15 +1,19 @@
 # Held processes that would together fill their home get next to no turns
 
-**Open.**
-
 ## How it shows
 Servers that each grow before they are ready stay held, and a script that waits for all of them waits for minutes.
 
 ## Cause
-What they take in their turns stays at home, so turns end long before that is full.
+What they take in their turns stays at home. [A queue that stands still](bug-growers-wait.md) may grow if home has room for all of it, but that was judged by the job's present grant, which on a home of one core is half of what is free.
 
-## What was tried
-[The fix of growers-wait](bug-growers-wait.md) lets a queue grow if home has room for all of it. Nothing was tried for a larger one.
+## Fix
+It is judged by all that the job could have at home. Each turn still needs 16 MB that are granted, so turns leave a fifth of home free.
 
 ## Test
-`tests/cases/large-growers-wait`, which is expected to fail.
+`tests/cases/large-growers-wait`.
+
+## Cost
+A queue that stands still can fill four fifths of its home. Running processes that then outgrow their siblings wait for a host.
+
+## What is left
+A queue that is larger than that, or whose size no sibling has shown, waits for cores. One of 5 GB or more first waits for a minute.

@@ -61,7 +61,7 @@ struct Terms<'a> {
     length: Duration,
     taken_bytes: u64,
     is_moving: bool,
-    /// The queue stands still, and home has room for all of it at the size of its siblings.
+    /// The queue stands still, and home has room for all of it at the size of its siblings. That is granted bit by bit, as it is used.
     may_all_grow: bool,
     is_home_idle: bool,
 }
@@ -128,7 +128,7 @@ impl Turns {
             length: ROUND.mul_f32(cores / waiting().count().max(1) as f32).clamp(LENGTHS.0, LENGTHS.1),
             taken_bytes: table.processes.values().map(|process| process.turn.grown_bytes).fold(0, u64::saturating_add),
             is_moving,
-            may_all_grow: !is_moving && growth_bytes < home.spare_bytes(false),
+            may_all_grow: !is_moving && growth_bytes < home.spare_bytes(true),
             is_home_idle: idle_cores >= 0.5,
         }
     }
