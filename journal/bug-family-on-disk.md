@@ -1,16 +1,20 @@
 # A family that has been on the disk may no longer fit anywhere
 
-This is open.
-
 ## How it shows
 A parent and its child share 200 MB on a host of 500 MB, and their home is full. Both go to the disk while the host's owner needs the memory. When he has gone, one gets its memory back and waits for the other,
 which stays on the disk. The same goes for a child that was [forked on the disk](bug-fork-on-disk.md). They go on as soon as any node has room.
 
 ## Cause
-Each body reads its own copy back, and Linux has no call that makes two processes share anonymous pages again. A guest that only sleeps is not put on the disk for a sibling's sake.
+Each body reads its own copy back, and Linux has no call that makes two processes share anonymous pages again. A guest that only slept was not put on the disk for a sibling's sake.
 
-## Ways to a fix
-Let guests that sleep take turns with those on the disk. That has not been tried.
+## Fix
+Siblings take turns (`host/src/swaps.rs`). A guest on the disk that has got no room waits for as long as the disk would take for it, and a second at least. If siblings have slept or only polled meanwhile, and their memory
+would be enough, they go to the disk one by one, the largest first, until it fits. Nobody else may have that room.
+
+A job whose processes all wait for something else would swap for ever. So from the second on, the wait doubles with each swap after which nobody has computed, up to five minutes. Siblings that compute may be spinning, and make way after those five minutes.
 
 ## Test
-`tests/cases/family-on-disk`, which is expected to fail.
+`tests/cases/family-on-disk`. Nothing tests the turns of siblings that compute.
+
+## Cost
+Writes to the host's disk, while a job has guests there that no node has room for. A guest that has made way is paused, and leaves if a place comes free. After a long sleep, the next turn can be five minutes away.

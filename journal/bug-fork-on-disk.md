@@ -25,7 +25,7 @@ The fork still waits under `--recover`, where it has to be made at home, and if 
 ## Attacks
 A Python guest of 200 MB on the disk ran a handler with `os.system`, `subprocess.run`, a thread, a child and a grandchild. All got through. When home had room again, all three moved there from the disk and found their memory right.
 With room for only one of them in the whole cluster, the parent came back and waited for its child for good. Before the fix the fork would have waited, and they would then have shared their memory.
-[Any family that goes to the disk has that fault](bug-family-on-disk.md), which is open.
+[Any family that goes to the disk has that fault](bug-family-on-disk.md), and now takes turns there.
 
 ## Second reading
 The changed case is stricter: it has the same set-up and the same 10 s for the fork, and now also checks the memory of parent and children.

@@ -1,15 +1,20 @@
 # A process that has to come home does not change places with a sibling
 
-**Open.**
-
 ## How it shows
 Two processes of 600 MB have two nodes of 1 GB. The one that is away has to come home for a write of 300 MB, and stands still on its idle host for as long as the other computes.
 
 ## Cause
 The sibling [makes way](bug-waits-for-home.md) only for a node that has room, and the host has none until the first has left it.
 
-## Why it is not mended
-A move needs room for a whole copy before the old one ends. One of the two would have to go to its node's disk first, which placement never orders for this, and home cannot do at all.
+## Fix
+A move needs room for a whole copy, so one of the two has to go to a disk first, and only a host can do that. The runner now puts a guest there once it has waited 5 s to be taken home (`Slot::makes_way`), and placement keeps no room on the host for such a one.
+The sibling then fits there and leaves home, and the guest comes home from the disk. No message has changed.
 
 ## Test
-`tests/cases/no-changing-places`, which is expected to fail.
+`tests/cases/no-changing-places`.
+
+## Cost
+A guest that waits for home goes to the disk even if no sibling will take its place. Its other threads stand still meanwhile, so one with threads stays there for 30 s in every five minutes only.
+
+## What is left
+The sibling needs a core on that host too. A guest whose handler runs more often than every 5 s begins its wait anew each time.

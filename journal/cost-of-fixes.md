@@ -70,6 +70,7 @@ Over the last three comparisons, the pool's median is 0.88 at `dc0dbba` and 0.82
 - A lost process that is larger than every remaining node [waits for a larger one](bug-replay-too-large.md), and so does its parent.
 - Guests go to the disk sooner for an owner who grows fast, sometimes without need. In one trial he kept 79 to 90% of his core meanwhile, against 91 to 96% before ([fast-owner](bug-fast-owner.md)).
 - On a home that its own job has largely filled, an allocation can [wait for 10 s](bug-trusted-allocation-kills.md). A move to a host that has filled meanwhile [fails](bug-crowded-arrival.md).
+- Guests also go to the disk [to take turns with a sibling there](bug-family-on-disk.md), and [after waiting 5 s for room at home](bug-no-changing-places.md). Held processes' turns can [fill four fifths of home](bug-large-growers-wait.md).
 - A blocked write that has been [cut](bug-blocked-writes-fill-home.md) crosses the link again.
 - A confined job [cannot set the terminal's title or the clipboard](bug-terminal-answer.md), or show links and pictures.
 - A job that a power cut has killed has [an unknown status](bug-long-job-status.md), and no longer 137.

@@ -15,6 +15,7 @@ use roam_protocol::local::{FromRunner, Terms};
 
 use crate::runner::Rush;
 use crate::session::{Arrival, LONG_PAUSE, Session, Slot, Waking};
+use crate::swaps::Swaps;
 
 /// One core that fills huge pages, and many.
 const FASTEST_BYTES_PER_SECOND: (f64, f64) = (8e9, 20e9);
@@ -50,6 +51,7 @@ struct Guard<'a> {
     steady: (Instant, u64),
     /// While a body goes to the disk for an owner who is about to run out of memory. It has to run for each step.
     rush: Option<Rush<'a>>,
+    swaps: Swaps,
 }
 
 pub async fn guard(session: &Session) -> anyhow::Result<()> {
@@ -63,6 +65,7 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
         used_bytes: 0,
         steady: (Instant::now(), 0),
         rush: None,
+        swaps: Swaps::default(),
     };
     let mut terms = session.runner.terms.subscribe();
     loop {
@@ -136,7 +139,12 @@ impl Guard<'_> {
             self.ask(0);
         }
         if !slots.iter().any(|slot| slot.is_paging_out()) {
-            self.victim(&slots, terms.must_page_out).inspect(|slot| slot.page_out());
+            // What is harmless is at least a quarter of what the node has free.
+            let free_bytes =
+                limit_bytes.saturating_add(terms.harmless_bytes.saturating_mul(4)).saturating_sub(used_bytes);
+            let victim = self.victim(&slots, terms.must_page_out);
+            let victim = victim.or_else(|| self.swaps.victim(&slots, free_bytes).filter(|_| !terms.must_page_out));
+            victim.inspect(|slot| slot.page_out());
         }
         let is_urgent = terms.is_urgent && !terms.has_spent_lifts && slots.iter().any(|slot| slot.is_paging_out());
         self.rush = is_urgent.then(|| self.rush.take().unwrap_or_else(|| self.session.runner.watchdog.rush()));
@@ -162,7 +170,8 @@ impl Guard<'_> {
         let paused = slots.iter().filter(|slot| slot.pause_length().is_some() && !slot.is_paging_out());
         let (mut waiting, brief): (Vec<_>, Vec<_>) = paused.partition(|slot| slot.is_waiting_for_room());
         brief.into_iter().for_each(|slot| slot.resume());
-        waiting.retain(|slot| !must_page_out || slot.disk_bytes() == 0);
+        let may_return = |slot: &Slot| !slot.makes_way() && self.swaps.may_resume(slot);
+        waiting.retain(|slot| slot.disk_bytes() == 0 || (!must_page_out && may_return(slot)));
         if self.steady.0.elapsed() < PAUSES.1 || slots.iter().any(|slot| slot.is_paging_out()) {
             return;
         }
@@ -182,12 +191,16 @@ impl Guard<'_> {
         least_missing.inspect(|bytes| self.ask(*bytes));
     }
 
-    /// The body that should go to the disk now: the largest for the owner, or the smallest for its siblings.
+    /// The body that should go to the disk now: the largest for the owner, one that waits for room at home, or the smallest for its siblings.
     fn victim<'a>(&self, slots: &'a [Rc<Slot>], must_page_out: bool) -> Option<&'a Rc<Slot>> {
         let candidates = || slots.iter().filter(|slot| slot.may_page_out() && slot.bytes() >= TRIFLE_BYTES);
         if must_page_out {
             return candidates()
                 .max_by_key(|slot| (!slot.is_leaving.get(), slot.bytes().saturating_sub(slot.disk_bytes())));
+        }
+        let makes_way = |slot: &&Rc<Slot>| slot.makes_way() && slot.disk_bytes() == 0 && !slot.is_leaving.get();
+        if let Some(slot) = candidates().find(makes_way) {
+            return Some(slot);
         }
         let has_waited = |slot: &Rc<Slot>| slot.pause_length().is_some_and(|length| length >= DISK_AFTER);
         let is_stuck = self.over_since.is_some_and(|since| since.elapsed() >= LONG_PAUSE)

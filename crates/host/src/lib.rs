@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `link` | connections: it reads the keeper's messages, and hands each to the part that it is for |
 //! | `growth` | pausing bodies that outgrow the job's memory |
+//! | `swaps` | which bodies go to the disk so that another can come back from it |
 //! | `body` | one process: its threads, its calls, its arrival and its departure |
 //! | `session` | what the bodies of one link share: the lease, home's clocks, a slot for each body's orders |
 //! | `transfer` | bytes from other nodes: mapped files and templates |
@@ -24,6 +25,7 @@ mod link;
 mod runner;
 mod sandbox;
 mod session;
+mod swaps;
 mod transfer;
 
 use std::rc::Rc;

@@ -137,6 +137,8 @@ impl Body {
                 self.handle.last_word = Some(self.explain(&error));
             }
             self.handle.is_leaving.set(self.departure.is_some());
+            let goes_home = self.threads.values().filter_map(Thread::call).any(|call| call.goes_home);
+            self.handle.set_awaiting_home(goes_home, self.threads.len() > 1);
         }
     }
 

@@ -19,6 +19,10 @@ pub const LONG_PAUSE: Duration = Duration::from_millis(100);
 const PAGING_RETRY: Duration = Duration::from_secs(10);
 /// How long a body on the disk runs to see a signal or a lost child.
 const WAKING_LENGTH: Duration = Duration::from_secs(3);
+/// A body that has waited this long to be taken home goes to the disk, so that a sibling which fills home can have its place.
+const HOME_PATIENCE: Duration = Duration::from_secs(5);
+/// Its other threads may have work to do, so it then stays there only for the first of these in each of the second.
+const THREADS_ON_DISK: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(300));
 
 pub struct Slot {
     pub epoch: Epoch,
@@ -35,6 +39,8 @@ pub struct Slot {
     /// Why a paused body should run for a moment, and since when it has been let.
     waking: Cell<Option<(Waking, Option<Instant>)>>,
     is_awake: Cell<bool>,
+    /// Since when a thread has waited for the process to be taken home, and whether there are others.
+    awaiting_home: Cell<Option<(Instant, bool)>>,
     /// A reply that tells of a forked child brings the child's handle.
     orders: RefCell<VecDeque<(Order, Option<BodyHandle>)>>,
 }
@@ -104,6 +110,14 @@ impl Slot {
         self.on_disk.get().map_or_else(resident, |on_disk| on_disk.whole_bytes)
     }
 
+    pub fn cpu(&self) -> Duration {
+        Duration::from_nanos(self.meter.borrow_mut().as_mut().map_or(0, |meter| meter.cpu().cpu_ns))
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.meter.borrow().as_ref().is_some_and(Meter::is_runnable)
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         self.on_disk.get().map_or(0, |on_disk| on_disk.bytes)
     }
@@ -150,6 +164,18 @@ impl Slot {
     /// Whether it is paused for more than the moment that the daemon takes to answer.
     pub fn is_waiting_for_room(&self) -> bool {
         self.on_disk.get().is_some() || self.pause_length().is_some_and(|length| length >= LONG_PAUSE)
+    }
+
+    pub fn set_awaiting_home(&self, is_awaiting: bool, has_other_threads: bool) {
+        let since = || self.awaiting_home.get().map_or_else(Instant::now, |(since, _)| since);
+        self.awaiting_home.set(is_awaiting.then(|| (since(), has_other_threads)));
+    }
+
+    /// Whether it should be on the disk, since its home has no room for it.
+    pub fn makes_way(&self) -> bool {
+        let Some((since, has_other_threads)) = self.awaiting_home.get() else { return false };
+        let is_due = |late: Duration| late.as_secs() % THREADS_ON_DISK.1.as_secs() < THREADS_ON_DISK.0.as_secs();
+        since.elapsed().checked_sub(HOME_PATIENCE).is_some_and(|late| !has_other_threads || is_due(late))
     }
 
     pub fn is_paging_out(&self) -> bool {
@@ -206,7 +232,7 @@ pub struct BodyHandle {
 impl BodyHandle {
     pub fn open(session: &Rc<Session>, epoch: Epoch) -> Self {
         let (wakeup, meter, arrival, is_leaving, is_stopped, on_disk, pause, paging_ended, orders) = Default::default();
-        let (waking, is_awake) = Default::default();
+        let (waking, is_awake, awaiting_home) = Default::default();
         let slot = Rc::new(Slot {
             epoch,
             wakeup,
@@ -219,6 +245,7 @@ impl BodyHandle {
             paging_ended,
             waking,
             is_awake,
+            awaiting_home,
             orders,
         });
         let displaced = session.slots.borrow_mut().insert(epoch, slot.clone());

@@ -16,6 +16,8 @@ const HORIZON: Duration = Duration::from_secs(1);
 const BRAKING_BYTES: u64 = 192 << 20;
 /// An allocation of this size does not wait for other jobs, or one that kept reserving memory would hold up every short command.
 const SMALL_BYTES: u64 = 16 << 20;
+/// A process that has kept allocating for this much CPU time, and has not grown, is only reserving.
+const RESERVING: Duration = Duration::from_millis(500);
 /// From a file server, at 1 Gbit/s.
 const SLOW_READ_BYTES_PER_SECOND: f32 = 100e6;
 
@@ -32,6 +34,8 @@ pub(super) struct Pledge {
     reach_bytes: u64,
     /// Its CPU time and size when the present window began.
     window: (Duration, u64),
+    /// Its CPU time when it began to allocate or last grew, and its least size since.
+    grew: (Duration, u64),
     /// The large read that it is making, or is held before.
     call: CallAtHome,
     has_call_begun: bool,
@@ -42,7 +46,7 @@ impl Pledge {
     pub fn add(&mut self, now: Duration, sample: &Sample, bytes: u64) {
         self.forget_freed(sample);
         if self.bytes() == 0 {
-            self.since = now;
+            (self.since, self.grew) = (now, (sample.cpu, sample.resident_bytes));
         }
         if self.untouched_bytes == 0 {
             self.older_bytes = sample.untouched_bytes.unwrap_or(0);
@@ -68,6 +72,10 @@ impl Pledge {
 
     pub fn observe(&mut self, last: &Sample, sample: &Sample) {
         self.call.observe(last, sample);
+        self.grew = match self.grew {
+            (cpu, bytes) if sample.resident_bytes <= bytes + SMALL_BYTES => (cpu, bytes.min(sample.resident_bytes)),
+            _ => (sample.cpu, sample.resident_bytes),
+        };
         let touched_bytes = sample.resident_bytes.saturating_sub(last.resident_bytes);
         self.untouched_bytes = self.untouched_bytes.saturating_sub(touched_bytes);
         let (cpu, grown_bytes) =
@@ -91,6 +99,12 @@ impl Pledge {
     /// What the process is taken to be about to touch.
     pub fn bytes(&self) -> u64 {
         self.paced_bytes().max(self.call.bytes())
+    }
+
+    /// The part of that which other jobs need not wait for. Each fresh allocation counts in full, so one process that kept
+    /// making them would hold up all others.
+    pub fn reserved_bytes(&self) -> u64 {
+        if self.window.0 >= self.grew.0 + RESERVING { self.bytes() - self.call.bytes() } else { 0 }
     }
 
     fn paced_bytes(&self) -> u64 {
@@ -185,6 +199,20 @@ mod tests {
     #[test]
     fn it_counts_again_when_the_process_begins_to_touch_it() {
         assert_eq!(after(&[sample(0, 10, 70), sample(30, 10, 570), sample(35, 30, 550)]).bytes(), 480 * MB);
+    }
+
+    #[test]
+    fn other_jobs_stop_waiting_for_a_process_that_only_reserves_and_wait_again_when_it_grows() {
+        let (mut pledge, mut last) = (Pledge::default(), sample(0, 10, 70));
+        for cpu_ms in (0..600).step_by(5) {
+            let next = sample(cpu_ms, 10, if cpu_ms == 0 { 70 } else { 570 });
+            pledge.observe(&last, &next);
+            pledge.add(Duration::ZERO, &next, 500 * MB);
+            assert_eq!(pledge.reserved_bytes(), if cpu_ms < 500 { 0 } else { pledge.bytes() });
+            last = next;
+        }
+        pledge.observe(&last, &sample(600, 30, 1050));
+        assert!(pledge.bytes() >= 500 * MB && pledge.reserved_bytes() == 0);
     }
 
     #[test]

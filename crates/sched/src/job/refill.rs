@@ -451,7 +451,7 @@ impl Refill<'_> {
         (process.urgency, process.comes_regardless) = (urgency, false);
         process.has_waited_for_room = process.lacks_memory() && room::is_large(process);
         process.is_on_trial &= process.place == place;
-        process.has_outgrown_host |= process.meter.is_paused();
+        process.has_outgrown_host |= process.meter.is_paused() && !process.needs_home;
         if process.place == place {
             process.run(kinds);
             return self.orders.push(Order::Release(process.pid));

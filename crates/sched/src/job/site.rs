@@ -100,6 +100,8 @@ pub(super) struct Usage {
     sleepers_growth_bytes: u64,
     /// What those that run have allocated, and are about to touch.
     pledged_bytes: u64,
+    /// The part of that which other jobs are not told of.
+    reserved_bytes: u64,
     /// What they have on the disk. That is not claimed, or two jobs could each hold half of what either needs.
     disk_bytes: u64,
     /// The cores that held processes could use there without a move.
@@ -135,6 +137,8 @@ impl Usage {
         self.bytes = self.bytes.saturating_add(process.bytes_at(&process.place).saturating_sub(disk_bytes));
         self.pledged_bytes = self.pledged_bytes.saturating_add(process.pledged_bytes());
         if process.is_home() {
+            let reserved_bytes = process.meter.pledge.reserved_bytes().min(process.pledged_bytes());
+            self.reserved_bytes = self.reserved_bytes.saturating_add(reserved_bytes);
             self.arriving_bytes = self.arriving_bytes.saturating_add(process.meter.call.bytes());
             let may_be_woken = process.children > 0 && (process.is_busy() || process.lacks_memory());
             self.look_bytes += if may_be_woken { LOOK_BYTES } else { 0 };
@@ -154,7 +158,8 @@ impl Usage {
             self.held += process.threads(kinds);
         }
         if disk_bytes > 0 {
-            self.disk_bytes = self.disk_bytes.saturating_add(disk_bytes);
+            // One that is bound for home leaves its place to a sibling.
+            self.disk_bytes = self.disk_bytes.saturating_add(if process.needs_home { 0 } else { disk_bytes });
         } else if process.is_busy() || (process.role == Role::OnProbation && process.is_running()) {
             self.growth_bytes = self.growth_bytes.saturating_add(process.growth_bytes(kinds));
         } else if process.role == Role::Worker && process.is_running() {
@@ -478,8 +483,8 @@ impl Site {
 
     /// Adds to a claim what only home needs to know.
     pub fn for_home(&self, claim: Claim) -> Claim {
-        let is_notable = self.usage.pledged_bytes >= self.room_bytes() / NOTABLE_PLEDGE_DIVISOR;
-        let pledged_bytes = if is_notable { self.usage.pledged_bytes } else { 0 };
+        let bytes = self.usage.pledged_bytes.saturating_sub(self.usage.reserved_bytes);
+        let pledged_bytes = if bytes >= self.room_bytes() / NOTABLE_PLEDGE_DIVISOR { bytes } else { 0 };
         let Usage { bytes: used_bytes, arriving_bytes, .. } = self.usage;
         let arriving_bytes = if arriving_bytes > SMALL_RETURN_BYTES { arriving_bytes } else { 0 };
         Claim { pledged_bytes, used_bytes, arriving_bytes, needs_guests_memory: self.needs_guests_memory, ..claim }

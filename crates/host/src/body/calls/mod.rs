@@ -50,6 +50,8 @@ pub(super) struct Outstanding {
     table_changes: u64,
     /// When it left, unless it is a wait with a timeout, whose length says nothing of home.
     left_ns: Option<u64>,
+    /// It asks for the process to be taken home.
+    pub goes_home: bool,
 }
 
 impl Outstanding {
@@ -259,8 +261,10 @@ impl Body {
         let (effect, table_changes) = (self.begin_effect(tid, &request), self.descriptors.table_changes);
         let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
         let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
+        let goes_home = matches!(request, Request::GoHome { .. });
         // It gets its number when it is sent.
-        thread.unfinished = Some(Unfinished::AtHome(Outstanding { sequence: 0, then, effect, table_changes, left_ns }));
+        thread.unfinished =
+            Some(Unfinished::AtHome(Outstanding { sequence: 0, then, effect, table_changes, left_ns, goes_home }));
         let Log::Replayed(replay) = &mut self.log else { return self.send_call(tid, request) };
         replay.keep_call(tid, request);
         Ok(())
