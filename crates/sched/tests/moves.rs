@@ -23,6 +23,8 @@ struct Job {
     keeper_cores: f32,
     /// In its last claim on the host.
     claimed_cores: u32,
+    /// Whether each process is asleep at every other sample, while a child of it runs.
+    runs_commands: bool,
 }
 
 fn host() -> Destination {
@@ -34,7 +36,16 @@ impl Job {
         let mut scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 1, PLENTY_BYTES);
         (1..3).for_each(|pid| scheduler.exec(Duration::ZERO, Pid(pid), None, "program", Duration::ZERO));
         let samples = [Sample { resident_bytes: bytes, faults: bytes / 4096, ..Sample::default() }; 3];
-        Job { scheduler, now: Duration::ZERO, samples, guest: None, core_fraction, keeper_cores: 0.0, claimed_cores: 0 }
+        Job {
+            scheduler,
+            now: Duration::ZERO,
+            samples,
+            guest: None,
+            core_fraction,
+            keeper_cores: 0.0,
+            claimed_cores: 0,
+            runs_commands: false,
+        }
     }
 
     /// Returns the first move that is ordered within so many seconds.
@@ -47,7 +58,16 @@ impl Job {
                 sample.cpu += STEP.mul_f32(computing * self.core_fraction.unwrap_or(1.0));
                 sample.waited += STEP.mul_f32(calling);
                 (sample.at, sample.runnable) = (self.now, u32::from(computing > 0.0));
+                let (child, has_child) =
+                    (Pid(pid.0 + 100), self.runs_commands && self.now.as_millis().is_multiple_of(200));
+                if has_child {
+                    self.scheduler.exec(self.now, child, Some(pid), "command", Duration::ZERO);
+                    sample.runnable = 0;
+                }
                 self.scheduler.sampled(pid, *sample);
+                if has_child {
+                    self.scheduler.ended(self.now, child, Duration::from_millis(1));
+                }
             }
             self.scheduler.sampled_keeper(self.now, self.now.mul_f32(self.keeper_cores));
             let (host, spare_cores) = (NodeId("host".into()), 1 - self.claimed_cores.min(1));
@@ -177,4 +197,11 @@ fn no_more_processes_leave_a_home_whose_keeper_is_busy_with_calls() {
         }
         assert_eq!(has_sent_more, !is_saturated);
     }
+}
+
+#[test]
+fn workers_that_are_mostly_seen_waiting_for_their_commands_lack_a_core() {
+    let mut job = Job::new(1 << 20, None);
+    job.runs_commands = true;
+    assert!(job.run(10, COMPUTING).is_some_and(|(pid, place)| pid < Pid(3) && place == host()));
 }

@@ -163,7 +163,23 @@ impl Table {
         Some(process)
     }
 
-    pub fn sampled(&mut self, pid: Pid, sample: Sample, core_fraction: Option<f32>) {
+    /// Whether a worker at home has a command running, and computes between its commands for longer than those would take away.
+    fn waits_for_command(&self, pid: Pid) -> bool {
+        let is_worker = |process: &Process| process.role == Role::Worker && process.is_home();
+        let is_command = |child: &Process| {
+            child.parent == Some(pid) && child.role == Role::OnProbation && child.is_home() && child.is_running()
+        };
+        self.get(pid)
+            .is_some_and(|parent| is_worker(parent) && parent.children == 1 && parent.meter.cost_of_calls < 1.0)
+            && self.probations.values().any(|count| *count > 0)
+            && self.processes.values().rev().any(is_command)
+    }
+
+    pub fn sampled(&mut self, pid: Pid, mut sample: Sample, core_fraction: Option<f32>) {
+        // Nothing else counts a short command's use of a core, or its wait for one.
+        if sample.runnable == 0 && self.waits_for_command(pid) {
+            sample.runnable = 1;
+        }
         let stated_bytes = self.kinds.stated_bytes;
         let Some((process, kinds)) = self.get_mut(pid) else { return };
         let (kind, cpu_before) = (&mut kinds[process.kind], process.meter.cpu());
