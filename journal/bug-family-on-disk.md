@@ -1,5 +1,7 @@
 # A family that has been on the disk may no longer fit anywhere
 
+The hang is mended. The shared memory is still lost, and turns are slow.
+
 ## How it shows
 A parent and its child share 200 MB on a host of 500 MB, and their home is full. Both go to the disk while the host's owner needs the memory. When he has gone, one gets its memory back and waits for the other,
 which stays on the disk. The same goes for a child that was [forked on the disk](bug-fork-on-disk.md). They go on as soon as any node has room.
@@ -14,7 +16,8 @@ would be enough, they go to the disk one by one, the largest first, until it fit
 A job whose processes all wait for something else would swap for ever. So from the second on, the wait doubles with each swap after which nobody has computed, up to five minutes. Siblings that compute may be spinning, and make way after those five minutes.
 
 ## Test
-`tests/cases/family-on-disk`. Nothing tests the turns of siblings that compute.
+`tests/cases/turns-on-disk`. `tests/cases/family-on-disk` is the same with 12 s to end in. It has passed ten times in ten, but took up to 9 s on a busy disk, so it keeps its mark.
+Nothing tests the turns of siblings that compute.
 
 ## Cost
 Writes to the host's disk, while a job has guests there that no node has room for. A guest that has made way is paused, and leaves if a place comes free. After a long sleep, the next turn can be five minutes away.
