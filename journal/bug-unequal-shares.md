@@ -25,3 +25,7 @@ Such a job can lose its last core on a host. Its processes there are slowed, and
 
 ## What is left
 Processes at home that have no core there share one equally with its holder. In the simulator that has given a user 3.6 of six cores' time.
+
+## The simulated night
+Over seeds 1 to 6, the small night has a mean of 0.892 with the fix and 0.895 without. Single seeds range from 0.855 to 0.925, and any change to placement deals them anew.
+`a_small_night_is_close_to_the_fluid` has one seed and a limit of 0.9. That seed gives 0.889 with the fix and 0.907 without.
