@@ -1,5 +1,7 @@
 # A researcher with several jobs keeps more than an equal share
 
+**Open.** The fix below works, and has been taken out again, since the test of the simulated night fails with it.
+
 ## How it shows
 One user has filled six nodes of one core with three jobs, and another starts a job at the same home. The second gets two cores and a third of the CPU time, and that lasts. With two jobs it happens only now and then: it was first seen in one run of 18.
 

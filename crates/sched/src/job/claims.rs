@@ -74,12 +74,11 @@ impl Claims<'_> {
     }
 
     fn spread_share(&mut self) {
-        let (cores, at_home) =
-            (self.sites.values().map(Site::cores).sum::<u32>(), self.sites[&Destination::Home].cores());
-        // A job that has lost all its cores on hosts may win one back, unless what it has at home is all of its share.
-        let on_hosts = (cores - at_home).max(1).min(self.outlook.share.saturating_sub(at_home)) as usize;
+        let cores: u32 = self.sites.values().map(Site::cores).sum();
+        let on_hosts = self.outlook.share.min(cores).saturating_sub(self.sites[&Destination::Home].cores());
         let mut hosts: Vec<&mut Site> =
             self.sites.iter_mut().filter(|(place, _)| **place != Destination::Home).map(|(_, site)| site).collect();
+        let on_hosts = on_hosts.max(1).min(self.outlook.share) as usize;
         // Small fractions would win no core anywhere.
         if hosts.len() > 2 * on_hosts {
             hosts.sort_by_key(|site| std::cmp::Reverse((site.cores(), site.cores_needed())));
