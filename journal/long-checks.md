@@ -25,3 +25,16 @@ Separate homes share only the machine's kernel and disk, so a stall of one of th
 
 ## At fb53afe
 `make demo` passed in a fresh clone, on eight cores, in under three minutes with the build. All 24 results were equal, and the speed-up was 6.1. The machine already had Rust and the Debian packages.
+
+`make check-random SECONDS=240` ran on eight cores; an hour is asked for, and the default is ten minutes. **One of the ten comparisons failed**, and the other nine found no difference in 5,070 sequences.
+The failure was of `random_threads` under `--shuffle 10`, in its second batch of 15 sequences, after the line that names sequence 1799163268062171:
+
+| run | worker 1, step 6, after the handlers of signal 35 with the values 94, 10 and 68 |
+|---|---|
+| native | a fourth handler, with the value 0 |
+| under roam | no fourth handler, and `read = 128 value 0` instead |
+
+In that step (`queue_signals` in `random_signals.h`) a thread queues four signals for itself, unblocks them, blocks them again, and reads what is left from a `signalfd`. Linux runs all four handlers before the unblocking returns.
+Under roam the fourth was still pending when the thread blocked it again, so it was neither lost nor doubled, but late. The step has no race of its own, so the fault is roam's. **The cause is not known**; a move between two handlers is suspected.
+That sequence and the next were run again 53 times at fb53afe and 52 times at 6753109, without a difference, so there is no case for it.
+`FIRST_SEED=1799163268062163 SEQUENCES=15 make test ONLY=of_threads_leave_the_native_transcript_when_moved_by_the_clock` repeats the batch.
