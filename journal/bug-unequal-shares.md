@@ -10,10 +10,12 @@ A job whose share was used up by its core at home still claimed a right to one c
 and the newcomer's right to any of those was not clearly the better.
 
 ## Fix
-That least claim is for a job that has lost all its cores on hosts. It now holds only as far as the cores at home leave some of the share.
+That least claim is for a job that has lost all its cores on hosts. It should hold only as far as the cores at home leave some of the share:
+
+    let on_hosts = (cores - at_home).max(1).min(self.outlook.share.saturating_sub(at_home));
 
 ## Test
-`tests/cases/unequal-shares`, and `a_core_at_home_counts_towards_a_jobs_share` in `sim/tests/placement.rs`.
+`tests/cases/unequal-shares`, which is expected to fail.
 
 The case's nodes had 0.15 of a core, and now have 0.45. Its workload, limits and times are the same. With the fix each user had three nodes at 0.15 too, but the newcomer got only 39 to 45% of the CPU time. The processes that the first user had left on the newcomer's hosts
 got a fifth of those, where their weight is a sixteenth. That is about one of the kernel's time slices out of the 15 ms that such a node has in each period, so it is taken to be the lab's doing.
@@ -22,7 +24,7 @@ At 0.45 the newcomer gets 46 or 47% with the fix, as the weights say, and 32 or 
 `placement::shares::a_job_that_arrives_at_a_full_cluster_gets_half_of_it_and_gives_it_back` was wrong on some machines. Eight nodes on six cores have four whole cores and four halves, so four nodes each can be any ratio of CPU time from 0.5 to 2, and the test allows 0.7 to 1.4.
 Shares are promised in cores. Where the nodes cannot share the machine's cores evenly, each now gets the same fraction of one. Its limits are the same.
 
-## Cost
+## Cost of the fix
 Such a job can lose its last core on a host. Its processes there are slowed, and move or come home as any others do.
 
 ## What is left

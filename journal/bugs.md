@@ -5,7 +5,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 
 | bug | what it was |
 |---|---|
-| [adopted-zombie-time](bug-adopted-zombie-time.md) | A subreaper is not told of the time that an adopted zombie had spent away |
+| [adopted-zombie-time](bug-adopted-zombie-time.md) | A subreaper was not told of the time that an adopted zombie had spent away |
 | [after-one-giant](bug-after-one-giant.md) | One large run of a program kept all later ones from idle hosts |
 | [aimed-from-outside](bug-aimed-from-outside.md) | A signal for one thread goes to the first, if its sender is outside the job |
 | [aimed-signals](bug-aimed-signals.md) | A signal for one thread went to the first |
@@ -19,19 +19,20 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [blocked-runner](bug-blocked-runner.md) | A guest that kept blocking its runner took the owner's core |
 | [blocked-writes-fill-home](bug-blocked-writes-fill-home.md) | Blocked writes together filled a home |
 | [body-beside-replay](bug-body-beside-replay.md) | A body woke from its host's pause and ran beside its replay |
-| [borrowed-stack](bug-borrowed-stack.md) | A resumed call borrows bytes below the stack |
+| [borrowed-stack](bug-borrowed-stack.md) | A resumed call borrowed bytes below the stack |
 | [byte-shifter-test](bug-byte-shifter-test.md) | A test forbade a move that roam has to make |
 | [cache-in-memory](bug-cache-in-memory.md) | Guests were not put on the disk of a host whose cache is on tmpfs |
 | [cached-input-kills](bug-cached-input-kills.md) | Runners' file caches filled a host |
+| [callers-slower](bug-callers-slower.md) | Workers that make many calls are sent away, and their job is slower than at home |
 | [callers-stop-moves](bug-callers-stop-moves.md) | Home was called saturated while its keeper was nearly idle |
 | [cancelled-cpu-timer](bug-cancelled-cpu-timer.md) | A CPU timer's signal came after the timer was cancelled |
 | [cancelled-line](bug-cancelled-line.md) | The shell got a line that had been cancelled, or that a confined job had changed |
 | [chains-never-start](bug-chains-never-start.md) | Processes were held for ever while a script looked at their progress |
 | [child-signal-thread](bug-child-signal-thread.md) | SIGCHLD went to an idle thread |
-| [closed-in-write](bug-closed-in-write.md) | A blocked write comes up short if another thread closes its descriptor |
+| [closed-in-write](bug-closed-in-write.md) | A blocked write came up short if another thread closed its descriptor |
 | [confined-in-tmp](bug-confined-in-tmp.md) | A confined job lost what it wrote in its working folder |
 | [confined-input-pipe](bug-confined-input-pipe.md) | A confined job could write to its input |
-| [confined-job-control](bug-confined-job-control.md) | A shell inside a confined job has no job control |
+| [confined-job-control](bug-confined-job-control.md) | A shell inside a confined job had no job control |
 | [confined-outsiders](bug-confined-outsiders.md) | A confined job had a hold on its user's other processes |
 | [confined-type-ahead](bug-confined-type-ahead.md) | Lines that were typed ahead during a confined job were lost |
 | [continued-twice](bug-continued-twice.md) | A process that was stopped just after a SIGCONT ran on |
@@ -48,7 +49,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [ctrl-c-hangs-pool](bug-ctrl-c-hangs-pool.md) | Ctrl-C hung a Python pool |
 | [ctrl-c-lost](bug-ctrl-c-lost.md) | Held Python workers did not hear Ctrl-C |
 | [ctrl-c-miscounted](bug-ctrl-c-miscounted.md) | A delayed Ctrl-C was lost or doubled |
-| [ctrl-c-overtaken](bug-ctrl-c-overtaken.md) | A delayed SIGINT is overtaken by its sender's later writes |
+| [ctrl-c-overtaken](bug-ctrl-c-overtaken.md) | A delayed SIGINT was overtaken by its sender's later writes |
 | [cut-source-set-up](bug-cut-source-set-up.md) | The fault matrix failed while it was setting up |
 | [deleted-scratch](bug-deleted-scratch.md) | The keeper held every mapped file until the job ended |
 | [dropped-from-below](bug-dropped-from-below.md) | An `madvise` that began below the C library took a part of a patch away |
@@ -62,20 +63,21 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [exec-takes-registers](bug-exec-takes-registers.md) | A set-uid program got the registers of the thread that it replaced |
 | [exit-in-move-time](bug-exit-in-move-time.md) | `wait4` left out the time away of a child that ended in a move |
 | [exit-signal](bug-exit-signal.md) | A threaded child with an unusual exit signal killed its whole job |
-| [exit-signal-kills](bug-exit-signal-kills.md) | A child's exit signal can end its keeper |
+| [exit-signal-kills](bug-exit-signal-kills.md) | A child's exit signal could end its keeper |
 | [false-137](bug-false-137.md) | A job that ended on a full disk was later listed as killed |
 | [family-on-disk](bug-family-on-disk.md) | A family that has been on the disk may no longer fit anywhere |
 | [fast-owner](bug-fast-owner.md) | An owner who takes memory at the machine's speed kills a guest |
 | [filtered-reader](bug-filtered-reader.md) | A reader with a seccomp filter of its own missed the CPU time used away |
 | [first-departure](bug-first-departure.md) | A job's first move cut short the waits of its other processes |
-| [first-zombie-time](bug-first-zombie-time.md) | The `stat` of a zombie whose parent is outside the job lacks the time away |
+| [first-zombie-time](bug-first-zombie-time.md) | The `stat` of a zombie whose parent is outside the job lacked the time away |
 | [fork-after-kill](bug-fork-after-kill.md) | A child outlived a signal to its group |
 | [fork-on-disk](bug-fork-on-disk.md) | A guest on the disk stood still at a fork |
 | [forked-again](bug-forked-again.md) | `MADV_DOFORK` away did not reach the deputy |
-| [full-beside-spinner](bug-full-beside-spinner.md) | A process that fills its home is held for as long as a sibling computes |
+| [full-beside-spinner](bug-full-beside-spinner.md) | A process that filled its home was held for as long as a sibling computed |
 | [full-disk-host](bug-full-disk-host.md) | A host that failed every move was chosen for ever |
 | [granted-core-idle](bug-granted-core-idle.md) | A core that was granted to callers stayed nearly idle |
 | [growers-wait](bug-growers-wait.md) | Held processes that would grow got next to no turns |
+| [grown-in-return](bug-grown-in-return.md) | A guest that had just grown overfilled its home when it returned |
 | [growth-in-move](bug-growth-in-move.md) | A process that grew during its move got a sibling killed |
 | [guarded-signal-stack](bug-guarded-signal-stack.md) | Write-protecting a signal stack ended a process by SIGPWR |
 | [guests-arguments](bug-guests-arguments.md) | A host's users could read guests' command lines |
@@ -90,7 +92,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [home-filled-at-once](bug-home-filled-at-once.md) | Processes that fill their home at one instant were killed |
 | [host-disk-stall](bug-host-disk-stall.md) | A stalled disk on a healthy host cost a job all its guests there |
 | [hung-disk-loss](bug-hung-disk-loss.md) | A loss during a read from a stalled disk was SIGKILL |
-| [hung-disk-signal](bug-hung-disk-signal.md) | A fatal signal waits for a hung local disk |
+| [hung-disk-signal](bug-hung-disk-signal.md) | A fatal signal waited for a hung local disk |
 | [hung-identity](bug-hung-identity.md) | A stall of a host's `/etc/roam` cost its guests their lives |
 | [hung-identity-at-home](bug-hung-identity-at-home.md) | A stall of home's `/etc/roam` froze its jobs |
 | [hung-server-job](bug-hung-server-job.md) | One process that waited for a hung server stalled its whole job |
@@ -100,7 +102,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [hung-server-status](bug-hung-server-status.md) | A fatal signal cannot end a traced thread's wait with the right status |
 | [hungry-parents](bug-hungry-parents.md) | Parents that take much memory on their way to a lost child overfill their home |
 | [image-at-paused-home](bug-image-at-paused-home.md) | A pause of home destroyed the image that home kept |
-| [interrupted-mkdir](bug-interrupted-mkdir.md) | An ignored signal tells a FUSE server to give up a call on a path |
+| [interrupted-mkdir](bug-interrupted-mkdir.md) | An ignored signal told a FUSE server to give up a call on a path |
 | [interrupted-sync](bug-interrupted-sync.md) | An ignored signal made a FUSE server give an `fsync` up |
 | [interruptible-server](bug-interruptible-server.md) | A move or an ignored signal made a FUSE server give a write or a close up |
 | [joblib-exit-hangs](bug-joblib-exit-hangs.md) | A joblib script did not end if some of its workers had been held |
@@ -112,9 +114,9 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [kill-misses-child](bug-kill-misses-child.md) | `roam kill` missed a child of `posix_spawn` |
 | [kill-processes-source](bug-kill-processes-source.md) | In the fault matrix, processes went on whose bodies had been killed |
 | [killed-but-succeeds](bug-killed-but-succeeds.md) | A process that had been sent SIGTERM exited with 0 |
-| [killed-but-writes](bug-killed-but-writes.md) | A threaded process that was killed from outside its job can still write |
+| [killed-but-writes](bug-killed-but-writes.md) | A threaded process that was killed from outside its job could still write |
 | [killed-in-fork](bug-killed-in-fork.md) | A child was killed with a parent that was making it |
-| [knock-elsewhere](bug-knock-elsewhere.md) | A member can have a host knock at other addresses |
+| [knock-elsewhere](bug-knock-elsewhere.md) | A member could have a host knock at other addresses |
 | [lagging-logged-time](bug-lagging-logged-time.md) | Under `--recover`, `time()` still turned to the next second 20 ms late |
 | [lagging-time](bug-lagging-time.md) | `time()` turned to the next second 20 ms late |
 | [large-growers-wait](bug-large-growers-wait.md) | Held processes that would together fill their home get next to no turns |
@@ -124,7 +126,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [late-sample-kills](bug-late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
 | [late-sampled-growth](bug-late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
 | [limited-from-outside](bug-limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
-| [limited-from-shell](bug-limited-from-shell.md) | A guest whose limit was lowered from outside its job cannot come home |
+| [limited-from-shell](bug-limited-from-shell.md) | A guest whose limit was lowered from outside its job could not come home (**partly open**) |
 | [log-unwritten](bug-log-unwritten.md) | A job was not told that its logs could not be written |
 | [long-job-status](bug-long-job-status.md) | A long job that had ended well was listed as killed after a power cut |
 | [long-options](bug-long-options.md) | Very long options hung `roam run`, or left files behind |
@@ -139,7 +141,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [mapped-both-ways](bug-mapped-both-ways.md) | A private mapping missed stores through a shared one |
 | [metrics-name-users](bug-metrics-name-users.md) | The page of metrics named users |
 | [missed-wakeup](bug-missed-wakeup.md) | A process slept through a semaphore that became zero |
-| [mixed-read-buffer](bug-mixed-read-buffer.md) | A read into a mostly shared buffer is held for memory that it does not need |
+| [mixed-read-buffer](bug-mixed-read-buffer.md) | A read into a mostly shared buffer was held for memory that it did not need |
 | [move-drives-terminal](bug-move-drives-terminal.md) | An error could carry a user's escape sequences to root's terminal |
 | [mutual-reach](bug-mutual-reach.md) | Two MPI ranks that read each other during their moves hung |
 | [narrow-host-idle](bug-narrow-host-idle.md) | A host with fewer cores than a process's threads was never used |
@@ -156,14 +158,15 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [overflow-hangs](bug-overflow-hangs.md) | A process that overflowed its stack never ended |
 | [overflowed-stack](bug-overflowed-stack.md) | A SIGSEGV handler without room was started again and again |
 | [own-job-kills-guest](bug-own-job-kills-guest.md) | A job's process took its home's last memory from a guest |
-| [packed-home-kills](bug-packed-home-kills.md) | A fix has made kills on a packed home more frequent |
+| [packed-home-kills](bug-packed-home-kills.md) | Jobs that together outgrew their home had processes killed there |
 | [paged-sparse](bug-paged-sparse.md) | A guest with a huge, sparse mapping could not come back from the disk |
 | [parent-on-disk](bug-parent-on-disk.md) | A guest on the disk saw no lost child and ran no handler |
 | [partly-regrown-map](bug-partly-regrown-map.md) | Changed pages of a private mapping outlived a truncation that did not empty the file |
-| [passed-stat-file](bug-passed-stat-file.md) | A reader that got `/proc/PID/stat` over a socket is not shown the time away |
+| [passed-stat-file](bug-passed-stat-file.md) | A reader that got `/proc/PID/stat` over a socket was not shown the time away |
 | [patched-code](bug-patched-code.md) | A program crashed after it had copied or dropped patched code |
 | [paused-runner-test](bug-paused-runner-test.md) | A test of a paused host failed once |
 | [pidfd-waitpid](bug-pidfd-waitpid.md) | `waitpid` found nothing although the child's pidfd was readable |
+| [piped-question](bug-piped-question.md) | A confined job can ask the terminal emulator a question through a pipe |
 | [planted-link](bug-planted-link.md) | A link that a confined job has left leads its user's shell outside |
 | [poisoned-cache](bug-poisoned-cache.md) | One home could change a library that another home's job had mapped |
 | [populate-kills](bug-populate-kills.md) | `MAP_POPULATE` got a process killed |
@@ -173,7 +176,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [profile-wrong-thread](bug-profile-wrong-thread.md) | A profiler's signals all went to the main thread |
 | [read-into-mapping](bug-read-into-mapping.md) | A large read into a file's mapping was held for as long as a sibling computed |
 | [recalled-parent](bug-recalled-parent.md) | A large parent that had to come home saw its lost child late |
-| [recalled-writer](bug-recalled-writer.md) | A large parent whose writable mapping is stale sees a lost child late |
+| [recalled-writer](bug-recalled-writer.md) | A large parent whose writable mapping was stale saw a lost child late |
 | [recovered-cpu-time](bug-recovered-cpu-time.md) | `/proc/PID/stat` fell to the deputy's time while a host was silent |
 | [recovery-at-drained-home](bug-recovery-at-drained-home.md) | A drained home refused its own replays |
 | [recovery-on-full-disk](bug-recovery-on-full-disk.md) | A loss was final while home's disk was full |
@@ -216,14 +219,14 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [rewritten-input](bug-rewritten-input.md) | A program that overwrote its mapped input left it empty |
 | [ring-wait](bug-ring-wait.md) | An ignored signal made a wait for an io_uring fail |
 | [sanitizer-lost](bug-sanitizer-lost.md) | A program built with a sanitizer was lost |
-| [shared-growth-kills](bug-shared-growth-kills.md) | Workers that fill their home with shared memory are killed |
+| [shared-growth-kills](bug-shared-growth-kills.md) | Workers that filled their home with shared memory were killed |
 | [shared-pipe-reopened](bug-shared-pipe-reopened.md) | The writer of a pipe that a confined job shares cannot open it again |
 | [sibling-left-behind](bug-sibling-left-behind.md) | One of three processes on two cores could fall far behind |
 | [sigchld-cpu-time](bug-sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
 | [signal-kills-held](bug-signal-kills-held.md) | A signal killed held processes that would have handled it |
 | [signalfd-cpu-time](bug-signalfd-cpu-time.md) | A SIGCHLD from a `signalfd` left out the time away |
 | [signalled-too-late](bug-signalled-too-late.md) | A test signalled a process that had already ended |
-| [silent-host-time](bug-silent-host-time.md) | A process that is killed while its host is silent lacks its last CPU time |
+| [silent-host-time](bug-silent-host-time.md) | A process that is killed while its host is silent lacks its last CPU time (**partly open**) |
 | [slow-kill-loop](bug-slow-kill-loop.md) | Held processes that were signalled one by one died before they had a handler |
 | [slow-mapped-file](bug-slow-mapped-file.md) | A process was deaf to signals while its keeper read a large mapped file |
 | [slow-relay-starves](bug-slow-relay-starves.md) | A host with a slow link could starve the one behind it |
@@ -243,6 +246,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [starved-calls](bug-starved-calls.md) | A runner with a small part of the CPU never took up a call again |
 | [starved-cpu-timer](bug-starved-cpu-timer.md) | A CPU timer hardly ever expired under `--shuffle 0` |
 | [starved-guests-lost](bug-starved-guests-lost.md) | A busy owner cost honest guests their lease |
+| [starved-keeper](bug-starved-keeper.md) | A parent sees its lost children late if its keeper gets little CPU time |
 | [starved-on-a-home](bug-starved-on-a-home.md) | A guest on a colleague's busy home got no CPU time for good |
 | [starved-thread](bug-starved-thread.md) | A thread at home stood still for good beside many that poll |
 | [steered-notice](bug-steered-notice.md) | A link could lead word of a loss to another terminal |
@@ -255,19 +259,19 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [stuck-guest](bug-stuck-guest.md) | A guest could take the owner's CPU time |
 | [swapped-descriptor](bug-swapped-descriptor.md) | The keeper could be made to read its own `/proc` for a process |
 | [terminal-answer](bug-terminal-answer.md) | A confined job could have the terminal emulator type into the shell |
-| [terminal-answer-left](bug-terminal-answer-left.md) | A confined job can still have the terminal emulator answer into the shell |
+| [terminal-answer-left](bug-terminal-answer-left.md) | A confined job could still have the terminal emulator answer into the shell |
 | [terminal-read](bug-terminal-read.md) | An ignored signal cut a raw terminal's read short |
 | [threaded-terminal](bug-threaded-terminal.md) | In a threaded process, a terminal's `VTIME` was still counted from the start of the read |
 | [timeout-while-held](bug-timeout-while-held.md) | Short runs under `timeout` were held until their time was up |
 | [timer-id-as-sender](bug-timer-id-as-sender.md) | A POSIX timer's signal lost its details if the timer's ID was the keeper's PID |
-| [timer-runs-ahead](bug-timer-runs-ahead.md) | On a host, a CPU timer runs ahead of the CPU clock |
+| [timer-runs-ahead](bug-timer-runs-ahead.md) | On a host a CPU timer ran ahead of the CPU clock, and over moves it fell behind |
 | [tiny-stack](bug-tiny-stack.md) | A patched call wrote below a very small stack |
 | [trickling-terminal](bug-trickling-terminal.md) | A terminal's `VTIME` was counted from the start of the read |
 | [truncated-map](bug-truncated-map.md) | A process could not come home to a file that had shrunk |
 | [trusted-allocation-kills](bug-trusted-allocation-kills.md) | An allocation that did not fit ran on trust, although it only had to wait |
 | [twin-files](bug-twin-files.md) | Home served a file from its overwritten twin |
 | [twin-snapshots](bug-twin-snapshots.md) | A fork was not recovered after a twin of its snapshot had gone |
-| [two-slow-neighbours](bug-two-slow-neighbours.md) | Two hosts with slow links delay a third's large calls |
+| [two-slow-neighbours](bug-two-slow-neighbours.md) | Two hosts with slow links delayed a third's large calls |
 | [typed-after-prompt](bug-typed-after-prompt.md) | A confined job read what was typed after it had ended |
 | [unequal-shares](bug-unequal-shares.md) | A researcher with several jobs keeps more than an equal share |
 | [unfinished-calls](bug-unfinished-calls.md) | Four calls were not resumed exactly |
@@ -276,15 +280,17 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [untraced-child](bug-untraced-child.md) | An untraced child could not write, sleep or exec |
 | [untraced-clone3](bug-untraced-clone3.md) | An untraced child of `clone3` got ENOSYS |
 | [unwaited-cpu-time](bug-unwaited-cpu-time.md) | Children that nobody waited for counted in `RUSAGE_CHILDREN` |
-| [unwatched-calls](bug-unwatched-calls.md) | An ignored signal cuts short the transfers that no filter shows |
+| [unwatched-calls](bug-unwatched-calls.md) | An ignored signal cut short the transfers that no filter showed |
 | [unwoken-futex](bug-unwoken-futex.md) | A long futex wait gave EAGAIN for ETIMEDOUT |
 | [valgrind-killed](bug-valgrind-killed.md) | A program under valgrind was killed when it was to be held |
+| [vectored-read-kills](bug-vectored-read-kills.md) | Workers that filled their home with one `readv` each were killed |
 | [waiting-mapper](bug-waiting-mapper.md) | Threads stood still while another slept in a mapping call |
 | [waits-for-home](bug-waits-for-home.md) | A process waited for good to come home for a call |
 | [wide-pool-exit](bug-wide-pool-exit.md) | The keeper of a wide pool served nothing for minutes when the job first spread |
 | [widely-regrown-map](bug-widely-regrown-map.md) | Changed pages of a large private mapping outlived a truncation |
 | [woken-parents-fill-home](bug-woken-parents-fill-home.md) | Parents that were woken for lost children overfilled their home |
 | [workers-go-back-and-forth](bug-workers-go-back-and-forth.md) | Workers that run commands went back and forth |
+| [workers-with-commands](bug-workers-with-commands.md) | Workers that run commands were not seen to lack a core |
 | [write-under-timer](bug-write-under-timer.md) | A large write under a timer never returned |
 | [written-memfd](bug-written-memfd.md) | A private mapping of a memfd missed later writes |
 | [young-workers-killed](bug-young-workers-killed.md) | Workers that filled their home in their first moments were killed |
