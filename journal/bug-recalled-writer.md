@@ -20,3 +20,14 @@ The process is still frozen if the kernel may write to the mapping without a cal
 
 ## Cost
 Up to 8 MB in a runner, and a second filter on a body for each stale mapping.
+
+## Attacks
+**A process with two stale mappings could never come home.** If the first was covered and the second could not be, the frozen image was sent with the first one's written pages still under guards. Each return failed, and the process ended by SIGPWR.
+The guards now come off whenever no round begins. `written-during-return` has this as its way `second`, and now waits until home knows the process's size: see [recalled-grower](bug-recalled-grower.md).
+
+These gave what they gave before the fix: a written page that had been made read-only, or inherited by a fork; `mremap` onto and across the mapping; `mprotect` and `mincore` across it; a truncation and regrowth; and timeouts, masks and clock readings in it.
+One differs: `getrandom` into a buffer that begins before the mapping and ends in it gives only the bytes before it.
+
+## Second reading
+`recalled-writer` is stricter than it was: the limit and the sizes are the same, and the mapping is also executable and written.
+It allows 9 to 10 s, and the loss was seen after 6.8 s beside a compiler. Nearly all of that is the fixed 7 s of silence, so load takes little of the margin. Its one race was [the size](bug-recalled-grower.md).

@@ -100,6 +100,17 @@ impl Process {
         self.begin_move(None, Cause::Recall(recall), if is_long { Mode::Running } else { Mode::Recalled }).await
     }
 
+    /// A process whose mapping is stale was to be frozen for its whole return, but has turned out to be too large for that.
+    fn reconsider_freeze(&mut self) {
+        let transit = self.transit();
+        let is_stale = matches!(&transit.cause, Cause::Recall(recall) if recall.reason == STALE);
+        if is_stale && transit.mode == Mode::Recalled && self.record.resident_bytes() > SHORT_RETURN_BYTES {
+            self.transit().mode = Mode::Running;
+            self.covered = self.deputy.as_ref().map(|it| it.copies.stale()).unwrap_or_default();
+            self.recall.take_if(|recall| recall.reason == STALE);
+        }
+    }
+
     pub async fn begin_image(&mut self) -> anyhow::Result<()> {
         self.begin_move(None, Cause::Image, Mode::Frozen).await
     }

@@ -177,6 +177,7 @@ impl Process {
         let Some(body) = self.record.live().filter(|_| is_first) else { return Ok(()) };
         body.report.update(|report| Report { resident_bytes: report.resident_bytes.max(bytes), ..report });
         self.job.sample(&self.record);
+        self.reconsider_freeze();
         if !self.placing.may_return().await {
             bail!(Delay("it has outgrown the room that its home had for it".to_owned()));
         }

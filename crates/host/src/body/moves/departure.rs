@@ -113,7 +113,11 @@ impl Body {
                 Step::Precopying(true)
             }
             Some(Err(error)) => self.failure(&error.into()),
-            None => Step::Precopying(false),
+            None => {
+                // The pages of this image are sent as they are, and some may be under guards by now.
+                self.uncover_stale().await?;
+                Step::Precopying(false)
+            }
         };
         self.departure = Some(departure);
         self.handle.tell(News::Step(epoch, step));
