@@ -9,7 +9,7 @@ use std::time::Duration;
 use roam_abi::cpu::signal_bit;
 use roam_faults::{Bug, point};
 use roam_image::script::{self, Script};
-use roam_os::procfs::{CoreTimes, Stat};
+use roam_os::procfs::CoreTimes;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
@@ -128,9 +128,8 @@ impl Process {
             if last_run.0 != latest.0 {
                 *last_run = latest;
             } else if last_run.1.elapsed() >= SERVER_PATIENCE && servers::is_in_killable_wait(&thread.tracee) {
-                let has_parent =
-                    || Stat::of_thread(group.0).is_ok_and(|it| self.job.record(Pid(it.parent())).is_some());
-                let patience = if has_parent() { 2 * SERVER_PATIENCE } else { SERVER_PATIENCE };
+                let patience =
+                    if self.correctable_parent(group).is_some() { 2 * SERVER_PATIENCE } else { SERVER_PATIENCE };
                 if self.prepare_parent(group, signal)
                     || self.job.servers.are_mounted() && last_run.1.elapsed() >= patience
                 {

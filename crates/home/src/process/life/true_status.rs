@@ -3,20 +3,27 @@
 //! No filter shows most waits, so the parent's calls are followed from before the kill until the child has been reaped.
 
 use std::io;
+use std::rc::Rc;
 
-use roam_abi::cpu::SignalInfo;
-use roam_os::procfs::Stat;
+use roam_abi::cpu::{SignalInfo, signal_bit};
+use roam_os::procfs::{Fields, Stat};
 use roam_protocol::Pid;
 
 use crate::process::Process;
-use crate::record::Mail;
+use crate::record::{Mail, Record};
 
 impl Process {
+    /// Its parent, if that can be shown another status.
+    pub fn correctable_parent(&self, victim: Pid) -> Option<Rc<Record>> {
+        let parent = self.job.record(Pid(Stat::of_thread(victim.0).ok()?.parent()))?;
+        // A vfork child's parent has this very task. One in a PID namespace of its own knows its child by another number.
+        let is_nested = Fields::of(parent.pid.0, "status").ok()?.words("NStgid").count() > 1;
+        (parent.pid != self.pid && !is_nested).then_some(parent)
+    }
+
     /// For a process that is about to be killed in place of this signal. Whether its parent is ready for that.
     pub fn prepare_parent(&self, victim: Pid, signal: i32) -> bool {
-        let parent = Stat::of_thread(victim.0).ok().and_then(|stat| self.job.record(Pid(stat.parent())));
-        // A vfork child's parent has this very task.
-        let Some(parent) = parent.filter(|parent| parent.pid != self.pid) else { return false };
+        let Some(parent) = self.correctable_parent(victim) else { return false };
         let is_ready = parent.children.borrow().true_signal(victim).is_some();
         if !is_ready && !parent.inbox.borrow().iter().any(|mail| matches!(mail, Mail::Doomed(it, _) if *it == victim)) {
             parent.post(Mail::Doomed(victim, signal));
@@ -53,9 +60,15 @@ impl Process {
                 let info = SignalInfo(tracee.read_words(args[2]).unwrap_or_default());
                 _ = (info.code() == libc::CLD_KILLED).then(|| replace(info.sender(), args[2] + SignalInfo::STATUS));
             }
-            _ => return Ok(()),
+            _ => {}
         }
-        children.note_reaped();
+        // A signalfd can tell of the child after the wait has.
+        let is_signal_due = |status: Fields| status.number("ShdPnd", 16) & signal_bit(libc::SIGCHLD) != 0;
+        if children.awaits_doomed()
+            && !(self.filters.has_signalfd && Fields::of(tid.0, "status").is_ok_and(is_signal_due))
+        {
+            children.note_reaped();
+        }
         Ok(())
     }
 
