@@ -27,3 +27,7 @@ Each of those two calls stops for the keeper in a confined job. The keeper's tie
 
 ## What is left
 A background command is not stopped for setting the modes, nor for a read that does not block, and is stopped for another up to 200 ms late. `tcsetpgrp` from the background fails with EPERM.
+
+## Attacks
+A job could [take the foreground from the rest of its pipeline](bug-stolen-keyboard.md), which is mended. A child that kept calling `tcsetpgrp` and reading got no key after its job had ended or stopped.
+In a confined bash these worked: 400 short commands and pipelines, pasted lines, `timeout -s KILL`, `less`, `tmux`, dash with a job of its own, `suspend`, and Ctrl-Z and `fg` for `vim` and Python's prompt.

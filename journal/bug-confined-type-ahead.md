@@ -30,3 +30,6 @@ Before the fix, the start of such a line was always lost.
 
 A second reader checked the changed case. Its job now sets the terminal's modes, so it fails on any kernel. It no longer tries a job that leaves them alone.
 Another found that `returned-line` still covers such a job, and that the case still checks its set-up with a job that is not confined.
+
+## Second reading
+`confined-type-ahead` has the same job and verdict as before. It is no longer run where the kernel refuses `TIOCSTI`, and `refused-type-ahead` shows that bug on every kernel. Together they are as strict.

@@ -21,3 +21,11 @@ In the first two the emulator does not read the output as [the relay's filter](b
 ## Cost
 Logs of `script` have many an `ESC \` in coloured output. A relay wakes 50 times a second while its job has modes of its own.
 Of two confined jobs on one terminal, only one at a time can change the modes.
+
+## Attacks
+By reading, the relay cannot loop on a sequence that is too long for a write, since the filter passes none. `vim`, `less` and `tmux` ran with the added terminators.
+On a terminal without `IUTF8` and without a UTF-8 locale, characters with the byte 0x9a, such as К, show as `?` even if the emulator does take UTF-8.
+
+## Second reading
+The case's ways `bytes`, `cut` and `stops` and their verdict are unchanged, but that the job sets its modes through descriptor 2, which is the same terminal. `piped` is judged as before in `piped-question`. Together they are stricter.
+`no_character_starts_a_sequence_on_the_linux_console` had become weaker, since it no longer began with the terminal's name. It does again.

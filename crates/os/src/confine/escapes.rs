@@ -68,8 +68,12 @@ impl Encoding {
     pub fn of_user(is_utf8: bool) -> Self {
         let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let locale = ["LC_ALL", "LC_CTYPE", "LANG"].into_iter().find_map(variable).unwrap_or_default();
+        Self::of(is_utf8, &variable("TERM").unwrap_or_default(), &locale)
+    }
+
+    fn of(is_utf8: bool, kind: &str, locale: &str) -> Self {
         match is_utf8 {
-            true if !variable("TERM").is_some_and(|kind| kind.starts_with("linux")) => Self::Utf8,
+            true if !kind.starts_with("linux") => Self::Utf8,
             false if !locale.to_lowercase().replace('-', "").contains("utf8") => Self::Bytes,
             _ => Self::Doubtful,
         }
@@ -295,13 +299,13 @@ mod tests {
 
     #[test]
     fn no_character_starts_a_sequence_on_the_linux_console() {
-        let text = Escapes::new(Encoding::Doubtful).filter("\x0eÛ6n".as_bytes(), SIZE, true).text;
+        let text = Escapes::new(Encoding::of(true, "linux", "C.UTF-8")).filter("\x0eÛ6n".as_bytes(), SIZE, true).text;
         assert_eq!(text, "\x0eÛ\x1b\\6n".as_bytes());
     }
 
     #[test]
     fn no_character_asks_an_emulator_that_takes_bytes() {
-        let text = Escapes::new(Encoding::Bytes).filter("é⛔cÐ$qÚ".as_bytes(), SIZE, true).text;
+        let text = Escapes::new(Encoding::of(false, "xterm", "C")).filter("é⛔cÐ$qÚ".as_bytes(), SIZE, true).text;
         assert_eq!(text, "é⛔\x1b\\cÐ\x1b\\$q?".as_bytes());
     }
 

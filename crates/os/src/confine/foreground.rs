@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::io;
+use std::iter::successors;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixDatagram;
@@ -23,6 +24,8 @@ pub struct Foreground {
     /// Its owner is the group in which the job began. Unlike a number, that never comes to mean a later group.
     first_group: UnixDatagram,
     keeper: u64,
+    /// The ancestors of the job's first process.
+    callers: Vec<i32>,
     has_chosen: bool,
 }
 
@@ -32,7 +35,15 @@ impl Foreground {
         let (first_group, owner) = (UnixDatagram::unbound()?, -tty::own_group());
         // SAFETY: it takes a number.
         crate::check(unsafe { libc::fcntl(first_group.as_raw_fd(), libc::F_SETOWN, owner) }.into())?;
-        Ok(Self { first_group, keeper: tracer_of(std::process::id() as i32), has_chosen: false })
+        let own = std::process::id() as i32;
+        let callers = successors(Some(own), |pid| Some(Stat::of_thread(*pid).ok()?.parent())).skip(1).collect();
+        Ok(Self { first_group, keeper: tracer_of(own), callers, has_chosen: false })
+    }
+
+    /// Whether the job's first group has other programs, as in a pipeline. They must keep the keyboard, since one may ask for a
+    /// password. A caller is no such program: if it reads and is stopped, the user's shell takes the terminal back.
+    pub fn is_shared(&self) -> bool {
+        self.first_group().is_some_and(|first| self.has_outsider(first.as_raw_pid(), &self.callers))
     }
 
     pub fn descriptor(&self) -> i32 {
@@ -50,7 +61,7 @@ impl Foreground {
     /// The job can pass the foreground on among its own groups while it has it, but can never take it.
     pub fn choose(&mut self, terminal: BorrowedFd, group: i32) -> rustix::io::Result<()> {
         let group = Pid::from_raw(group.max(0)).ok_or(Errno::INVAL)?;
-        let is_jobs = Some(group) == self.first_group() || self.is_jobs_own(group.as_raw_pid());
+        let is_jobs = Some(group) == self.first_group() || self.is_jobs_own(group.as_raw_pid()) && !self.is_shared();
         if !is_jobs || !tty::is_in_front(terminal).unwrap_or(false) {
             return Err(Errno::PERM);
         }
@@ -97,12 +108,18 @@ impl Foreground {
 
     /// Any process of the job can join a group of the user's, so it has to have made this one, or be alone in it.
     fn is_jobs_own(&self, group: i32) -> bool {
-        let is_in_job = |pid| self.keeper != 0 && tracer_of(pid) == self.keeper;
-        let is_outsider = |(pid, stat): (i32, Stat)| {
-            stat.group() == group && pid != std::process::id() as i32 && !is_in_job(pid) && is_alive(pid)
-        };
+        self.is_in_job(group) || !self.has_outsider(group, &[])
+    }
+
+    fn has_outsider(&self, group: i32, except: &[i32]) -> bool {
+        let is_other = |pid| pid != std::process::id() as i32 && !except.contains(&pid) && !self.is_in_job(pid);
         // Under `hidepid` a member may be out of sight.
-        is_in_job(group) || Stat::of_thread(1).is_ok() && !processes().any(is_outsider)
+        Stat::of_thread(1).is_err()
+            || processes().any(|(pid, it)| it.group() == group && is_other(pid) && is_alive(pid))
+    }
+
+    fn is_in_job(&self, pid: i32) -> bool {
+        self.keeper != 0 && tracer_of(pid) == self.keeper
     }
 }
 

@@ -97,10 +97,11 @@ pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &OwnedFd) -> io::Resul
     let (master, number) = tty::open_master()?;
     let (inner, modes, size) = (tty::open_slave(&master, flags)?, Modes::of(&outer)?, tcgetwinsize(&outer)?);
     tcsetwinsize(&inner, size)?;
-    if seat == Seat::Controlled {
+    let (foreground, modes_lock) = (Foreground::new()?, tty::open_device(&outer).ok());
+    // A shell does better without job control than with one that is refused.
+    if seat == Seat::Controlled && !foreground.is_shared() {
         relay::announce(ties, inner.as_fd())?;
     }
-    let (foreground, modes_lock) = (Foreground::new()?, tty::open_device(&outer).ok());
     let mut needed = vec![outer.as_raw_fd(), master.as_raw_fd(), inner.as_raw_fd(), foreground.descriptor()];
     needed.extend(modes_lock.iter().map(AsRawFd::as_raw_fd));
     let mut relay = Relay {
