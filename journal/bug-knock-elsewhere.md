@@ -23,3 +23,10 @@ A member can still have a node send that datagram anywhere, and have a daemon co
 ## Cost
 A round trip more for a runner's first transfer to each node. That needs UDP between the two, from a port between 288 and 307 if one is free, so that the filter for floods lets it pass.
 If the other node's daemon is down, the transfer fails after 8 s, where it was refused at once. A node with another port than its peers joins a round of gossip later, and not at all if they run an earlier version.
+
+## Attacks
+Moves from host to host succeeded 5 times in 5 when 80% of the datagrams between the two were lost, and 5 in 5 while the receiving daemon was reloaded. With all datagrams lost, the move is refused after 8 s, and the process goes on where it is.
+A firewall that keeps no state and passes only datagrams for roam's port has that effect, so [the administrators' guide](../docs/administrators.md) now names the ports of the answers.
+
+## Second reading
+`knock-elsewhere` is stricter than it was: it also tempts the daemon, and no longer passes if the address was never announced. It does not check that the move was tried. When run, that ended with "no member answers" at the hidden address.
