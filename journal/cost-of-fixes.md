@@ -49,6 +49,18 @@ And after the fixes that stop each `brk` and move the stub's frame. Every result
 
 Over the last three comparisons, the pool's median is 0.88 at `dc0dbba` and 0.82 with the fixes, in nine runs each.
 
+And after [the fixes since `6753109`](#the-fixes-from-6753109-to-8e8a01f). Every result was the native one, and 81 to 84% of the CPU time was spent away:
+
+| workload | `dc0dbba` | `8e8a01f` | medians |
+|---|---|---|---|
+| farm | 0.996; 0.991; 0.942 | 0.977; 0.977; 0.909 | 0.991, 0.977 |
+| sweep | 1.007; 0.964; 0.957 | 0.937; 0.951; 0.904 | 0.964, 0.937 |
+| pool | 0.915; 0.784; 0.856 | 0.871; 0.881; 0.908 | 0.856, 0.881 |
+| threads | 0.897; 0.919; 0.842 | 0.918; 0.912; 1.012 | 0.897, 0.918 |
+
+Sweep may have lost three points: each of its runs is below each of `dc0dbba`'s here, though that commit's fifteen range from 0.897 to 1.036. The pool's loss did not show this time, and three runs cannot tell
+whether it is gone. In the last run of `8e8a01f` the virtual machine's cores waited 8 s in all for the physical ones, against under 1 s in the others.
+
 ## Single calls
 | what | cost | for |
 |---|---|---|
@@ -77,3 +89,39 @@ Over the last three comparisons, the pool's median is 0.88 at `dc0dbba` and 0.82
 
 ## Protocol
 The protocol's digest has changed, so a node with these fixes exchanges no work with one without. The upgrade waits for a node's jobs to end, as any such upgrade does.
+
+## The fixes from `6753109` to `8e8a01f`
+These come on top of the costs above. The four workloads compute for the most part, and away from home, so they say little about them.
+
+**Measured** by itself was one cost, on a busy machine: a small write of a threaded process at home took **205 µs instead of 0.4** ([killed-but-writes](bug-killed-but-writes.md)).
+**The rest were not timed for this list.** They are the larger ones that the bugs' files name, and a stop takes some 60 µs.
+
+| what | cost | for |
+|---|---|---|
+| an open by a threaded process at home; its long and vectored reads, once it has had `/dev/urandom` or `/dev/zero` open; all its calls, if it has a filter of its own | two stops | [unwatched-calls](bug-unwatched-calls.md) |
+| its writes to a pipe or a socket | some seven more calls of the keeper's | [closed-in-write](bug-closed-in-write.md) |
+| making, renaming or removing a name, if home has an unusual writable FUSE mount | two stops, also away | [interrupted-mkdir](bug-interrupted-mkdir.md) |
+| a `recvmsg` at home, in a job that has spread | one or two stops | [passed-stat-file](bug-passed-stat-file.md) |
+| a vectored read at home, after an allocation of 16 MB or more | a stop | [vectored-read-kills](bug-vectored-read-kills.md) |
+| a wait, in a job with a subreaper | two stops | [adopted-zombie-time](bug-adopted-zombie-time.md) |
+| a read of 16 MB or more into fresh shared memory, away | a move home | [shared-growth-kills](bug-shared-growth-kills.md) |
+| a CPU timer, away | setting or reading it is a call to the runner | [timer-runs-ahead](bug-timer-runs-ahead.md) |
+| a runner's first transfer to each node | one more round trip | [knock-elsewhere](bug-knock-elsewhere.md) |
+
+Availability, apart from the guests on disk and the held processes' turns above:
+- On a home that another job has filled, and with no host, a process of over 16 MB [waits for 60 s](bug-packed-home-kills.md). One that waits to come home can be late for a signal or a lost child, and so can [a parent on a full home](bug-hungry-parents.md).
+- A process that fits neither its home nor a host, and whose siblings have no memory to give up, [is killed](bug-full-beside-spinner.md) as it would be without roam. It used to wait.
+- Transfers [need UDP between the two nodes](bug-knock-elsewhere.md). One to a daemon that is down fails after 8 s, and no longer at once.
+- A move [waits for a call that changes a name](bug-interrupted-mkdir.md) on a home with such a FUSE mount, and is given up after 2 s.
+- A replay that cannot be exact is [made up to 25 times](bug-replay-slow-phase.md) instead of ten.
+- Of two confined jobs on one terminal, [only one at a time can change its modes](bug-terminal-answer-left.md).
+- The keeper [uses one more capability](bug-limited-from-shell.md).
+
+The protocol has changed again, so `8e8a01f` exchanges no work with `6753109`:
+- [Claims and grants](bug-packed-home-kills.md) have new fields, and so do [a call](bug-silent-host-time.md), and [a replay's plan and progress](bug-replay-slow-phase.md).
+- [The timers in an image](bug-timer-runs-ahead.md) have another form.
+- [A packet has a new kind of watch](bug-replay-stale-output.md). Under `--recover`, replies and their entries in the log also have the bytes that a call wrote without changing them.
+- [A new datagram proves an address](bug-knock-elsewhere.md). A node with another port than its peers cannot join those that run an earlier version.
+
+## After `8e8a01f`
+Later fixes are in none of the figures above. A confined shell [has no job control](bug-stolen-keyboard.md) in a pipeline, beside a script's background command, or where `hidepid` hides processes.
