@@ -117,7 +117,15 @@ impl Tracer {
         self.collect_one(Some(tid));
     }
 
-    /// The same for every tracee.
+    /// The same, but only if it has stopped for a signal. Other stops keep their turns, or busy threads would starve the rest.
+    pub fn collect_signal(&self, tid: i32) {
+        // Events and calls have bits above a signal's number.
+        if peek(Some(tid)).is_some_and(|(_, stop)| stop.is_some_and(|code| code <= libc::SIGRTMAX())) {
+            self.collect(tid);
+        }
+    }
+
+    /// Collects what every tracee has to report.
     pub fn collect_all(&self) {
         while self.collect_one(None) {}
     }
@@ -189,7 +197,8 @@ impl Tracer {
 
     fn collect_one(&self, of: Option<i32>) -> bool {
         // Look before reaping: a process's CPU clock goes when its zombie does.
-        let Some((tid, dead)) = peek(of) else { return false };
+        let Some((tid, stop)) = peek(of) else { return false };
+        let dead = stop.is_none();
         if dead {
             self.tracee(tid).prepare_reaping();
         } else {
@@ -223,18 +232,18 @@ impl Tracer {
     }
 }
 
-/// A thread that has something to report, and whether that is its death.
-fn peek(of: Option<i32>) -> Option<(i32, bool)> {
+/// A thread that has something to report, and the code of its stop unless that is its death.
+fn peek(of: Option<i32>) -> Option<(i32, Option<i32>)> {
     let (which, id) = of.map_or((libc::P_ALL, 0), |tid| (libc::P_PID, tid as u32));
     // No `__WALL`: see `task::check_traced`.
     let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
     // SAFETY: `info` is valid for the call, and zeroed so that its PID reads 0 when nothing was reported.
-    let (tid, code) = unsafe {
+    let (tid, code, status) = unsafe {
         let mut info: libc::siginfo_t = std::mem::zeroed();
         libc::waitid(which, id, &mut info, flags);
-        (info.si_pid(), info.si_code)
+        (info.si_pid(), info.si_code, info.si_status())
     };
-    (tid != 0).then_some((tid, code != libc::CLD_TRAPPED))
+    (tid != 0).then_some((tid, (code == libc::CLD_TRAPPED).then_some(status)))
 }
 
 fn decode(raw: i32, cpu_ns: u64) -> Status {

@@ -86,10 +86,14 @@ pub fn has_untaken_signal(job: &Job, threads: &Threads, tid: Pid) -> bool {
     if !threads.get(&tid).is_some_and(is_native) {
         return false;
     }
+    let has_fatal = |status: Fields| {
+        let pending = status.number("ShdPnd", 16);
+        (1..=64).any(|signal| pending & signal_bit(signal) != 0 && Action::of(&status, signal) == Action::Terminate)
+    };
     // In this order, since a signal that leaves the queue meanwhile has stopped its thread by the time that it is seen gone.
-    Fields::of(tid.0, "status").is_ok_and(|status| status.number("ShdPnd", 16) != 0)
+    Fields::of(tid.0, "status").is_ok_and(has_fatal)
         || threads.values().filter(|thread| thread.tracee.tid() != tid.0).any(|thread| {
-            job.tracer.collect(thread.tracee.tid());
+            job.tracer.collect_signal(thread.tracee.tid());
             thread.tracee.signal_in_hand().or(thread.fatal_signal).is_some()
         })
 }
@@ -102,7 +106,7 @@ pub fn overdue_signal(job: &Job, threads: &Threads, tid: Pid, awaited_signals: u
     let statuses: Vec<_> =
         members.filter_map(|thread| Some((thread, Fields::of(thread.tracee.tid(), "status").ok()?))).collect();
     statuses.into_iter().find_map(|(thread, status)| {
-        job.tracer.collect(thread.tracee.tid());
+        job.tracer.collect_signal(thread.tracee.tid());
         let taken = thread.tracee.signal_in_hand().or(thread.fatal_signal).map_or(0, signal_bit);
         let pending = (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !awaited_signals;
         let is_fatal = |signal: &i32| {
