@@ -110,6 +110,12 @@ impl SignalInfo {
         Self(words)
     }
 
+    pub fn from_process(signal: i32, pid: i32, uid: u32) -> Self {
+        let mut info = Self::from_kernel(signal).with(libc::SI_USER, 0);
+        info.0[2] = u64::from(uid) << 32 | u64::from(pid as u32);
+        info
+    }
+
     pub fn signal(&self) -> i32 {
         self.0[0] as i32
     }

@@ -294,9 +294,9 @@ fn block_in_call(
 impl Resumed {
     /// For a thread that is leaving the call. If the keeper has written in its place, that becomes its result.
     /// Returns how many bytes those were.
-    pub fn finish_relay(&mut self, thread: &Tracee) -> io::Result<u64> {
+    pub fn finish_relay(&mut self, thread: &Tracee, raise_sigpipe: impl FnOnce() -> io::Result<()>) -> io::Result<u64> {
         let Some(relay) = self.relay.take() else { return Ok(0) };
-        let result = relay.finish(thread)?;
+        let result = relay.finish(raise_sigpipe)?;
         thread.set_registers(Registers { orig_rax: self.nr, rax: result as u64, ..thread.registers()? })?;
         Ok(result.max(0) as u64)
     }

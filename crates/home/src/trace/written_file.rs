@@ -7,8 +7,11 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
+use std::ops::Deref;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use roam_abi::errno::ERESTARTSYS;
 use roam_os::task;
@@ -18,6 +21,7 @@ use rustix::fs::{FileType, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, SendFlags, SocketType};
+use tokio::io::unix::AsyncFd;
 use tokio::task::AbortHandle;
 
 use super::transfer::{Transfer, has_error};
@@ -27,13 +31,20 @@ const CHUNK_BYTES: u64 = 64 << 10;
 /// Of the errors of a first write, those that the keeper may get although the thread would not.
 const REFUSALS: [Errno; 7] =
     [Errno::PERM, Errno::ACCESS, Errno::OPNOTSUPP, Errno::MFILE, Errno::NFILE, Errno::NOSPC, Errno::NOMEM];
+/// A shutdown of one direction ends a write to a full Unix socket, but `epoll` does not tell of it.
+const SHUTDOWN_POLL: Duration = Duration::from_millis(250);
+/// Enough for a thread to start and make a close that does not wait.
+const CLOSE_PATIENCE: Duration = Duration::from_millis(20);
 
 pub struct WrittenFile {
-    file: OwnedFd,
+    file: Duplicate,
     kind: Kind,
     /// The keeper cannot write to it, so the call has to go by the number after all.
     is_refused: Cell<bool>,
 }
+
+/// It may be the file's last descriptor. With `SO_LINGER` its close then waits for the reader, which the tracing thread must not.
+struct Duplicate(Option<OwnedFd>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -63,22 +74,23 @@ impl WrittenFile {
         // No other kind is borrowed, since closing it could wait for a server.
         (kind.is_fifo() || kind.is_socket()).then_some(())?;
         let borrow = |tid| task::borrow_descriptor(tid, number);
-        let file = borrow(thread.tid()).or_else(|_| borrow(group.0)).ok()?;
-        let flags = rustix::fs::fcntl_getfl(&file).ok()?;
+        let duplicate = Duplicate(Some(borrow(thread.tid()).or_else(|_| borrow(group.0)).ok()?));
+        let file = &*duplicate;
+        let flags = rustix::fs::fcntl_getfl(file).ok()?;
         (flags.intersects(OFlags::RWMODE) && !flags.contains(OFlags::NONBLOCK)).then_some(())?;
         // The number may have changed hands since the look.
-        let is_pipe = FileType::from_raw_mode(task::cached_status(&file, "").ok()?.stx_mode.into()).is_fifo();
+        let is_pipe = FileType::from_raw_mode(task::cached_status(file, "").ok()?.stx_mode.into()).is_fifo();
         let is_patient_stream = || {
-            sockopt::socket_type(&file) == Ok(SocketType::STREAM)
-                && sockopt::socket_timeout(&file, Timeout::Send) == Ok(None)
+            sockopt::socket_type(file) == Ok(SocketType::STREAM)
+                && sockopt::socket_timeout(file, Timeout::Send) == Ok(None)
         };
-        let kind = match (!is_pipe && is_patient_stream()).then(|| sockopt::socket_domain(&file)) {
+        let kind = match (!is_pipe && is_patient_stream()).then(|| sockopt::socket_domain(file)) {
             None if is_pipe => Kind::Pipe,
             Some(Ok(AddressFamily::UNIX)) => Kind::UnixSocket,
             Some(Ok(AddressFamily::INET | AddressFamily::INET6)) => Kind::InternetSocket,
             _ => return None,
         };
-        Some(Rc::new(Self { file, kind, is_refused: false.into() }))
+        Some(Rc::new(Self { file: duplicate, kind, is_refused: false.into() }))
     }
 
     pub fn is_refused(&self) -> bool {
@@ -94,7 +106,12 @@ impl WrittenFile {
     pub fn relay(self: Rc<Self>, call: Transfer, done: u64) -> Option<Relay> {
         let [_, _, _, flags, ..] = call.rest(done).filter(|_| !self.is_refused())?.args;
         let pieces = call.pieces_after(done);
-        let raises_sigpipe = self.kind == Kind::Pipe || done == 0 && flags as i32 & libc::MSG_NOSIGNAL == 0;
+        let raises_sigpipe = match self.kind {
+            Kind::Pipe => true,
+            Kind::InternetSocket => done == 0 && flags as i32 & libc::MSG_NOSIGNAL == 0,
+            // It does so only before it has begun to wait.
+            Kind::UnixSocket => false,
+        };
         let (thread, outcome) = (call.thread.clone(), Rc::<Outcome>::default());
         let noted = outcome.clone();
         let task = tokio::task::spawn_local(async move {
@@ -128,7 +145,12 @@ impl WrittenFile {
             }
             match self.write_at_once(thread, own_end.as_ref(), &chunk) {
                 Ok(written) => done.set(done.get() + written as u64),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => watched.writable().await?.clear_ready(),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.await_room(&watched).await?,
+                // Unlike a new write, one that was waiting gets the socket's error first.
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe && self.kind == Kind::UnixSocket => {
+                    let pending = (!has_begun && done.get() == 0).then(|| sockopt::socket_error(&*self.file));
+                    return Err(pending.transpose()?.and_then(Result::err).map_or(error, io::Error::from));
+                }
                 // A named pipe, or any before Linux 6.4.
                 Err(error)
                     if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP)
@@ -144,20 +166,33 @@ impl WrittenFile {
         Ok(())
     }
 
+    /// Also returns if there will never be any.
+    async fn await_room(&self, watched: &AsyncFd<OwnedFd>) -> io::Result<()> {
+        loop {
+            tokio::select! {
+                ready = watched.writable() => return ready.map(|mut ready| ready.clear_ready()),
+                () = tokio::time::sleep(SHUTDOWN_POLL), if self.kind == Kind::UnixSocket => {}
+            }
+            if rustix::net::send(&*self.file, &[], SendFlags::DONTWAIT | SendFlags::NOSIGNAL) == Err(Errno::PIPE) {
+                return Ok(());
+            }
+        }
+    }
+
     /// `O_NONBLOCK` cannot be set on the duplicate, since the program shares that.
     fn write_at_once(&self, thread: &Tracee, own_end: Option<&File>, bytes: &[u8]) -> io::Result<usize> {
         let (flags, parts) = (SendFlags::DONTWAIT | SendFlags::NOSIGNAL, [IoSlice::new(bytes)]);
         match (self.kind, own_end) {
-            (Kind::InternetSocket, _) => Ok(rustix::net::send(&self.file, bytes, flags)?),
-            (Kind::UnixSocket, _) => thread.task()?.send_in_its_name(&self.file, bytes, flags),
+            (Kind::InternetSocket, _) => Ok(rustix::net::send(&*self.file, bytes, flags)?),
+            (Kind::UnixSocket, _) => thread.task()?.send_in_its_name(&*self.file, bytes, flags),
             (Kind::Pipe, Some(mut own_end)) => own_end.write(bytes),
-            (Kind::Pipe, None) => Ok(rustix::io::pwritev2(&self.file, &parts, u64::MAX, ReadWriteFlags::NOWAIT)?),
+            (Kind::Pipe, None) => Ok(rustix::io::pwritev2(&*self.file, &parts, u64::MAX, ReadWriteFlags::NOWAIT)?),
         }
     }
 
     /// A named pipe may lie on a file server.
     async fn open_own_end(&self) -> io::Result<File> {
-        let (file, packets) = (self.file.try_clone()?, rustix::fs::fcntl_getfl(&self.file)? & OFlags::DIRECT);
+        let (file, packets) = (self.file.try_clone()?, rustix::fs::fcntl_getfl(&*self.file)? & OFlags::DIRECT);
         match tokio::task::spawn_blocking(move || task::reopen(file, OFlags::WRONLY | OFlags::NONBLOCK)).await? {
             Ok(own_end) => Ok(rustix::fs::fcntl_setfl(&own_end, OFlags::NONBLOCK | packets).map(|()| own_end)?),
             Err(error) if Errno::from_io_error(&error) == Some(Errno::NXIO) => Err(Errno::PIPE.into()),
@@ -186,13 +221,31 @@ async fn gather(thread: &Tracee, pieces: &[(u64, u64)], mut skipped: u64) -> Vec
     chunk
 }
 
+impl Deref for Duplicate {
+    type Target = OwnedFd;
+
+    fn deref(&self) -> &OwnedFd {
+        self.0.as_ref().expect("it is there until it is dropped")
+    }
+}
+
+impl Drop for Duplicate {
+    fn drop(&mut self) {
+        let lingers = |file: &OwnedFd| sockopt::socket_linger(file).is_ok_and(|time| time > Some(Duration::ZERO));
+        if let Some(socket) = self.0.take().filter(lingers) {
+            // If the program still has the socket, its own close has to be the last.
+            let (closing, closed) = mpsc::channel::<()>();
+            let _ = std::thread::Builder::new().spawn(move || drop((socket, closing)));
+            let _ = closed.recv_timeout(CLOSE_PATIENCE);
+        }
+    }
+}
+
 impl Relay {
     /// For the thread as it leaves its `pause`. Returns what a write of that rest would have.
-    pub fn finish(self, thread: &Tracee) -> io::Result<i64> {
+    pub fn finish(self, raise_sigpipe: impl FnOnce() -> io::Result<()>) -> io::Result<i64> {
         match (self.outcome.bytes.get(), self.outcome.errno.get()) {
-            (0, Some(libc::EPIPE)) if self.raises_sigpipe => {
-                thread.signal(libc::SIGPIPE).map(|()| -i64::from(libc::EPIPE))
-            }
+            (0, Some(libc::EPIPE)) if self.raises_sigpipe => raise_sigpipe().map(|()| -i64::from(libc::EPIPE)),
             (0, errno) => Ok(-errno.map_or(ERESTARTSYS, i64::from)),
             (bytes, _) => Ok(bytes as i64),
         }

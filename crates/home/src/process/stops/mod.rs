@@ -306,7 +306,9 @@ impl Process {
         self.catch_up.finish_skipped(&self.threads.at(tid)?.tracee)?;
         let thread = self.threads.at(tid)?;
         if let Some(resumed) = &mut thread.resumed {
-            let relayed = Usage { written_bytes: resumed.finish_relay(&thread.tracee)?, ..Usage::default() };
+            let raise_sigpipe = || recipients::raise_sigpipe(&thread.tracee, thread.group);
+            let relayed =
+                Usage { written_bytes: resumed.finish_relay(&thread.tracee, raise_sigpipe)?, ..Usage::default() };
             self.record.add_used_away(relayed);
             thread.used_away += relayed;
         }

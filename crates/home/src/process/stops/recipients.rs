@@ -119,6 +119,12 @@ pub fn marked(info: SignalInfo) -> SignalInfo {
     info.with(code, *MARK | u32::from(info.code() as u8))
 }
 
+/// For a thread whose write the keeper has made. The kernel would have named its own process as the sender.
+pub fn raise_sigpipe(thread: &Tracee, group: Pid) -> io::Result<()> {
+    let uid = Fields::of(thread.tid(), "status")?.number("Uid", 10) as u32;
+    thread.queue_signal(group.0, &marked(SignalInfo::from_process(libc::SIGPIPE, group.0, uid)), true)
+}
+
 /// Gives a signal that has been passed on its true details back. The thread has stopped for it.
 pub fn restore_details(thread: &Tracee) -> io::Result<()> {
     let info = thread.signal_info()?;
