@@ -18,3 +18,6 @@ Such a process has its own copy of one page of the vDSO. Each resumed wait with 
 
 ## What is left
 The stack is still used for what the kernel has to write to, in a resumed `recvmmsg` with a timeout or `recvmsg` with a control buffer, and when the padding is full. On Linux 7.3 it has room for 26 calls at once.
+
+## Attacks
+The change was read by a second engineer, without a finding. No other program was written against it.

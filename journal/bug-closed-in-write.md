@@ -27,3 +27,15 @@ and its `/proc/PID/syscall` shows `pause`. While a deputy's write has such a dup
 ## What is left
 Other calls still look their descriptors up again: reads, `sendmsg`, and writes to a terminal or a socket with a timeout.
 So does any write of a process with a seccomp filter of its own, and one to another user's pipe that has a name, or on Linux before 6.4.
+`tests/cases/closed-in-read` shows [that](bug-closed-in-read.md).
+
+If a resumed write to a pipe meets a hole in its buffer, it sends and counts the bytes up to the hole. Linux leaves out the last part of a page.
+
+## Attacks
+Six threads wrote to a pipe, a Unix socket, TCP and a shared pipe, with a signal each millisecond: at home, away, shuffled and under `--recover`. Of some 700 MB no byte was lost or doubled, and no record was torn.
+The reader got its end of file after `pthread_cancel`, a `longjmp` from a handler, an exec by another thread and SIGKILL. Nothing was written during a stop.
+Comparing thirteen endings with native runs found [a hang and a false SIGPIPE](bug-shut-down-in-write.md), [a stalled job](bug-lingering-socket.md) and [a wrong sender](bug-sigpipe-sender.md), which are mended.
+
+The privilege for naming the sender was reviewed by reading, without a finding. The kind of file is judged on the keeper's own duplicate, so no exchange of descriptors can lead it to netlink, a device or a file under `/proc`.
+It writes only to what the process has open for writing, and has the capabilities for one `sendmsg` on a Unix stream. The only control message is its own, with the real IDs from the tracee's status, so a job can neither forge a sender nor pass a descriptor.
+A reader that asks for a security label (`SO_PASSSEC`) would be given the keeper's. Confined jobs were not run.

@@ -24,3 +24,7 @@ During the delay, that process's calls all go through the tracing thread.
 
 ## What is left
 The process can still hear of the sender first through shared memory, or through a pipe whose older bytes another reader has taken.
+`tests/cases/ctrl-c-behind-store` shows the first, and is expected to fail. An access cannot end the delay, since accesses are what it waits out.
+
+## Attacks
+The hang under load was older than this fix, and had [several causes](bug-ctrl-c-hangs-pool.md#on-overloaded-cores).

@@ -18,3 +18,8 @@ As in Linux, the parent gets SIGCHLD instead if either has run another program s
 ## Cost
 A keeper whose stack overflows dies of SIGSEGV without Rust's message. With SIGKILL or SIGSTOP, the child's `/proc/PID/stat` shows 0 as its exit signal, and its own `CLONE_PARENT` children get none.
 If a host refuses such a child, its parent gets the signal at once.
+
+## Attacks
+The change was read without a finding, and so were its two changed tests, by someone who had not written them.
+The case keeps its old check under all four launchers, adds four signals, and fails at `6753109`. The test of the home filter still demands an exact verdict for each call.
+Its random flags seldom end in SIGSTOP, so a further test now tries all 256 exit signals.

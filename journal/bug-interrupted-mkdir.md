@@ -20,3 +20,6 @@ On a home with a writable FUSE mount, other than the three that every desktop ha
 
 ## What is left
 `openat2`, whose flags no filter can read. And in a threaded process at home, a call that could be made again returns the server's EINTR if another thread takes the signal.
+
+## Attacks
+The change was read by a second engineer, without a finding. No other file server was tried.

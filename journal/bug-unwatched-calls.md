@@ -21,3 +21,6 @@ Every call of a threaded process with a filter of its own takes two stops. Calls
 
 ## What is left
 A descriptor that has come over a socket is not looked at until the next move or exec. By reading, `tcdrain` and an `io_uring_enter` that submits and waits are exposed too.
+
+## Attacks
+The change was read by a second engineer, without a finding. Java, node and Python with threads ran at home as before. No new program with a filter of its own was tried.

@@ -189,6 +189,16 @@ fn home_stops_only_what_the_keeper_must_see() {
 }
 
 #[test]
+fn home_stops_a_clone_for_just_the_exit_signals_that_cannot_be_ignored() {
+    let program = home(HALT);
+    for signal in 0..=libc::CSIGNAL {
+        let call = Call { args: [signal as u64, 0, 0, 0, 0, 0], ..plain(clone) };
+        let stops = [libc::SIGKILL, libc::SIGSTOP].contains(&signal);
+        assert_eq!(run(&program, call).verdict, if stops { TRACE } else { ALLOW }, "{signal}");
+    }
+}
+
+#[test]
 fn calls_of_other_architectures_never_pass() {
     for (program, verdict) in [(body_program(), NOTIFY), (home(HALT), TRACE)] {
         for nr in 0..LIMIT as u32 + 64 {
