@@ -8,7 +8,7 @@ Both come from the kernel's timers, which count ticks and not time. A timer expi
 each move rounded up what was left.
 
 ## Fix
-On a host the runner now keeps both timers, by the body's exact CPU clock, and answers `getitimer` and `setitimer` (`host/src/body/cpu_timers.rs`). The kernel's timers only wake it. It also looks whenever it finishes a call, which serves a process that never stays for a tick.
+On a host the runner now keeps both timers, by the body's exact CPU clock, and answers `setitimer` (`host/src/body/cpu_timers.rs`). The kernel's timers are kept close to them, to wake it and to answer `getitimer`. It also looks whenever it finishes a call, which serves a process that never stays for a tick.
 An image has the exact time left. What home's kernel has to round up is taken off when the process leaves again.
 
 A timer no longer expires as its process comes home, as it had since [starved-cpu-timer](bug-starved-cpu-timer.md). That could cut short a sleep in which no CPU time was used.
@@ -17,8 +17,24 @@ A timer no longer expires as its process comes home, as it had since [starved-cp
 `tests/cases/timer-runs-ahead` now gives 98 or 99%, and also demands at least 90. `tests/cases/moving-cpu-timer` is for the moves.
 
 ## Cost
-Protocol: the timers in an image have another form. Away, `getitimer` and `setitimer` of these timers are calls to the runner, and setting one stops the thread for an injected call. While one runs, each call to the runner reads three more clocks.
+Protocol: the timers in an image have another form. Away, `setitimer` of these timers is a call to the runner and stops the thread for an injected call, so a loop that does little else is some twenty times slower. Each signal takes an injected call too, unless the period is at most two ticks. While one runs, each call to the runner reads three more clocks.
 A child of `vfork` that uses such a timer before its exec brings its parent home.
 
 ## What is left
-The CPU time of a move itself counts on the clock, but not for the timers.
+The CPU time of a move itself counts on the clock, but not for the timers. Away, `getitimer` can be some ticks off the time at which the signal comes.
+
+## Attacks
+A second reader found four defects in the first form of the fix. None of them was in 6753109, and all are mended.
+
+| what showed | cause | fix | test |
+|---|---|---|---|
+| CPython's `test_itimer_virtual` did not end within a minute. It polls `getitimer` until a second of user time has passed | The runner answered `getitimer`, so the process hardly ran | The body's kernel answers again. Its timers have the true interval, and are set anew after each expiry. The loop takes 1.4 s, and 1.1 s natively | `cpython::test_signal::away` |
+| A thread that slept for a millisecond at a time got up to 174 of 200 profiling signals, and natively 3 | A timer that was due went to whichever thread next finished a call | In a threaded process that happens only once it is four ticks overdue. That thread now gets 1 to 10 | `tests/cases/profiled-thread` |
+| A process that mostly made calls got 2 signals of `ITIMER_VIRTUAL` for 9 periods of user time | System ticks were taken from the exact total, and can exceed it | User time is at least the user ticks' share of the total | `user_time_passes_even_if_the_ticks_run_ahead_or_miss_the_process` |
+| A timer that was off lost its interval at an `exec` away | Only running timers brought the process home | Any that is set does | `tests/cases/exec-keeps-interval` |
+
+One-shot timers of 1 µs to 31 ms, of both kinds, were tried with `--on`, `--recover`, `--shuffle 0` and `15`, and with 100 MB under `--shuffle 100`. There was no second signal, none after a cancellation, and no sleep was cut short.
+None of 200 came early on a host, against 10 of 100 at 6753109. Of 300 under `--shuffle` 3 did, presumably at home, where the kernel's ticks count. Periods of 1 to 30 ms gave 94 to 99% of their signals on a host, as natively, and 81 to 94% under `--shuffle 20`. Errors and `fork` are as natively.
+
+## Second reading of the tests
+`timer-runs-ahead` keeps its program and its upper limit, and adds a lower one. The list of calls that run in a body lost `setitimer`, and the filter's test allows just the two CPU timers at the gate. All are as strict as before.

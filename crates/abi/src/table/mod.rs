@@ -57,7 +57,7 @@ pub enum Duty {
     /// `getrusage` of the process or the thread.
     Rusage,
     Times,
-    /// `getitimer` and `setitimer` of a timer that counts CPU time.
+    /// `setitimer` of a timer that counts CPU time.
     CpuTimer,
     /// `mmap` of a file, or of shared memory.
     MapFile,

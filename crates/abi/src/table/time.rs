@@ -44,7 +44,7 @@ calls! {
 
     37 alarm => deputy(&[Int]),
     36 getitimer => cases! {
-        CPU_TIMER => runner(Duty::CpuTimer),
+        CPU_TIMER => BODY,
         else deputy(&[Int, writes::<itimerval>()]),
     },
     38 setitimer => cases! {

@@ -1,7 +1,8 @@
 //! A body's CPU timers, which the runner keeps by the body's exact CPU clock.
 //!
 //! The kernel's own charge a whole tick to whoever runs at one. A guest that waits for home between two ticks, as it does for each
-//! signal, would be charged for that too, and one that moves between them for nothing. So they serve only to wake the runner.
+//! signal, would be charged for that too, and one that moves between them for nothing. So they give no signal. They are kept
+//! close to the runner's, to wake it and to answer `getitimer`, which a program may call in its tightest loop.
 
 use roam_image::cpu_timers::{self, SIGNALS, Setting, from_setting, tick_ns, to_setting};
 use roam_image::script::Script;
@@ -15,8 +16,11 @@ use super::Body;
 use super::log::Log;
 
 const US_PER_S: u64 = 1_000_000;
-/// Once it has expired, a timer of the kernel's with this interval does so at each tick.
-const EACH_TICK_NS: i64 = 1_000;
+/// A timer of the kernel's that has just been set needs so many to expire.
+const LEAST_TICKS: i64 = 2;
+/// A timer that is overdue by so many has been missed by the threads that run, as it is if they move between ticks.
+/// No more than that is caught up with.
+const OVERDUE_TICKS: i64 = 4;
 
 #[derive(Default)]
 pub struct Timers {
@@ -30,18 +34,34 @@ pub struct Timers {
 fn read_clocks(leader: &Tracee) -> Option<[i64; 2]> {
     let pid = leader.live_tid().ok()?;
     let read = |which| Some(process_cpu_ns(pid, which).ok()? as i64);
-    // Only samples tell system time from user time.
-    let system_ns = read(Cpu::UserAndSystemTicks)? - read(Cpu::UserTicks)?;
-    read(Cpu::Total).map(|total_ns| [total_ns - system_ns, total_ns])
+    let (both_ns, user_ns, total_ns) = (read(Cpu::UserAndSystemTicks)?, read(Cpu::UserTicks)?, read(Cpu::Total)?);
+    Some([user_part_ns(total_ns, user_ns, both_ns), total_ns])
+}
+
+/// Only ticks tell user time from system time. Those in the kernel can add up to more than all the time of a guest that mostly calls.
+fn user_part_ns(total_ns: i64, user_ticks_ns: i64, all_ticks_ns: i64) -> i64 {
+    let in_proportion =
+        i128::from(total_ns) * i128::from(user_ticks_ns) / i128::from(all_ticks_ns.max(user_ticks_ns).max(1));
+    (total_ns - (all_ticks_ns - user_ticks_ns)).max(in_proportion as i64)
+}
+
+/// Setting the kernel's timer again would only make it later than its own next period.
+fn is_rapid(timer: CpuTimer) -> bool {
+    timer.left_ns.is_some() && (1..=LEAST_TICKS * tick_ns()).contains(&timer.interval_ns)
 }
 
 impl Timers {
     pub fn new(timers: CpuTimers) -> Self {
-        Self { timers, clocks_ns: None, needs_alarm: timers.iter().any(|timer| timer.left_ns.is_some()) }
+        Self { timers, clocks_ns: None, needs_alarm: timers != CpuTimers::default() }
     }
 
-    pub fn is_any_on(&self) -> bool {
+    fn is_any_on(&self) -> bool {
         self.timers.iter().any(|timer| timer.left_ns.is_some())
+    }
+
+    /// A timer that is off still has its interval.
+    pub fn is_any_set(&self) -> bool {
+        self.timers != CpuTimers::default()
     }
 
     /// They stand still until the body runs again.
@@ -67,18 +87,20 @@ impl Timers {
         self.clocks_ns = Some(now);
     }
 
-    /// Gives the signals of those that are due, and begins their next periods.
-    fn expire(&mut self, leader: &Tracee) -> Vec<i32> {
+    /// Gives the signals of those that have been due for `grace_ns`, and begins their next periods.
+    fn expire(&mut self, leader: &Tracee, grace_ns: i64) -> Vec<i32> {
         if !self.is_any_on() || self.clocks_ns.is_none() {
             return Vec::new();
         }
         self.count_down(leader);
         let mut signals = Vec::new();
         for (timer, signal) in self.timers.iter_mut().zip(SIGNALS) {
-            if let Some(left_ns @ ..=0) = timer.left_ns {
+            if let Some(left_ns) = timer.left_ns.filter(|ns| *ns <= -grace_ns) {
                 // Linux gives no more than one signal for each tick either.
                 let period_ns = timer.interval_ns.max(tick_ns());
-                timer.left_ns = (timer.interval_ns > 0).then(|| left_ns.saturating_add(period_ns).max(0));
+                let next_ns = left_ns.saturating_add(period_ns).max(-OVERDUE_TICKS * tick_ns());
+                timer.left_ns = (timer.interval_ns > 0).then_some(next_ns);
+                self.needs_alarm |= !is_rapid(*timer);
                 signals.push(signal);
             }
         }
@@ -86,14 +108,11 @@ impl Timers {
     }
 
     /// As `setitimer`. Returns what the timer was.
-    fn replace(&mut self, leader: &Tracee, which: usize, new: Option<CpuTimer>) -> CpuTimer {
+    fn replace(&mut self, leader: &Tracee, which: usize, new: CpuTimer) -> CpuTimer {
         self.start(leader);
-        let old = self.timers[which];
-        if let Some(new) = new {
-            self.timers[which] = CpuTimer { left_ns: new.left_ns.map(|ns| ns.saturating_add(tick_ns())), ..new };
-            self.needs_alarm |= new.left_ns.is_some();
-        }
-        old
+        let new = CpuTimer { left_ns: new.left_ns.map(|ns| ns.saturating_add(tick_ns())), ..new };
+        self.needs_alarm |= new != self.timers[which];
+        std::mem::replace(&mut self.timers[which], new)
     }
 }
 
@@ -102,28 +121,29 @@ fn is_valid(setting: &Setting) -> bool {
 }
 
 impl Body {
-    /// `getitimer` or `setitimer`. Returns its result.
-    pub(super) fn use_cpu_timer(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<i64> {
-        let (tracee, leader, is_setting) =
-            (self.tracee(tid)?, self.tracee(self.pid)?, nr == libc::SYS_setitimer as u64);
-        let (new, old_at) = match is_setting {
-            false => (None, Some(args[1])),
-            true => match if args[1] == 0 { Ok(Setting::default()) } else { tracee.read_words(args[1]) } {
-                Ok(setting) if is_valid(&setting) => (Some(from_setting(setting)), Some(args[2]).filter(|at| *at != 0)),
-                Ok(_) => return Ok(-i64::from(libc::EINVAL)),
-                Err(_) => return Ok(-i64::from(libc::EFAULT)),
-            },
+    /// `setitimer`. Returns its result.
+    pub(super) fn set_cpu_timer(&mut self, tid: Pid, [which, new_at, old_at, ..]: [u64; 6]) -> anyhow::Result<i64> {
+        let (tracee, leader) = (self.tracee(tid)?, self.tracee(self.pid)?);
+        let new = match if new_at == 0 { Ok(Setting::default()) } else { tracee.read_words(new_at) } {
+            Ok(setting) if is_valid(&setting) => from_setting(setting),
+            Ok(_) => return Ok(-i64::from(libc::EINVAL)),
+            Err(_) => return Ok(-i64::from(libc::EFAULT)),
         };
-        let old = self.cpu_timers.replace(&leader, usize::from(args[0] as i32 == libc::ITIMER_PROF), new);
-        let is_written = old_at.is_none_or(|address| tracee.write_words(address, &to_setting(old)).is_ok());
+        let old = self.cpu_timers.replace(&leader, usize::from(which as i32 == libc::ITIMER_PROF), new);
+        let is_written = old_at == 0 || tracee.write_words(old_at, &to_setting(old)).is_ok();
         Ok(if is_written { 0 } else { -i64::from(libc::EFAULT) })
+    }
+
+    /// Linux signals a thread that runs at a tick, and profilers count on that. So among several, one that merely calls comes last.
+    pub(super) fn raise_timers_after_call(&mut self, tid: Pid) {
+        self.raise_due_timers(tid, if self.threads.len() > 1 { OVERDUE_TICKS * tick_ns() } else { 0 });
     }
 
     /// For a thread that has been running at a tick, or has finished a call: one that sleeps must not be woken by time that was used before.
     /// It waits for what home makes of the signal. Otherwise it could cancel the timer, and get the signal afterwards.
-    pub(super) fn raise_due_timers(&mut self, tid: Pid) {
+    fn raise_due_timers(&mut self, tid: Pid, grace_ns: i64) {
         let Some(leader) = self.threads.get(&self.pid).filter(|_| self.is_own_thread(tid)) else { return };
-        for signal in self.cpu_timers.expire(leader.tracee()) {
+        for signal in self.cpu_timers.expire(leader.tracee(), grace_ns) {
             if let Log::Replayed(replay) = &self.log {
                 return replay.has_timer_expired.set(true);
             }
@@ -132,11 +152,11 @@ impl Body {
         }
     }
 
-    /// One of the kernel's timers has expired while this thread ran. It goes on doing so at each tick, which is cheapest if the next is near.
+    /// One of the kernel's timers has expired while this thread ran. That may be too early.
     pub(super) fn on_timer_alarm(&mut self, tid: Pid, signal: i32) {
-        self.raise_due_timers(tid);
+        self.raise_due_timers(tid, 0);
         let timer = self.cpu_timers.timers[usize::from(signal == libc::SIGPROF)];
-        self.cpu_timers.needs_alarm |= timer.left_ns.is_none_or(|ns| ns > 2 * tick_ns());
+        self.cpu_timers.needs_alarm |= !is_rapid(timer);
     }
 
     /// Whether the thread has to be parked and released, for the sake of the timers.
@@ -149,15 +169,22 @@ impl Body {
         if self.is_own_thread(tid) && std::mem::take(&mut self.cpu_timers.needs_alarm) {
             let leader = self.tracee(self.pid)?;
             self.cpu_timers.start(&leader);
-            // They expire at the first tick after their time, so it is a tick less.
-            let alarm = |timer: CpuTimer| CpuTimer {
-                interval_ns: EACH_TICK_NS,
-                left_ns: timer.left_ns.map(|ns| ns.saturating_sub(tick_ns())),
-            };
             let (tracee, mut script) = (self.tracee(tid)?, Script::default());
-            cpu_timers::set(&mut script, &self.cpu_timers.timers.map(alarm));
+            cpu_timers::set(&mut script, &self.cpu_timers.timers);
             self.session.runner.watchdog.hurry_script(script, &tracee).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn user_time_passes_even_if_the_ticks_run_ahead_or_miss_the_process() {
+        assert_eq!(user_part_ns(1000, 120, 1200), 100);
+        assert_eq!(user_part_ns(1000, 0, 0), 1000);
+        assert_eq!(user_part_ns(1000, 900, 1000), 900);
     }
 }

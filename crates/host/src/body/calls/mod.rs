@@ -156,7 +156,7 @@ impl Body {
             Duty::CpuTimer if !self.is_own_thread(tid) => self.refuse(tid, nr, "uses a CPU timer before its exec"),
             Duty::CpuTimer if args[1..3].iter().any(|arg| self.is_shared(*arg)) => self.refuse(tid, nr, AWKWARD),
             Duty::CpuTimer => {
-                let result = self.use_cpu_timer(tid, nr, args)?;
+                let result = self.set_cpu_timer(tid, args)?;
                 self.answer_here(tid, result).await
             }
             Duty::MapFile => self.on_map(tid, args).await,
@@ -170,7 +170,7 @@ impl Body {
             Duty::Futex => self.on_futex(tid, args).await,
             Duty::Clone => self.on_clone(tid, nr, args),
             // They survive an exec, and the deputy does not have them.
-            Duty::Exec if self.is_own_thread(tid) && self.cpu_timers.is_any_on() => {
+            Duty::Exec if self.is_own_thread(tid) && self.cpu_timers.is_any_set() => {
                 self.refuse(tid, nr, "has to keep its CPU timers")
             }
             Duty::Exec => {
@@ -393,7 +393,7 @@ impl Body {
     /// Ends the thread's call with `result`, unless its registers are already as they should be.
     async fn finish(&mut self, tid: Pid, result: Option<i64>, signals: Vec<Signal>) -> anyhow::Result<()> {
         if result.is_some() && signals.is_empty() {
-            self.raise_due_timers(tid);
+            self.raise_timers_after_call(tid);
         }
         if let Some(result) =
             result.filter(|_| signals.is_empty() && !self.log.keeps_parked(tid) && !self.stops_for_timers(tid))
