@@ -8,7 +8,7 @@ The limit is set on the deputy with no stop, and a return maps the process's mem
 
 ## Fix
 If a limit is lower than when the process left, and its image would not fit, the keeper lifts it while it maps the memory, and then puts it back (`home/src/process/moving/lowered_limits.rs`). The process is then over its limit, as it would be natively.
-The deputy raises a soft limit itself. For a hard one the keeper uses `CAP_SYS_RESOURCE`, and goes no higher than the limit with which the process left.
+The deputy raises a soft limit itself. For a hard one the keeper uses `CAP_SYS_RESOURCE`, and goes no higher than the limit with which the process left, or that it has set itself since.
 
 ## Test
 `tests/cases/soft-limit-from-shell`. `tests/cases/limited-from-shell` lowers the hard limit too, and passes where root has that capability. That was seen once, in the emulated machine of `cgroup2.sh`. It stays marked, since it fails in a container that lacks it.
@@ -19,3 +19,13 @@ Each departure and return reads one more small file. The keeper uses one more ca
 
 ## What is left
 Without the capability nothing can raise a hard limit. [limited-from-outside](bug-limited-from-outside.md) has the fix for a caller inside the job, and why reserving the addresses would not do.
+
+## Attacks
+A second reader found that a job could keep the lifted hard limit. It was put back only if nobody had changed it meanwhile, by a call of the deputy, and not at all if lifting the other limit failed. And a process that had lowered its own
+hard limit on data while away had it lifted at its return. So a second process of the user's that set any soft limit at that moment gave the first its old hard limit back.
+
+Now a limit that a process sets itself is never lifted. The keeper itself takes a hard limit back, on every path, and a limit that was set meanwhile holds only up to it (`a_limit_that_is_set_during_a_lift_keeps_no_part_of_it`).
+
+Another process of the user's can write to a deputy's memory, and might so have it fork while a limit that was lowered from outside is lifted. That was not tried. The child would have no more than the process had when it left.
+
+`limited-from-shell.c` only gained a check, and is as strict as before.

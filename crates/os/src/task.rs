@@ -186,12 +186,12 @@ impl Task {
     }
 
     /// For a thread that is stopped, and so keeps its ID until this process has reaped it.
-    pub fn raise_limit(&self, resource: u32, Limit { soft, hard }: Limit) -> io::Result<()> {
+    pub fn set_limit(&self, resource: u32, Limit { soft, hard }: Limit) -> io::Result<()> {
         let limit = libc::rlimit { rlim_cur: soft, rlim_max: hard };
         check_traced(self.tid)?;
         // SAFETY: the kernel reads `limit`, and writes nothing through a null pointer.
-        let raise = || crate::check(unsafe { libc::prlimit(self.tid, resource, &limit, std::ptr::null_mut()) }.into());
-        Privilege::RaiseLimit.exercise(raise).map(drop)
+        let set = || crate::check(unsafe { libc::prlimit(self.tid, resource, &limit, std::ptr::null_mut()) }.into());
+        Privilege::RaiseLimit.exercise(set).map(drop)
     }
 
     pub(crate) fn even_if_undumpable<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {

@@ -57,7 +57,7 @@ pub struct Deputy {
     pub failed_returns: FailedReturns,
     /// From the capture until the commit, during which they are stopped.
     cpu_timers: Option<CpuTimers>,
-    former_limits: FormerLimits,
+    pub former_limits: FormerLimits,
 }
 
 impl Process {

@@ -262,6 +262,7 @@ impl Process {
                 self.recall_for(privileges::check(tid, self.job.spec.uid))
             }
             libc::SYS_setrlimit | libc::SYS_prlimit64 if self.threads[&tid].group == self.pid => {
+                self.deputy.as_mut().context("no deputy")?.former_limits.follow(&tracee, packet.nr(), &args)?;
                 self.handle_limits()?
             }
             _ => {}
