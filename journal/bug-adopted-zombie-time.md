@@ -19,3 +19,11 @@ In such a job each wait takes two stops and a walk through the list of processes
 
 ## What is left
 A process with a seccomp filter of its own can be given no other. A zombie of its that has gone by its end counts as reaped by it, as before.
+
+## Attacks
+A second reader ran a tree of 27 workers, with orphans, zombies and subreapers at two levels, of which one asked late. The sum was 1.39 to 1.44 s for 1.35, away and shuffled, and 0.29 s at 6753109. Stopped children, and `multiprocessing` and `asyncio` under a
+subreaper, were as natively.
+
+Reaping 800 zombies that had been away took 5.8 s instead of 0.2, since each wait looked at all of them. A wait now looks only at the child that it names, and they take 0.4 s (`tests/cases/many-adopted-zombies`).
+
+The changed case keeps its old demand, adds three, and also runs shuffled. It is stricter than before.

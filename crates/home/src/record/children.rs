@@ -121,6 +121,10 @@ impl Children {
         self.dead.iter().fold(self.forgotten, |sum, dead| sum + dead.counted())
     }
 
+    pub fn note_wait(&mut self, pid: Pid) {
+        self.dead.iter_mut().filter(|dead| dead.pid == pid).for_each(|dead| dead.is_gone |= !is_zombie(pid));
+    }
+
     /// Most waits are never shown to the keeper, so it finds out here which zombies have gone.
     pub fn find_gone(&mut self) {
         self.dead.iter_mut().for_each(|dead| dead.is_gone = dead.is_gone || !is_zombie(dead.pid));

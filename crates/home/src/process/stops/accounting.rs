@@ -83,7 +83,11 @@ impl Process {
             self.refresh_clock(args[0] as i32).await;
         }
         if self.filters.shows_waits && registers.call().is_some_and(is_wait) && result >= 0 {
-            self.note_reapings();
+            let is_waitid = registers.call() == Some(libc::SYS_waitid as u64);
+            match if is_waitid { tracee.read_words(args[2]).map(|[_, _, pid]| pid) } else { Ok(result as u64) } {
+                Ok(pid) => self.note_reaping(Pid(pid as i32)),
+                Err(_) => self.note_reapings(),
+            }
         }
         let children = || self.children_away(&self.record);
         let add_rusage =
@@ -212,6 +216,13 @@ impl Process {
     pub fn note_reapings(&self) {
         self.record.facts.borrow_mut().shows_waits = true;
         self.children_away(&self.record);
+    }
+
+    /// The same for a wait that has named this child. A look at each of its zombies would make reaping many of them quadratic.
+    fn note_reaping(&self, child: Pid) {
+        self.adopt_zombies();
+        self.collect_legacies(&self.record);
+        self.record.children.borrow_mut().note_wait(child);
     }
 
     /// The kernel hands zombies to a subreaper before the keeper hears of their parent's end.
