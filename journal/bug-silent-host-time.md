@@ -19,3 +19,6 @@ is wrong whatever home does. The difference could only be made smaller, by freez
 
 ## Cost
 Protocol: a call has a new field, of some five bytes. The runner reads one more clock for each call that goes home.
+
+## Second reading
+`tests/cases/silent-host-time` is unchanged, and still marked. The fix was only read, and no defect was found.
