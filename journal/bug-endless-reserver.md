@@ -15,3 +15,6 @@ Within the job they count as before, so the process is still sampled as one that
 
 ## Cost
 If such a process then fills its memory, other jobs hear of that only from its samples, as they do for memory that is touched long after it was allocated.
+
+## Tried against the fix
+A second engineer started two users' jobs at once on a home of 1 GB with hosts. Each only reserved for a second, and then filled 600 MB. In two runs, all ended well.

@@ -21,3 +21,6 @@ Nothing tests the turns of siblings that compute.
 
 ## Cost
 Writes to the host's disk, while a job has guests there that no node has room for. A guest that has made way is paused, and leaves if a place comes free. After a long sleep, the next turn can be five minutes away.
+
+## Tried against the fix
+A second engineer ran a forked pair of 215 MB that checks every word of its memory after each of several turns: once with a second thread, and once under strict overcommit. Both runs ended rightly, after some 50 s on busy cores.

@@ -12,7 +12,7 @@ When a recalled process is first frozen, the keeper knows how many pages it real
 If those do not fit, the move is given up before any page has gone, and the process waits for room.
 
 ## Test
-`tests/cases/grown-in-return` failed in 5 runs of 10 before, and in none of 20 after. The packed runs were not repeated with this fix.
+`tests/cases/grown-in-return` failed in 5 runs of 10 before, and in none of 20 after. The packed runs were repeated with this fix, at 2e0262c: of seeds 6047, 6071, 6079 and 6087 with `--recover`, none had a kill.
 
 ## Cost
 One vain freeze for such a process.
@@ -20,3 +20,6 @@ One vain freeze for such a process.
 ## What is left
 What a process adds while it is being copied is not asked for. A thread that went on to take 500 MB then caused no kill in three tries, most likely since one that writes faster than the link is made to rest.
 Nor is a return that placement orders checked a second time.
+
+## Tried against the fix
+A second engineer looked for a process whose freeze always shows more than its host reports, and found one: it [never came home](bug-zeros-never-return.md). That is mended.

@@ -18,3 +18,7 @@ A guest that waits for home goes to the disk even if no sibling will take its pl
 
 ## What is left
 The sibling needs a core on that host too. A guest whose handler runs more often than every 5 s begins its wait anew each time.
+
+## Tried against the fix
+A second engineer had a guest with checked contents go to the disk while it waited for a home that another job had filled. It ran a handler there, and came home whole when there was room, also with threads.
+SIGTERM ended it at once. With `--recover` and a second thread, it outlived a crash of that host. Nothing was found.

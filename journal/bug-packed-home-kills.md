@@ -39,6 +39,7 @@ All six are older than the rise. The likeliest reason for that is the third: sin
   process's wait anew, and a job that has nowhere to go would never reach its last resort.
 
 With these changes, the same four seeds had no kill. Of five more, one had a single kill, which had [a further cause](bug-grown-in-return.md). These runs had the same logging, and six cores.
+With that mended too, at 2e0262c, seeds 6047, 6071, 6079 and 6087 were run with `--recover`, and none of the four had a kill.
 
 ## A limit that stalls instead of killing
 That would need no samples, but it would have mended none of these: what it stalls must still be moved or given room, and a return is written by the keeper itself.
@@ -46,7 +47,7 @@ It also needs a cgroup for the job, [which was weighed](bug-home-filled-at-once.
 
 ## Tests
 `tests/cases/returns-fill-home`, `recall-fills-home`, `second-job-kills` and `timer-fills-home`, each of which had a kill before the fix.
-`a_process_that_fills_its_home_while_it_leaves_is_held` is in `crates/sched/tests/full_home.rs`.
+`a_process_that_fills_its_home_while_it_leaves_is_held` and `a_parent_that_fills_its_home_by_writing_to_what_it_shares_with_a_child_is_held` are in `crates/sched/tests/full_home.rs`, and each fails without its fix.
 Each case passed 10 times in 10. On cgroup v2, in an emulated machine, `second-job-kills` passed its one run, and so did `returns-fill-home` and `timer-fills-home` at half the sizes.
 
 ## Cost
@@ -54,9 +55,30 @@ Each case passed 10 times in 10. On cgroup v2, in an emulated machine, `second-j
 - A large return begins a few milliseconds later, or a second if home's daemon is dead.
 - A process that waits to come home for a changed file, a fault or a core dump has no call served meanwhile, and so can be late for a signal or a lost child.
 - On a home that another job has filled, and with no host, a process of over 16 MB waits for 60 s before it tries the last sixteenth of the memory.
-- On a full home, a handler that only sets a flag, as Python's do, has no effect from a signal's second time in 10 s until the process is released.
+- On a full home, a handler that only sets a flag, as Python's do, has no effect from a signal's second time in 10 s until the process is released. [Requests to end](bug-second-ctrl-c.md) are excepted.
 
 ## What is left
 - Jobs that fit nowhere, and wait for each other, still end with a kill after that minute.
 - A return that `roam move` or `--shuffle` orders does not ask for room. Nor does that of a replay which was made under home's own runner.
 - Growth that outruns the samples is [another bug](bug-unseen-growth.md).
+
+## Tried against the fix
+A second engineer read the change, and ran other programs against it. A guest of 160 MB with checked contents waited for a home that another job had filled:
+
+| it waited for | meanwhile | outcome |
+|---|---|---|
+| a changed file | SIGINT, SIGKILL, or SIGTERM under a timer of 3 ms (21 runs, with round trips of up to 19 ms) | it ended at once, by that signal |
+| a changed file | its host crashed | SIGPWR, within 9 s |
+| a changed file | home's daemon was killed; or a handled signal came. Then the other job ended | it came home, with the right contents |
+| a core dump | the other job ended | it came home, and ended by SIGABRT |
+| a call, with `--recover` | its host crashed, also while it was on the disk and had threads | it was recovered, and ended with the right contents |
+| nothing, but it used shared memory often | its host was drained | it left for another host |
+
+A Python pool whose workers each make a call at home spread, and gave the right sum. Three faults were found and mended:
+- [A held Python program did not act on a second Ctrl-C](bug-second-ctrl-c.md).
+- [A return waited for ever beside a spinning sibling](bug-return-waits-in-vain.md), although other jobs could have made no room.
+- A guest that used shared memory often asked for its return at each access, and that called off an order to leave for another host. In the lab it still left within 4 s. It could also have ended
+  another thread's wait for room, so that nobody would have brought that thread home. Now it asks in neither case (`Scheduler::may_return_at_will`).
+  `a_guest_that_would_rather_be_on_its_full_home_keeps_its_order_to_leave_a_draining_host` fails without that. Nothing tests the second.
+
+From the code, a fatal signal could wait with a thread that is parked until its next call (`serving/repeats.rs`). The 21 runs under a timer were made to show that, and did not.

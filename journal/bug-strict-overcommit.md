@@ -24,3 +24,7 @@ Under strict overcommit, a step takes up to four stops of the guest instead of o
 
 ## What is left
 A guest that may not map another 16 MB, beside what the kernel keeps back, still cannot go to the disk. The owner's own allocations are then refused too, but he can fill what he has already.
+
+## Tried against the fix
+A second engineer ran a guest that checks every word of its memory: dense, sparse, read-only and `MAP_NORESERVE` mappings, a heap, and twenty small ones. On a host that was made to believe in strict overcommit, it went
+to the disk, ran a handler there, and came home, with and without threads. A forked pair of such guests took turns there. No word was wrong. The kernel refused nothing in these runs.

@@ -18,3 +18,6 @@ A stop for each vectored read at home, in such a process and its descendants. Wi
 
 ## What is left
 A buffer that was put together from smaller allocations, or allocated on a host, does not bring the filter. Nor can a process with a filter of its own be given it.
+
+## Tried against the fix
+A second engineer made vectored reads after an allocation of 64 MB: with bad vectors, counts and descriptors, without waiting, and under timers with and without `SA_RESTART`. The results were the native ones at home, away and under `--shuffle 0`.

@@ -16,3 +16,6 @@ A worker at home counts as runnable while its only child is a short command that
 
 ## Cost
 Such workers leave a crowded home sooner, although [they may gain nothing](bug-workers-go-back-and-forth.md) while it has one core.
+
+## Tried against the fix
+A second engineer ran a Python pool in which every other task runs a command every few milliseconds. It spread over three nodes, and gave the right sum.

@@ -3,6 +3,7 @@
 //   ticking  begins once the file `go` exists, and grows at 1 GB/s at most under a timer of 20 ms
 //   call     once `go` exists, makes a call that works only at home, and ends
 //   swelling the same, but takes twice as much again just before that call
+//   scanning the same, but instead reads thirty times as much that it has never written
 //   sharing  once `go` exists, uses shared memory far too often to gain from being away, and says so
 //   mapping  maps the file `table`, and ends once that has changed
 #include <fcntl.h>
@@ -29,6 +30,14 @@ static void swell(size_t bytes) {
     memset(more, 1, bytes);
 }
 
+static void scan(size_t bytes) {
+    volatile char *zeros = mmap(NULL, bytes, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    madvise((void *)zeros, bytes, MADV_NOHUGEPAGE);
+    zeros[0] = 1;
+    for (size_t at = 0; at < bytes; at += PAGE)
+        (void)zeros[at];
+}
+
 int main(int argc, char **argv) {
     const char *way = argv[1];
     size_t bytes = atol(argv[2]) << 20;
@@ -48,10 +57,12 @@ int main(int argc, char **argv) {
     }
     volatile char *table = strcmp(way, "mapping") ? NULL : mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);
     dprintf(1, "%d\n", getpid());
-    if (strcmp(way, "call") == 0 || strcmp(way, "swelling") == 0) {
+    if (strcmp(way, "call") == 0 || strcmp(way, "swelling") == 0 || strcmp(way, "scanning") == 0) {
         await("go");
         if (strcmp(way, "swelling") == 0)
             swell(2 * bytes);
+        if (strcmp(way, "scanning") == 0)
+            scan(30 * bytes);
         munlock((void *)memory, PAGE);
         // Another return that was begun with this one is over by then.
         return sleep(2);

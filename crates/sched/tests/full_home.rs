@@ -5,7 +5,7 @@ use std::time::Duration;
 use roam_protocol::local::Destination;
 use roam_protocol::placement::{Grant, Outlook, Pressure, Vacancy};
 use roam_protocol::{NodeId, Pid};
-use roam_sched::job::{Mode, Order, Sample, Scheduler};
+use roam_sched::job::{Arrival, Mode, Order, Sample, Scheduler};
 
 const STEP: Duration = Duration::from_millis(100);
 const CHILDS_WORK: Duration = Duration::from_secs(2);
@@ -139,4 +139,118 @@ fn a_reservation_that_could_fill_home_is_sampled_before_a_fast_core_can_touch_it
         decide(&mut scheduler, now, 1, HOME_BYTES);
     }
     assert!(scheduler.tick_period().as_secs_f64() * 24e9 < HOME_BYTES as f64 / 2.0, "{:?}", scheduler.tick_period());
+}
+
+/// Each page that it writes is copied, which shows as a fault and not in its size.
+#[test]
+fn a_parent_that_fills_its_home_by_writing_to_what_it_shares_with_a_child_is_held() {
+    let (parent, child, bytes, other_jobs_bytes) = (Pid(0), Pid(1), 400 << 20, 400 << 20);
+    let mut scheduler = Scheduler::new(Duration::ZERO, parent, Mode::Automatic, 2, HOME_BYTES);
+    let mut sample = Sample { runnable: 1, resident_bytes: bytes, faults: bytes / 4096, ..Sample::default() };
+    let mut copied_bytes = 0;
+    for step in 1..300 {
+        let now = STEP * step;
+        if step == 150 {
+            scheduler.born(now, child, Some(parent), Destination::Home);
+        }
+        if !scheduler.is_held(parent) {
+            copied_bytes += if step > 200 { 10 << 20 } else { 0 };
+            (sample.at, sample.cpu, sample.faults) = (now, sample.cpu + STEP, (bytes + copied_bytes) / 4096);
+            scheduler.sampled(parent, sample);
+        }
+        scheduler.sampled(child, Sample { at: now, resident_bytes: bytes, ..Sample::default() });
+        let used_bytes = bytes + copied_bytes + other_jobs_bytes;
+        assert!(used_bytes <= HOME_BYTES + (20 << 20), "it has copied {copied_bytes}");
+        let most_bytes = HOME_BYTES.saturating_sub(used_bytes);
+        let pressure = (most_bytes == 0).then_some(Pressure::Memory);
+        let grant = Grant { cores: 2, bytes: most_bytes, most_bytes, other_jobs_bytes, pressure, ..Grant::default() };
+        for order in scheduler.poll(now) {
+            if let Order::Claim(place, _) = order {
+                scheduler.answered(now, place, Some(grant));
+            }
+        }
+    }
+    assert!(copied_bytes >= 100 << 20 && scheduler.is_held(parent));
+}
+
+const GUEST: Pid = Pid(1);
+
+/// A job with a guest of 200 MB and a small sibling that computes, whose home has 100 MB left.
+struct Crowded {
+    scheduler: Scheduler,
+    now: Duration,
+    other_jobs_bytes: u64,
+    is_host_draining: bool,
+}
+
+impl Crowded {
+    fn new(other_jobs_bytes: u64) -> Self {
+        let mut scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 1, HOME_BYTES);
+        scheduler.exec(Duration::ZERO, GUEST, None, "program", Duration::ZERO);
+        scheduler.moved(Duration::ZERO, GUEST, Destination::Node(NodeId("host".into())), Arrival::Ordered);
+        let mut job = Self { scheduler, now: Duration::ZERO, other_jobs_bytes, is_host_draining: false };
+        assert_eq!(job.run(3), None);
+        job
+    }
+
+    /// Returns where the guest is first ordered to go within so many seconds.
+    fn run(&mut self, seconds: u32) -> Option<Destination> {
+        let (host, spare) = (Destination::Node(NodeId("host".into())), NodeId("spare".into()));
+        for _ in 0..10 * seconds {
+            self.now += STEP;
+            let sample = Sample { at: self.now, cpu: self.now, runnable: 1, ..Sample::default() };
+            self.scheduler.sampled(Pid(0), sample);
+            self.scheduler.sampled(GUEST, Sample { resident_bytes: 200 << 20, faults: 200 << 8, ..sample });
+            let vacancy = Vacancy { host: spare.clone(), spare_cores: 1, borrowed_cores: 0, free_bytes: HOME_BYTES };
+            self.scheduler.advised(Outlook { share: 3, vacancies: vec![vacancy], host_cores: 1, shortfall: None });
+            for order in self.scheduler.poll(self.now) {
+                match order {
+                    Order::Move(GUEST, place, _) => return Some(place),
+                    Order::Claim(place, _) => {
+                        let (bytes, other_jobs_bytes) = if place == Destination::Home {
+                            (100 << 20, self.other_jobs_bytes)
+                        } else {
+                            (HOME_BYTES, 0)
+                        };
+                        let pressure = (self.is_host_draining && place == host).then_some(Pressure::Drain);
+                        let grant = Grant {
+                            cores: 1,
+                            bytes,
+                            most_bytes: bytes,
+                            other_jobs_bytes,
+                            pressure,
+                            ..Grant::default()
+                        };
+                        self.scheduler.answered(self.now, place, Some(grant));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        None
+    }
+}
+
+#[test]
+fn a_guest_for_which_other_jobs_could_make_no_room_waits_a_minute_although_its_sibling_spins() {
+    let mut job = Crowded::new(20 << 20);
+    assert!(!job.scheduler.needs_home(job.now, GUEST, 0));
+    assert_eq!(job.run(59), None);
+    assert_eq!(job.run(2), Some(Destination::Home));
+}
+
+#[test]
+fn a_guest_for_which_other_jobs_can_make_room_waits_for_them_while_its_sibling_computes() {
+    let mut job = Crowded::new(500 << 20);
+    assert!(!job.scheduler.needs_home(job.now, GUEST, 0));
+    assert_eq!(job.run(200), None);
+}
+
+#[test]
+fn a_guest_that_would_rather_be_on_its_full_home_keeps_its_order_to_leave_a_draining_host() {
+    let mut job = Crowded::new(500 << 20);
+    job.is_host_draining = true;
+    assert_eq!(job.run(10), Some(Destination::Node(NodeId("spare".into()))));
+    assert_eq!(job.scheduler.may_return_at_will(job.now, GUEST), Some(false));
+    assert!(job.scheduler.is_to_move(GUEST));
 }

@@ -269,6 +269,7 @@ impl Scheduler {
         process.is_on_trial &= was_ordered;
         (process.starved, process.has_failed_on_host) = (Spell::default(), false);
         (process.place, process.needs_home, process.start) = (place, false, Start::Over);
+        process.comes_by = None;
         process.meter.pledge.forget_call();
         match process.is_home() {
             true => process.meter.call.begin(),
@@ -325,14 +326,17 @@ impl Scheduler {
     /// The same for one that can do without its return, for which no room is made. If it then sets out, it asks again.
     pub fn may_return_at_will(&mut self, now: Duration, pid: Pid) -> Option<bool> {
         let room_bytes = self.sites[&Destination::Home].room_for_return().max(SMALL_RETURN_BYTES);
-        let process = self.table.get(pid).filter(|process| !process.is_home() && !process.is_moving());
-        if process.is_some_and(|process| process.bytes_to_return() > room_bytes) {
+        let is_asking = |process: &Process| matches!(process.state, State::Moving { to: Destination::Home, .. });
+        // To ask would call off a move to another host, or a wait for room that another thread has begun.
+        let is_refused =
+            |process: &Process| process.needs_home || (!is_asking(process) && process.bytes_to_return() > room_bytes);
+        if self.table.get(pid).is_some_and(|process| !process.is_home() && is_refused(process)) {
             return Some(false);
         }
         let verdict = self.may_return(now, pid);
         if let Some((process, _)) = self.table.get_mut(pid).filter(|_| verdict.is_some()) {
-            process.needs_home = false;
-            if matches!(process.state, State::Moving { to: Destination::Home, .. }) {
+            (process.needs_home, process.comes_by) = (false, None);
+            if is_asking(process) {
                 process.stay(now);
             }
         }
@@ -348,8 +352,10 @@ impl Scheduler {
         let (bytes, fills_bytes) = if may_fill { (bytes, fills_bytes) } else { (bytes - fills_bytes, 0) };
         let fits = bytes <= home.room_for_return().max(SMALL_RETURN_BYTES);
         // Other jobs have more than they know of, such as their families' snapshots.
-        let must_wait = !fits && (home.can_make_room_for(bytes) || !room::time_for_other_jobs(home).is_zero());
+        let (can_make_room, patience) = (home.can_make_room_for(bytes), room::time_for_other_jobs(home));
+        let must_wait = !fits && (can_make_room || !patience.is_zero());
         let Some((process, _)) = self.table.get_mut(pid) else { return true };
+        process.comes_by = (must_wait && !can_make_room).then(|| process.comes_by.unwrap_or(now + patience));
         process.meter.call = CallAtHome::filling(fills_bytes);
         match must_wait {
             true => process.needs_home = true,

@@ -81,6 +81,8 @@ pub(super) struct Process {
     pub has_outgrown_host: bool,
     /// It has a call to make that works only at home, and waits for the memory there.
     pub needs_home: bool,
+    /// When it stops waiting for that, if there would be too little even without home's other jobs.
+    pub comes_by: Option<Duration>,
     /// Shared memory does not move.
     pub bytes_left_at_home: u64,
     /// It is on its way home although that has no room, since waiting would not help or has not.
@@ -132,6 +134,7 @@ impl Process {
             urgency: None,
             has_outgrown_host: false,
             needs_home: false,
+            comes_by: None,
             bytes_left_at_home: 0,
             comes_regardless: false,
             has_waited_for_room: false,

@@ -250,12 +250,14 @@ impl Refill<'_> {
     }
 
     /// It needs no core. If nothing else of the job has run for long, it comes in any case, as it would have been there
-    /// without roam.
+    /// without roam. So does one that has waited in vain, since its siblings may be spinning for it.
     fn bring_home(&mut self, waiting: Waiting) -> bool {
-        let bytes = self.table.processes[&waiting.birth].bytes_to_return();
+        let process = &self.table.processes[&waiting.birth];
+        let (bytes, is_due) = (process.bytes_to_return(), process.comes_by.is_some_and(|time| self.now >= time));
         let home = self.sites.entry(Destination::Home).or_default();
         let fits = home.room_for_return() >= bytes;
-        let comes = fits || (self.stall.is_stuck() && self.stall.asleep_for() >= room::time_for_other_jobs(home));
+        let is_stuck = self.stall.is_stuck() && self.stall.asleep_for() >= room::time_for_other_jobs(home);
+        let comes = fits || is_stuck || (is_due && !home.can_make_room_for(bytes));
         if comes {
             self.stall.spend(bytes);
             self.start(waiting, Destination::Home, None);

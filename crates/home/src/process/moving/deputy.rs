@@ -55,6 +55,8 @@ pub struct Deputy {
     /// Where it has mapped something that the body was never told of, since the call is to be made again at home.
     pub untold: Ranges,
     pub failed_returns: FailedReturns,
+    /// The size of the pages for which a return was last refused.
+    pub refused_bytes: u64,
     /// From the capture until the commit, during which they are stopped.
     cpu_timers: Option<CpuTimers>,
     pub former_limits: FormerLimits,
@@ -86,6 +88,7 @@ impl Process {
             copies: MappedCopies::default(),
             untold: Ranges::new(),
             failed_returns: FailedReturns::default(),
+            refused_bytes: 0,
             cpu_timers: None,
             former_limits,
         });

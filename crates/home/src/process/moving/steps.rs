@@ -171,14 +171,17 @@ impl Process {
     }
 
     /// A recalled process was given room for the size in its host's last report, and may have grown much since then.
+    /// After one refusal the reports are believed: before Linux 6.7, `bytes` includes pages of zeros that were only read.
     async fn confirm_size(&mut self, bytes: u64) -> anyhow::Result<()> {
+        let is_news = self.deputy.as_ref().is_some_and(|deputy| bytes > deputy.refused_bytes);
         let transit = self.transit();
         let is_first = matches!(transit.cause, Cause::Recall(_)) && !transit.rounds.have_begun();
-        let Some(body) = self.record.live().filter(|_| is_first) else { return Ok(()) };
+        let Some(body) = self.record.live().filter(|_| is_first && is_news) else { return Ok(()) };
         body.report.update(|report| Report { resident_bytes: report.resident_bytes.max(bytes), ..report });
         self.job.sample(&self.record);
         self.reconsider_freeze();
         if !self.placing.may_return().await {
+            self.deputy.iter_mut().for_each(|deputy| deputy.refused_bytes = bytes);
             bail!(Delay("it has outgrown the room that its home had for it".to_owned()));
         }
         Ok(())
