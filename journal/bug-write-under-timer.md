@@ -19,5 +19,5 @@ A handler can be late by the time that the repeated call takes to reach home. Pr
 
 ## Attacks
 - **A signal raised by the second handler** (`raised-before-repeat`) was kept back until the repeated call had been made. So a process that cleaned up and raised SIGTERM again still wrote once more.
-  Now a signal that ends or stops the process always goes first, and so does whatever is pending after a handler that has sent a signal.
+  Now a signal that ends or stops the process always goes first, and so does one more for [each signal that a handler has sent](bug-late-unblocked-signal.md).
 - By reading: `precedes_repeat` could stay set for an access to shared memory, whose bytes home would have taken for a mask. Only the return from a handler carries it now.

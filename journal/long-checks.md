@@ -35,6 +35,6 @@ The failure was of `random_threads` under `--shuffle 10`, in its second batch of
 | under roam | no fourth handler, and `read = 128 value 0` instead |
 
 In that step (`queue_signals` in `random_signals.h`) a thread queues four signals for itself, unblocks them, blocks them again, and reads what is left from a `signalfd`. Linux runs all four handlers before the unblocking returns.
-Under roam the fourth was still pending when the thread blocked it again, so it was neither lost nor doubled, but late. The step has no race of its own, so the fault is roam's. **The cause is not known**; a move between two handlers is suspected.
-That sequence and the next were run again 53 times at fb53afe and 52 times at 6753109, without a difference, so there is no case for it.
+Under roam the fourth was still pending when the thread blocked it again, so it was neither lost nor doubled, but late. The step has no race of its own, so the fault is roam's. It has since been [explained and fixed](bug-late-unblocked-signal.md).
+That sequence and the next were run again 53 times at fb53afe and 52 times at 6753109, without a difference.
 `FIRST_SEED=1799163268062163 SEQUENCES=15 make test ONLY=of_threads_leave_the_native_transcript_when_moved_by_the_clock` repeats the batch.

@@ -82,9 +82,10 @@ const SEND_SIGNALS: [i64; 6] = [
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Repeat {
     None,
-    Owed,
-    /// One more signal has gone before it, and the thread has raised none since.
-    Overtaken,
+    /// Signals may go before it this many more times: once, and once for each that the thread has sent since.
+    Owed {
+        overtakings: u32,
+    },
     /// The thread stays parked until the call comes. `since_ns` is on the clock of the body's reports.
     Awaited {
         since_ns: u64,
@@ -150,7 +151,7 @@ impl Slot {
     /// A call has been withdrawn before it could begin.
     pub fn owe_repeat(&mut self) {
         if self.repeat == Repeat::None {
-            self.repeat = Repeat::Owed;
+            self.repeat = Repeat::Owed { overtakings: 1 };
         }
     }
 
@@ -195,8 +196,10 @@ impl Slot {
         if packet.input_bytes() > USUAL_BUFFER_BYTES {
             packet.drop_inputs();
         }
-        if self.repeat == Repeat::Overtaken && SEND_SIGNALS.contains(&(packet.nr() as i64)) {
-            self.repeat = Repeat::Owed;
+        if let Repeat::Owed { overtakings } = &mut self.repeat
+            && SEND_SIGNALS.contains(&(packet.nr() as i64))
+        {
+            *overtakings = overtakings.saturating_add(1);
         }
         let began_ns = monotonic_ns();
         self.mailbox.post(packet.nr(), args);

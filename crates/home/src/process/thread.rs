@@ -314,13 +314,17 @@ impl Thread {
         self.slot.is_some() && registers.rip != code::served()
     }
 
-    /// A thread that is to go back into a call takes its signals there.
     pub fn is_due_a_signal(&self) -> bool {
-        let has_one = |status: Fields| {
-            (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !status.number("SigBlk", 16) != 0
-        };
+        self.due_signals().is_some()
+    }
+
+    /// The signals that it would take before its next instruction, if any, and its `status` file. A thread that is to go
+    /// back into a call takes its signals there.
+    pub fn due_signals(&self) -> Option<(u64, Fields)> {
         let can_run = !self.is_in_call() && self.lent_to.is_none() && !self.tracee.is_job_stopped();
-        can_run && Fields::of(self.tracee.tid(), "status").is_ok_and(has_one)
+        let status = can_run.then(|| Fields::of(self.tracee.tid(), "status"))?.ok()?;
+        let due = (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !status.number("SigBlk", 16);
+        (due != 0).then_some((due, status))
     }
 
     /// A thread is entering a call afresh.

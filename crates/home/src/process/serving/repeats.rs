@@ -32,11 +32,11 @@ impl Process {
             _ if has_urgent_signal(&status, mask) => return Ok(false),
             Repeat::None | Repeat::Awaited { .. } => return Ok(false),
             // The handler may have raised it, and natively it would come first.
-            Repeat::Owed if pending(&status) & !mask != 0 => {
-                slot.repeat = Repeat::Overtaken;
+            Repeat::Owed { overtakings: left @ 1.. } if pending(&status) & !mask != 0 => {
+                slot.repeat = Repeat::Owed { overtakings: left - 1 };
                 return Ok(false);
             }
-            Repeat::Owed | Repeat::Overtaken => {}
+            Repeat::Owed { .. } => {}
         }
         tracee.set_mask(mask)?;
         slot.repeat = Repeat::Awaited { since_ns: body.report.get().at_ns, next_look: Instant::now() + SIGNAL_POLL };

@@ -207,12 +207,20 @@ async fn deliver(thread: &Tracee, slot: &Slot, signal: i32) -> io::Result<Option
 /// Natively, no instruction runs while an unblocked signal is pending, so all such signals must travel together.
 /// Leaves the thread parked, with an empty mailbox.
 pub(super) async fn deliver_pending(thread: &Tracee, slot: &Slot, mut signals: Vec<Signal>) -> io::Result<Vec<Signal>> {
-    // Ignored signals count too, since a flood of them never ends.
+    // Those that have come to nothing are blocked while the thread looks for the next, or a flood would hide the others.
+    let mut dropped = 0;
     for _ in (signals.len()..MOST_AT_ONCE).take_while(|_| !thread.is_job_stopped()) {
         thread.set_registers(slot.idle(thread.registers()?).at(code::halt()))?;
+        let mask = (dropped != 0).then(|| thread.mask()).transpose()?;
+        mask.map_or(Ok(()), |mask| thread.set_mask(mask | dropped))?;
         thread.resume(0)?;
-        match thread.stop().await? {
-            Status::Signal(signal) => signals.extend(deliver(thread, slot, signal).await?),
+        let status = thread.stop().await?;
+        mask.map_or(Ok(()), |mask| thread.set_mask(mask))?;
+        match status {
+            Status::Signal(signal) => match deliver(thread, slot, signal).await? {
+                Some(handled) => signals.push(handled),
+                None => dropped |= signal_bit(signal),
+            },
             Status::Seccomp => break,
             _ => {}
         }

@@ -3,6 +3,7 @@
 use crate::process::moving::deputy;
 use crate::record::Mail;
 use crate::trace::interrupted::Entry;
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use crate::calls::slot::Review;
 use crate::process::Process;
 use crate::process::serving::signals::MOST_AT_ONCE;
 use crate::process::thread::{State, Thread};
+use crate::trace::disposition::ignored_signals;
 
 /// A thread that does not stop within this is waiting for a disk or a network file system.
 const HALT_PATIENCE: Duration = Duration::from_secs(2);
@@ -68,17 +70,29 @@ impl Process {
     pub async fn halt_for_move(&mut self) -> anyhow::Result<()> {
         self.begin_halt();
         self.await_halt(true, HALT_SPELLS).await?;
-        for _ in 0..MOST_AT_ONCE {
-            let Some(thread) = self.threads.values_mut().find(|thread| thread.is_due_a_signal()) else { break };
+        let mut turns = BTreeMap::new();
+        while let Some((tid, ignored)) = self.next_signalled(&turns) {
+            let thread = self.thread(tid)?;
+            // A flood of these could come first for ever.
+            thread.tracing.block(&thread.tracee, ignored)?;
             // No other thread can take the signal, so this one stops for it before its next instruction.
             thread.state = State::Running;
             thread.tracee.resume(0)?;
             self.await_halt(true, HALT_SPELLS).await?;
-            if self.recall.is_some() {
-                break;
-            }
+            // A signal that has to be taken at home stays pending.
+            *turns.entry(tid).or_default() += if self.recall.is_some() { MOST_AT_ONCE } else { 1 };
         }
         Ok(())
+    }
+
+    /// A thread that has turns left and is due a signal that it does not ignore, and the signals that it does ignore.
+    fn next_signalled(&self, turns: &BTreeMap<Pid, usize>) -> Option<(Pid, u64)> {
+        let has_turn = |tid: &Pid| turns.get(tid).is_none_or(|taken| *taken < MOST_AT_ONCE);
+        self.threads.iter().filter(|(tid, _)| has_turn(tid)).find_map(|(tid, thread)| {
+            let (due, status) = thread.due_signals()?;
+            let ignored = ignored_signals(&status);
+            (due & !ignored != 0).then_some((*tid, ignored))
+        })
     }
 
     pub async fn release_all(&mut self) -> anyhow::Result<()> {
