@@ -9,6 +9,8 @@
 //! Each module uses only those in the groups above its own.
 
 // Parts that know nothing of a job.
+mod priority;
+
 mod balancer;
 mod cpus;
 mod files;
@@ -47,11 +49,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use roam_net::local::{Line, keeper_line};
-use roam_os::cgroup::Cgroup;
-use roam_os::credentials::as_node;
 use roam_protocol::local::{FromKeeper, KeeperSpec};
 
 use crate::job::Job;
+use crate::priority::{hurry, join_users_cgroup};
 
 /// How long a keeper whose job is over waits for the daemon to take its last word.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -76,19 +77,6 @@ pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
     // A thread may be waiting for a file server, and a keeper without a job would count against nobody's share.
     runtime.shutdown_background();
     outcome
-}
-
-/// A job can give its keeper any amount of work at no cost to itself, as by mapping large sparse files. So the keepers of one
-/// user share one part of the CPU, beside the daemon and those of other users.
-fn join_users_cgroup(uid: u32) {
-    if let Err(error) = Cgroup::own().and_then(|own| as_node(|| own.join_cpu_group(&format!("keepers-{uid}")))) {
-        tracing::debug!(%error, "this keeper competes with those of other users");
-    }
-}
-
-/// For the threads that read a job's memory and files before they can leave. Every idle host is waiting for them.
-fn hurry() {
-    roam_os::credentials::raise_priority(-10);
 }
 
 async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {

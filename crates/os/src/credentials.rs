@@ -192,8 +192,8 @@ pub(crate) fn become_user() -> rustix::io::Result<()> {
     thread::set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..sets })
 }
 
-/// Puts the calling thread ahead of the job's own.
-pub fn raise_priority(niceness: i32) {
+/// For the calling thread alone.
+pub fn set_niceness(niceness: i32) {
     let _ = Privilege::Schedule.exercise(|| rustix::process::setpriority_process(Some(thread::gettid()), niceness));
 }
 

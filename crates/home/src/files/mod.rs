@@ -37,6 +37,7 @@ use self::server::FileServers;
 use self::sources::{Source, Sources};
 use self::stores::Stores;
 use self::watches::{Held, Watch, Watches};
+use crate::priority::yielding_if_long;
 
 /// A host gets the whole of a mapped file, however little of it is used.
 pub const LARGEST_BYTES: u64 = 2 << 30;
@@ -194,7 +195,8 @@ impl Files {
 
     async fn read(&self, file: &Mapped, len: u64) -> io::Result<FileId> {
         let audience = self.audiences.of(file).await;
-        file.with_open(move |opened| Ok(Blob::of(Place::file(opened, len), audience)?.id)).await
+        file.with_open(move |opened| Ok(yielding_if_long(len, || Blob::of(Place::file(opened, len), audience))?.id))
+            .await
     }
 }
 
