@@ -7,8 +7,8 @@ Two processes on hosts with links of 10 Mbit/s each wrote 64 MB at a time. Write
 Large calls [take turns in a budget](bug-big-reads.md). A slow one moves to a spare budget, but there was only one, so the second slow call kept the usual budget.
 
 ## Fix
-The budgets are there only to save home's memory. So a slow call that finds the spare one taken leaves the usual one all the same, if the job could still take ten times as much at home as all such calls have (`Overflow` in `home/src/calls/budget.rs`).
-That covers three copies of it, and of a like call in each budget. A desktop with 8 GB free has room for a dozen slow hosts.
+The budgets are there only to save home's memory. So a slow call that finds the spare one taken leaves the usual one all the same, if the job's part of home's free memory is ten times what all its such calls have (`Overflow` in `home/src/calls/budget.rs`).
+That covers three copies of it, and of a like call in each budget. A desktop with 8 GB free has room for a dozen slow hosts of one job.
 
 **Still open** on a home with less. There the wait is the lesser evil, since a keeper that is killed takes its job with it. A cure would have to send a call's data in pieces straight into its deputy.
 
@@ -17,3 +17,7 @@ That covers three copies of it, and of a like call in each budget. A desktop wit
 
 ## Cost
 On a slow network a keeper can use more memory. A fast host still waits until each slow call before it has been found slow, which takes 2.3 s for 64 MB.
+
+## Attacks
+Many jobs together [filled their home](bug-slow-calls-of-many-jobs.md), which is mended.
+With a dozen or more jobs that each flood the same links, on four busy cores, some hosts were also taken for silent and their processes lost. With 17 jobs there were 2 such losses before this fix, at least 12 with it, and 2 once it had been mended. Its cause was not looked for.

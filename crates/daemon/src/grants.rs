@@ -24,7 +24,8 @@ impl Daemon {
     pub async fn pass_on_claim(self: Rc<Self>, key: JobKey, node: NodeId, claim: Claim) {
         self.placing.tell(|placer| placer.claiming(key, &node, claim));
         if node == *self.node() {
-            let grant = self.grant(&node, key, claim).ok();
+            let jobs = self.keepers.borrow().count() as u32;
+            let grant = self.grant(&node, key, claim).ok().map(|grant| Grant { jobs, ..grant });
             return self.advise(key, Advice::Answer { place: Destination::Home, host: None, grant });
         }
         let host = self.find_member(&node).await.ok();

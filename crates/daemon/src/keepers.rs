@@ -58,6 +58,10 @@ impl Keepers {
         self.connected.is_empty() && self.starting.is_empty()
     }
 
+    pub fn count(&self) -> usize {
+        self.connected.len()
+    }
+
     pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
     }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use roam_faults::Bug;
-use roam_protocol::local::{Advice, KeeperSpec};
+use roam_protocol::local::{Advice, Destination, KeeperSpec};
 use roam_protocol::{NodeId, Peer, Pid};
 use roam_sched::job::{Mode, Order, Scheduler};
 use tokio::sync::Notify;
@@ -19,6 +19,8 @@ pub struct Balancer {
     pub is_room_refused: Cell<bool>,
     /// The hosts that have answered the job's claims.
     addresses: RefCell<HashMap<NodeId, Peer>>,
+    /// As home last told.
+    home_jobs: Cell<u32>,
     started: Instant,
     has_news: Notify,
     /// As of its last decision: see `Scheduler::is_calm`.
@@ -36,8 +38,17 @@ impl Balancer {
         };
         let scheduler = Scheduler::new(Duration::ZERO, spec.root, mode, spec.slots, spec.free_bytes);
         let scheduler = RefCell::new(scheduler.as_stated(spec.options.memory_bytes, spec.options.max_cores));
-        let (is_room_refused, addresses, has_news, is_calm) = Default::default();
-        Self { scheduler, is_directed, is_room_refused, addresses, started: Instant::now(), has_news, is_calm }
+        let (is_room_refused, addresses, home_jobs, has_news, is_calm) = Default::default();
+        Self {
+            scheduler,
+            is_directed,
+            is_room_refused,
+            addresses,
+            home_jobs,
+            started: Instant::now(),
+            has_news,
+            is_calm,
+        }
     }
 
     /// Tells the scheduler something. Its orders follow once the keeper has dealt with what else is ready.
@@ -75,12 +86,20 @@ impl Balancer {
         self.addresses.borrow().get(node).cloned()
     }
 
+    /// The job's equal part of home's spare memory. It is for what fills too slowly for the other jobs to see it coming.
+    pub fn part_of_spare_bytes(&self) -> u64 {
+        self.consult(|scheduler, _| scheduler.spare_home_bytes()) / u64::from(self.home_jobs.get().max(1))
+    }
+
     pub fn advise(&self, advice: Advice) {
         self.tell(|scheduler, now| match advice {
             Advice::Outlook(outlook) => scheduler.advised(outlook),
             Advice::Prompt(place) => scheduler.prompted(place),
             Advice::Answer { place, host, grant } => {
                 self.addresses.borrow_mut().extend(host.map(|host| (host.node.clone(), host)));
+                if let (Destination::Home, Some(grant)) = (&place, &grant) {
+                    self.home_jobs.set(grant.jobs);
+                }
                 scheduler.answered(now, place, grant);
             }
         });

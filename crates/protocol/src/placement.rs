@@ -86,6 +86,8 @@ pub struct Grant {
     pub has_guests: bool,
     /// If its cores are only parts of real ones, as in a large lab: the CPU time that one gives in a second.
     pub core_fraction: Option<f32>,
+    /// At home: how many jobs it has.
+    pub jobs: u32,
 }
 
 /// Why a host wants its guests gone. Memory is also the word for a home that is running short.

@@ -43,7 +43,7 @@ pub struct Overflow {
 struct Overflowing<'a>(&'a Overflow, u64);
 
 impl Overflow {
-    /// What the job could still take at home.
+    /// The job's part of what is still free at home.
     pub fn set_free_bytes(&self, bytes: u64) {
         self.free_bytes.store(bytes, SeqCst);
     }

@@ -34,7 +34,7 @@ pub async fn balance(job: Rc<Job>) {
                 pids.into_iter().filter_map(|pid| job.record(pid)).for_each(|record| job.sample(&record));
                 let cpu = Duration::from_nanos(roam_os::clock::now_ns(libc::CLOCK_PROCESS_CPUTIME_ID));
                 balancer.consult(|scheduler, now| scheduler.sampled_keeper(now, cpu));
-                job.links.overflow.set_free_bytes(balancer.consult(|scheduler, _| scheduler.spare_home_bytes()));
+                job.links.overflow.set_free_bytes(balancer.part_of_spare_bytes());
                 last_tick = Instant::now();
             }
             () = balancer.news() => {}
