@@ -18,3 +18,6 @@ If such a process then fills its memory, other jobs hear of that only from its s
 
 ## Tried against the fix
 A second engineer started two users' jobs at once on a home of 1 GB with hosts. Each only reserved for a second, and then filled 600 MB. In two runs, all ended well.
+
+## On cgroup v2
+In an emulated machine, the case passed its one run.

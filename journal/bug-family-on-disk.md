@@ -24,3 +24,6 @@ Writes to the host's disk, while a job has guests there that no node has room fo
 
 ## Tried against the fix
 A second engineer ran a forked pair of 215 MB that checks every word of its memory after each of several turns: once with a second thread, and once under strict overcommit. Both runs ended rightly, after some 50 s on busy cores.
+
+## On cgroup v2
+In an emulated machine, `turns-on-disk` had not ended within its 60 s in its one run. Whether that was only slow is not known, so the fix is unconfirmed there.

@@ -21,3 +21,6 @@ Such a process that does not fit its home is now killed, as it would be without 
 
 ## What is left
 A process beside a busy sibling of over 64 MB is still held for as long as that computes, if both would just fit in home's last memory and no host takes either.
+
+## On cgroup v2
+In an emulated machine, the case passed its one run, with a longer limit.

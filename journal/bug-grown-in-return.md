@@ -23,3 +23,6 @@ Nor is a return that placement orders checked a second time.
 
 ## Tried against the fix
 A second engineer looked for a process whose freeze always shows more than its host reports, and found one: it [never came home](bug-zeros-never-return.md). That is mended.
+
+## On cgroup v2
+In an emulated machine, the case passed its one run, at half the sizes.

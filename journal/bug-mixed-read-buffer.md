@@ -14,3 +14,6 @@ Each mapping in the buffer is judged by itself (`new_bytes` in `home/src/process
 
 ## Cost
 One look-up for each mapping in the buffer of a read of 16 MB or more.
+
+## On cgroup v2
+In an emulated machine, the case passed its one run, with a longer limit.

@@ -22,3 +22,6 @@ The sibling needs a core on that host too. A guest whose handler runs more often
 ## Tried against the fix
 A second engineer had a guest with checked contents go to the disk while it waited for a home that another job had filled. It ran a handler there, and came home whole when there was room, also with threads.
 SIGTERM ended it at once. With `--recover` and a second thread, it outlived a crash of that host. Nothing was found.
+
+## On cgroup v2
+In an emulated machine, at half the sizes, the case failed in both of two runs. One gave no reason. In the other the host was silent for 7 s, and the guest was lost. The emulator may be to blame, but the fix is unconfirmed there.

@@ -82,3 +82,6 @@ A Python pool whose workers each make a call at home spread, and gave the right 
   `a_guest_that_would_rather_be_on_its_full_home_keeps_its_order_to_leave_a_draining_host` fails without that. Nothing tests the second.
 
 From the code, a fatal signal could wait with a thread that is parked until its next call (`serving/repeats.rs`). The 21 runs under a timer were made to show that, and did not.
+
+## On cgroup v2
+In an emulated machine, at half the sizes, `recall-fills-home` failed in both of two runs: its guest had not made its 5,000 accesses to shared memory after 30 s and 70 s. That part of the fix is unconfirmed there.

@@ -22,3 +22,6 @@ Each such signal lets a process grow for some 2 to 4 ms more. Its other threads 
 
 ## What is left
 A program that grows on its way out is held again. Any other signal may still be over before the main loop has seen its flag.
+
+## On cgroup v2
+In an emulated machine, the case failed its one run, at the second SIGINT. Most likely 2 ms are too little for an emulated interpreter.

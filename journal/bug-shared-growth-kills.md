@@ -22,3 +22,6 @@ A move home for a guest that reads 16 MB or more into fresh shared memory. One m
 
 ## What is left
 Stores into shared memory, and reads of under 16 MB, are seen only by samples, and not at all while the process is away. A file on another tmpfs is taken to have a disk.
+
+## On cgroup v2
+In an emulated machine, the case passed its one run, with two nodes, half the sizes and a longer limit.

@@ -33,3 +33,11 @@ Processes at home that have no core there share one equally with its holder. In 
 ## The simulated night
 Over seeds 1 to 6, the small night has a mean of 0.892 with the fix and 0.895 without. Single seeds range from 0.855 to 0.925, and any change to placement deals them anew.
 `a_small_night_is_close_to_the_fluid` has one seed and a limit of 0.9. That seed gives 0.889 with the fix and 0.907 without.
+
+## The second reading of the two tests
+An engineer who wrote neither change read and ran both, and accepts them.
+
+- **`a_job_that_arrives_at_a_full_cluster_gets_half_of_it_and_gives_it_back`** was wrong: the lab puts eight nodes on six cores as four alone and two pairs, so an exactly fair 4:4 could fail it. No assertion, limit or workload has changed.
+  On 4 cores, and on 8 or more, the lab is the same as before, and elsewhere the nodes are no faster, so its deadlines are no easier. It passed on six cores, in one run beside other tests.
+- **`tests/cases/unequal-shares`** has the same band of 42 to 58%, and still shows the bug: 33% in one run without the fix. But that the 39 to 45% at 0.15 of a core came of the kernel's time slices is an estimate, and was not measured.
+  So a pass at 0.45 will not show that shares are equal on nodes as small as that.

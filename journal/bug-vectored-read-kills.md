@@ -21,3 +21,6 @@ A buffer that was put together from smaller allocations, or allocated on a host,
 
 ## Tried against the fix
 A second engineer made vectored reads after an allocation of 64 MB: with bad vectors, counts and descriptors, without waiting, and under timers with and without `SA_RESTART`. The results were the native ones at home, away and under `--shuffle 0`.
+
+## On cgroup v2
+In an emulated machine, the case passed its one run, at half the sizes.
