@@ -22,7 +22,7 @@ Without the capability nothing can raise a hard limit. [limited-from-outside](bu
 
 ## Attacks
 A second reader found that a job could keep the lifted hard limit. It was put back only if nobody had changed it meanwhile, by a call of the deputy, and not at all if lifting the other limit failed. And a process that had lowered its own
-hard limit on data while away had it lifted at its return. So a second process of the user's that set any soft limit at that moment gave the first its old hard limit back.
+hard limit on data while away had it lifted at its return. So a second process of the user's that set any soft limit at that moment gave the first its old hard limit back. In the emulated machine, a limit of 32 MB became none in both ways, and now stays.
 
 Now a limit that a process sets itself is never lifted. The keeper itself takes a hard limit back, on every path, and a limit that was set meanwhile holds only up to it (`a_limit_that_is_set_during_a_lift_keeps_no_part_of_it`).
 

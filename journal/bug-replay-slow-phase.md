@@ -27,3 +27,10 @@ If the race's outcome is printed only after the worker has been joined, the stre
 Such a stretch now begins where the process last got a second thread (`Progress::threaded_since`, one more field), and the program got all of its samples in 13 runs of 14.
 In the other it got 42%, so `tests/cases/replay-late-outcome` is marked. The cause is not known. Probably an entry of computing fell between the join and the difference, which gives a short and useless stretch.
 That does not help if it has had another thread all along. `tests/cases/replay-hidden-race` shows that, and is expected to fail.
+
+## Second reading
+By reading, no recovery is lost that used to work: every order of tries still ends with the whole log at each pace. `work_outside_a_race_keeps_its_pace` demands full pace after the second stretch now, and is stricter than before.
+
+`tests/cases/replay-slow-phase` was wrong on busy cores. With three labs on four cores it failed once in eight runs, with 56%, since it compared the replay with a second at home, and the first run need not have had a whole core.
+It now compares with the first run's own count, which it reads from the body before the kill, against the same 70%. The worker's task is now measured by CPU time, which changes nothing on a free core. With four labs on four cores it then gave 94 to 105% in twelve runs.
+There the first run may be too slow for a race to arise, so that even 6753109 can pass. On free cores that fails, with 43%. This change of the case has had no second reader yet.

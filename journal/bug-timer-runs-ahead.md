@@ -38,3 +38,4 @@ None of 200 came early on a host, against 10 of 100 at 6753109. Of 300 under `--
 
 ## Second reading of the tests
 `timer-runs-ahead` keeps its program and its upper limit, and adds a lower one. The list of calls that run in a body lost `setitimer`, and the filter's test allows just the two CPU timers at the gate. All are as strict as before.
+With three labs on four cores, `timer-runs-ahead` gave 95 to 98% in ten runs, and `moving-cpu-timer` had 5 to 10 signals more than periods in thirty.
