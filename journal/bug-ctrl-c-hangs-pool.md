@@ -34,3 +34,25 @@ See [signal-kills-held](bug-signal-kills-held.md#attacks).
 
 Counting the handler's runs in a threaded process under `--on` showed signals that were lost, doubled and overtaken: see [ctrl-c-miscounted](bug-ctrl-c-miscounted.md).
 Exec, a blocked SIGINT and the sender's details were only read, without a finding.
+
+## On overloaded cores
+With three labs on four cores, about one round in twenty still hung, at `6753109` too. Traces and reading showed these ways in which the signal found a worker at a lock:
+
+| how | now |
+|---|---|
+| An access that took over 30 ms passed for a sleep, so the signal was sent at once | the keeper waits for a call whose thread is not asleep |
+| The pause was counted from an access's arrival, so the stop could follow right behind its answer | the answer counts too |
+| The runner had not yet obeyed the stop after 120 ms | the keeper waits for the answer to a ping |
+| The body was let go 30 ms after the sending, before the deputy had taken the signal | it stays stopped until then |
+| The stop swallowed a fault for an access that the runner had yet to see | that access still goes home |
+| A worker that had taken its task at home had made no access away, and so had no delay | a writable shared mapping is enough |
+
+| rounds that hung, on overloaded cores | before | after |
+|---|---|---|
+| the case's own job | 4 of 94 | 1 of 93 |
+| tasks half as long, with every stop logged | 6 of 45 | 3 of 93 |
+
+The load was not the same in all of these runs, and no test shows one of those ways for certain. The case passed 10 times in 10, beside another lab.
+The cost is that any body with a writable shared mapping now handles Ctrl-C at least 0.12 s late, unless it is asleep.
+
+**Still open, without a case.** In one of the remaining hangs, a worker at home had been stopped at the lock, probably by a hold. The causes of the other three were not found.

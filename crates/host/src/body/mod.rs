@@ -258,7 +258,7 @@ impl Body {
             Order::JobStopped { tid, stopped } => {
                 self.thread(tid)?.job_stopped = stopped;
                 self.handle.is_stopped.set(stopped);
-                if stopped { self.park(tid).await } else { self.release(tid).await }
+                if stopped { self.park_for_home(tid).await } else { self.release(tid).await }
             }
             Order::Look { id, tid, view } => {
                 let sample = self.sample(tid, view).await?.map(Box::new);

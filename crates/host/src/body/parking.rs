@@ -43,9 +43,7 @@ impl Body {
             return Ok(self.tracee(tid)?.resume(0)?);
         }
         match self.settle(tid, status)? {
-            Some(Cause::Fault(info)) if info.signal() == libc::SIGBUS && self.is_shared(info.address()) => {
-                self.on_access(tid).await?
-            }
+            Some(Cause::Fault(info)) if self.is_access(&info) => self.on_access(tid).await?,
             Some(Cause::FaultInStub) => {
                 // The call is made again without it, and fails as it should.
                 self.remove_patches().await?;
@@ -62,7 +60,20 @@ impl Body {
 
     pub(super) async fn park(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.ask_to_park(tid)?;
-        self.await_parking(tid).await
+        self.await_parking(tid).await.map(drop)
+    }
+
+    /// The same, but an access that the thread has just met still goes home. A Ctrl-C must not find it there unawares.
+    pub(super) async fn park_for_home(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.ask_to_park(tid)?;
+        match self.await_parking(tid).await? {
+            Some(Cause::Fault(info)) if self.is_access(&info) => self.on_access(tid).await,
+            _ => Ok(()),
+        }
+    }
+
+    fn is_access(&self, info: &SignalInfo) -> bool {
+        info.signal() == libc::SIGBUS && self.is_shared(info.address())
     }
 
     pub(super) async fn park_all(&mut self) -> anyhow::Result<()> {
@@ -114,18 +125,18 @@ impl Body {
         Ok(())
     }
 
-    async fn await_parking(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let tracee = self.tracee(tid)?;
+    async fn await_parking(&mut self, tid: Pid) -> anyhow::Result<Option<Cause>> {
+        let (tracee, mut cause) = (self.tracee(tid)?, None);
         while !self.thread(tid)?.is_parked() {
             if let Some(notice) = self.thread(tid)?.take_notice() {
                 self.session.sandbox.listener.answer(notice.id, -ERESTARTNOINTR);
             } else if let Some(status) = tracee.try_stop()? {
-                self.settle(tid, status)?;
+                cause = self.settle(tid, status)?;
             } else {
                 self.session.runner.watchdog.hurry(self.handle.wakeup.notified()).await;
             }
         }
-        Ok(())
+        Ok(cause)
     }
 
     /// Turns any stop into a parked thread, but for one inside a vsyscall or past a breakpoint, after which another follows at once.

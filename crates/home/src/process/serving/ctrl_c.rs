@@ -10,11 +10,12 @@ use std::io;
 use std::time::Duration;
 
 use roam_abi::cpu::SignalInfo;
+use roam_os::procfs::Fields;
 use roam_os::task;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::access::{CHANGE_CALL, EXCHANGE_CALL};
-use roam_protocol::link::News;
+use roam_protocol::link::{News, Order};
 use rustix::fs::{FileType, Statx};
 use tokio::time::Instant;
 
@@ -71,8 +72,10 @@ enum Stage {
     AwaitingPause,
     Stopping {
         until: Instant,
+        /// Until the runner has answered this, an access may be on its way.
+        ping: Option<u64>,
     },
-    /// The body stays stopped for long enough that the deputy can take the signal.
+    /// The body stays stopped until the deputy has taken the signal.
     Sent {
         until: Instant,
         is_crossed: bool,
@@ -87,6 +90,17 @@ impl CtrlC {
                 Stage::Sent { is_crossed, .. } => *is_crossed = true,
                 stage => *stage = Stage::AwaitingPause,
             }
+        }
+    }
+
+    /// A process that has taken its work at home makes its first access away when that is done.
+    pub fn expect_accesses(&mut self) {
+        self.last_access.get_or_insert_with(Instant::now);
+    }
+
+    pub fn note_pong(&mut self, id: u64) {
+        if let Some(Stage::Stopping { ping, .. }) = self.delayed.as_mut().map(|delayed| &mut delayed.stage) {
+            ping.take_if(|ping| *ping == id);
         }
     }
 
@@ -116,7 +130,9 @@ impl CtrlC {
         let delayed = self.delayed.as_ref()?;
         Some(match delayed.stage {
             Stage::AwaitingPause => delayed.deadline.min(self.last_access? + PAUSE),
-            Stage::Stopping { until } | Stage::Sent { until, .. } => until,
+            Stage::Stopping { until, ping: Some(_) } => until.max(delayed.deadline),
+            Stage::Sent { until, .. } if self.is_on_its_way => until.max(delayed.deadline),
+            Stage::Stopping { until, .. } | Stage::Sent { until, .. } => until,
         })
     }
 }
@@ -144,24 +160,24 @@ impl Process {
         let thread = self.threads.at(tid)?;
         let (tracee, is_own) = (thread.tracee.clone(), thread.group == self.pid);
         let info = tracee.signal_info()?;
+        let slot = self.threads.slot(tid)?;
+        let is_asleep =
+            slot.posted.is_some() && matches!(slot.progress(&tracee.registers()?), Progress::Interrupted(_));
+        let is_woken = !is_asleep && slot.posted.as_ref().is_some_and(|it| it.packet.nr() == libc::SYS_futex as u64);
         if self.ctrl_c.delayed.is_some() {
             // An access may have crossed the signal that was sent again.
-            if self.record.inbox.borrow().iter().any(|mail| matches!(mail, Mail::News(_, News::Call(_)))) {
+            if is_woken || self.record.inbox.borrow().iter().any(|mail| matches!(mail, Mail::News(_, News::Call(_)))) {
                 self.ctrl_c.note_access();
             }
             // A further SIGINT does not wait, since it would merge with the first.
             let is_exit = |call: &PostedCall| call.packet.nr() == libc::SYS_exit_group as u64;
             let is_leaving = self.threads.slots().any(|slot| slot.posted.as_ref().is_some_and(is_exit));
             return Ok(!is_leaving && self.ctrl_c.take_back());
-        } else if !is_own || !self.is_ctrl_c(&info) {
+        } else if !is_own || !self.is_ctrl_c(&info) || is_asleep {
             return Ok(false);
-        }
-        let slot = self.threads.slot(tid)?;
-        match (slot.posted.as_ref().map(|call| call.packet.nr() as i64), slot.progress(&tracee.registers()?)) {
-            (Some(_), Progress::Interrupted(_)) => return Ok(false),
-            // It has been woken to take a lock.
-            (Some(libc::SYS_futex), _) => self.ctrl_c.note_access(),
-            _ => {}
+        } else if is_woken {
+            // It is about to take a lock.
+            self.ctrl_c.note_access();
         }
         let (deadline, older_bytes) = (Instant::now() + LONGEST_DELAY, bytes_in_pipes(&tracee, self.pid));
         self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause, older_bytes }));
@@ -173,8 +189,8 @@ impl Process {
         let Some(delayed) = self.ctrl_c.delayed.as_mut() else { return Ok(false) };
         let Some(call) = self.threads.slot(tid)?.posted.as_ref() else { return Ok(false) };
         if delayed.admits(call, result) {
-            // It may be in the middle of a message, or about to release its lock, however long its calls have taken.
-            if call.packet.nr() == libc::SYS_read as u64 {
+            // It may be in the middle of a message or of taking a lock, however long its calls have taken.
+            if call.packet.nr() != libc::SYS_write as u64 {
                 self.ctrl_c.note_access();
             }
             return Ok(false);
@@ -196,16 +212,32 @@ impl Process {
         let (Some(due), now) = (self.ctrl_c.next_stage(), Instant::now()) else { return Ok(()) };
         // One that sleeps in a call must be interrupted there. At home its calls are not seen, and it could fork.
         let can_stop = self.record.is_away() && self.threads.slots().all(|slot| slot.posted.is_none());
+        let is_busy = due <= now && self.record.is_away() && self.has_call_under_way();
+        let mut ping = None;
         if let Some(delayed) = self.ctrl_c.delayed.as_mut().filter(|_| due <= now || !self.record.is_away()) {
             match delayed.stage {
                 Stage::AwaitingPause if can_stop && now < delayed.deadline => {
-                    delayed.stage = Stage::Stopping { until: now + STOPPING }
+                    ping = Some(self.job.next_number());
+                    delayed.stage = Stage::Stopping { until: now + STOPPING, ping }
                 }
                 Stage::Sent { .. } => self.ctrl_c.delayed = None,
+                _ if is_busy && now < delayed.deadline => self.ctrl_c.note_access(),
                 _ => self.send_delayed_ctrl_c()?,
             }
         }
-        self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))
+        self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?;
+        ping.into_iter().for_each(|id| self.order(Order::Ping(id)));
+        Ok(())
+    }
+
+    /// Whether a call is in hand that does not sleep. On a busy home even an access takes longer than the pause.
+    fn has_call_under_way(&self) -> bool {
+        let sleeps =
+            |tid: &Pid| Fields::of(tid.0, "status").is_ok_and(|status| status.all("State").next() == Some("S"));
+        self.threads.iter().any(|(tid, thread)| {
+            // In this order, since a deputy thread also sleeps when it has finished.
+            thread.slot.as_ref().is_some_and(|slot| slot.posted.is_some() && (!sleeps(tid) || slot.result().is_some()))
+        })
     }
 
     pub fn send_delayed_ctrl_c(&mut self) -> io::Result<()> {

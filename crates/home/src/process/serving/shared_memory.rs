@@ -76,6 +76,9 @@ impl Process {
                 guard = self.job.files.watches.guard(&file).await;
             }
             if !is_constant && guard.is_none() {
+                if may_write {
+                    self.ctrl_c.expect_accesses();
+                }
                 return Ok(Backing::Shared(Rights { protection: region.protection, may_write }));
             }
         }
