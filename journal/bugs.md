@@ -20,6 +20,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [blocked-writes-fill-home](bug-blocked-writes-fill-home.md) | Blocked writes together filled a home |
 | [body-beside-replay](bug-body-beside-replay.md) | A body woke from its host's pause and ran beside its replay |
 | [borrowed-stack](bug-borrowed-stack.md) | A resumed call borrowed bytes below the stack |
+| [busy-writers](bug-busy-writers.md) | Threads that kept writing starved their younger siblings |
 | [byte-shifter-test](bug-byte-shifter-test.md) | A test forbade a move that roam has to make |
 | [cache-in-memory](bug-cache-in-memory.md) | Guests were not put on the disk of a host whose cache is on tmpfs |
 | [cached-input-kills](bug-cached-input-kills.md) | Runners' file caches filled a host |
@@ -29,6 +30,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [cancelled-line](bug-cancelled-line.md) | The shell got a line that had been cancelled, or that a confined job had changed |
 | [chains-never-start](bug-chains-never-start.md) | Processes were held for ever while a script looked at their progress |
 | [child-signal-thread](bug-child-signal-thread.md) | SIGCHLD went to an idle thread |
+| [closed-in-read](bug-closed-in-read.md) | A resumed read looks its descriptor up again |
 | [closed-in-write](bug-closed-in-write.md) | A blocked write came up short if another thread closed its descriptor |
 | [confined-in-tmp](bug-confined-in-tmp.md) | A confined job lost what it wrote in its working folder |
 | [confined-input-pipe](bug-confined-input-pipe.md) | A confined job could write to its input |
@@ -125,8 +127,10 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [late-growth](bug-late-growth.md) | A guest that grew fast was killed |
 | [late-sample-kills](bug-late-sample-kills.md) | One late sample left two processes unable to finish, and one was killed |
 | [late-sampled-growth](bug-late-sampled-growth.md) | Workers that grew at home by other means than `mmap` were killed |
+| [late-unblocked-signal](bug-late-unblocked-signal.md) | A thread ran on before the handlers of signals that it had unblocked |
 | [limited-from-outside](bug-limited-from-outside.md) | A guest whose limit another process had lowered could not come home |
 | [limited-from-shell](bug-limited-from-shell.md) | A guest whose limit was lowered from outside its job could not come home (**partly open**) |
+| [lingering-socket](bug-lingering-socket.md) | A socket that lingered stalled its whole job |
 | [log-unwritten](bug-log-unwritten.md) | A job was not told that its logs could not be written |
 | [long-job-status](bug-long-job-status.md) | A long job that had ended well was listed as killed after a power cut |
 | [long-options](bug-long-options.md) | Very long options hung `roam run`, or left files behind |
@@ -175,6 +179,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [proc-cpu-time](bug-proc-cpu-time.md) | `/proc/PID/stat` left out the time away for a reader at home |
 | [profile-wrong-thread](bug-profile-wrong-thread.md) | A profiler's signals all went to the main thread |
 | [read-into-mapping](bug-read-into-mapping.md) | A large read into a file's mapping was held for as long as a sibling computed |
+| [recalled-grower](bug-recalled-grower.md) | A parent that had just grown was frozen for its whole return |
 | [recalled-parent](bug-recalled-parent.md) | A large parent that had to come home saw its lost child late |
 | [recalled-writer](bug-recalled-writer.md) | A large parent whose writable mapping was stale saw a lost child late |
 | [recovered-cpu-time](bug-recovered-cpu-time.md) | `/proc/PID/stat` fell to the deputy's time while a host was silent |
@@ -215,18 +220,24 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [replay-too-large](bug-replay-too-large.md) | A process that fitted on no node waited for ever |
 | [reserve-kills-guest](bug-reserve-kills-guest.md) | Raising the reserve killed guests |
 | [resized-window](bug-resized-window.md) | The first ignored signal cut a threaded process's call short |
+| [resumed-receipt-header](bug-resumed-receipt-header.md) | A `recvmsg` that is cut in two leaves a part of its header wrong |
 | [return-at-limit](bug-return-at-limit.md) | A process at its `ulimit -v` could not come home |
+| [return-waits-in-vain](bug-return-waits-in-vain.md) | A return waited for ever for jobs that could make no room |
 | [rewritten-input](bug-rewritten-input.md) | A program that overwrote its mapped input left it empty |
 | [ring-wait](bug-ring-wait.md) | An ignored signal made a wait for an io_uring fail |
 | [sanitizer-lost](bug-sanitizer-lost.md) | A program built with a sanitizer was lost |
+| [second-ctrl-c](bug-second-ctrl-c.md) | A Python program that was held on a full home did not act on Ctrl-C |
 | [shared-growth-kills](bug-shared-growth-kills.md) | Workers that filled their home with shared memory were killed |
 | [shared-pipe-reopened](bug-shared-pipe-reopened.md) | The writer of a pipe that a confined job shares cannot open it again |
+| [shut-down-in-write](bug-shut-down-in-write.md) | A resumed write to a Unix socket missed its end |
 | [sibling-left-behind](bug-sibling-left-behind.md) | One of three processes on two cores could fall far behind |
 | [sigchld-cpu-time](bug-sigchld-cpu-time.md) | SIGCHLD left out the time that the child had spent away |
 | [signal-kills-held](bug-signal-kills-held.md) | A signal killed held processes that would have handled it |
 | [signalfd-cpu-time](bug-signalfd-cpu-time.md) | A SIGCHLD from a `signalfd` left out the time away |
 | [signalled-too-late](bug-signalled-too-late.md) | A test signalled a process that had already ended |
+| [sigpipe-sender](bug-sigpipe-sender.md) | The SIGPIPE of a resumed write named the keeper as its sender |
 | [silent-host-time](bug-silent-host-time.md) | A process that is killed while its host is silent lacks its last CPU time (**partly open**) |
+| [slow-calls-of-many-jobs](bug-slow-calls-of-many-jobs.md) | The slow calls of many jobs filled their home |
 | [slow-kill-loop](bug-slow-kill-loop.md) | Held processes that were signalled one by one died before they had a handler |
 | [slow-mapped-file](bug-slow-mapped-file.md) | A process was deaf to signals while its keeper read a large mapped file |
 | [slow-relay-starves](bug-slow-relay-starves.md) | A host with a slow link could starve the one behind it |
@@ -251,6 +262,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [starved-thread](bug-starved-thread.md) | A thread at home stood still for good beside many that poll |
 | [steered-notice](bug-steered-notice.md) | A link could lead word of a loss to another terminal |
 | [still-stored-from-outside](bug-still-stored-from-outside.md) | A private mapping misses stores from outside the job while their writer keeps its mapping |
+| [stolen-keyboard](bug-stolen-keyboard.md) | A confined job could take the keyboard from the rest of its pipeline |
 | [stop-seen-early](bug-stop-seen-early.md) | A process ran on after its parent had seen it stop |
 | [stored-from-outside](bug-stored-from-outside.md) | A private mapping missed stores by a process outside the job |
 | [strict-overcommit](bug-strict-overcommit.md) | A guest is killed on a host that is near its limit under strict overcommit |
@@ -294,4 +306,5 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [write-under-timer](bug-write-under-timer.md) | A large write under a timer never returned |
 | [written-memfd](bug-written-memfd.md) | A private mapping of a memfd missed later writes |
 | [young-workers-killed](bug-young-workers-killed.md) | Workers that filled their home in their first moments were killed |
+| [zeros-never-return](bug-zeros-never-return.md) | A guest that had read many zeros never came home from an older host |
 | [zombie-cpu-time](bug-zombie-cpu-time.md) | A zombie's `stat` left out the time that it had spent away |
