@@ -31,3 +31,5 @@ One differs: `getrandom` into a buffer that begins before the mapping and ends i
 ## Second reading
 `recalled-writer` is stricter than it was: the limit and the sizes are the same, and the mapping is also executable and written.
 It allows 9 to 10 s, and the loss was seen after 6.8 s beside a compiler. Nearly all of that is the fixed 7 s of silence, so load takes little of the margin. Its one race was [the size](bug-recalled-grower.md).
+
+A further reader, who did not run them, found `written-during-return` stricter with its way `second` and its wait for the size, and likewise the two tests of `escapes` that now choose their encoding.

@@ -31,6 +31,5 @@ That does not help if it has had another thread all along. `tests/cases/replay-h
 ## Second reading
 By reading, no recovery is lost that used to work: every order of tries still ends with the whole log at each pace. `work_outside_a_race_keeps_its_pace` demands full pace after the second stretch now, and is stricter than before.
 
-`tests/cases/replay-slow-phase` was wrong on busy cores. With three labs on four cores it failed once in eight runs, with 56%, since it compared the replay with a second at home, and the first run need not have had a whole core.
-It now compares with the first run's own count, which it reads from the body before the kill, against the same 70%. The worker's task is now measured by CPU time, which changes nothing on a free core. With four labs on four cores it then gave 94 to 105% in twelve runs.
-There the first run may be too slow for a race to arise, so that even 6753109 can pass. On free cores that fails, with 43%. This change of the case has had no second reader yet.
+`tests/cases/replay-slow-phase` needs the cores of its own that `tests/cases/run` gives it. With three labs on four cores it failed once in eight runs, with 56%, since the first run need not have had a whole core there.
+A comparison with the first run's own count passed twelve times in twelve under such load. But a further reader found it weaker: a starved first run lowers the bar, and even 6753109 could pass. So the case was put back as it was.

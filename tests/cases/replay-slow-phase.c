@@ -1,5 +1,5 @@
-// The first line is its PID, and the next two are the addresses of `is_slowed` and `percent`. It takes its steps when the file `go` is
-// there. Once `end` is, it prints `percent`: its samples as a percentage of those that a second of CPU time gave before its first line.
+// The first line is its PID, and the second the address of `is_slowed`. It takes its steps when the file `go` is there. Once `end`
+// is, it prints its samples as a percentage of those that it had taken in a second before its first line.
 //
 //   sample   samples until an alarm, for a second
 //   race     says after half a second whether a worker is done. That needs half as long, but is not done while `is_slowed`
@@ -10,11 +10,10 @@
 #include <stdint.h>
 #include <stdio.h>
 #include <string.h>
-#include <time.h>
 #include <unistd.h>
 
 static volatile char is_over, is_slowed, is_done;
-static volatile uint64_t result, percent;
+static volatile uint64_t result;
 static uint64_t native;
 
 static void on_alarm(int signal) { is_over = 1; }
@@ -61,11 +60,9 @@ static void await(const char *file) {
 
 int main(int count, char **arguments) {
     signal(SIGALRM, on_alarm);
-    // On a busy core it would count less, and then a worker would need too little for any pace.
     native = sample_for_a_second();
-    native = native * CLOCKS_PER_SEC / clock();
     setlinebuf(stdout);
-    printf("%d\n%lu\n%lu\n", getpid(), (unsigned long)&is_slowed, (unsigned long)&percent);
+    printf("%d\n%lu\n", getpid(), (unsigned long)&is_slowed);
     await("go");
     uint64_t samples = 0;
     for (int at = 1; at < count; at++) {
@@ -73,8 +70,7 @@ int main(int count, char **arguments) {
         else if (strcmp(arguments[at], "sample")) race(!strcmp(arguments[at], "hidden"));
         else samples = sample_for_a_second();
     }
-    percent = samples * 100 / native;
     puts("ready");
     await("end");
-    printf("%lu\n", percent);
+    printf("%lu\n", samples * 100 / native);
 }
