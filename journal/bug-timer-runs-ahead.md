@@ -39,3 +39,7 @@ None of 200 came early on a host, against 10 of 100 at 6753109. Of 300 under `--
 ## Second reading of the tests
 `timer-runs-ahead` keeps its program and its upper limit, and adds a lower one. The list of calls that run in a body lost `setitimer`, and the filter's test allows just the two CPU timers at the gate. All are as strict as before.
 With three labs on four cores, `timer-runs-ahead` gave 95 to 98% in ten runs, and `moving-cpu-timer` had 5 to 10 signals more than periods in thirty.
+
+## Short timers came late
+`tests/cases/cancelled-cpu-timer` then failed, since none of its timers of 4 ms expired within a step of 4 to 12 ms. At 6753109 about 95 of 1,000 did, and 8 after the first fix.
+The runner waited, by the exact clock, for the tick that Linux adds to each timer too. So the kernel's alarm mostly came too early, and the next one two ticks later. An alarm now counts once the time that was asked for has been used.

@@ -154,7 +154,8 @@ impl Body {
 
     /// One of the kernel's timers has expired while this thread ran. That may be too early.
     pub(super) fn on_timer_alarm(&mut self, tid: Pid, signal: i32) {
-        self.raise_due_timers(tid, 0);
+        // Linux adds a tick to each timer, as `replace` does, only because its first may come at once. The exact clock need not wait for that.
+        self.raise_due_timers(tid, -tick_ns());
         let timer = self.cpu_timers.timers[usize::from(signal == libc::SIGPROF)];
         self.cpu_timers.needs_alarm |= !is_rapid(timer);
     }
