@@ -50,6 +50,7 @@ impl Links {
                 Purpose::Link { number, cpu, is_logged } => {
                     ensure!(peer == runner.spec.home, "{peer} is not the job's home");
                     runner.transport.serve_home_at(stream.get_ref().0.tcp.peer_addr()?.ip());
+                    link::narrow(&stream)?;
                     roam_faults::job_point("greeted").await;
                     self.serve(stream, number, cpu, is_logged).await?;
                 }

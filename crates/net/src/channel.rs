@@ -23,6 +23,26 @@ const LAST: u32 = 1 << 30;
 const WORTHWHILE_MAJORITY: usize = 3;
 const LINGER: Duration = Duration::from_millis(1);
 
+/// The reader and the writer each give way after this many bytes: see `Turn`.
+const TURN_BYTES: usize = 128 << 10;
+
+/// A link's reader, its writer and its lease are one task, and the runtime lets a task do only so much I/O each time that it is
+/// polled. A reader or writer whose socket is always ready would use all that up, and the others would never get to run.
+#[derive(Default)]
+struct Turn {
+    bytes: usize,
+}
+
+impl Turn {
+    async fn spend(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        if self.bytes >= TURN_BYTES {
+            self.bytes = 0;
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
 /// Any thread may add to it. Its length is bounded by its users: each thread has one call at a time, and each fetch a window.
 pub struct Outbox<T>(Arc<Shared<T>>);
 
@@ -156,8 +176,9 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
 
     /// Writes for ever. `preface` is called after a batch's messages were queued, and before they leave.
     pub async fn write<P: Serialize>(&self, mut to: impl AsyncWrite + Unpin, preface: impl Fn() -> P) -> io::Error {
+        let mut turn = Turn::default();
         loop {
-            if let Err(error) = self.write_batch(&mut to, &preface).await {
+            if let Err(error) = self.write_batch(&mut to, &preface, &mut turn).await {
                 return error;
             }
             {
@@ -178,6 +199,7 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
         &self,
         to: &mut (impl AsyncWrite + Unpin),
         preface: impl Fn() -> P,
+        turn: &mut Turn,
     ) -> io::Result<()> {
         let mut batch = Vec::with_capacity(FRAGMENT_BYTES.min(64 * self.len()));
         while batch.len() < FRAGMENT_BYTES {
@@ -201,6 +223,7 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
                 return to.flush().await;
             }
             to.write_all(&wire).await?;
+            turn.spend(wire.len()).await;
         }
     }
 }
@@ -232,19 +255,21 @@ pub trait Recipient {
 
 /// Reads for ever.
 pub async fn read(mut from: impl AsyncRead + Unpin, recipient: &impl Recipient) -> io::Error {
-    let mut lanes = [Vec::new(), Vec::new()];
+    let (mut lanes, mut turn) = ([Vec::new(), Vec::new()], Turn::default());
     loop {
-        if let Err(error) = read_fragment(&mut from, &mut lanes, recipient).await {
-            return error;
+        match read_fragment(&mut from, &mut lanes, recipient).await {
+            Ok(len) => turn.spend(len).await,
+            Err(error) => return error,
         }
     }
 }
 
+/// Returns its length.
 async fn read_fragment(
     from: &mut (impl AsyncRead + Unpin),
     lanes: &mut [Vec<u8>; 2],
     recipient: &impl Recipient,
-) -> io::Result<()> {
+) -> io::Result<usize> {
     let header = from.read_u32_le().await?;
     let (batch, len) = (&mut lanes[usize::from(header & URGENT != 0)], (header & !(URGENT | LAST)) as usize);
     let start = batch.len();
@@ -265,7 +290,7 @@ async fn read_fragment(
         }
         recipient.batch_ended()?;
     }
-    Ok(())
+    Ok(len)
 }
 
 #[cfg(test)]

@@ -39,6 +39,8 @@ const MEMBER_PREFIX: u8 = 5;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Little may wait unsent in the kernel, so that an urgent message is not stuck behind bulk data.
 const UNSENT_LIMIT_BYTES: u32 = 128 * 1024;
+/// Nor may much wait unread. This keeps a gigabit link busy at round trips of up to 8 ms.
+const UNREAD_LIMIT_BYTES: u32 = 1 << 20;
 /// Without a cap, retransmission backs off so far during a short cut that the lease lapses after the cut has healed.
 const RETRANSMIT_CAP: Duration = Duration::from_secs(1);
 /// A runner that is retiring drops the connection that it was just handed. The next one starts its successor.
@@ -244,6 +246,11 @@ fn identify(mut stream: Stream) -> io::Result<(Stream, NodeId)> {
     let node = identity::named_in(certificate)?;
     socket.watch(Fingerprint::of(certificate))?;
     Ok((stream, node))
+}
+
+/// Suits a connection to a lease, whose messages cannot overtake what has reached a reader that is short of CPU time.
+pub fn narrow(stream: &Stream) -> io::Result<()> {
+    roam_os::sockets::limit_unread(stream.get_ref().0.tcp.as_fd(), UNREAD_LIMIT_BYTES)
 }
 
 /// Suits a connection to bulk data, on which nothing is urgent.

@@ -17,6 +17,13 @@ pub fn limit_unsent(socket: BorrowedFd, bytes: u32) -> io::Result<()> {
     set(socket, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, bytes)
 }
 
+/// About this much may wait to be read, or less if `net.core.rmem_max` says so. Otherwise the kernel may let that grow to 32 MB.
+pub fn limit_unread(socket: BorrowedFd, bytes: u32) -> io::Result<()> {
+    // The kernel doubles this. From now on it also leaves the largest window alone, which is still that of a new connection.
+    set(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, bytes / 2)?;
+    set(socket, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, bytes)
+}
+
 /// Caps the pause between retransmissions, on kernels that can.
 pub fn cap_retransmit_timeout(socket: BorrowedFd, cap: Duration) -> io::Result<()> {
     if_known(set(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, cap.as_millis() as u32))

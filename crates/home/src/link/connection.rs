@@ -105,6 +105,7 @@ pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mp
 async fn dial(shared: &Shared, host: &Host, number: u64) -> anyhow::Result<Stream> {
     let greet = async {
         let mut stream = link::dial(&shared.identity, &host.peer, Door::Runner(shared.key)).await?;
+        link::narrow(&stream)?;
         frame::write(&mut stream, &Purpose::Link { number, cpu: shared.shown.clone(), is_logged: shared.is_logged })
             .await?;
         let welcome = frame::read::<Result<Class, String>>(&mut stream, WELCOME_LIMIT_BYTES).await?;

@@ -1,0 +1,26 @@
+# A healthy host was taken for silent while its link was flooded
+
+## How it showed
+A dozen or more jobs each wrote 64 MB at a time from eight hosts, on four busy cores. Now and then a keeper said that a host had been silent for 7 s, and its processes there ended by SIGPWR. No node had failed.
+
+## Cause
+The network was not at fault: TCP hardly retransmitted. Home's sockets had up to 11 MB unread each, and hosts heard nothing from home for over 4 s at a time. There were two causes, and both need a reader that is slower than its link.
+
+**The reader kept the lease from running.** A link's reader, its writer and its lease are branches of one task, and the reader is polled before the writer. Tokio lets a task do 128 pieces of I/O each time that it is polled.
+A reader whose socket was never empty used them all, every time. So for as long as that lasted a keeper sent no renewal, and a runner, whose lease comes after its reader too, asked for none.
+
+**The lease's lane ended at the socket.** Its messages overtake what is yet to be sent, and little may wait unsent in the kernel. But the reader's kernel let what waits *unread* grow to as much as 32 MB.
+A request for renewal stood behind that, and [a token that comes back after 8 s](leases.md#old-bytes-are-no-sign-of-life) is no sign of life.
+
+## Fix
+The reader and the writer each give way after 128 KB (`Turn` in `net/src/channel.rs`), and at most 1 MB may wait unread on a link (`narrow` in `net/src/link.rs`). The lease's timings are as they were.
+
+## Test
+`tests/cases/flooded-link` gives 1.5% of a core to a keeper that five hosts flood with writes, and to a runner that is sent a read of 250 MB. Before the fix both lost processes.
+With the turns alone, and 2% of a core, two of the five writers were still lost.
+
+## Cost
+A link carries at most 1 MB for each round trip, which fills a gigabit at up to 8 ms. Where `net.core.rmem_max` is 208 KB, as on older kernels, it is 400 KB and 3 ms. That counts for calls and for files from home. Pages have connections of their own.
+
+## What remains
+A runner copies a large call's data in one go. With so little CPU time that this takes 7 s, which for the largest call is a few percent of a core, it is silent in fact, and is taken for dead. That is from reading.
