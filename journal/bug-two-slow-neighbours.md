@@ -10,10 +10,12 @@ Large calls [take turns in a budget](bug-big-reads.md). A slow one moves to a sp
 The budgets are there only to save home's memory. So a slow call that finds the spare one taken leaves the usual one all the same, if the job's part of home's free memory is ten times what all its such calls have (`Overflow` in `home/src/calls/budget.rs`).
 That covers three copies of it, and of a like call in each budget. A desktop with 8 GB free has room for a dozen slow hosts of one job.
 
-**Still open** on a home with less. There the wait is the lesser evil, since a keeper that is killed takes its job with it. A cure would have to send a call's data in pieces straight into its deputy.
+On a home with less, the slow call stays in the usual budget. The same part of the free memory then goes to the calls that it holds up, as far as those fit. So the bound on memory is unchanged.
+
+**Still open** if the call that waits is too large for that as well. All three calls are then whole in memory that home does not have, so the wait is the lesser evil: a keeper that is killed takes its job with it. A cure would have to send a call's data in pieces straight into its deputy.
 
 ## Test
-`tests/cases/two-slow-neighbours`. `slow-neighbours-full-home` is expected to fail.
+`tests/cases/two-slow-neighbours`, and `slow-neighbours-full-home` on a home of 384 MB. `slow-neighbours-no-room` has writes of 40 MB there, and is expected to fail.
 
 ## Cost
 On a slow network a keeper can use more memory. A fast host still waits until each slow call before it has been found slow, which takes 2.3 s for 64 MB.

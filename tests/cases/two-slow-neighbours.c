@@ -1,10 +1,14 @@
 // Prints the PIDs of two children and its own. Once the file `go` is there, the children write 64 MB at a time. Their parent then
-// makes ten writes of 3 MB, and says so.
+// makes ten writes of so many MEGABYTES, and says so.
 #include <fcntl.h>
 #include <stdio.h>
 #include <unistd.h>
 
-enum { SOME = 3 << 20, MANY = 64 << 20 };
+#ifndef MEGABYTES
+#define MEGABYTES 3
+#endif
+
+enum { SOME = MEGABYTES << 20, MANY = 64 << 20 };
 static char bytes[MANY];
 
 static void await_go(void) {

@@ -5,14 +5,15 @@
 //!
 //! Nothing can deadlock here, since a call has its room for only so long, whatever it is waiting for at home.
 //! Nor can one host that is slow or silent hold up the others: its calls move to a spare budget, and it never has more than one budget's worth.
-//! Calls that find the spare budget taken may use a part of home's free memory instead.
+//! Calls that find the spare budget taken may use a part of home's free memory instead. If that is too little for them, it goes to
+//! the smaller calls that they are holding up.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use roam_protocol::marshal::MAX_SIZE;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 /// Half a second of a gigabit link, which is enough to keep that busy.
 const BUDGET_BYTES: u64 = 64 << 20;
@@ -30,10 +31,27 @@ pub struct Budget {
     /// These two are the whole job's.
     usual: Arc<Semaphore>,
     spare: Arc<Semaphore>,
+    /// How many slow calls are in the usual budget for lack of any other place.
+    stuck: watch::Sender<usize>,
     overflow: Arc<Overflow>,
 }
 
-/// The slow calls that are in no budget, in both directions.
+struct Stuck<'a>(&'a watch::Sender<usize>);
+
+impl<'a> Stuck<'a> {
+    fn new(count: &'a watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count)
+    }
+}
+
+impl Drop for Stuck<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
+/// The calls that are in no budget, in both directions.
 #[derive(Default)]
 pub struct Overflow {
     free_bytes: AtomicU64,
@@ -76,7 +94,7 @@ fn whole() -> Arc<Semaphore> {
 
 impl Budget {
     pub fn new(overflow: Arc<Overflow>) -> Self {
-        Self { own: whole(), usual: whole(), spare: whole(), overflow }
+        Self { own: whole(), usual: whole(), spare: whole(), stuck: watch::Sender::new(0), overflow }
     }
 
     pub fn for_another_host(&self) -> Self {
@@ -90,13 +108,24 @@ impl Budget {
         tenure: impl Future<Output = ()> + Send + 'static,
         leaving: impl Future<Output = ()> + Send + 'static,
     ) -> Room {
-        let (Self { own, usual, spare, overflow }, (_wanted, mut dropped)) = (self.clone(), oneshot::channel());
+        let (Self { own, usual, spare, stuck, overflow }, (_wanted, mut dropped)) = (self.clone(), oneshot::channel());
         let room = Room { is_granted: Arc::default(), _wanted };
         let is_granted = room.is_granted.clone();
         tokio::spawn(async move {
             let part = bytes.min(BUDGET_BYTES) as u32;
+            let go_round = async {
+                let _ = stuck.subscribe().wait_for(|count| *count > 0).await;
+                overflow.enter(bytes).await
+            };
+            let shared = async {
+                tokio::select! {
+                    biased;
+                    usual = usual.acquire_many(part) => Ok(usual),
+                    overflowing = go_round => Err(overflowing),
+                }
+            };
             let (_own, taken) = tokio::select! {
-                both = async { (own.acquire_many(part).await, usual.acquire_many(part).await) } => both,
+                both = async { (own.acquire_many(part).await, shared.await) } => both,
                 _ = &mut dropped => return,
             };
             is_granted.store(true, SeqCst);
@@ -108,11 +137,19 @@ impl Budget {
                 leaving.await
             };
             let step_aside = async {
+                if taken.is_err() {
+                    return std::future::pending().await;
+                }
                 tokio::time::sleep(SLACK + Duration::from_micros(bytes.min(MAX_SIZE) / BYTES_PER_MICROSECOND)).await;
+                let meanwhile = async {
+                    let _stuck = Stuck::new(&stuck);
+                    std::future::pending().await
+                };
                 let _instead = tokio::select! {
                     biased;
                     spare = spare.acquire_many(part) => Ok(spare),
                     overflowing = overflow.enter(bytes) => Err(overflowing),
+                    never = meanwhile => never,
                 };
                 drop(taken);
                 std::future::pending().await
