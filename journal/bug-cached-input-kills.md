@@ -32,7 +32,15 @@ The cores are now divided by weight among those that want more than they get, af
 and then for each user's jobs, whose demand is taken as only a quarter more than their use. `light_jobs_get_the_cpu_time_that_a_heavy_one_leaves_and_no_more` in `crates/daemon` tests it.
 
 On a machine that was so busy that the readers took 27 s with no pacing, they took 30 s with it. What is left is the host's one core, of which the 25 runners' looks at memory take a quarter or more.
-The case has passed in every run since, but took up to 53 s on an overloaded machine, and allows the readers 60 s. So it keeps its mark.
+The case has passed in every run since, but took up to 53 s on an overloaded machine, and allows the readers 60 s. So it kept its mark until those looks were mended, as below.
 
 A second reader put 1, 8 and 16 jobs that make calls, steadily or in bursts, beside another user's spinning guest on one core. None starved. The spinner had 42, 26, 73 and 68% of the core, against 42, 29, 77 and 77% before this change.
 So eight steady callers take more than their user's half, as they did before. The division has no case in which it divides by zero, and gives nobody less than his part by weight.
+
+## Idle runners kept looking
+A runner looks at its guests' memory four times in the time that they could fill their room, which on a small host with many jobs is every few milliseconds. It did so even while all of them slept.
+
+A body is now *dormant* while each of its threads is parked or in a call that the runner has yet to answer. Nothing can grow then. So while all bodies are dormant, the pause before the next look counts from when one stirs (`Guard::wait` in `host/src/growth.rs`).
+No growth is seen later than before. The runners of 25 jobs that poll ten times a second took 31% of a core, and now take 10%. A thread that waits in the host's kernel, as for a private futex, does not count as dormant.
+
+`tests/cases/idle-runners` counts a runner's wake-ups. `cached-input-kills` has lost its mark.

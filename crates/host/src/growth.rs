@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use roam_protocol::local::{FromRunner, Terms};
+use tokio::sync::oneshot;
 
 use crate::runner::Rush;
 use crate::session::{Arrival, LONG_PAUSE, Session, Slot, Waking};
@@ -72,7 +73,7 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
         session.limit_cache(terms.borrow().cache_bytes);
         let pause = guard.look(*terms.borrow_and_update());
         tokio::select! {
-            () = tokio::time::sleep(pause) => {}
+            () = guard.wait(pause) => {}
             _ = terms.changed() => {}
             () = session.guests_changed.notified() => {}
         }
@@ -161,6 +162,23 @@ impl Guard<'_> {
             () if awake > 0 || (is_growing && used_bytes > limit_bytes) => WHILE_GROWING,
             () if slots.iter().all(|slot| slot.pause_length().is_some()) => LONG_PAUSE,
             () => pause_for(room_bytes, self.fastest_bytes_per_second, is_growing || has_resumed),
+        }
+    }
+
+    /// Nothing grows while all bodies are dormant, so the pause then counts from when one stirs. Otherwise the runners of a few
+    /// dozen idle jobs would use up a small host's core.
+    async fn wait(&self, pause: Duration) {
+        let is_quiet = |slot: &Rc<Slot>| {
+            let is_settled = slot.arrival.get().is_none() && slot.on_disk.get().is_none();
+            slot.is_dormant.get() && is_settled && slot.pause_length().is_none()
+        };
+        if self.over_since.is_some() || !self.session.slots.borrow().values().all(is_quiet) {
+            return tokio::time::sleep(pause).await;
+        }
+        let (sender, stirred) = oneshot::channel();
+        self.session.when_stirred.set(Some(sender));
+        if let Ok(Ok(stirred)) = tokio::time::timeout(PAUSES.1, stirred).await {
+            tokio::time::sleep_until((stirred + pause).into()).await;
         }
     }
 

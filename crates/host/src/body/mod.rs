@@ -196,6 +196,9 @@ impl Body {
             Box::pin(self.replay()).await
         } else if self.departure.is_some() {
             self.keep_pace().await
+        } else if self.threads.values().all(Thread::waits_for_runner) {
+            self.handle.lie_dormant().await;
+            Ok(())
         } else {
             self.handle.wakeup.notified().await;
             Ok(())

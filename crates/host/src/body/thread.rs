@@ -117,6 +117,11 @@ impl Thread {
         matches!(self.state, State::Parked)
     }
 
+    /// Whether it runs again only once the runner lets it.
+    pub fn waits_for_runner(&self) -> bool {
+        matches!(self.state, State::Notified(_) | State::Stalled(_) | State::PutOff(..) | State::Parked)
+    }
+
     /// The notice that the thread is blocked in, if any. The caller must answer it, since the thread now counts as running.
     pub fn unblock(&mut self) -> Option<u64> {
         let id = match &self.state {

@@ -10,7 +10,7 @@ mod title;
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use roam_net::channel::Outbox;
@@ -23,7 +23,7 @@ use roam_protocol::image::FileId;
 use roam_protocol::lease::{Lease, OVERDUE_NS, RENEWAL_NS};
 use roam_protocol::link::{Call, LARGE_CALL_BYTES, News, Report, Request, ToHome};
 use roam_protocol::local::FromRunner;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use self::alarms::Alarms;
 pub use self::clock::Clock;
@@ -62,6 +62,8 @@ pub struct Session {
     resting: Cell<bool>,
     replaced: Notify,
     pub guests_changed: Notify,
+    /// Is told when the next body ceases to be dormant.
+    pub when_stirred: Cell<Option<oneshot::Sender<Instant>>>,
     /// The runner's CPU time as of its last reports.
     reported_times: Cell<CoreTimes>,
     /// What the daemon has been told of the file cache's memory.
@@ -102,6 +104,7 @@ impl Session {
             resting: Cell::new(false),
             replaced: Notify::new(),
             guests_changed: Notify::new(),
+            when_stirred: Cell::new(None),
             reported_times: Cell::new(own_times()),
             told_cached_bytes: Cell::new(0),
         }))

@@ -33,6 +33,8 @@ pub struct Slot {
     /// Whether it is being moved away, and whether its job or a signal has stopped it.
     pub is_leaving: Cell<bool>,
     pub is_stopped: Cell<bool>,
+    /// Each of its threads waits for the runner, whose task for it has nothing to do. So it cannot grow.
+    pub is_dormant: Cell<bool>,
     pub on_disk: Cell<Option<OnDisk>>,
     pause: Cell<Option<Pause>>,
     paging_ended: Cell<Option<Instant>>,
@@ -232,7 +234,7 @@ pub struct BodyHandle {
 impl BodyHandle {
     pub fn open(session: &Rc<Session>, epoch: Epoch) -> Self {
         let (wakeup, meter, arrival, is_leaving, is_stopped, on_disk, pause, paging_ended, orders) = Default::default();
-        let (waking, is_awake, awaiting_home) = Default::default();
+        let (waking, is_awake, awaiting_home, is_dormant) = Default::default();
         let slot = Rc::new(Slot {
             epoch,
             wakeup,
@@ -240,6 +242,7 @@ impl BodyHandle {
             arrival,
             is_leaving,
             is_stopped,
+            is_dormant,
             on_disk,
             pause,
             paging_ended,
@@ -263,6 +266,14 @@ impl BodyHandle {
             self.waking.update(|earlier| Some((earlier.map_or(why, |(earlier, _)| earlier.max(why)), None)));
             self.session.guests_changed.notify_one();
         }
+    }
+
+    /// Waits for the wake-up of a body that cannot run until then.
+    pub async fn lie_dormant(&self) {
+        self.is_dormant.set(true);
+        self.wakeup.notified().await;
+        self.is_dormant.set(false);
+        self.session.when_stirred.take().map(|guard| guard.send(Instant::now()));
     }
 
     pub fn close(mut self, last_word: Option<News>) {
