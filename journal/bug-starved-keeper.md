@@ -1,9 +1,9 @@
 # A parent sees its lost children late if its keeper gets little CPU time
 
-**Fixed for keepers that hash files. Open for a home that is short of CPU time as a whole**, so nothing here mends `make check-promises` on six cores.
+There were four causes: keepers that hash files, and on a machine that is short of CPU time as a whole, a starved keeper, a starved parent at home, and one away.
 
 ## How it shows
-`make check-promises` [fails](long-checks.md) the rule `LossSeenInTime`. At 6753109, on six cores, 10 losses were seen late, by up to 3.1 s, where some 2,700 were timed. Each of the four storms had at least one.
+`make check-promises` [failed](long-checks.md) the rule `LossSeenInTime`. At 6753109, on six cores, 10 losses were seen late, by up to 3.1 s, where some 2,700 were timed. Each of the four storms had at least one.
 Storm 3 had four. At dc0dbba it had one on the same cores. At 6753109 on eight cores it had one of another kind. Those are single runs, so it is not known whether the fixes in between have made it more frequent.
 
 ## Cause
@@ -20,15 +20,30 @@ Each keeper has up to 16 of those for each file system, so eight jobs left a tra
 A file of more than 16 MB is hashed at nice 19 (`home/src/priority.rs`). Equal priorities would not do, since the threads that hash can be many. Smaller files, such as most libraries, keep their haste.
 Niceness counts only within the user's cgroup. A keeper that could not join that would give way to every program at home, and so hashes as before.
 
+The rest lasts from a loss until the lost processes have been reaped, and for 4 s after the latest loss at most (`home/src/losses.rs`):
+
+- **The tracing thread has nice -10**, and so comes before those of its user's other jobs. `--shuffle` begins no move in that job.
+- **A parent at home is lent ten steps of niceness**, once it has waited 0.2 s for a core (`home/src/process/stops/reaping.rs`). Beside 200 programs each of its waits took 50 ms, since it gets a 200th of the core and its stops use CPU time of its own.
+  The loan lasts from a stop in a wait to the next stop, which comes before any other call. So the parent cannot see it, and no child inherits it. A parent with several threads gets none, since they could.
+- **A parent that is away has its host's guests [lifted](bug-stuck-guest.md)**, once it is seen to be starved (`host/src/body/reaping.rs`). Guests yield to everything, and so also to the jobs of a host that is itself a busy home.
+  With only the first two in place, storm 3 had one late loss. Its parent was a guest on another home and took 0.6 s for each child, and 0.1 s after it had been moved.
+
 ## Cost
 On a core that another thread of the same user's keepers keeps busy, a large file gets 1.5% of their time, so the move or the `mmap` that needs it is later.
+
+On an overloaded home, other processes can see a parent's lent niceness, as in `ps`, and it may compute with that until its next call. A busy owner gives up to 4 s of an ordinary share for each loss, out of the ration that slow steps have.
+Protocol: the new order `Reaping`.
 
 ## What was tried
 A user's keepers together weigh as much as one runner. With nine times that weight, storm 3 had 12 late losses, and its keepers waited as long as before: the whole node was short of CPU time. That change was dropped.
 
-Not tried: fewer stops for each wait; and beginning no optional move in a job for 3 s after a loss.
+A time slice of 0.1 ms for the parent, which nobody but `sched_getattr` would see, brought `overloaded-home` from 13.0 s only to 12.4 s, and to 11.3 s if the children had it too. The parent is short of its share, and not of prompt wake-ups.
+
+A wait cannot do with fewer stops. A filter cannot be taken off, which makes one. The CPU time that the kernel writes has to be corrected, or the argument put back, which makes the other.
 
 ## Test
 `tests/cases/starved-keeper`. Beside eight jobs whose files are being hashed, a parent had not seen its 100 lost children after 14 s. Now it takes 7 s, as without them.
 
-`tests/cases/overloaded-home` is marked as expected to fail. Beside 200 programs that compute on home's one core, the same parent takes 11 to 14 s, or 9 s if its waits ask for no CPU time and so do not stop. Beside 64 it took 8 s.
+`tests/cases/overloaded-home`. Beside 200 programs that compute on home's one core, the same parent took 11 to 14 s, and now takes 8 s.
+
+`tests/cases/starved-parent`. Away, beside an owner's two programs, a parent had not seen its 40 lost children after 13 s, and now takes 8 s. The keeper's priority has no test but `make check-promises`.

@@ -29,6 +29,7 @@ use crate::files::Files;
 use crate::files::inotify::Inotify;
 use crate::fscache::{CacheServer, SurveyBudget};
 use crate::link::{self, Host, Links, Stamper};
+use crate::losses::Losses;
 use crate::record::{Broadcast, Processes, Record, Zombies};
 use crate::recovery::Store;
 use crate::report::{Reports, unix_seconds};
@@ -48,6 +49,7 @@ pub struct Job {
     /// One of them has asked for that while in the job, and may get the accounts of others' children.
     pub has_own_subreaper: Cell<bool>,
     pub zombies: RefCell<Zombies>,
+    pub losses: Losses,
     /// One of its processes has left home at some time.
     pub has_spread: Cell<bool>,
     /// The signal that last ended a threaded process at home, and when on the monotonic clock: see `process::life::strays`.
@@ -105,6 +107,7 @@ impl Job {
             has_subreaper: Cell::new(false),
             has_own_subreaper: Cell::new(false),
             zombies: RefCell::default(),
+            losses: Losses::default(),
             has_spread: Cell::new(false),
             last_fatal_signal: Cell::new(None),
             shares_descriptors: Cell::new(false),

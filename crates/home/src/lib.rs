@@ -14,6 +14,7 @@ mod priority;
 mod balancer;
 mod cpus;
 mod files;
+mod losses;
 mod trace;
 
 mod fscache;
@@ -89,6 +90,7 @@ async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
     tokio::task::spawn_local(process::find_stuck_threads(job.clone()));
     tokio::task::spawn_local(report_progress(job.clone()));
     tokio::task::spawn_local(tell_of_changed_files(job.clone()));
+    tokio::task::spawn_local(tell_of_seen_losses(job.clone()));
     tokio::select! {
         outcome = job.tracer.run_with(async || roam_faults::job_point("collecting").await) => outcome.context("waiting for the job's processes")?,
         () = job.over() => {}
@@ -112,6 +114,13 @@ async fn report_progress(job: Rc<Job>) {
 async fn tell_of_changed_files(job: Rc<Job>) {
     loop {
         job.files.watches.next_change().await;
+        job.processes.all().iter().for_each(|record| record.wakeup.notify_one());
+    }
+}
+
+async fn tell_of_seen_losses(job: Rc<Job>) {
+    loop {
+        job.losses.all_seen().await;
         job.processes.all().iter().for_each(|record| record.wakeup.notify_one());
     }
 }

@@ -30,6 +30,28 @@ pub fn hurry() {
     set_niceness(HURRIED);
 }
 
+/// While this lasts the calling thread is hurried, but not those that it starts.
+pub struct Urgent {
+    usual: Option<i32>,
+}
+
+impl Urgent {
+    pub fn begin() -> Self {
+        let usual = rustix::process::getpriority_process(Some(rustix::thread::gettid())).ok();
+        let usual = usual.filter(|usual| *usual > HURRIED && roam_os::inherit::keep_priority_from_children().is_ok());
+        usual.inspect(|_| hurry());
+        Self { usual }
+    }
+}
+
+impl Drop for Urgent {
+    fn drop(&mut self) {
+        if let Some(usual) = self.usual {
+            set_niceness(usual);
+        }
+    }
+}
+
 /// Has such a thread work through so many bytes. If that is long, it gets what is left of the user's part, since processes
 /// at home stand still while they wait for a tracing thread.
 pub fn yielding_if_long<T>(bytes: u64, work: impl FnOnce() -> T) -> T {

@@ -119,10 +119,15 @@ pub fn outweigh_children() -> io::Result<()> {
     if rustix::process::getpriority_process(None)? != 0 {
         return Ok(());
     }
+    keep_priority_from_children()?;
+    Ok(rustix::process::setpriority_process(None, -10)?)
+}
+
+/// The threads and processes that the calling thread starts from now on do not inherit a negative niceness.
+pub fn keep_priority_from_children() -> io::Result<()> {
     let (policy, parameters) = (libc::SCHED_OTHER | libc::SCHED_RESET_ON_FORK, libc::sched_param { sched_priority: 0 });
     // SAFETY: `parameters` outlives the call, which only reads it.
-    crate::check(unsafe { libc::sched_setscheduler(0, policy, &parameters) }.into())?;
-    Ok(rustix::process::setpriority_process(None, -10)?)
+    crate::check(unsafe { libc::sched_setscheduler(0, policy, &parameters) }.into()).map(drop)
 }
 
 /// While this is held no signal is delivered; each is fetched with [`HeldSignals::next`].

@@ -194,6 +194,15 @@ impl Task {
         Privilege::RaiseLimit.exercise(set).map(drop)
     }
 
+    pub fn niceness(&self) -> io::Result<i32> {
+        Ok(rustix::process::getpriority_process(Pid::from_raw(self.tid))?)
+    }
+
+    pub fn set_niceness(&self, niceness: i32) -> io::Result<()> {
+        check_traced(self.tid)?;
+        Ok(Privilege::Schedule.exercise(|| rustix::process::setpriority_process(Pid::from_raw(self.tid), niceness))?)
+    }
+
     pub(crate) fn even_if_undumpable<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
         work().or_else(|_| Privilege::TraceUndumpable.exercise(&work))
     }

@@ -181,6 +181,8 @@ pub enum Order {
     Confirm,
     /// The process has something urgent to do, so a pre-copy must not slow it down for a while.
     FullSpeed,
+    /// Whether it has a lost child to see, for which it should not be starved by its host's owner.
+    Reaping(bool),
     /// Answers `WantsLog` with the next of the `replay::Entry`s. There are none in the last.
     Replay(ByteBuf),
     /// Has the pages of a frozen body written to the host's disk. Answered by `ToHome::ImageKept`.

@@ -50,6 +50,7 @@ use self::serving::ctrl_c::CtrlC;
 use self::stops::baseline::Faulting;
 use self::stops::catching_up::CatchUp;
 use self::stops::filters::AddedFilters;
+use self::stops::reaping::Reaping;
 use self::stops::recipients::Passing;
 use self::stops::views::TraceBudget;
 use self::stops::wakes::Wakes;
@@ -102,6 +103,7 @@ struct Process {
     ignored: IgnoredSignals,
     catch_up: CatchUp,
     wakes: Wakes,
+    reaping: Reaping,
     ctrl_c: CtrlC,
     passing: Vec<Passing>,
     filters: AddedFilters,
@@ -143,6 +145,7 @@ impl Process {
             ignored: IgnoredSignals::default(),
             catch_up: CatchUp::default(),
             wakes: Wakes::default(),
+            reaping: Reaping::default(),
             ctrl_c: CtrlC::default(),
             passing: Vec::new(),
             filters: AddedFilters::default(),
@@ -170,6 +173,7 @@ impl Process {
         }
         self.recall_if_copies_are_stale();
         self.handle_lost_child();
+        self.review_reaping();
         self.go_on_catching_up()?;
         self.review_brief_wake();
         self.go_on_with_ctrl_c()?;
@@ -256,7 +260,7 @@ impl Process {
     }
 
     fn next_move(&self) -> Option<Instant> {
-        self.placing.due.filter(|_| self.transit.is_none() && !self.record.is_recovering())
+        self.placing.due.filter(|_| self.transit.is_none() && !self.record.is_recovering() && !self.placing.is_paused())
     }
 
     fn next_wake(&self) -> Option<Instant> {

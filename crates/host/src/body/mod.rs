@@ -11,6 +11,7 @@ mod log;
 mod moves;
 mod paging;
 mod parking;
+mod reaping;
 mod shared_memory;
 mod signals;
 mod stop_timer;
@@ -35,6 +36,7 @@ use roam_protocol::Pid;
 use roam_protocol::image::Vdso;
 use roam_protocol::link::{News, Order, Step, ToHome};
 use roam_protocol::usage::Usage;
+use tokio::task::JoinSet;
 
 use self::calls::allocations::Allocations;
 use self::calls::descriptors::Descriptors;
@@ -81,6 +83,8 @@ struct Body {
     has_run_on_disk: bool,
     /// Until then a pre-copy does not slow it down.
     full_speed_until: Instant,
+    /// Looks after its priority while it has a lost child to see.
+    reaping: JoinSet<()>,
     /// Its threads have been parked because of `must_suspend`.
     is_suspended: bool,
     /// They are parked because this one has asked for an exec, which none of them may outlive.
@@ -126,6 +130,7 @@ impl Body {
             page_file: None,
             has_run_on_disk: false,
             full_speed_until: Instant::now(),
+            reaping: JoinSet::new(),
             is_suspended: false,
             execing: None,
         })
@@ -240,6 +245,10 @@ impl Body {
             Order::FullSpeed => {
                 self.full_speed_until = Instant::now() + roam_image::precopy::FULL_SPEED;
                 self.handle.ask_to_wake(Waking::ForLostChild);
+                Ok(())
+            }
+            Order::Reaping(is_reaping) => {
+                self.set_reaping(is_reaping);
                 Ok(())
             }
             Order::SendPages { to, epoch } => self.send_pages(to, epoch),

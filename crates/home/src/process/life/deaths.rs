@@ -56,6 +56,7 @@ impl Process {
     /// The body is gone, or out of reach for good.
     pub fn lose(&mut self, reason: String) {
         self.order(Order::End(self.pid));
+        self.job.losses.note(self.pid);
         self.report_loss(reason);
         self.record.hold.set(None);
         self.drop_body();

@@ -66,6 +66,7 @@ impl Process {
     pub fn handle_lost_child(&mut self) {
         if std::mem::take(&mut self.record.facts.borrow_mut().has_lost_child) {
             self.hurry();
+            self.begin_reaping();
             // It may be waiting for room on a host that is slow to answer.
             self.end_hold();
         }

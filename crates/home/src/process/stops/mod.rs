@@ -10,6 +10,7 @@ pub mod filters;
 mod foreground;
 mod leak_checks;
 mod parking;
+pub mod reaping;
 pub mod recipients;
 mod strict_mode;
 pub mod views;
@@ -44,6 +45,7 @@ const SYS_IO_PGETEVENTS: i64 = 333;
 impl Process {
     pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
+        self.take_niceness_back();
         if let Some(signal) = Box::pin(self.await_mappings(tid, status)).await {
             let tracee = self.thread(tid)?.tracee.clone();
             tracee.set_registers(tracee.registers()?.outside_call())?;
@@ -407,6 +409,7 @@ impl Process {
         let has_cause =
             self.catch_up.follows(tid) || self.wakes.follows(tid) || self.record.children.borrow().awaits_doomed();
         let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();
+        let is_followed = is_followed | (signal == 0 && !self.thread(tid)?.is_held() && self.lend_niceness(tid));
         let (is_always_traced, flood, thread) = (self.is_always_traced(tid), self.ignored.flood(), self.thread(tid)?);
         let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;
         let needs_finishing = thread.asks_usage

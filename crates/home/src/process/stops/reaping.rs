@@ -1,0 +1,73 @@
+//! Making up for the CPU time that its stops cost a parent, while it reaps lost children on an overloaded home.
+//!
+//! A wait that stops uses several times the CPU time of one that does not, and among hundreds of programs that compute, the parent
+//! has to sit out each microsecond of that hundreds of times. So once it has been kept from a core since the loss, it gets
+//! a lower niceness from a stop in a wait to its next stop. That comes before any call, so it can neither see this nor pass it on.
+//! A parent that is away is looked after by its runner.
+
+use std::io;
+
+use roam_os::procfs::CoreTimes;
+use roam_protocol::Pid;
+use roam_protocol::link::Order;
+
+use super::accounting::is_wait;
+use crate::process::Process;
+
+/// A parent that has waited for a core for less than this is left alone.
+const KEPT_WAITING_NS: u64 = 200_000_000;
+/// About ten times the weight.
+const STEPS: i32 = 10;
+const LEAST_NICENESS: i32 = -20;
+
+#[derive(Default)]
+pub struct Reaping {
+    /// For how long it had waited for a core when it lost a child.
+    queued_ns: Option<u64>,
+    /// Its own niceness, and the one that it has for now.
+    lent: Option<[i32; 2]>,
+}
+
+impl Process {
+    pub fn begin_reaping(&mut self) {
+        self.reaping.queued_ns.get_or_insert_with(|| CoreTimes::of(self.pid.0).map_or(0, |times| times.queued_ns));
+        self.order(Order::Reaping(true));
+    }
+
+    pub fn review_reaping(&mut self) {
+        if self.reaping.queued_ns.take_if(|_| !self.job.losses.are_unseen()).is_some() {
+            self.take_niceness_back();
+            self.order(Order::Reaping(false));
+        }
+    }
+
+    /// For a thread that is about to be resumed. If this returns true, it has to stop at its next entry to or exit from a call.
+    pub(super) fn lend_niceness(&mut self, tid: Pid) -> bool {
+        // Another thread could ask for this one's niceness.
+        let is_alone = tid == self.pid && self.threads.len() == 1 && self.deputy.is_none();
+        let Some(before_ns) = self.reaping.queued_ns.filter(|_| is_alone) else { return false };
+        let lend = || -> io::Result<Option<[i32; 2]>> {
+            let tracee = &self.threads.get(&tid).ok_or_else(roam_os::tracee::gone)?.tracee;
+            let is_waiting = tracee.registers()?.call().is_some_and(is_wait) && tracee.is_in_native_call()?;
+            if !is_waiting || CoreTimes::of(tid.0)?.queued_ns < before_ns + KEPT_WAITING_NS {
+                return Ok(None);
+            }
+            let task = tracee.task()?;
+            let own = task.niceness()?;
+            let lent = (own - STEPS).max(LEAST_NICENESS);
+            task.set_niceness(lent).map(|()| Some([own, lent]))
+        };
+        self.reaping.lent = self.reaping.lent.or_else(|| lend().ok()?);
+        self.reaping.lent.is_some()
+    }
+
+    /// Unless somebody has set another meanwhile.
+    pub(super) fn take_niceness_back(&mut self) {
+        if let Some([own, lent]) = self.reaping.lent.take()
+            && let Ok(task) = self.any_thread().and_then(|thread| thread.task())
+            && task.niceness().is_ok_and(|niceness| niceness == lent)
+        {
+            let _ = task.set_niceness(own);
+        }
+    }
+}
