@@ -24,4 +24,7 @@ Each such signal lets a process grow for some 2 to 4 ms more. Its other threads 
 A program that grows on its way out is held again. Any other signal may still be over before the main loop has seen its flag.
 
 ## On cgroup v2
-In an emulated machine, the case failed its one run, at the second SIGINT. Most likely 2 ms are too little for an emulated interpreter.
+In an emulated machine the case failed, since 2 ms are too little for a slow interpreter. The cgroups had no part in that, and [it is mended](bug-slow-ctrl-c.md): the limit is now on memory, and not on time.
+
+## Attacks
+A loop of SIGTERMs to a process that went on growing [filled its home](bug-requests-fill-home.md), which is mended too.

@@ -1,6 +1,7 @@
 // packed-home WAY MEGABYTES: takes so much memory, says its PID, and ends well once the file `end` exists. The ways:
 //   plain    does no more
 //   ticking  begins once the file `go` exists, and grows at 1 GB/s at most under a timer of 20 ms
+//   deaf     the same at a third of that pace, with no timer. It says its PID beforehand, and goes on after SIGTERM
 //   call     once `go` exists, makes a call that works only at home, and ends
 //   swelling the same, but takes twice as much again just before that call
 //   scanning the same, but instead reads thirty times as much that it has never written
@@ -50,9 +51,15 @@ int main(int argc, char **argv) {
         signal(SIGALRM, on_tick);
         setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL);
     }
+    if (strcmp(way, "deaf") == 0) {
+        signal(SIGTERM, on_tick);
+        dprintf(1, "%d\n", getpid());
+        await("go");
+    }
+    int steps = strcmp(way, "ticking") == 0 ? 10000 : strcmp(way, "deaf") == 0 ? 30000 : 0;
     for (size_t at = 0; at < bytes; at += PAGE) {
         memory[at] = 1;
-        for (volatile int step = 0; strcmp(way, "ticking") == 0 && step < 10000; step++) {
+        for (volatile int step = 0; step < steps; step++) {
         }
     }
     volatile char *table = strcmp(way, "mapping") ? NULL : mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);

@@ -2,11 +2,28 @@
 import mmap, os, signal, sys, time
 
 
+def dawdle():
+    """Computes for as many milliseconds as the second argument says, and takes a page in each."""
+    for _ in range(int(sys.argv[2])):
+        pages.append(mmap.mmap(-1, 1, mmap.MAP_PRIVATE))
+        pages[-1][0] = 1
+        end = time.process_time() + 0.001
+        while time.process_time() < end:
+            pass
+
+
+def on_second(*_):
+    dawdle()
+    os._exit(0)
+
+
 def on_first(*_):
-    signal.signal(signal.SIGINT, lambda *_: os._exit(0))
+    dawdle()
+    signal.signal(signal.SIGINT, on_second)
     print("stopping", flush=True)
 
 
+pages = []
 signal.signal(signal.SIGINT, on_first)
 memory = mmap.mmap(-1, int(sys.argv[1]) << 20, mmap.MAP_PRIVATE)
 memory.madvise(mmap.MADV_NOHUGEPAGE)

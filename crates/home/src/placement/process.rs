@@ -124,8 +124,11 @@ impl Placing {
     }
 
     pub fn is_held_on_full_home(&self) -> bool {
-        self.record.is_held_here()
-            && self.job.balancer.consult(|policy, _| policy.is_held_on_full_home(self.record.pid))
+        self.job.balancer.consult(|policy, _| policy.is_held_on_full_home(self.record.pid))
+    }
+
+    pub fn lacks_memory_at_home(&self) -> bool {
+        self.job.balancer.consult(|policy, _| policy.lacks_memory_at_home(self.record.pid))
     }
 
     pub fn speed_in_place(&self) -> f32 {

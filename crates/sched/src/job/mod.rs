@@ -434,8 +434,12 @@ impl Scheduler {
 
     /// Whether it is held because home's last memory is gone.
     pub fn is_held_on_full_home(&self, pid: Pid) -> bool {
-        let is_full = self.sites[&Destination::Home].is_out_of_memory();
-        is_full && self.table.get(pid).is_some_and(|process| process.is_home() && process.lacks_memory())
+        self.sites[&Destination::Home].is_out_of_memory() && self.lacks_memory_at_home(pid)
+    }
+
+    /// Whether it is held there for want of memory, be that only since it is expected to grow.
+    pub fn lacks_memory_at_home(&self, pid: Pid) -> bool {
+        self.table.get(pid).is_some_and(|process| process.is_home() && process.lacks_memory())
     }
 
     /// Whether it runs only for now, and will be held again.

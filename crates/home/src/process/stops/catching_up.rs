@@ -537,6 +537,6 @@ fn step_of_read(thread: &Tracee, descriptor: i32) -> Option<Step> {
 }
 
 /// A thread that is gone has had all the time that it needs.
-pub(super) fn cpu_ns(tid: Pid) -> u64 {
+fn cpu_ns(tid: Pid) -> u64 {
     CoreTimes::of(tid.0).map_or(u64::MAX - STARTED_NS, |times| times.running_ns)
 }

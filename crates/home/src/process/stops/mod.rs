@@ -159,7 +159,7 @@ impl Process {
         if is_asleep {
             tracee.interrupt()?;
         }
-        if disposition.action == Action::Handle && (is_held || self.placing.has_turn()) {
+        if disposition.action == Action::Handle && (is_held || self.placing.has_turn() || self.is_briefly_awake()) {
             self.wake_for_handler(tid, signal);
         }
         let signal = self.pass_to_recipient(tid, signal, disposition)?;

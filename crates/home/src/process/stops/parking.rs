@@ -159,7 +159,11 @@ impl Process {
 
     /// Stops the process or lets it go on, wherever it is, as the job's policy now wants.
     pub async fn hold_or_release(&mut self) -> anyhow::Result<()> {
-        self.placing.follow_policy();
+        if !self.is_briefly_awake() {
+            self.placing.follow_policy();
+        } else if self.wakes.is_for_handler() {
+            return Ok(());
+        }
         self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?;
         if !self.record.is_held_here() {
             return self.release_all().await;

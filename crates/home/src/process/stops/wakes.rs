@@ -1,69 +1,118 @@
-//! Letting a process that is held on a full home handle a signal, without letting it grow.
+//! Letting a process that is held for memory act on a signal, without letting it grow.
 //!
 //! A signal ends a hold, and the process grows until the next sample shows that. A periodic timer would so fill home's last
 //! memory. So for a signal that has just woken the process, only the handler runs. Placement is not told of that, and goes
 //! on counting how long the process has waited (journal/bug-packed-home-kills.md).
+//!
+//! That sample may also come before the main loop has seen a flag that the handler has set. So after a request to end, the
+//! process runs until it has taken some memory, however slow the machine is (journal/bug-slow-ctrl-c.md).
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use roam_abi::cpu::PAGE;
+use roam_os::procfs::{self, Stat};
 use roam_protocol::Pid;
 use tokio::time::Instant;
 
-use super::catching_up::cpu_ns;
 use crate::process::Process;
+use crate::record::Mail;
 
-/// Signals that are further apart than this each end the hold, since a handler may leave the work to the main loop.
+/// Signals that are further apart than this do not count as repeated, since a handler may leave the work to the main loop.
 const PERIOD: Duration = Duration::from_secs(10);
-/// After these the main loop first gets a handler's time too, which the next sample might not leave it. An end frees memory.
 const REQUESTS_TO_END: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM];
-/// A handler that computes for longer than this, or takes longer, may have left by a jump or be waiting for another thread.
-const LONGEST_HANDLER: (u64, Duration) = (2_000_000, Duration::from_millis(200));
+/// A process that has gone on growing after so many of these in a row will not end for the next.
+const MOST_REQUESTS: u32 = 3;
+/// A process that has taken more than this since its signal is held again. It is one huge page.
+const MOST_BYTES: u64 = 2 << 20;
+/// A handler that takes longer than this may have left by a jump, or be waiting for another thread.
+const LONGEST_HANDLER: Duration = Duration::from_millis(200);
+const LONGEST_REQUEST: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Wakes {
-    /// When each signal last woke the process.
-    last: BTreeMap<i32, Instant>,
+    /// When each signal last came, and how often in a row.
+    last: BTreeMap<i32, (Instant, u32)>,
     brief: Option<Brief>,
 }
 
-/// A handler that is running although its process is held.
+/// A time in which a process runs although placement holds it.
 struct Brief {
-    tid: Pid,
-    ends_with_handler: bool,
-    began: (u64, Instant),
+    /// The only thread that runs, until its handler returns. After a request to end, all do.
+    handler: Option<Pid>,
+    size: Size,
+    until: Instant,
     next_look: Instant,
+}
+
+/// A page that is copied from a relative's shows only as a fault, and a huge page hardly does.
+#[derive(Clone, Copy, Default)]
+struct Size {
+    anonymous_bytes: u64,
+    faults: u64,
+}
+
+impl Size {
+    fn of(pid: Pid) -> Option<Self> {
+        let (stat, (file_bytes, _)) = (Stat::of_process(pid.0).ok()?, procfs::file_and_untouched_bytes(pid.0)?);
+        Some(Self { anonymous_bytes: stat.resident_bytes().saturating_sub(file_bytes), faults: stat.minor_faults() })
+    }
+
+    fn bytes_since(self, before: Self) -> u64 {
+        let faulted_bytes = self.faults.saturating_sub(before.faults) * PAGE;
+        self.anonymous_bytes.saturating_sub(before.anonymous_bytes).max(faulted_bytes)
+    }
 }
 
 impl Wakes {
     pub fn follows(&self, tid: Pid) -> bool {
-        self.brief.as_ref().is_some_and(|brief| brief.tid == tid && brief.ends_with_handler)
+        self.brief.as_ref().is_some_and(|brief| brief.handler == Some(tid))
+    }
+
+    pub fn is_for_handler(&self) -> bool {
+        self.brief.as_ref().is_some_and(|brief| brief.handler.is_some())
     }
 
     pub fn next_look(&self) -> Option<Instant> {
         self.brief.as_ref().map(|brief| brief.next_look)
     }
 
-    /// Notes a signal, and says whether it has just come before.
-    fn is_repeated(&mut self, signal: i32, now: Instant) -> bool {
-        self.last.insert(signal, now).is_some_and(|last| now < last + PERIOD)
+    /// Notes a signal, and says how often it has now come in a row.
+    fn count(&mut self, signal: i32, now: Instant) -> u32 {
+        let (last, times) = self.last.entry(signal).or_insert((now, 0));
+        (*last, *times) = (now, if now < *last + PERIOD { times.saturating_add(1) } else { 1 });
+        *times
     }
 }
 
 impl Process {
-    /// A thread of a process that is held, or has a turn, is about to run a handler.
+    /// Whether it runs for a signal's sake, although placement holds it.
+    pub(super) fn is_briefly_awake(&self) -> bool {
+        self.wakes.brief.is_some() && !self.record.is_held_here() && self.placing.lacks_memory_at_home()
+    }
+
+    /// A thread of a process that is held, has a turn or is briefly awake is about to run a handler.
     pub(super) fn wake_for_handler(&mut self, tid: Pid, signal: i32) {
-        let (now, is_request) = (Instant::now(), REQUESTS_TO_END.contains(&signal));
-        if (is_request || self.wakes.is_repeated(signal, now)) && self.placing.is_held_on_full_home() {
-            let began = (cpu_ns(tid), now);
-            self.wakes.brief = Some(Brief { tid, ends_with_handler: !is_request, began, next_look: now + POLL });
-            self.record.hold.set(None);
+        let times = self.wakes.count(signal, Instant::now());
+        if REQUESTS_TO_END.contains(&signal) && times <= MOST_REQUESTS && self.placing.lacks_memory_at_home() {
+            self.wake_briefly(None, LONGEST_REQUEST);
+            self.record.post(Mail::Holding);
+        } else if self.is_briefly_awake() {
+            // The handler runs in the time that an earlier signal has got.
+        } else if times > 1 && self.record.is_held_here() && self.placing.is_held_on_full_home() {
+            self.wake_briefly(Some(tid), LONGEST_HANDLER);
         } else {
             self.wakes.brief = None;
             self.end_hold();
         }
+    }
+
+    fn wake_briefly(&mut self, handler: Option<Pid>, longest: Duration) {
+        let (now, size) = (Instant::now(), Size::of(self.pid).unwrap_or_default());
+        self.wakes.brief = Some(Brief { handler, size, until: now + longest, next_look: now + POLL });
+        self.record.hold.set(None);
     }
 
     /// For a thread that is entering a call.
@@ -75,12 +124,19 @@ impl Process {
         Ok(())
     }
 
-    /// Leaves a handler that does not return to placement's samples.
+    /// Holds again a process that has grown on a full home. Any other is left to placement's samples in the end.
     pub fn review_brief_wake(&mut self) {
         let now = Instant::now();
         let Some(brief) = self.wakes.brief.as_mut().filter(|brief| now >= brief.next_look) else { return };
         brief.next_look = now + POLL;
-        if cpu_ns(brief.tid) >= brief.began.0 + LONGEST_HANDLER.0 || now >= brief.began.1 + LONGEST_HANDLER.1 {
+        // An allocation has it held at once.
+        let is_growing =
+            self.record.is_held_here() || Size::of(self.pid).is_some_and(|it| it.bytes_since(brief.size) > MOST_BYTES);
+        if !self.placing.lacks_memory_at_home() || is_growing && self.placing.is_held_on_full_home() {
+            self.wakes.brief = None;
+            self.placing.follow_policy();
+            self.record.post(Mail::Holding);
+        } else if is_growing || now >= brief.until {
             self.wakes.brief = None;
             self.end_hold();
         }
@@ -96,8 +152,8 @@ mod tests {
         let (mut wakes, start) = (Wakes::default(), Instant::now());
         for seconds in 0..60 {
             let now = start + Duration::from_secs(seconds);
-            assert_eq!(wakes.is_repeated(libc::SIGALRM, now), seconds > 0);
-            assert!(seconds % 20 != 0 || !wakes.is_repeated(libc::SIGUSR1, now));
+            assert_eq!(wakes.count(libc::SIGALRM, now) > 1, seconds > 0);
+            assert!(seconds % 20 != 0 || wakes.count(libc::SIGUSR1, now) == 1);
         }
     }
 }
