@@ -37,6 +37,8 @@ const HANDLERS_BYTES: u64 = 16 << 20;
 const LOST_CHILD_BYTES: u64 = 32 << 20;
 /// The same for a process that arrives. A body that is paused at the limit is a little over it, and that should not fail a move.
 const OVERDRAFT_BYTES: u64 = 32 << 20;
+/// A call's data lies twice in the runner, in its message and as that is sent or received. A third part is left for others.
+const ROOM_PER_CALL_BYTE: u64 = 3;
 /// A move waits this long for the daemon to grant more.
 const GRANT_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -124,6 +126,7 @@ impl Guard<'_> {
         let exact_from = if paused > 0 { 0 } else { limit_bytes };
         let used_bytes = self.session.runner.cgroup.memory_used_if_above(exact_from).unwrap_or(0);
         tracing::trace!(used_bytes, limit_bytes, terms.harmless_bytes, paused);
+        self.session.most_call_bytes.set(terms.node_bytes.saturating_sub(used_bytes) / ROOM_PER_CALL_BYTE);
         let is_growing = used_bytes > std::mem::replace(&mut self.used_bytes, used_bytes);
         self.steady = match self.steady {
             (since, bytes) if used_bytes <= bytes + TRIFLE_BYTES => (since, bytes.min(used_bytes)),

@@ -337,6 +337,8 @@ pub struct Terms {
     pub limit_bytes: u64,
     /// Roughly by how much they could pass that before it harms anyone.
     pub harmless_bytes: u64,
+    /// What they have, and roughly what the node has free. The runner's copies of their calls have to fit in that too.
+    pub node_bytes: u64,
     /// The memory of its file cache, which falls as the node fills up.
     pub cache_bytes: u64,
     /// The node's owner cannot wait for the bodies to be moved, so they go to the disk.

@@ -54,6 +54,8 @@ pub struct Session {
     pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
     pub backlog: Backlog,
+    /// The largest call for whose copies the node has room.
+    pub most_call_bytes: Cell<u64>,
     pub pace: Pace,
     lease: Cell<Lease>,
     /// From the latest renewal, to be echoed.
@@ -97,6 +99,7 @@ impl Session {
             cpu,
             slots: RefCell::default(),
             backlog: Backlog::default(),
+            most_call_bytes: Cell::new(0),
             pace: Pace::default(),
             lease: Cell::new(lease),
             token: Cell::new(0),

@@ -15,7 +15,7 @@ mod pieces;
 mod receipt;
 mod strings;
 
-pub use pack::pack;
+pub use pack::{NO_ROOM, pack, pack_within};
 pub use packet::Packet;
 pub use receipt::{Outputs, Receipt};
 

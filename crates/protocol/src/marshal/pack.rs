@@ -14,6 +14,7 @@ pub(super) type Reason = &'static str;
 
 pub(super) const PARTLY_BAD: Reason = "was given a buffer of which it can use only a part";
 pub(super) const TOO_LARGE: Reason = "was given more than can be carried at once";
+pub const NO_ROOM: Reason = "was given more than its host has the memory to carry";
 const OVERLAPPING: Reason = "was given outputs that overlap";
 
 /// From here on the kernel refuses a pointer without trying it, which can give another result than a fault does.
@@ -26,14 +27,27 @@ const MAX_ARG_STRLEN: u32 = 32 * PAGE as u32;
 const BLOCK: u64 = 512;
 const WORD: u64 = 8;
 const LARGE: u64 = 64 << 10;
+/// Any host has room for the copies of a call of this size.
+const ALWAYS_CARRIED: u64 = 16 << 20;
 
 /// Packs a call. The error is a reason to make it at home instead, and completes "it called NAME, which".
 pub fn pack(nr: u64, args: &[u64; 6], shape: &[Arg], memory: &impl Memory) -> Result<(Packet, Receipt), &'static str> {
-    let mut packer = Packer::new(nr, args, memory, false).call(shape)?;
+    pack_within(nr, args, shape, memory, &|_| true)
+}
+
+/// The same on a host that may be short of memory. `has_room` is asked before a large call is copied, with its size.
+pub fn pack_within(
+    nr: u64,
+    args: &[u64; 6],
+    shape: &[Arg],
+    memory: &impl Memory,
+    has_room: &dyn Fn(u64) -> bool,
+) -> Result<(Packet, Receipt), &'static str> {
+    let mut packer = Packer::new(nr, args, memory, has_room, false).call(shape)?;
     // A call that meets a fault may have written more than its result tells.
     let trusts_result = |watch: &Watch| matches!(watch, Watch::Filled(..) | Watch::Overwritten(_));
     if packer.may_fault && packer.packet.watches.iter().any(trusts_result) {
-        packer = Packer::new(nr, args, memory, true).call(shape)?;
+        packer = Packer::new(nr, args, memory, has_room, true).call(shape)?;
     }
     if packer.receipt.is_ambiguous() { Err(OVERLAPPING) } else { Ok((packer.packet, packer.receipt)) }
 }
@@ -63,6 +77,7 @@ struct Input {
 
 struct Packer<'a, M> {
     memory: &'a M,
+    has_room: &'a dyn Fn(u64) -> bool,
     args: &'a [u64; 6],
     packet: Packet,
     receipt: Receipt,
@@ -77,9 +92,20 @@ struct Packer<'a, M> {
 }
 
 impl<'a, M: Memory> Packer<'a, M> {
-    fn new(nr: u64, args: &'a [u64; 6], memory: &'a M, compare_all: bool) -> Self {
+    fn new(nr: u64, args: &'a [u64; 6], memory: &'a M, has_room: &'a dyn Fn(u64) -> bool, compare_all: bool) -> Self {
         let (packet, receipt, window) = (Packet::plain(nr, *args), Receipt::default(), Window::default());
-        Packer { memory, args, packet, receipt, window, compare_all, may_fault: false, takes_path: false, record_at: 0 }
+        Packer {
+            memory,
+            has_room,
+            args,
+            packet,
+            receipt,
+            window,
+            compare_all,
+            may_fault: false,
+            takes_path: false,
+            record_at: 0,
+        }
     }
 
     fn call(mut self, shape: &[Arg]) -> Result<Self, Reason> {
@@ -308,6 +334,8 @@ impl<'a, M: Memory> Packer<'a, M> {
             Err(TOO_LARGE)
         } else if address + len > END_OF_USER_SPACE {
             Err(PARTLY_BAD)
+        } else if offset + len > ALWAYS_CARRIED && !(self.has_room)(offset + len) {
+            Err(NO_ROOM)
         } else {
             Ok(offset as u32)
         }

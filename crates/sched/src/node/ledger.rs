@@ -22,6 +22,8 @@ const TIME_TO_LEAVE: Duration = Duration::from_secs(40);
 /// So do those that are still here when one of the node's own jobs has needed their memory for this long.
 const TIME_TO_MAKE_ROOM: Duration = Duration::from_secs(8);
 const MOST_TENANTS: usize = 8192;
+/// A runner hears of the node's memory in steps of this size, and so not of every flicker.
+const STEP_BYTES: u64 = 32 << 20;
 /// File caches get this part of the memory that guests could have, and have not.
 const CACHE_DIVISOR: u64 = 4;
 
@@ -256,6 +258,7 @@ impl Ledger {
         Terms {
             limit_bytes: reserved.fold(granted, u64::saturating_add),
             harmless_bytes: (self.free_memory_bytes() / 2 + 1).next_power_of_two() / 2,
+            node_bytes: (self.available_bytes() + self.part(key).used_bytes) / STEP_BYTES * STEP_BYTES,
             must_page_out: self.capacity.owner_is_nearly_out() || must_leave || self.needed_for >= TIME_TO_MAKE_ROOM,
             is_urgent: self.capacity.owner_is_nearly_out(),
             is_gentle: self.owner_needs_every_core(),

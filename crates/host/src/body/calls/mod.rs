@@ -25,7 +25,8 @@ use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, Outcome, Request, Signal};
-use roam_protocol::marshal::{Packet, Receipt};
+use roam_protocol::marshal::{NO_ROOM, Packet, Receipt};
+use roam_protocol::replay::Digest;
 use roam_protocol::usage::Usage;
 
 use self::births::Birth;
@@ -253,6 +254,15 @@ impl Body {
                 let (reason, buffer) = (refusal(nr, which), self.empty_buffer(tid, nr, &args)?);
                 self.ask(tid, Request::GoHome { reason, is_call: true, buffer }, Then::Nothing).map(|()| None)
             }
+        }
+    }
+
+    /// Whether the host has the memory for a call of this size. A replay does what was done the first time.
+    pub(super) fn may_carry(&self, nr: u64, bytes: u64) -> bool {
+        let refused = || Request::GoHome { reason: refusal(nr, NO_ROOM), is_call: true, buffer: None };
+        match self.log.next_call() {
+            Some(digest) => digest != Digest::of_request(&refused()),
+            None => bytes <= self.session.most_call_bytes.get(),
         }
     }
 

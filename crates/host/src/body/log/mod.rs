@@ -43,6 +43,11 @@ impl Log {
         matches!(self, Self::Replayed(_))
     }
 
+    /// In a replay, the call that is being matched.
+    pub fn next_call(&self) -> Option<Digest> {
+        if let Self::Replayed(replay) = self { replay.next_call() } else { None }
+    }
+
     pub fn keeps_parked(&self, tid: Pid) -> bool {
         matches!(self, Self::Replayed(replay) if replay.keeps_parked(tid))
     }

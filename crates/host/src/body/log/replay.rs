@@ -153,6 +153,10 @@ impl Replay {
         self.pacer.manner.signals_early && next.is_some_and(|entry| is_signal(entry) && entry.thread() == Some(tid))
     }
 
+    pub(super) fn next_call(&self) -> Option<Digest> {
+        if let Some(Entry::Call { digest, .. }) = self.entries.front() { Some(*digest) } else { None }
+    }
+
     pub fn keep_call(&mut self, tid: Pid, request: Request) {
         self.calls.insert(tid, Unsent { request, numbers: None });
     }

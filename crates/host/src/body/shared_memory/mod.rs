@@ -98,8 +98,9 @@ impl Body {
     /// Packs a call. A plain buffer in shared memory is left where it is, since that is where the deputy has it too.
     pub(super) fn pack(&self, nr: u64, args: &[u64; 6], window: Window) -> Result<(Packet, Receipt), &'static str> {
         let shape = table::shape(nr, args).unwrap_or_default();
+        let has_room = |bytes| self.may_carry(nr, bytes);
         if self.watched.is_empty() && self.covered.is_empty() {
-            return marshal::pack(nr, args, shape, &window);
+            return marshal::pack_within(nr, args, shape, &window, &has_room);
         }
         let in_place = |(&arg, &address): (&Arg, &u64)| {
             let (len, needed) = match arg {
@@ -113,7 +114,7 @@ impl Body {
         };
         let shape: Vec<_> = shape.iter().zip(args).map(in_place).collect();
         let memory = Wary { body: self, window, has_met_shared: Cell::new(false) };
-        let packed = marshal::pack(nr, args, &shape, &memory);
+        let packed = marshal::pack_within(nr, args, &shape, &memory, &has_room);
         if memory.has_met_shared.get() { Err(AWKWARD) } else { packed }
     }
 
