@@ -1,7 +1,5 @@
 # A researcher with several jobs keeps more than an equal share
 
-**Open.** The fix below works, and has been taken out again, since the test of the simulated night fails with it.
-
 ## How it shows
 One user has filled six nodes of one core with three jobs, and another starts a job at the same home. The second gets two cores and a third of the CPU time, and that lasts. With two jobs it happens only now and then: it was first seen in one run of 18.
 
@@ -10,12 +8,11 @@ A job whose share was used up by its core at home still claimed a right to one c
 and the newcomer's right to any of those was not clearly the better.
 
 ## Fix
-That least claim is for a job that has lost all its cores on hosts. It should hold only as far as the cores at home leave some of the share:
-
-    let on_hosts = (cores - at_home).max(1).min(self.outlook.share.saturating_sub(at_home));
+That least claim is for a job that has lost all its cores on hosts. It now holds only as far as the cores at home leave some of the share.
+That does not apply in a job's first 2 s. Until its demand has been heard it is told a share of one core, which says nothing of its right.
 
 ## Test
-`tests/cases/unequal-shares`, which is expected to fail.
+`tests/cases/unequal-shares`, and `a_core_at_home_counts_towards_a_jobs_share` in `crates/sim`.
 
 The case's nodes had 0.15 of a core, and now have 0.45. Its workload, limits and times are the same. With the fix each user had three nodes at 0.15 too, but the newcomer got only 39 to 45% of the CPU time. The processes that the first user had left on the newcomer's hosts
 got a fifth of those, where their weight is a sixteenth. That is about one of the kernel's time slices out of the 15 ms that such a node has in each period, so it is taken to be the lab's doing.
@@ -31,8 +28,10 @@ Such a job can lose its last core on a host. Its processes there are slowed, and
 Processes at home that have no core there share one equally with its holder. In the simulator that has given a user 3.6 of six cores' time.
 
 ## The simulated night
-Over seeds 1 to 6, the small night has a mean of 0.892 with the fix and 0.895 without. Single seeds range from 0.855 to 0.925, and any change to placement deals them anew.
-`a_small_night_is_close_to_the_fluid` has one seed and a limit of 0.9. That seed gives 0.889 with the fix and 0.907 without.
+A first form of the fix had no exception for the first 2 s. It lowered the small night's mean over seeds 1 to 6 from 0.895 to 0.892, and the seed of `a_small_night_is_close_to_the_fluid` from 0.907 to 0.889, which is below that test's limit.
+A trace of two nights showed where the two rules differ: in a job's first 0.4 s, with up to 129 cores and a share of one, and at its end, when it has nothing on hosts.
+
+With the exception, four of the six seeds score exactly as without the fix. The others give 0.911 for 0.907, and 0.881 for 0.887, so the mean is still 0.895.
 
 ## The second reading of the two tests
 An engineer who wrote neither change read and ran both, and accepts them.

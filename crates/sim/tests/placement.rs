@@ -135,6 +135,21 @@ fn more_jobs_do_not_give_a_researcher_more_cores() {
     }
 }
 
+/// Beside its three cores, the newcomer may have a process that shares home's.
+#[test]
+fn a_core_at_home_counts_towards_a_jobs_share() {
+    for mut world in worlds(6) {
+        for _ in 0..3 {
+            world.start(0, "ada", Workload::endless(12));
+        }
+        world.run_for(5.0);
+        world.start(0, "bo", Workload::endless(12));
+        world.run_for(PROMISE_SECONDS - 5.0);
+        let cores = world.measure_cores(5.0);
+        assert!((2.7..3.7).contains(&cores[3]), "{cores:?}");
+    }
+}
+
 #[test]
 fn guests_leave_an_owner_or_a_draining_node_for_other_hosts() {
     for drain in [false, true] {

@@ -57,6 +57,8 @@ pub(super) fn expects_cores(now: Duration, sites: &Sites, outlook: &Outlook, siz
 /// One round of claims.
 pub(super) struct Claims<'a> {
     pub now: Duration,
+    /// Until its demand has been heard, a job is told a share of one core, whatever the cluster has.
+    pub is_share_known: bool,
     pub sites: &'a mut Sites,
     pub outlook: &'a mut Outlook,
     pub lack: Lack,
@@ -75,10 +77,12 @@ impl Claims<'_> {
 
     fn spread_share(&mut self) {
         let cores: u32 = self.sites.values().map(Site::cores).sum();
-        let on_hosts = self.outlook.share.min(cores).saturating_sub(self.sites[&Destination::Home].cores());
+        let at_home = self.sites[&Destination::Home].cores();
+        // A job that has lost all its cores on hosts may win one back, unless what it has at home is all of its share.
+        let left = self.outlook.share.saturating_sub(if self.is_share_known { at_home } else { 0 });
+        let on_hosts = self.outlook.share.min(cores).saturating_sub(at_home).max(1).min(left) as usize;
         let mut hosts: Vec<&mut Site> =
             self.sites.iter_mut().filter(|(place, _)| **place != Destination::Home).map(|(_, site)| site).collect();
-        let on_hosts = on_hosts.max(1).min(self.outlook.share) as usize;
         // Small fractions would win no core anywhere.
         if hosts.len() > 2 * on_hosts {
             hosts.sort_by_key(|site| std::cmp::Reverse((site.cores(), site.cores_needed())));

@@ -52,7 +52,7 @@ use table::{HomeRoom, Table};
 use turns::Turns;
 pub use why::Reason;
 
-use crate::{FILL_BYTES_PER_CORE_SECOND, TICK};
+use crate::{FILL_BYTES_PER_CORE_SECOND, RENEWAL, TICK};
 
 /// How often processes at home are sampled while something is about to happen to one.
 const FAST_TICK: Duration = Duration::from_millis(12);
@@ -591,7 +591,8 @@ impl Scheduler {
         self.tick_period = if self.mode.spreads() { self.time_to_fill_home().min(longest) } else { TICK };
         let is_growing =
             self.table.processes.values().any(|process| process.runs_at_home() && process.meter.is_growing);
-        Claims { now, sites: &mut self.sites, outlook: &mut self.outlook, lack, orders: &mut orders }
+        let is_share_known = now >= self.started + RENEWAL;
+        Claims { now, is_share_known, sites: &mut self.sites, outlook: &mut self.outlook, lack, orders: &mut orders }
             .make(self.home_slots, is_growing);
         if (cannot_fit || (is_any_held && self.stall.is_stuck())) && !std::mem::replace(&mut self.has_warned, true) {
             orders.push(Order::CannotFit);
