@@ -26,4 +26,7 @@ Writes to the host's disk, while a job has guests there that no node has room fo
 A second engineer ran a forked pair of 215 MB that checks every word of its memory after each of several turns: once with a second thread, and once under strict overcommit. Both runs ended rightly, after some 50 s on busy cores.
 
 ## On cgroup v2
-In an emulated machine, `turns-on-disk` had not ended within its 60 s in its one run. Whether that was only slow is not known, so the fix is unconfirmed there.
+In an emulated machine, `turns-on-disk` failed before any turn: the owner took 22 MB/s, guests went to the disk at some 15 MB/s, and the child was killed. That is [a fast owner](bug-fast-owner.md).
+With an owner who stops at 256 MB, both went to the disk, took turns and ended, in one run on cgroup v2.
+
+The run also showed that what a family shares is freed only as its last member goes to the disk. So for an owner, the disk is that many times slower.

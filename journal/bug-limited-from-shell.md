@@ -20,6 +20,13 @@ Each departure and return reads one more small file. The keeper uses one more ca
 ## What is left
 Without the capability nothing can raise a hard limit. [limited-from-outside](bug-limited-from-outside.md) has the fix for a caller inside the job, and why reserving the addresses would not do.
 
+Two ways to do without it were tried in a small program, on Linux 7.3. Both get 64 MB mapped under a hard limit of 32 MB, and neither was built into roam:
+
+| way | why not |
+|---|---|
+| Each deputy keeps a vast mapping without access. A return carves its memory out of that with `mremap` and `mprotect`, which a process may do while it is over its limit | The deputy is then over any limit that is set, however generous, so it can map neither a file nor its own scratch memory. Its stack cannot be grown back. Under a lowered limit on data, the `mprotect` fails |
+| Each deputy has a companion that shares its memory, but has limits of its own, and makes the mappings | That must exist before the limit is lowered, so every guest would have a further process. The user could also have it run any code, and so keep the old hard limit, as in the attack below |
+
 ## Attacks
 A second reader found that a job could keep the lifted hard limit. It was put back only if nobody had changed it meanwhile, by a call of the deputy, and not at all if lifting the other limit failed. And a process that had lowered its own
 hard limit on data while away had it lifted at its return. So a second process of the user's that set any soft limit at that moment gave the first its old hard limit back. In the emulated machine, a limit of 32 MB became none in both ways, and now stays.

@@ -24,4 +24,5 @@ A second engineer had a guest with checked contents go to the disk while it wait
 SIGTERM ended it at once. With `--recover` and a second thread, it outlived a crash of that host. Nothing was found.
 
 ## On cgroup v2
-In an emulated machine, at half the sizes, the case failed in both of two runs. One gave no reason. In the other the host was silent for 7 s, and the guest was lost. The emulator may be to blame, but the fix is unconfirmed there.
+In an emulated machine, at half the sizes, the guest was lost, with cgroup v1 too. A write of half the size is carried and does not bring the process home, and [the runner's copies of it filled the host](bug-big-call-kills.md).
+With that mended, the two change places on cgroup v2 as they do on v1, and the case passed its one run.

@@ -84,4 +84,5 @@ A Python pool whose workers each make a call at home spread, and gave the right 
 From the code, a fatal signal could wait with a thread that is parked until its next call (`serving/repeats.rs`). The 21 runs under a timer were made to show that, and did not.
 
 ## On cgroup v2
-In an emulated machine, at half the sizes, `recall-fills-home` failed in both of two runs: its guest had not made its 5,000 accesses to shared memory after 30 s and 70 s. That part of the fix is unconfirmed there.
+In an emulated machine, at half the sizes, the guest of `recall-fills-home` had not made its 5,000 accesses to shared memory in time. That is the emulator: they go on steadily, at 33 ms each with cgroup v2 and 31 ms with v1.
+With 600 accesses, the case passed its one run on each. With all 5,000, the other guest's minute of waiting ran out, and it came home to a kill, as is said above.

@@ -16,5 +16,8 @@ If the other jobs' memory would not be enough, the 60 s are counted from the fir
 ## Cost
 On a home without swap, the kernel may then kill a process, as it would without roam.
 
+## Attacks
+A second reader only read this fix, and found nothing.
+
 ## What is left
 If the other jobs' memory would be enough, the process waits for it for as long as a sibling computes, since to come would kill one of them.

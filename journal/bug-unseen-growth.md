@@ -18,5 +18,16 @@ A keeper that is 30 ms late still loses, so the case stays marked.
 Stopping the process without the keeper was weighed, and not built. A cgroup's limit has [its faults](bug-late-growth.md). A counter of page faults can raise SIGTRAP,
 but a program that blocks that signal would not be stopped, and could find it pending.
 
+Such a counter can send SIGSTOP instead, which nothing blocks and the tracer can swallow. That was tried with a small tracer, on Linux 7.3, against a program that blocks all signals and fills 400 MB:
+
+| a stop after | outcome |
+|---|---|
+| 16 faults of huge pages | never more than 32 MB between two looks, with a tracer that was 100 ms late for each |
+| 16 faults of small pages | 6,400 stops, and 1.6 to 2.2 times as long |
+| 256 faults of small pages | 400 stops, and up to 1.5 times as long |
+
+So it would close the gap, but it was not built into roam. A SIGSTOP discards a pending SIGCONT as it is sent, which the program could see in every run. Each thread needs a counter of its own, and each place that awaits
+a stop would have to know that signal. On Debian's kernel the keeper would also need a further privilege.
+
 ## Test
 `tests/cases/unseen-growth`, which is expected to fail. `a_reservation_that_could_fill_home_is_sampled_before_a_fast_core_can_touch_it` in `crates/sched/tests/full_home.rs` checks the pace.

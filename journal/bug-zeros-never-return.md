@@ -13,5 +13,9 @@ A return is refused only once for a size (`confirm_size` in `home/src/process/mo
 ## Test
 `tests/cases/zeros-never-return`, whose host is made to lack what Linux 6.7 brought. The first program was run again on 6.1, in an emulated machine, and came home after one refusal.
 
+## Attacks
+A second reader only read this fix. On an older host, a guest that has been refused for its zeros is not checked again below that size, until it has been home. So if that return is called off, and the guest later
+fills those pages just before its next, they come without room having been sought.
+
 ## Cost
 What a guest has in its host's swap is not asked for, as it was not before that fix.
