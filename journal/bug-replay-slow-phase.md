@@ -25,8 +25,8 @@ Protocol: a replay's plan and its progress each have a new field. A replay that 
 ## Attacks
 If the race's outcome is printed only after the worker has been joined, the stretch was not found and the whole log was slowed. The process was recovered, but with 47% of its samples, against 42% before the fix.
 Such a stretch now begins where the process last got a second thread (`Progress::threaded_since`, one more field), and the program got all of its samples in 13 runs of 14.
-In the other it got 42%, so `tests/cases/replay-late-outcome` is marked. The cause is not known. Probably an entry of computing fell between the join and the difference, which gives a short and useless stretch.
-That does not help if it has had another thread all along. `tests/cases/replay-hidden-race` shows that, and is expected to fail.
+In the other it got 42% ([replay-late-outcome](bug-replay-late-outcome.md)).
+Nor did that help if it had had another thread all along ([replay-hidden-race](bug-replay-hidden-race.md)). Both are mended since, and [replay-old-worker](bug-replay-old-worker.md) is left.
 
 ## Second reading
 By reading, no recovery is lost that used to work: every order of tries still ends with the whole log at each pace. `work_outside_a_race_keeps_its_pace` demands full pace after the second stretch now, and is stricter than before.

@@ -113,7 +113,7 @@ Availability, apart from the guests on disk and the held processes' turns above:
 - A process that fits neither its home nor a host, and whose siblings have no memory to give up, [is killed](bug-full-beside-spinner.md) as it would be without roam. It used to wait.
 - Transfers [need UDP between the two nodes](bug-knock-elsewhere.md). One to a daemon that is down fails after 8 s, and no longer at once.
 - A move [waits for a call that changes a name](bug-interrupted-mkdir.md) on a home with such a FUSE mount, and is given up after 2 s.
-- A replay that cannot be exact is [made up to 25 times](bug-replay-slow-phase.md) instead of ten.
+- A replay that cannot be exact is [made up to some 40 times](bug-replay-late-outcome.md#cost) instead of ten.
 - Of two confined jobs on one terminal, [only one at a time can change its modes](bug-terminal-answer-left.md).
 - The keeper [uses one more capability](bug-limited-from-shell.md).
 

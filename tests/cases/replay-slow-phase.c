@@ -5,7 +5,9 @@
 //   race     says after half a second whether a worker is done. That needs half as long, but is not done while `is_slowed`
 //   hidden   the same, but says so only after the worker has ended
 //   idler    starts a thread that waits for good
+//   early    starts the worker of the next race, which waits for that
 #include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -15,6 +17,8 @@
 static volatile char is_over, is_slowed, is_done;
 static volatile uint64_t result;
 static uint64_t native;
+static pthread_t worker;
+static sem_t start;
 
 static void on_alarm(int signal) { is_over = 1; }
 
@@ -32,6 +36,7 @@ static uint64_t sample_for_a_second(void) {
 }
 
 static void *work(void *unused) {
+    while (sem_wait(&start)) continue;
     sample(native / 4);
     while (is_slowed && !is_over) continue;
     is_done = 1;
@@ -39,14 +44,15 @@ static void *work(void *unused) {
 }
 
 static void race(int is_hidden) {
-    pthread_t worker;
     is_over = is_done = 0;
-    pthread_create(&worker, NULL, work, NULL);
+    sem_post(&start);
+    if (!worker) pthread_create(&worker, NULL, work, NULL);
     usleep(500000);
     int was_done = is_done;
     if (!is_hidden) printf("done: %d\n", was_done);
     is_over = 1;
     pthread_join(worker, NULL);
+    worker = 0;
     if (is_hidden) printf("done: %d\n", was_done);
 }
 
@@ -60,6 +66,7 @@ static void await(const char *file) {
 
 int main(int count, char **arguments) {
     signal(SIGALRM, on_alarm);
+    sem_init(&start, 0, 0);
     native = sample_for_a_second();
     setlinebuf(stdout);
     printf("%d\n%lu\n", getpid(), (unsigned long)&is_slowed);
@@ -67,6 +74,7 @@ int main(int count, char **arguments) {
     uint64_t samples = 0;
     for (int at = 1; at < count; at++) {
         if (!strcmp(arguments[at], "idler")) pthread_create(&(pthread_t){0}, NULL, idle, NULL);
+        else if (!strcmp(arguments[at], "early")) pthread_create(&worker, NULL, work, NULL);
         else if (strcmp(arguments[at], "sample")) race(!strcmp(arguments[at], "hidden"));
         else samples = sample_for_a_second();
     }

@@ -111,6 +111,8 @@ pub struct Manner {
     /// Where the pace applies, if not to the whole log: from the first entry of each pair until every thread has met the log
     /// after the second. There is one for each race that has been found, in the order of the log.
     stretches: [Option<(u64, u64)>; MOST_STRETCHES],
+    /// How many of `Progress::origins` have been tried, or passed over.
+    origins_tried: usize,
     /// How the try at the next higher pace had ended.
     before: Progress,
 }
@@ -122,6 +124,8 @@ pub struct Progress {
     pub entries: u64,
     /// The entry since which some thread had run without meeting the log. No thread's lead is older than that.
     pub unchecked_since: u64,
+    /// The entry at which its youngest thread was born. Older ones may only have waited since they last met the log.
+    pub born_at: Option<u64>,
     /// The entry at which the process last got a second thread. A lead that was seen and only later shown is no older.
     pub threaded_since: Option<u64>,
     /// Its threads had run out of work sooner than the first time.
@@ -129,12 +133,25 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub const NONE: Self = Self { entries: 0, unchecked_since: 0, threaded_since: None, was_ahead: false };
+    pub const NONE: Self =
+        Self { entries: 0, unchecked_since: 0, born_at: None, threaded_since: None, was_ahead: false };
+
+    /// Where the lead that made the difference may have begun, the latest first.
+    fn origins(&self) -> [Option<u64>; 3] {
+        let mut origins = [Some(self.unchecked_since), self.born_at, self.threaded_since];
+        origins.sort_by_key(|origin| std::cmp::Reverse(*origin));
+        origins
+    }
 }
 
 impl Manner {
-    pub const FIRST: Self =
-        Self { signals_early: false, pace_percent: 100, stretches: [None; MOST_STRETCHES], before: Progress::NONE };
+    pub const FIRST: Self = Self {
+        signals_early: false,
+        pace_percent: 100,
+        stretches: [None; MOST_STRETCHES],
+        origins_tried: 0,
+        before: Progress::NONE,
+    };
     const LEAST_PACE_PERCENT: u64 = 25;
 
     /// For another host, which may be no faster than the one that was lost.
@@ -163,10 +180,7 @@ impl Manner {
         match stretches.into_iter().flatten().last() {
             _ if !self.signals_early => Some(Self { signals_early: true, ..self }),
             None if self.is_slowed() => self.slower(progress),
-            None => {
-                stretches[0] = stretch.or(progress.threaded_since.map(|from| (from, entries)));
-                Self { stretches, ..self }.slower(progress)
-            }
+            None => self.reaching_back(0, (entries, entries), progress).slower(progress),
             // A further race. If its stretch is not known, or there are too many, all the rest is slowed.
             Some((from, until)) if unchecked_since >= until && entries > until => {
                 match stretch.filter(|_| count < MOST_STRETCHES) {
@@ -176,8 +190,20 @@ impl Manner {
                 Some(Self { stretches, before: progress, ..self })
             }
             // A thread may show only later what it had seen of another's lead.
-            Some(_) => self.slower(progress).or_else(|| self.at_full_pace().slower(progress)),
+            Some(last) => {
+                self.slower(progress).or_else(|| self.reaching_back(count - 1, last, progress).slower(progress))
+            }
         }
+    }
+
+    /// At full pace, with the stretch at `index` beginning at the next earlier origin. If none is left, it is for the whole log.
+    fn reaching_back(self, index: usize, (from, until): (u64, u64), progress: Progress) -> Self {
+        let mut untried = progress.origins().into_iter().zip(1..).skip(self.origins_tried);
+        let earlier = untried.find_map(|(origin, tried)| Some((origin.filter(|origin| *origin < from)?, tried)));
+        let Some((from, origins_tried)) = earlier else { return self.at_full_pace() };
+        let mut stretches = self.stretches;
+        stretches[index] = Some((from, until));
+        Self { stretches, origins_tried, ..self.at_full_pace() }
     }
 
     fn slower(self, progress: Progress) -> Option<Self> {
@@ -296,11 +322,11 @@ mod tests {
 
     /// With every thread at the log.
     fn at(entries: u64, was_ahead: bool) -> Progress {
-        Progress { entries, unchecked_since: entries, threaded_since: None, was_ahead }
+        Progress { entries, unchecked_since: entries, was_ahead, ..Progress::NONE }
     }
 
     fn racing(unchecked_since: u64, entries: u64) -> Progress {
-        Progress { entries, unchecked_since, threaded_since: None, was_ahead: true }
+        Progress { unchecked_since, ..at(entries, true) }
     }
 
     #[test]
@@ -332,6 +358,14 @@ mod tests {
         let late = Progress { threaded_since: Some(10), ..at(20, true) };
         let fourth = (0..3).fold(Manner::FIRST, |manner, _| manner.next(late).unwrap());
         assert_eq!([9, 15, 25].map(|entries| fourth.pace_percent_at(at(entries, false))), [100, 72, 100]);
+    }
+
+    #[test]
+    fn a_stretch_that_does_not_help_reaches_back_step_by_step() {
+        let late = Progress { born_at: Some(15), threaded_since: Some(10), ..racing(19, 20) };
+        let tries = std::iter::successors(Some(Manner::FIRST), |it| it.next(late)).skip(2);
+        let first_slowed = |it: Manner| (0..20).find(|entries| it.pace_percent_at(at(*entries, false)) < 100).unwrap();
+        assert_eq!(Vec::from_iter(tries.map(first_slowed)), [[19; 8], [15; 8], [10; 8], [0; 8]].concat());
     }
 
     #[test]

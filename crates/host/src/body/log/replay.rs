@@ -49,8 +49,10 @@ pub struct Replay {
     previous: Option<Pid>,
     /// For each thread that has computed since its last entry, or the last rest: the first entry that paid for that.
     unchecked: HashMap<Pid, u64>,
-    /// The last entry at which it had only one thread, and the last such that more have followed.
-    alone_at: u64,
+    /// How many threads it had at the last look, and at which entry that was.
+    threads: (usize, u64),
+    /// The last such entry that one more thread has followed, and the last that a second has.
+    born_at: Option<u64>,
     threaded_since: Option<u64>,
     /// Threads that wait for their turn.
     waiting: HashMap<Pid, Asking>,
@@ -105,7 +107,8 @@ impl Replay {
             first_since_ns,
             previous: None,
             unchecked: HashMap::new(),
-            alone_at: 0,
+            threads: (1, 0),
+            born_at: None,
             threaded_since: None,
             has_timer_expired: Cell::new(false),
             trouble: None,
@@ -135,7 +138,19 @@ impl Replay {
     fn position(&self) -> Progress {
         let entries = self.taken();
         let unchecked_since = self.unchecked.values().copied().min().unwrap_or(entries);
-        Progress { entries, unchecked_since, threaded_since: self.threaded_since, was_ahead: self.pacer.is_ahead() }
+        let Self { born_at, threaded_since, .. } = *self;
+        Progress { entries, unchecked_since, born_at, threaded_since, was_ahead: self.pacer.is_ahead() }
+    }
+
+    fn count_threads(&mut self, count: usize) {
+        let (before, at) = self.threads;
+        if count > before {
+            self.born_at = Some(at);
+            if before == 1 {
+                self.threaded_since = Some(at);
+            }
+        }
+        self.threads = (count, self.taken());
     }
 
     fn taken(&self) -> u64 {
@@ -289,12 +304,8 @@ impl Body {
 
     /// Returns false if the body has yet to get there.
     async fn take_entry(&mut self) -> anyhow::Result<bool> {
-        let (is_alone, replay) = (self.threads.len() == 1, self.replayed()?);
-        if is_alone {
-            replay.alone_at = replay.taken();
-        } else {
-            replay.threaded_since = Some(replay.alone_at);
-        }
+        let (count, replay) = (self.threads.len(), self.replayed()?);
+        replay.count_threads(count);
         match replay.entries.front() {
             None if replay.supply == Supply::Exhausted => self.end_replay().await.map(|()| true),
             None => {
