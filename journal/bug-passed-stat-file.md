@@ -20,4 +20,4 @@ A descriptor that is received through `io_uring` is not seen.
 
 ## Attacks
 A second reader ran `recvmsg` with a timeout, with `MSG_WAITALL` and with descriptors, under a stream of ignored signals, with one thread and two, at home, away and shuffled. So were the `forkserver` and `spawn` pools of `multiprocessing`.
-Nothing differed from 6753109. Both have [a defect in the header of a call that is cut in two](bug-resumed-receipt-header.md).
+Nothing differed from 6753109. Both had [a defect in the header of a call that is cut in two](bug-resumed-receipt-header.md).

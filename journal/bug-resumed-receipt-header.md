@@ -1,21 +1,25 @@
-# A `recvmsg` that is cut in two leaves a part of its header wrong
+# A `recvmsg` that was cut in two left a part of its header wrong
 
-**Open.**
+## How it showed
+A `recvmsg` with `MSG_WAITALL` had received some of its bytes, and was then woken by an ignored signal or a move. The data were right, but:
 
-## How it shows
-A `recvmsg` with `MSG_WAITALL` has received some of its bytes, and is then woken by an ignored signal or a move. The data are right, but:
-
-- if it has no control buffer and the rest brings descriptors, `MSG_CTRUNC` is missing;
-- after a move, `msg_namelen` can keep the value that it had before the call, and `msg_flags` too.
+- if it had no control buffer and the rest brought descriptors, `MSG_CTRUNC` was missing;
+- after a move, the sender's name, `msg_namelen` and `msg_flags` could keep the values that they had before the call. So could the name of a `recvfrom`.
 
 It was found in an attack on [passed-stat-file](bug-passed-stat-file.md), and 6753109 does the same.
 
 ## Cause
-By reading: without a control buffer the rest is made as a `recvfrom`, which has no flags to report (`Interrupted::rest`). The cause of the second part has not been looked for. Probably what the first part
-wrote to the header stays behind in the deputy's scratch memory.
+Without a control buffer the rest was made as a `recvfrom`, which has no flags to report. And a move carried only the data and the control messages of the first part,
+so what that had written elsewhere stayed behind in the deputy's scratch memory.
 
-## What was tried
-Nothing yet. The rest could always be a `recvmsg` on a copy of the header, as it is with a control buffer.
+## Fix
+The rest of a `recvmsg` is always a `recvmsg`, on a copy of the header (`Interrupted::rest`). A move also carries the name, its length and the flags (`Transfer::outputs`).
+
+Descriptors end such a call even without room for them, and `MSG_CTRUNC` is then the only sign. But credentials and time stamps set that flag too, and do not end the call.
+So without a control buffer it counts as an end only on a unix socket that has asked for no other control messages.
 
 ## Test
-`tests/cases/resumed-receipt-header`, which is expected to fail.
+`tests/cases/resumed-receipt-header`: with a nameless sender, a named one, `SO_PASSCRED` and `recvfrom`, at home, away and shuffled.
+
+## Cost
+The copy of the header borrows 72 bytes below the red zone of the thread's stack, as it did already for a call with a control buffer. If they are not mapped, the rest is a `recvfrom` as before.

@@ -9,6 +9,8 @@ pub use roam_abi::filter::Instruction;
 
 /// Since Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// Since Linux 6.5.
+const SO_PASSPIDFD: libc::c_int = 76;
 /// Since Linux 6.16.
 const SO_PASSRIGHTS: libc::c_int = 83;
 
@@ -36,12 +38,14 @@ pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
 
 /// Whether anyone can send a descriptor to this unix socket.
 pub fn accepts_descriptors(socket: BorrowedFd) -> bool {
-    let (mut value, mut length) = (1u32, size_of::<u32>() as libc::socklen_t);
-    // SAFETY: the pointers describe `value`. A kernel that lacks the option leaves it as it is.
-    unsafe {
-        libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, SO_PASSRIGHTS, (&raw mut value).cast(), &mut length)
-    };
-    value != 0
+    get(socket, SO_PASSRIGHTS) != Some(0)
+}
+
+/// Whether this is a unix socket that gets no control messages but those with descriptors.
+pub fn passes_only_descriptors(socket: BorrowedFd) -> bool {
+    let is_off = |option| get(socket, option).is_none_or(|value| value == 0);
+    get(socket, libc::SO_DOMAIN) == Some(libc::AF_UNIX)
+        && [libc::SO_PASSCRED, libc::SO_PASSSEC, SO_PASSPIDFD].into_iter().all(is_off)
 }
 
 /// Closes a unix socket that may have unread descriptors. One of them may be a socket with `SO_LINGER`, for which the
@@ -89,6 +93,15 @@ fn if_known(outcome: io::Result<()>) -> io::Result<()> {
         Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => Ok(()),
         outcome => outcome,
     }
+}
+
+/// `None` if the kernel lacks the option.
+fn get(socket: BorrowedFd, option: libc::c_int) -> Option<libc::c_int> {
+    let (mut value, mut length) = (0, size_of::<libc::c_int>() as libc::socklen_t);
+    // SAFETY: the pointers describe `value`.
+    let result =
+        unsafe { libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, option, (&raw mut value).cast(), &mut length) };
+    (result == 0).then_some(value)
 }
 
 fn set<T>(socket: BorrowedFd, level: libc::c_int, option: libc::c_int, value: T) -> io::Result<()> {

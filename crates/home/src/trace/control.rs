@@ -1,11 +1,13 @@
 //! The control buffer of a `recvmsg`: the descriptors in it, and its room in a call that waits for all its bytes.
 //!
 //! The kernel replaces the buffer's room by what it has used of it, even if the call was cut short. The rest of the call needs
-//! the room, and the program must see what was used if no more comes.
+//! the room, and the program must see what was used if no more comes. A call without a buffer still has flags to report.
 
 use std::mem::offset_of;
+use std::os::fd::{AsFd, OwnedFd};
 
 use libc::{cmsghdr, msghdr};
+use roam_os::sockets;
 use roam_os::tracee::Tracee;
 
 const LENGTH: u64 = offset_of!(msghdr, msg_controllen) as u64;
@@ -19,6 +21,7 @@ pub const OUTCOME: std::ops::Range<u64> = LENGTH..offset_of!(msghdr, msg_flags) 
 pub struct Control<'a> {
     thread: &'a Tracee,
     header: u64,
+    /// Zero if there is no buffer.
     pub start: u64,
     /// The room before the call, and what has been used after it.
     pub len: u64,
@@ -29,7 +32,7 @@ impl<'a> Control<'a> {
     pub fn of(thread: &'a Tracee, nr: u64, args: &[u64; 6]) -> Option<Self> {
         (nr == libc::SYS_recvmsg as u64 && args[2] as i32 & libc::MSG_WAITALL != 0).then_some(())?;
         let [_, _, _, _, start, len, flags] = thread.read_words(args[1]).ok()?;
-        (start != 0).then_some(Self { thread, header: args[1], start, len, flags: flags as i32 })
+        Some(Self { thread, header: args[1], start, len, flags: flags as i32 })
     }
 
     pub fn set_len(&self, len: u64) {
@@ -37,7 +40,11 @@ impl<'a> Control<'a> {
     }
 
     /// For a call that has returned. Descriptors end it, even if there was no room for them.
-    pub fn has_ended_call(&self) -> bool {
+    pub fn has_ended_call(&self, socket: &OwnedFd) -> bool {
+        let is_truncated = self.flags & libc::MSG_CTRUNC != 0;
+        if self.start == 0 {
+            return is_truncated && sockets::passes_only_descriptors(socket.as_fd());
+        }
         let mut at = 0;
         while at < self.len {
             match self.thread.read_words(self.start.wrapping_add(at)) {
@@ -47,7 +54,7 @@ impl<'a> Control<'a> {
                 _ => return true,
             }
         }
-        self.flags & libc::MSG_CTRUNC != 0
+        is_truncated
     }
 
     /// Lays out at `room` a header for the rest of the call, which has this one buffer left to fill.

@@ -214,9 +214,12 @@ impl Interrupted {
             let copied = control.copy_header(header, args[1], args[2]);
             control.set_len(self.control_used);
             let (from, to, len) = (header + OUTCOME.start, whole.args[1] + OUTCOME.start, OUTCOME.count());
-            return copied.map(|()| {
-                (whole.nr as u64, [args[0], header, whole.args[2], 0, 0, 0], Output::Copy { from, to, len })
-            });
+            // If the stack has no room for the header, a call without a buffer can still get its bytes.
+            if copied.is_some() || control.start != 0 {
+                return copied.map(|()| {
+                    (whole.nr as u64, [args[0], header, whole.args[2], 0, 0, 0], Output::Copy { from, to, len })
+                });
+            }
         }
         let is_in_message = whole.nr == libc::SYS_sendmmsg && nr != whole.nr;
         Some((

@@ -349,13 +349,26 @@ impl<'a> Transfer<'a> {
                     .collect()
             }
             _ => {
-                let control = self.control().map(|control| Output::whole(control.start, control.len.min(MOST_BYTES)));
-                [Output { buffers: self.buffers().unwrap_or_default(), filled: done }]
-                    .into_iter()
-                    .chain(control)
-                    .collect()
+                let mut outputs = vec![Output { buffers: self.buffers().unwrap_or_default(), filled: done }];
+                if let Some(control) = self.control() {
+                    let control_len = if control.start == 0 { 0 } else { control.len.min(MOST_BYTES) };
+                    outputs.push(Output::whole(control.start, control_len));
+                    outputs.push(Output::whole(self.args[1] + offset_of!(msghdr, msg_flags) as u64, 4));
+                    let [name] = self.thread.read_words(self.args[1]).unwrap_or_default();
+                    outputs.extend(self.outputs_of_name(name, self.args[1] + offset_of!(msghdr, msg_namelen) as u64));
+                } else if self.nr == SYS_recvfrom {
+                    outputs.extend(self.outputs_of_name(self.args[4], self.args[5]));
+                }
+                outputs
             }
         }
+    }
+
+    /// The sender's address, which comes with a call's first bytes, and its length, which is at `length`.
+    fn outputs_of_name(self, name: u64, length: u64) -> Vec<Output> {
+        let len = (name != 0).then(|| self.thread.read(length, 4).ok()?.try_into().ok()).flatten();
+        let len = len.map(|len| u64::from(u32::from_ne_bytes(len)).min(size_of::<libc::sockaddr_storage>() as u64));
+        len.map_or(Vec::new(), |len| vec![Output::whole(length, 4), Output::whole(name, len)])
     }
 
     fn outputs_of_message(self, header: u64) -> Vec<Output> {
@@ -419,9 +432,9 @@ impl<'a> Transfer<'a> {
                     && self.file().is_ok_and(|file| is_memory(file) || is_whole_pages && is_served(file))
             }
             SYS_recvfrom | SYS_recvmsg => {
+                let has_ended = |socket: &OwnedFd| self.control().is_some_and(|control| control.has_ended_call(socket));
                 flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL
-                    && sound_socket().is_some_and(is_stream)
-                    && self.control().is_none_or(|control| !control.has_ended_call())
+                    && sound_socket().is_some_and(|socket| !has_ended(&socket) && is_stream(socket))
             }
             // When it is woken it leaves ERESTARTSYS as the socket's error, which its rest has to use up.
             SYS_recvmmsg => {
