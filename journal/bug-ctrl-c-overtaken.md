@@ -23,8 +23,7 @@ So a read that does not end the delay now counts as an access.
 During the delay, that process's calls all go through the tracing thread.
 
 ## What is left
-The process can still hear of the sender first through shared memory, or through a pipe whose older bytes another reader has taken.
-`tests/cases/ctrl-c-behind-store` shows the first, and is expected to fail. An access cannot end the delay, since accesses are what it waits out.
+The process could still hear of the sender first through shared memory. Now [only accesses to semaphores](bug-ctrl-c-behind-store.md) leave the delay standing.
 
 ## Attacks
 The hang under load was older than this fix, and had [several causes](bug-ctrl-c-hangs-pool.md#on-overloaded-cores).

@@ -1,6 +1,9 @@
 // Adds to a counter in shared memory every so many microseconds, and prints a line for each SIGINT. Ends with its input.
+// With a second argument, the counter is a semaphore of that name.
+#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -8,6 +11,7 @@
 #include <unistd.h>
 
 static long *shared, period_us;
+static sem_t *semaphore;
 
 static long now_us(void) {
     struct timespec now;
@@ -20,8 +24,10 @@ static void say(int signal) {
 }
 
 static void *count(void *unused) {
-    for (;;) {
-        if (__atomic_add_fetch(shared, 1, __ATOMIC_SEQ_CST) == 20) say(0);
+    for (long rounds = 1;; rounds++) {
+        if (semaphore) sem_post(semaphore);
+        else __atomic_add_fetch(shared, 1, __ATOMIC_SEQ_CST);
+        if (rounds == 20) say(0);
         for (long until = now_us() + period_us + rand() % 500; now_us() < until;) {}
     }
     return unused;
@@ -36,6 +42,7 @@ int main(int, char **argv) {
     pthread_t thread;
     period_us = atol(argv[1]);
     shared = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (argv[2] && ((semaphore = sem_open(argv[2], O_CREAT, 0600, 0)) == SEM_FAILED || sem_unlink(argv[2]))) return 2;
     struct pollfd input = {0, POLLIN};
     if (fork() == 0) return poll(&input, 1, -1) < 0;
     signal(SIGINT, say);

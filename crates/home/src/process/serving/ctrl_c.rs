@@ -1,15 +1,18 @@
-//! Keeps Ctrl-C from finding a body in the middle of taking a lock in shared memory.
+//! Keeps Ctrl-C from finding a body in the middle of taking a lock that is a named semaphore, as those of `multiprocessing` are.
 //!
 //! Python dies with a lock that it takes while a signal is pending. Natively that moment lasts microseconds. But a body waits a
 //! round trip at each access to the lock, and a signal that is on its way would find it there. So the keeper waits until the
 //! accesses pause, stops the body, and sends the signal if no access has crossed that order. Nothing in the job knows when a
-//! key was pressed, but a sender can go on to write to the job. So the delay ends before any result that may tell of that.
+//! key was pressed, but a sender can go on to write to the job, or to other memory that it shares. So the delay ends before
+//! any result that may tell of that.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
-use roam_abi::cpu::SignalInfo;
+use roam_abi::cpu::{PAGE, SignalInfo};
+use roam_os::maps::{self, Region};
 use roam_os::procfs::Fields;
 use roam_os::task;
 use roam_os::tracee::Tracee;
@@ -32,6 +35,8 @@ const STOPPING: Duration = Duration::from_millis(120);
 const LONGEST_DELAY: Duration = Duration::from_millis(1000);
 /// A pool's queues are older than the two descriptors that a worker has for each elder sibling.
 const MOST_DESCRIPTORS: usize = 64;
+/// How the files of `sem_open` begin. musl makes one under the second name, which its mapping keeps.
+const SEMAPHORE_NAMES: [&str; 2] = ["sem.", "tmp-"];
 
 #[derive(Default)]
 pub struct CtrlC {
@@ -49,20 +54,22 @@ struct Delayed {
     stage: Stage,
     /// By descriptor, the bytes that its pipes held when the signal came, less those that it has read since.
     older_bytes: BTreeMap<i32, u64>,
+    semaphores: Vec<Range<u64>>,
 }
 
 impl Delayed {
-    /// Whether a call's result is known to tell of nothing that happened after the signal. That lets a pool's worker
-    /// read a whole message from its queue, rather than leave half of one to the next.
+    /// Whether a call is part of taking a lock, or its result is known to tell of nothing that happened after the signal. That
+    /// lets a pool's worker read a whole message from its queue, rather than leave half of one to the next.
     fn admits(&mut self, call: &PostedCall, result: i64) -> bool {
+        let is_at_lock = self.semaphores.iter().any(|semaphore| semaphore.contains(&call.args[0]));
         match call.packet.nr() as i64 {
-            libc::SYS_futex | libc::SYS_process_vm_readv | libc::SYS_process_vm_writev => true,
+            libc::SYS_futex => is_at_lock,
             libc::SYS_write => result > 0,
             libc::SYS_read if result > 0 => {
                 let older = self.older_bytes.get_mut(&(call.args[0] as i32));
                 older.filter(|bytes| **bytes >= result as u64).map(|bytes| *bytes -= result as u64).is_some()
             }
-            nr => [CHANGE_CALL, EXCHANGE_CALL].contains(&(nr as u64)),
+            nr => is_at_lock && [CHANGE_CALL, EXCHANGE_CALL].contains(&(nr as u64)),
         }
     }
 }
@@ -175,12 +182,17 @@ impl Process {
             return Ok(!is_leaving && self.ctrl_c.take_back());
         } else if !is_own || !self.is_ctrl_c(&info) || is_asleep {
             return Ok(false);
+        }
+        let semaphores = Vec::from_iter(maps::list(tid.0)?.into_iter().filter(is_semaphore).map(|region| region.range));
+        if semaphores.is_empty() {
+            return Ok(false);
         } else if is_woken {
             // It is about to take a lock.
             self.ctrl_c.note_access();
         }
         let (deadline, older_bytes) = (Instant::now() + LONGEST_DELAY, bytes_in_pipes(&tracee, self.pid));
-        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause, older_bytes }));
+        self.ctrl_c.delayed =
+            Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause, older_bytes, semaphores }));
         Ok(true)
     }
 
@@ -248,6 +260,13 @@ impl Process {
         self.ctrl_c.is_on_its_way = true;
         self.any_thread()?.queue_signal(self.pid.0, &info, false)
     }
+}
+
+fn is_semaphore(region: &Region) -> bool {
+    let name = region.name.rsplit('/').next().unwrap_or_default();
+    region.shared
+        && region.range.end - region.range.start == PAGE
+        && SEMAPHORE_NAMES.iter().any(|start| name.starts_with(start))
 }
 
 fn bytes_in_pipes(thread: &Tracee, group: Pid) -> BTreeMap<i32, u64> {

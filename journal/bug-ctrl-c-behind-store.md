@@ -1,0 +1,25 @@
+# A delayed SIGINT was overtaken by its sender's later stores
+
+## How it showed
+A process that was away polled a flag in a shared mapping. A process outside its job sent it SIGINT, and set the flag 0.2 s later. It saw the flag first.
+
+## Cause
+The signal is delayed so that it does not find a pool's worker [as it takes a lock](bug-ctrl-c-hangs-pool.md). A call's result [ended the delay](bug-ctrl-c-overtaken.md), but no access to shared memory did,
+since any might have been part of taking a lock.
+
+## Fix
+The locks with which Python dies are named semaphores, and each of those is a mapping of its own, of one page, whose file's name gives it away (`home/src/process/serving/ctrl_c.rs`).
+
+- A process that maps none gets the signal at once, like any other signal.
+- In one that does, only accesses and futex calls on those pages leave the delay standing. The result of any other waits for the signal, and reaches the body with it.
+  That moment is safe, since a thread that is at other memory is not taking a lock.
+
+## Test
+`tests/cases/ctrl-c-behind-store`, with and without a lock. `ctrl-c-overtaken` and `ctrl-c-miscounted` would no longer have met the delay, so each now runs a second time with a semaphore for its counter.
+
+## Cost
+Each Ctrl-C for a body with shared memory has the keeper read its deputy's list of mappings. Locks of other kinds, such as a mutex in a shared mapping, have no delay, so a handler finds a body at one more often than natively.
+
+## What is left
+The process can still hear of something later through a semaphore itself, or through a pipe whose older bytes another reader has taken.
+`tests/cases/ctrl-c-behind-semaphore` shows the first, and is expected to fail. A post by the sender looks just like a pool's lock that a sibling has given back, and a signal that comes with the sight of that is the one that hangs the pool.
