@@ -241,7 +241,11 @@ pub enum News {
         child: Pid,
         is_refused: bool,
     },
-    Pong(u64),
+    Pong {
+        id: u64,
+        /// A thread that is not in a call has hardly run since an access to shared memory, or has just met one.
+        is_near_access: bool,
+    },
 }
 
 /// No less than the clocks have shown to a thread.

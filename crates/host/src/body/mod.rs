@@ -63,6 +63,8 @@ struct Body {
     regions: Index,
     /// Every place at which it has had a stand-in for shared memory: see `filter::watch`.
     watched: Vec<Range<u64>>,
+    /// Its CPU time at its last access to that, or else at its arrival.
+    accessed_at_ns: u64,
     allocations: Allocations,
     arguments_end: ArgumentsEnd,
     cpu_timers: Timers,
@@ -117,6 +119,7 @@ impl Body {
             template: Weak::new(),
             regions,
             watched: Vec::new(),
+            accessed_at_ns: 0,
             allocations: Allocations::default(),
             arguments_end: ArgumentsEnd::default(),
             cpu_timers: Timers::default(),
@@ -239,7 +242,7 @@ impl Body {
                 Ok(())
             }
             Order::Ping(id) => {
-                self.handle.tell(News::Pong(id));
+                self.handle.tell(News::Pong { id, is_near_access: self.is_near_access() });
                 Ok(())
             }
             Order::FullSpeed => {

@@ -2,9 +2,9 @@
 //!
 //! Python dies with a lock that it takes while a signal is pending. Natively that moment lasts microseconds. But a body waits a
 //! round trip at each access to the lock, and a signal that is on its way would find it there. So the keeper waits until the
-//! accesses pause, stops the body, and sends the signal if no access has crossed that order. Nothing in the job knows when a
-//! key was pressed, but a sender can go on to write to the job, or to other memory that it shares. So the delay ends before
-//! any result that may tell of that.
+//! accesses pause, stops the body, and sends the signal if that has computed since and no access has crossed the order.
+//! Nothing in the job knows when a key was pressed, but a sender can go on to write to the job, or to other memory that it
+//! shares. So the delay ends before any result that may tell of that.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -105,9 +105,12 @@ impl CtrlC {
         self.last_access.get_or_insert_with(Instant::now);
     }
 
-    pub fn note_pong(&mut self, id: u64) {
-        if let Some(Stage::Stopping { ping, .. }) = self.delayed.as_mut().map(|delayed| &mut delayed.stage) {
-            ping.take_if(|ping| *ping == id);
+    pub fn note_pong(&mut self, id: u64, is_near_access: bool) {
+        if let Some(Stage::Stopping { ping, .. }) = self.delayed.as_mut().map(|delayed| &mut delayed.stage)
+            && ping.take_if(|ping| *ping == id).is_some()
+            && is_near_access
+        {
+            self.note_access();
         }
     }
 
@@ -193,6 +196,10 @@ impl Process {
         let (deadline, older_bytes) = (Instant::now() + LONGEST_DELAY, bytes_in_pipes(&tracee, self.pid));
         self.ctrl_c.delayed =
             Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause, older_bytes, semaphores }));
+        // It may have been held at a lock.
+        if self.record.is_held_away() {
+            self.end_hold();
+        }
         Ok(true)
     }
 

@@ -234,7 +234,7 @@ impl Process {
         let (id, deadline) = (self.job.next_number(), Instant::now() + Duration::from_nanos(lease::TERM_NS));
         body.order(Order::Ping(id));
         let is_answer = |mail: &Mail| match mail {
-            Mail::News(epoch, News::Pong(of)) => *epoch == body.epoch && *of == id,
+            Mail::News(epoch, News::Pong { id: of, .. }) => *epoch == body.epoch && *of == id,
             Mail::News(epoch, News::Died(_)) => *epoch == body.epoch,
             _ => false,
         };

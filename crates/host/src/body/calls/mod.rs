@@ -294,6 +294,9 @@ impl Body {
         let is_return = thread.call().is_some_and(|call| matches!(call.then, Then::ReturnFromSignal));
         let precedes_repeat = thread.is_repeating && is_return;
         let cpu_ns = self.meter(|meter| meter.cpu_ns());
+        if matches!(call.request, Request::Access(_)) {
+            self.accessed_at_ns = cpu_ns;
+        }
         self.session.send_call(self.handle.epoch, Call { precedes_repeat, cpu_ns, ..call });
         self.log.strike_at_random(sequence)
     }

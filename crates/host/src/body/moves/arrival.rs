@@ -208,6 +208,7 @@ impl Body {
                 arrived.rseq.map_or(Ok(()), |rseq| thread::suspend_rseq(arrived.tracee(), rseq))?;
             }
             self.tids().into_iter().try_for_each(|tid| self.resume_sleep(tid))?;
+            self.accessed_at_ns = self.meter(|meter| meter.cpu_ns());
         }
         self.stay();
         if self.handle.arrival.take().is_some() {

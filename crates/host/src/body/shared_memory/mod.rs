@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use libc::{PROT_READ, PROT_WRITE};
+use roam_abi::cpu::signal_bit;
 use roam_abi::filter;
 use roam_abi::shape::{Arg, Len, Source};
 use roam_abi::table;
@@ -17,6 +18,7 @@ use roam_image::memory::{self, overlaps};
 use roam_image::script::Script;
 use roam_image::window::Window;
 use roam_os::maps::Region;
+use roam_os::procfs::Fields;
 use roam_protocol::Pid;
 use roam_protocol::image::{Backing, Mapping, Rights};
 use roam_protocol::link::Request;
@@ -28,6 +30,8 @@ use super::Body;
 use super::calls::{Then, futex};
 
 const FUTEX: u64 = libc::SYS_futex as u64;
+/// More CPU time than Python needs from taking a lock to the block that gives it back, with the page faults of a new body.
+const NEAR_ACCESS_NS: u64 = 2_000_000;
 const TIMESPEC_BYTES: usize = 16;
 /// Completes "it called NAME, which".
 pub(super) const AWKWARD: &str = "was given shared memory in a way that works only at home";
@@ -74,6 +78,17 @@ impl Body {
 
     pub(super) fn is_shared(&self, address: u64) -> bool {
         self.touches_shared(address..address.saturating_add(1))
+    }
+
+    /// Whether a Ctrl-C could find a thread at a lock. On a busy host a long pause in its accesses does not rule that out.
+    pub(super) fn is_near_access(&self) -> bool {
+        let mut free = self.threads.values().filter(|thread| thread.unfinished.is_none()).peekable();
+        // The trap of a stop is reported before the signal of a fault.
+        let has_faulted = |status: Fields| status.number("SigPnd", 16) & signal_bit(libc::SIGBUS) != 0;
+        !self.watched.is_empty()
+            && free.peek().is_some()
+            && (self.meter(|meter| meter.cpu_ns()) < self.accessed_at_ns + NEAR_ACCESS_NS
+                || free.any(|thread| Fields::of(thread.tracee().tid(), "status").is_ok_and(has_faulted)))
     }
 
     pub(super) fn touches_shared(&self, range: Range<u64>) -> bool {
