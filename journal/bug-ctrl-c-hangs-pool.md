@@ -55,4 +55,28 @@ With three labs on four cores, about one round in twenty still hung, at `6753109
 The load was not the same in all of these runs, and no test shows one of those ways for certain. The case passed 10 times in 10, beside another lab.
 The cost is that any body with a writable shared mapping now handles Ctrl-C at least 0.12 s late, unless it is asleep.
 
-**Still open, without a case.** In one of the remaining hangs, a worker at home had been stopped at the lock, probably by a hold. The causes of the other three were not found.
+### The rest of those hangs
+The same job, with tasks half as long, then ran in turns with and without roam, in three labs on four cores. roam was still worse, and traces of its three hangs showed:
+
+| how | now |
+|---|---|
+| The body had taken the lock and then waited for the CPU, which passed for a pause in its accesses | its runner's answer to the ping says whether it has computed for 2 ms since its last access or its arrival. If not, it runs on |
+| The body made its first access straight after the handler. By reading, it had faulted already, since a stop's trap is reported before a fault's signal | a pending SIGBUS counts in that answer too |
+| A worker at home had been woken for the lock, and had not yet had the CPU | unchanged: see below |
+
+A body that is held is now let go for the delay, or it could not compute.
+
+| | rounds that hung |
+|---|---|
+| without roam | 0 of 48 |
+| before | 3 of 96 |
+| after | 0 of 162 |
+
+`tests/cases/ctrl-c-on-slow-host` shows the first way for certain, by pausing the host. The answer to a ping has a further field, so the protocol has changed.
+A body that gets less than 2 ms of CPU time in a second still takes the signal where it is.
+
+The third way is Python's own: a waiter that is woken just as the signal comes takes the lock and dies with it. It needs a contended lock, which this job natively does not have, since its workers seldom finish a task together.
+
+### Attacks on the stop
+One and three threads added to a shared counter, copied to shared memory and took a semaphore, under `--on` and `--shuffle`, each with and without `--recover`, and once through the crash of their host.
+For a part of each run they were at home, as heavy users are. Meanwhile they were stopped and continued 2,420 times, and got 392 SIGINTs, most of them just before a stop. No addition was lost or doubled, nothing was stored while they were stopped, and each signal was handled once.
