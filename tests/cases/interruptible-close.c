@@ -11,6 +11,9 @@
 
 #define FILES 12
 #define START 8192
+#ifdef BY_RANGE
+#define close(file) close_range(file, file, 0)
+#endif
 
 static volatile int is_spoilt;
 

@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/random.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -33,6 +34,9 @@ int main(int argc, char **argv) {
     if (strcmp(way, "readv") == 0 && readv(input, &(struct iovec){mapped + PAGE + 2, 1}, 1) != 1)
         return 1;
     if (strcmp(way, "advice") == 0 && madvise(before, 3 * PAGE, MADV_DONTNEED))
+        return 1;
+    // Only the last byte of this buffer is in the mapping.
+    if (strcmp(way, "random") == 0 && (getrandom(mapped - 99, 100, 0) != 100 || !memcpy(mapped, "n", 1)))
         return 1;
     if (strcmp(way, "fork") == 0 && fork())
         return wait(NULL) < 0;

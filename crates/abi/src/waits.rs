@@ -25,7 +25,14 @@ pub enum Form {
     UpdatedTimespec,
     /// The same with a `timeval`.
     UpdatedTimeval,
+    /// A pointer to an `io_uring_getevents_arg`, whose last word is a `Timespec`, or null.
+    RingOptions,
 }
+
+// From linux/io_uring.h.
+const IORING_ENTER_EXT_ARG: u32 = 1 << 3;
+const IORING_ENTER_ABS_TIMER: u32 = 1 << 5;
+const IORING_ENTER_EXT_ARG_REG: u32 = 1 << 6;
 
 const NONE: Rule<Option<Timeout>> = Rule::Always(None);
 
@@ -48,6 +55,14 @@ macro_rules! pointer {
     };
 }
 
+/// One that submits something returns their number, however its wait ends.
+const RING_WAIT: Rule<Option<Timeout>> = cases! {
+    is!(2: 0) => NONE,
+    has!(3: IORING_ENTER_ABS_TIMER, IORING_ENTER_EXT_ARG_REG) => NONE,
+    is!(1: 0) => cases! { has!(3: IORING_ENTER_EXT_ARG) => pointer!(4, RingOptions), else NONE },
+    else NONE,
+};
+
 const WAITS: &[(u32, Rule<Option<Timeout>>)] = &[
     (__NR_poll, millis!(2)),
     (__NR_epoll_wait, millis!(3)),
@@ -64,6 +79,7 @@ const WAITS: &[(u32, Rule<Option<Timeout>>)] = &[
     (__NR_io_getevents, pointer!(4, Timespec)),
     (__NR_io_pgetevents, pointer!(4, Timespec)),
     (__NR_recvmmsg, pointer!(4, Timespec)),
+    (__NR_io_uring_enter, RING_WAIT),
 ];
 
 pub(crate) fn rule(nr: u64) -> &'static Rule<Option<Timeout>> {
@@ -91,7 +107,14 @@ pub(crate) fn spoilt_rule(nr: u64) -> &'static Rule<bool> {
         is!(1: 0) => Rule::Always(true),
         else Rule::Always(false),
     };
+    // That is `tcdrain`. With a zero it sends a break, which must not be sent twice.
+    const IF_DRAINING: Rule<bool> = cases! {
+        null(2, "a break") => Rule::Always(false),
+        is!(1: libc::TCSBRK) => Rule::Always(true),
+        else Rule::Always(false),
+    };
     match nr as u32 {
+        nr if nr == __NR_ioctl => &IF_DRAINING,
         nr if nr == __NR_io_uring_enter => &IF_ONLY_WAITING,
         nr if nr == __NR_recvmsg => &IF_FOR_ALL,
         nr if [__NR_epoll_wait, __NR_epoll_pwait].contains(&nr) => &UNLESS_INSTANT,

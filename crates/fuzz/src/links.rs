@@ -84,7 +84,9 @@ pub fn to_home(input: &[u8]) -> Option<()> {
             }
         }
         ToHome::News(_, News::Step(_, Step::Frozen(image, _))) => use_image(&image),
-        ToHome::News(_, News::Ended(usage)) => use_usage(usage),
+        ToHome::News(_, News::Ended(process, thread)) => {
+            [process].into_iter().chain(thread.map(|usage| *usage)).for_each(use_usage)
+        }
         ToHome::Usages(usages) => usages.iter().for_each(|(_, usage)| use_usage(*usage)),
         ToHome::Reports(reports) => reports.iter().for_each(|(_, report)| use_usage(report.usage)),
         _ => {}

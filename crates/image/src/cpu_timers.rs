@@ -26,8 +26,9 @@ pub fn tick_ns() -> i64 {
 }
 
 pub fn from_setting([interval_s, interval_us, left_s, left_us]: Setting) -> CpuTimer {
-    let ns =
-        |s: u64, us: u64| (s as i64).saturating_mul(NS_PER_S).saturating_add((us as i64).saturating_mul(NS_PER_US));
+    // The tick that Linux adds makes the longest timer overflow, and read as negative.
+    let part_ns = |count: u64, unit_ns| i64::try_from(count).unwrap_or(i64::MAX).saturating_mul(unit_ns);
+    let ns = |s, us| part_ns(s, NS_PER_S).saturating_add(part_ns(us, NS_PER_US));
     CpuTimer { interval_ns: ns(interval_s, interval_us), left_ns: Some(ns(left_s, left_us)).filter(|ns| *ns != 0) }
 }
 

@@ -227,7 +227,8 @@ pub enum News {
     LastReadings(Box<LastReadings>),
     /// Of the move that has this epoch, which home may since have given up.
     Step(Epoch, Step),
-    Ended(Usage),
+    /// What the process has used, and its first thread.
+    Ended(Usage, Option<Box<Usage>>),
     /// The body is gone, and home did not ask for that.
     Died(#[serde(deserialize_with = "reason")] String),
     /// Its replay needs the next part of the log.

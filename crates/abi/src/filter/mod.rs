@@ -266,6 +266,7 @@ pub fn reapings() -> Vec<Instruction> {
 pub fn stores() -> Vec<Instruction> {
     compile(ALLOW, |nr| match stored_argument(nr.into()) {
         Some(_) => TRACE,
+        None if nr == __NR_close_range => TRACE,
         None => Decision::of(naming_rule(nr), &|changes_names| if *changes_names { TRACE } else { ALLOW }),
     })
 }

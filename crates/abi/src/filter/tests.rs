@@ -148,6 +148,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
             Some(recvmsg) => call.args[2] as i32 & libc::MSG_WAITALL != 0,
             Some(io_uring_enter) => call.args[1] as u32 == 0 && call.args[2] as u32 != 0,
+            Some(ioctl) if call.args[1] as u32 == libc::TCSBRK as u32 => call.args[2] != 0,
             Some(getppid) => call.ip == HALT,
             Some(getrusage) => !matches!(call.args[0] as i32, 0 | 1),
             Some(times | process_vm_readv | process_vm_writev | process_madvise) => true,
@@ -213,7 +214,7 @@ fn calls_of_other_architectures_never_pass() {
 fn the_kernel_can_cache_what_is_always_allowed() {
     for (program, calls) in [
         (body_program(), [brk, mprotect, sched_yield, getpid, gettid, getrandom]),
-        (home(HALT), [readv, write, openat, ioctl, newfstatat, ppoll]),
+        (home(HALT), [readv, write, openat, lseek, newfstatat, ppoll]),
     ] {
         for call in calls {
             let run = run(&program, plain(call));

@@ -49,18 +49,20 @@ pub fn watch(ranges: &[Range<u64>], stub: u64) -> Vec<Instruction> {
     program
 }
 
-/// Stops each `madvise` that reaches into `range`, wherever it begins, unless it is the `stub`'s. It too may stop a call too many.
+/// Stops each `madvise` or `getrandom` that reaches into `range`, wherever it begins, unless it is the `stub`'s. It too may stop a call too many.
 pub fn advice(range: &Range<u64>, stub: u64) -> Vec<Instruction> {
     /// The high half of a length whose pages, with those of the range, could not be counted in one word.
     const HUGE: u32 = 1 << 11;
     let (allow, stop) = verdicts();
     let (pages, last_page) = ((range.end - range.start) / PAGE, (range.end - 1) / PAGE);
-    let mut program = vec![load(NR), branch(BPF_JMP | BPF_JEQ, __NR_madvise, 1, 0), allow];
+    let mut program = vec![load(NR), branch(BPF_JMP | BPF_JEQ, __NR_getrandom, 2, 0)];
+    program.extend([branch(BPF_JMP | BPF_JEQ, __NR_madvise, 1, 0), allow]);
     program.extend([load(IP + 4), branch(BPF_JMP | BPF_JEQ, (stub >> 32) as u32, 0, 1), allow]);
     program.extend([load(ARGS + 8 + 4), branch(BPF_JMP | BPF_JGE, HUGE, 0, 1), stop]);
     // They overlap if there are fewer pages from the call's first to the range's last than both have together.
+    // A buffer need not begin at the start of a page, and so may touch one more.
     program.extend(load_pages(1));
-    program.extend([plain(BPF_ALU | BPF_ADD, pages.min(i32::MAX as u64) as u32), plain(BPF_ST, 0)]);
+    program.extend([plain(BPF_ALU | BPF_ADD, (pages + 1).min(i32::MAX as u64) as u32), plain(BPF_ST, 0)]);
     program.extend(load_pages(0));
     program.extend([plain(BPF_ALU | BPF_NEG, 0), plain(BPF_ALU | BPF_ADD, last_page as u32)]);
     program.extend([plain(BPF_LDX | BPF_MEM, 0), branch(BPF_JMP | BPF_JGE | BPF_X, 0, 1, 0), stop, allow]);

@@ -328,7 +328,7 @@ impl Process {
                 None => self.fail_recovery(&anyhow!(why)),
             },
             (News::Replayed, Stage::Replaying(_)) => self.end_recovery(),
-            (News::Ended(_) | News::Diverged(..) | News::Step(_, Step::Failed(_)), Stage::Ending) => {
+            (News::Ended(..) | News::Diverged(..) | News::Step(_, Step::Failed(_)), Stage::Ending) => {
                 self.look_for_host()
             }
             _ => {}

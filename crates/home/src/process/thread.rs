@@ -264,7 +264,7 @@ impl Thread {
         if self.interrupted.is_none() && self.slot.is_none() {
             (self.entry.began_ns, self.written_file) = (None, None);
         }
-        self.state = State::Parked;
+        (self.state, self.tracing.wider_mask) = (State::Parked, None);
         Ok(())
     }
 

@@ -2,12 +2,13 @@
 
 use std::io;
 
-use roam_abi::cpu::{Registers, signal_bit};
+use roam_abi::cpu::{Registers, frame, signal_bit};
 use roam_abi::waits;
 use roam_image::interrupted::{EINTR, is_restart};
+use roam_os::procfs::Fields;
 use roam_os::tracee::{Status, Tracee};
 
-use super::interrupted::Interrupted;
+use super::interrupted::{Interrupted, WiderMask};
 
 /// For how many calls a thread is traced after a sign that ignored signals are about. They cost some 10 ms together.
 const TRACED_CALLS: u32 = 256;
@@ -25,6 +26,10 @@ pub struct CallTracing {
     was_blocked: u64,
     /// It has been wound back from the exit of a call that was cut short, and had these registers there.
     rewound: Option<Box<(Registers, Interrupted)>>,
+    /// Of the wait that it has just been woken from. Linux keeps that in force until a handler has begun.
+    pub wider_mask: Option<WiderMask>,
+    /// It is on its way into a handler, which is to return to this mask. With the stack pointer from before the frame.
+    mask_for_frame: Option<(u64, u64)>,
 }
 
 impl CallTracing {
@@ -84,6 +89,40 @@ impl CallTracing {
             0 => Ok(()),
             blocked => thread.set_mask(thread.mask()? & !blocked),
         }
+    }
+
+    /// For a thread that has stopped for a signal with a handler. If that ends a wait with a wider mask, the handler must not
+    /// inherit that. Setting another makes Linux forget the one from before the wait, so this returns it.
+    pub fn narrow_mask(&mut self, thread: &Tracee) -> io::Result<Option<u64>> {
+        let unblockable = signal_bit(libc::SIGKILL) | signal_bit(libc::SIGSTOP);
+        let Some(WiderMask { asked, given }) = self.wider_mask.take() else { return Ok(None) };
+        let is_in_force = Fields::of(thread.live_tid()?, "status")?.number("SigBlk", 16) == given & !unblockable;
+        if !is_in_force || !thread.registers()?.is_64_bit() {
+            return Ok(None);
+        }
+        let before = thread.mask()?;
+        thread.set_mask(asked & !unblockable).map(|()| Some(before))
+    }
+
+    /// The same for a thread that will run the handler here. It traps first, for [`Self::correct_frame`].
+    pub fn narrow_mask_at_home(&mut self, thread: &Tracee) -> io::Result<()> {
+        let Some(before) = self.narrow_mask(thread)? else { return Ok(()) };
+        self.mask_for_frame = Some((before, thread.registers()?.rsp));
+        thread.interrupt()
+    }
+
+    /// For a thread that has stopped.
+    pub fn correct_frame(&mut self, thread: &Tracee) -> io::Result<()> {
+        let Some((mask, rsp_before)) = self.mask_for_frame.take() else { return Ok(()) };
+        let rsp = thread.registers()?.rsp;
+        if rsp == rsp_before {
+            return thread.set_mask(mask);
+        }
+        for offset in [frame::OLD_MASK, frame::MASK] {
+            // The kernel has just written there, so this fails only if the program has unmapped it since.
+            let _ = thread.write_words(rsp + offset, &[mask]);
+        }
+        Ok(())
     }
 
     /// For a thread that is leaving a call that was cut short. It is not yet known whether it will find a signal to take,

@@ -25,6 +25,9 @@ const NS_PER_MS: u64 = 1_000_000;
 const NS_PER_US: u64 = 1_000;
 const TIMESPEC_LEN: usize = size_of::<libc::timespec>();
 
+/// An `io_uring_getevents_arg`: a signal mask, its size beside the microseconds to wait for a whole batch, and the timeout.
+type RingOptions = [u64; 3];
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Interrupted {
     pub deadline_ns: Option<u64>,
@@ -60,6 +63,12 @@ impl Entry {
         let addresses = timeout.map(|timeout| args[timeout.arg]).into_iter().chain(waits::time_left(nr, &args));
         for address in addresses.filter(|address| address.wrapping_sub(registers.rsp) > NEAR_STACK_BYTES) {
             thread.fault_in(address, TIMESPEC_LEN as u64).await;
+        }
+        if let Some(timeout) = timeout.filter(|timeout| timeout.form == Form::RingOptions) {
+            thread.fault_in(args[timeout.arg], size_of::<RingOptions>() as u64).await;
+            if let Some([.., address]) = ring_options(thread, args[timeout.arg]) {
+                thread.fault_in(address, TIMESPEC_LEN as u64).await;
+            }
         }
     }
 
@@ -103,6 +112,14 @@ pub struct Resumed {
     output: Output,
     borrowed: Borrowed,
     relay: Option<Relay>,
+    pub wider_mask: Option<WiderMask>,
+}
+
+/// The mask under which a call was to wait, and the one that it has been given because of a flood.
+#[derive(Clone, Copy)]
+pub struct WiderMask {
+    pub asked: u64,
+    pub given: u64,
 }
 
 /// What the rest of a call puts elsewhere than the call itself would, if it transfers anything.
@@ -140,6 +157,7 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
     let span_ns = match (timeout.form, args[timeout.arg]) {
         (Form::Millis, ms) => u64::from(ms as u32) * NS_PER_MS,
         (form, address) => {
+            let address = if form == Form::RingOptions { ring_options(thread, address)?[2] } else { address };
             let bytes = thread.peek(address, TIMESPEC_LEN).ok()?;
             let mut words = words_of(&bytes);
             let (seconds, fraction) = words.next().zip(words.next())?;
@@ -148,6 +166,20 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
         }
     };
     Some(now_ns(thread, nr, args).saturating_add(span_ns))
+}
+
+/// `None` if they have no timeout.
+fn ring_options(thread: &Tracee, address: u64) -> Option<RingOptions> {
+    let words = Vec::from_iter(words_of(&thread.peek(address, size_of::<RingOptions>()).ok()?));
+    words.try_into().ok().filter(|[.., timeout]: &RingOptions| *timeout != 0)
+}
+
+/// Makes a copy of those options with the time that is left, and returns its address.
+fn shorten_ring_wait(thread: &Tracee, registers: &Registers, borrowed: &mut Borrowed, left_ns: u64) -> Option<u64> {
+    let [mask, size_and_batch, _] = ring_options(thread, registers.args()[4])?;
+    let batch_us = (size_and_batch >> 32).min(left_ns.div_ceil(NS_PER_US));
+    let timeout = borrowed.constant(thread, registers, |_| [left_ns / NS_PER_S, left_ns % NS_PER_S, 0])?;
+    borrowed.constant(thread, registers, |_| [mask, batch_us << 32 | u64::from(size_and_batch as u32), timeout])
 }
 
 fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
@@ -182,7 +214,7 @@ impl Interrupted {
             || result == -i64::from(libc::EFAULT) && is_sleep_cut();
         is_interrupted.then(|| {
             let deadline_ns = waits::timeout(nr, &args).and_then(|timeout| match timeout.form {
-                Form::Millis | Form::Timespec => entry.deadline_ns,
+                Form::Millis | Form::Timespec | Form::RingOptions => entry.deadline_ns,
                 Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
             });
             Self { deadline_ns, expiry_ns: expiry_ns(0), ..Self::default() }
@@ -235,8 +267,8 @@ impl Interrupted {
         let (nr, mut args) = (registers.orig_rax, registers.args());
         let (done, expiry_ns, borrowed) = (self.done, self.expiry_ns, Borrowed::default());
         let relay = file.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
-        let mut resumed =
-            Resumed { nr, args, done, expiry_ns, is_expired: false, output: Output::None, borrowed, relay };
+        let (output, wider_mask) = (Output::None, None);
+        let mut resumed = Resumed { nr, args, done, expiry_ns, is_expired: false, output, borrowed, relay, wider_mask };
         if resumed.relay.is_some() {
             registers.orig_rax = libc::SYS_pause as u64;
         } else if self.done > 0 {
@@ -262,12 +294,15 @@ impl Interrupted {
                 Form::Timespec => {
                     *arg = resumed.borrowed.constant(thread, &registers, |_| [seconds, ns, 0]).unwrap_or(*arg)
                 }
+                Form::RingOptions => {
+                    *arg = shorten_ring_wait(thread, &registers, &mut resumed.borrowed, left_ns).unwrap_or(*arg)
+                }
                 Form::UpdatedTimespec => drop(put(*arg, ns)),
                 Form::UpdatedTimeval => drop(put(*arg, ns.div_ceil(NS_PER_US))),
             }
         }
         if flood != 0 {
-            block_in_call(thread, &registers, &mut args, &mut resumed.borrowed, flood);
+            resumed.wider_mask = block_in_call(thread, &registers, &mut args, &mut resumed.borrowed, flood);
         }
         registers.set_args(args);
         thread.set_registers(registers)?;
@@ -282,7 +317,7 @@ fn block_in_call(
     args: &mut [u64; 6],
     borrowed: &mut Borrowed,
     signals: u64,
-) -> Option<()> {
+) -> Option<WiderMask> {
     let arg = waits::mask_argument(registers.orig_rax, args)?;
     // `pselect6` and its like pass the mask's address and size in a structure.
     let is_indirect = arg == 5;
@@ -291,7 +326,7 @@ fn block_in_call(
     let room =
         borrowed.constant(thread, registers, |room| [mask | signals, room, if address == 0 { 8 } else { size }])?;
     args[arg] = if is_indirect { room + 8 } else { room };
-    Some(())
+    Some(WiderMask { asked: mask, given: mask | signals })
 }
 
 impl Resumed {

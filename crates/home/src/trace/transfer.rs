@@ -419,6 +419,7 @@ impl<'a> Transfer<'a> {
             // Out of a pipe, it goes on until that is empty. Into one, it takes only what is at hand.
             SYS_splice => match self.as_write_to(self.args[2]) {
                 target if target.socket().is_some() => target.waits_for_all(done),
+                target if target.file().is_ok_and(|file| kind_of(file).is_char_device()) => target.waits_for_all(done),
                 target => target.file().is_ok_and(|file| kind_of(file).is_file()),
             },
             SYS_read | SYS_readv if let Some(read) = self.raw_read() => done < read.least_bytes && blocks(),
@@ -444,7 +445,7 @@ impl<'a> Transfer<'a> {
             SYS_sendmmsg => sound_socket().is_some(),
             _ => match self.file().map(kind_of) {
                 Ok(kind) if kind.is_socket() => sound_socket().is_some(),
-                Ok(kind) if self.nr == SYS_sendfile => kind.is_file(),
+                Ok(kind) if self.nr == SYS_sendfile => kind.is_file() || kind.is_char_device() && blocks(),
                 Ok(kind) if kind.is_file() => self.may_go_on_in_served_file(done),
                 Ok(kind) => (kind.is_fifo() || kind.is_char_device()) && blocks(),
                 Err(_) => false,

@@ -258,7 +258,8 @@ impl Body {
             Order::End(_) if Bug::OldCopyRuns.is_planted() && matches!(self.phase, Phase::Frozen) => self.run().await,
             Order::End(pid) if pid == self.pid => {
                 point("ending", pid).await;
-                self.handle.last_word = Some(News::Ended(self.meter(Meter::all)));
+                let first_thread = self.threads.get_mut(&pid).map(|thread| Box::new(thread.usage()));
+                self.handle.last_word = Some(News::Ended(self.meter(Meter::all), first_thread));
                 Ok(())
             }
             Order::End(child) => self.take_back_memory(child).await,

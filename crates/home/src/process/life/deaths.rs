@@ -264,7 +264,10 @@ impl Process {
         let deadline = Instant::now() + LAST_WORD_PATIENCE;
         let usage = loop {
             match self.take_answer(&[body.epoch]) {
-                Some((_, News::Ended(usage))) => break Some(usage),
+                Some((_, News::Ended(usage, first_thread))) => {
+                    first_thread.inspect(|usage| self.note_thread_usage(self.pid, **usage));
+                    break Some(usage);
+                }
                 Some((_, News::Died(_))) => break None,
                 Some(_) => {}
                 None if self.wait_for_wakeup(Some(deadline)).await => {}

@@ -61,7 +61,14 @@ impl Process {
         if (code::access()..code::access_end()).contains(&registers.rip) && tracee.signal_info()?.is_fault() {
             return self.on_access_fault(tid);
         }
-        let first = deliver(&tracee, slot, signal).await?;
+        let is_handled = signal != 0 && disposition.action == Action::Handle;
+        let mask_before_wait = if is_handled { self.thread(tid)?.tracing.narrow_mask(&tracee)? } else { None };
+        let mut first = deliver(&tracee, self.threads.slot(tid)?, signal).await?;
+        match (&mut first, mask_before_wait) {
+            (Some(first), Some(mask)) => first.mask = mask,
+            (None, Some(mask)) => tracee.set_mask(mask)?,
+            (_, None) => {}
+        }
         // A SIGCONT may have come meanwhile, and an orphaned process group is not stopped from the terminal.
         if is_stopping && !tracee.is_job_stopped() {
             self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?;

@@ -335,9 +335,14 @@ impl Process {
     pub fn on_last_readings(&mut self, readings: &LastReadings) {
         self.record.live().inspect(|body| body.note_usage(readings.process));
         self.clock_at_exec_ns = readings.monotonic_ns;
-        if let Some(Thread { slot: Some(slot), used_away, .. }) = self.threads.get_mut(&readings.tid) {
-            *used_away += readings.thread - std::mem::replace(&mut slot.usage_on_arrival, readings.thread);
-            self.record.facts.borrow_mut().threads_shown.entry(readings.tid).or_default().0 = *used_away;
+        self.note_thread_usage(readings.tid, readings.thread);
+    }
+
+    /// A body's thread has used this much in its life.
+    pub fn note_thread_usage(&mut self, tid: Pid, usage: Usage) {
+        if let Some(Thread { slot: Some(slot), used_away, .. }) = self.threads.get_mut(&tid) {
+            *used_away += usage - std::mem::replace(&mut slot.usage_on_arrival, usage);
+            self.record.facts.borrow_mut().threads_shown.entry(tid).or_default().0 = *used_away;
         }
     }
 }

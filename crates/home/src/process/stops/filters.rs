@@ -113,10 +113,24 @@ impl Process {
         self.job.has_spread.get() && self.deputy.is_none() && (has_signalfd || keeps_view) && !shows_reads
     }
 
-    /// Whether only following shows its opens, or its reads of what tells of CPU time.
+    /// Whether only following shows its opens, its reads of what tells of CPU time, or its waits after a look at a pidfd.
     pub fn is_followed_for_filters(&self) -> bool {
         let AddedFilters { has_own, shows_opens, has_signalfd, keeps_view, .. } = self.filters;
         has_own && self.job.has_spread.get() && (!shows_opens || has_signalfd || keeps_view)
+            || self.is_followed_for_polls()
+    }
+
+    fn is_followed_for_polls(&self) -> bool {
+        self.filters.has_own && self.filters.has_pidfd && !self.filters.shows_polls
+    }
+
+    /// For a thread that is entering a call.
+    pub fn collect_for_followed(&self, tid: Pid) -> io::Result<()> {
+        if self.is_followed_for_polls() {
+            let registers = self.threads[&tid].tracee.registers()?;
+            self.collect_children(tid, registers.orig_rax, &registers.args());
+        }
+        Ok(())
     }
 
     /// For a thread that is leaving a call, in a process that may have to be followed for its descriptors.

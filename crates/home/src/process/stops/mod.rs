@@ -59,6 +59,8 @@ impl Process {
         if !status.is_final() {
             thread.fatal_signal = None;
             thread.tracing.unblock(&thread.tracee)?;
+            thread.tracing.correct_frame(&thread.tracee)?;
+            thread.tracing.wider_mask.take_if(|_| matches!(status, Status::Syscall | Status::Seccomp));
             if let Some(interrupted) = thread.tracing.take_rewound(&thread.tracee, status)? {
                 thread.resume_call(interrupted, flood)?;
                 return self.proceed(tid, 0);
@@ -104,6 +106,7 @@ impl Process {
                 self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
                 let is_always_traced = self.is_always_traced(tid);
                 self.thread(tid)?.note_entry(is_always_traced);
+                self.collect_for_followed(tid)?;
                 self.catch_up_with_call(tid)?;
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
@@ -164,6 +167,9 @@ impl Process {
         }
         let signal = self.pass_to_recipient(tid, signal, disposition)?;
         recipients::restore_details(&tracee)?;
+        if signal != 0 && disposition.action == Action::Handle {
+            self.thread(tid)?.tracing.narrow_mask_at_home(&tracee)?;
+        }
         if signal == libc::SIGCHLD && disposition.action == Action::Handle {
             tracee.set_signal_info(self.with_time_away(tracee.signal_info()?))?;
         }
@@ -259,7 +265,8 @@ impl Process {
         self.before_reach(tid, nr, &args).await;
         let is_served = |(arg, if_written): (usize, bool)| fuse::info_of(tid.0, args[arg] as i32, if_written).is_some();
         // Only a walk of its path would tell whether such a call reaches a server, and that could wait for one.
-        if is_native && (filter::stored_argument(nr).is_some_and(is_served) || filter::changes_names(nr, &args)) {
+        let may_be_served = filter::changes_names(nr, &args) || nr == libc::SYS_close_range as u64;
+        if is_native && (may_be_served || filter::stored_argument(nr).is_some_and(is_served)) {
             return self.shield_call(tid, registers);
         }
         self.proceed(tid, 0)
@@ -334,6 +341,7 @@ impl Process {
         }
         let resumed = thread.resumed.take();
         let (was_native, done_before) = (resumed.is_none(), resumed.as_ref().map_or(0, |resumed| resumed.done));
+        let wider_mask = resumed.as_ref().and_then(|resumed| resumed.wider_mask);
         if let Some(resumed) = resumed {
             if resumed.is_expired {
                 thread.tracee.interrupt()?;
@@ -372,6 +380,7 @@ impl Process {
         thread.entry.began_ns.get_or_insert_with(monotonic_ns);
         let interrupted = thread.interruption(&registers, thread.entry).filter(|_| !thread.is_idling(&registers));
         thread.entry.timed_bytes = interrupted.map_or(0, |_| done_before);
+        thread.tracing.wider_mask = interrupted.and(wider_mask);
         match interrupted {
             None if thread.slot.is_none() => (thread.entry.began_ns, thread.written_file) = (None, None),
             Some(interrupted) if !must_park => {

@@ -101,7 +101,8 @@ impl Body {
 
     /// Whether the call has to wait for the end of the move.
     pub fn needs_covered(&self, nr: u64, args: &[u64; 6]) -> bool {
-        let takes_range = matches!(nr as i64, libc::SYS_mmap | libc::SYS_munmap | libc::SYS_madvise);
+        let takes_range =
+            matches!(nr as i64, libc::SYS_mmap | libc::SYS_munmap | libc::SYS_madvise | libc::SYS_getrandom);
         // A child would lack the saved pages, and a robust mutex may be among them.
         let needs_saved = matches!(nr as i64, libc::SYS_fork | libc::SYS_clone | libc::SYS_clone3 | libc::SYS_exit);
         args.iter().any(|arg| self.is_covered(*arg))

@@ -188,7 +188,11 @@ impl Body {
         let Some(count) = filter::watched_arguments(nr) else { return Ok(filter::is_stopped_on_disk(nr)) };
         let is_given_shared = args[..count].iter().any(|address| self.is_shared(*address) || self.is_covered(*address));
         Ok(!match nr as i64 {
-            libc::SYS_madvise if self.touches_covered(args[0]..args[0].saturating_add(args[1])) => true,
+            libc::SYS_madvise | libc::SYS_getrandom
+                if self.touches_covered(args[0]..args[0].saturating_add(args[1])) =>
+            {
+                true
+            }
             libc::SYS_madvise => is_given_shared && matches!(args[2] as i32, MADV_DONTFORK | MADV_DOFORK),
             libc::SYS_sigaltstack => {
                 let is_awkward = |[at]: [u64; 1]| self.is_shared(at) || self.is_covered(at);

@@ -1,0 +1,19 @@
+# `waitpid` found nothing after a pidfd was readable, in a parent with a seccomp filter of its own
+
+## How it showed
+For 127 of 200 children.
+
+## Cause
+[Such waits are shown by a filter](bug-pidfd-waitpid.md), and the keeper gives none to a process that has its own.
+
+## Fix
+Such a process is followed call by call, as [a filtered reader](bug-filtered-reader.md) is, and the keeper collects its children at the entry to each wait.
+
+## Test
+`tests/cases/filtered-pidfd-wait`.
+
+## Cost
+Some 70 µs for each call of a process that took on a filter and then got a pidfd, and of its descendants.
+
+## What is left
+[A pidfd that another process has opened](bug-lent-pidfd-wait.md).

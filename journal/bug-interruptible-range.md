@@ -1,0 +1,19 @@
+# An ignored signal made a FUSE server give up a close by `close_range`
+
+## How it showed
+The server was interrupted while it stored the file, and the data were lost. The call reports no error.
+
+## Cause
+The [cure for `close`](bug-interruptible-server.md) goes by the one descriptor that a call names.
+
+## Fix
+In a job that can write to FUSE, every `close_range` is made with the ignored signals blocked, as [a `mkdir`](bug-interrupted-mkdir.md) is.
+
+## Test
+`tests/cases/interruptible-range`.
+
+## Cost
+Two stops for each `close_range` of such a job.
+
+## What is left
+[The close that `exec` makes](bug-interruptible-exec.md).
