@@ -17,7 +17,7 @@ A dead child's account has its first thread's share too, and all its files with 
 One more stop and a look at each descriptor, 32 calls after a read of such a file. For a process that keeps one open, the same as for a signalfd.
 
 ## What is left
-The share of a zombie's first thread lacks its last stay away, unless that thread itself ended the process.
+Nothing. The share of a first thread that did not itself end the process [was mended later](bug-killed-zombie-time.md).
 
 ## Attacks
 A monitor that kept hundreds of such files open [used up its room for filters](bug-many-stat-files.md). Wide pools had [too many descriptors to look at](bug-wide-pool-exit.md). A reader with a filter of its own [was still missed](bug-filtered-reader.md).

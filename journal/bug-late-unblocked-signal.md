@@ -30,3 +30,7 @@ Reading these paths showed two more faults, which need no move:
 ## Cost
 A process with many threads that all have handled signals coming can take longer to halt. A thread that has sent many signals, to whomever, can have its repeated call overtaken as often by a fast timer.
 After 500 deliveries in a row it goes home, as before.
+
+## Attacks
+A second reader had 24 threads each queue up to 5 signals for themselves, unblock them and `raise` another, for 5 s, while a child sent a handled queued signal and two ignored ones every 300 µs. Four threads did the same with up to 100 signals at once, and no child's.
+Under `--on`, `--shuffle 10` and `--shuffle 0`, in 3,257 rounds, no handler was late or out of order, no mask had an ignored signal in it, and each of the child's 4,679 signals was handled once.

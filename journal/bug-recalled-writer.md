@@ -26,7 +26,7 @@ Up to 8 MB in a runner, and a second filter on a body for each stale mapping.
 The guards now come off whenever no round begins. `written-during-return` has this as its way `second`, and now waits until home knows the process's size: see [recalled-grower](bug-recalled-grower.md).
 
 These gave what they gave before the fix: a written page that had been made read-only, or inherited by a fork; `mremap` onto and across the mapping; `mprotect` and `mincore` across it; a truncation and regrowth; and timeouts, masks and clock readings in it.
-One differs: `getrandom` into a buffer that begins before the mapping and ends in it gives only the bytes before it.
+One differed, and [has been mended](bug-random-into-stale.md): `getrandom` into a buffer that begins before the mapping and ends in it gave only the bytes before it.
 
 ## Second reading
 `recalled-writer` is stricter than it was: the limit and the sizes are the same, and the mapping is also executable and written.

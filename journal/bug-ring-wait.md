@@ -16,7 +16,7 @@ It is watched if it only waits, as `epoll_wait` is.
 A stop for each such wait, and two in a threaded process.
 
 ## What is left
-A call that also submits returns its count early, as it may natively. Its timeout starts again.
+A call that also submits [returns its count early](bug-ring-submit-wait.md). The timeout [was mended later](bug-ring-timeout.md).
 
 ## Attacks
 This was only read, and nothing was found.

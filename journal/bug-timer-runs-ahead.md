@@ -43,3 +43,20 @@ With three labs on four cores, `timer-runs-ahead` gave 95 to 98% in ten runs, an
 ## Short timers came late
 `tests/cases/cancelled-cpu-timer` then failed, since none of its timers of 4 ms expired within a step of 4 to 12 ms. At 6753109 about 95 of 1,000 did, and 8 after the first fix.
 The runner waited, by the exact clock, for the tick that Linux adds to each timer too. So the kernel's alarm mostly came too early, and the next one two ticks later. An alarm now counts once the time that was asked for has been used.
+
+## Attacks on that change
+A further reader compared both timers with native runs, under `--on` and `--shuffle 20`, with one thread and with three, on quiet cores and beside ten other labs.
+
+| tried | result |
+|---|---|
+| 60 one-shot timers of 1 µs to 25 ms in each run, with `getitimer` polled until it gave zero | none was lost or came twice. On a host none came early; under `--shuffle` one did in 4 of 8 runs, and natively up to 10 on busy cores |
+| the user time until such an `ITIMER_VIRTUAL` expired | 7, 8, 16 and 31 ms for 1 µs, 4, 12 and 25 ms, and natively 8, 8, 16 and 32 |
+| a cancellation near the expiry, with one thread | its old value always agreed with whether a signal came |
+| periods of 1, 5 and 10 ms | 34 to 39 signals for 40 periods of 10 ms, and natively 37 to 39. With three threads on overloaded cores only 25 to 37 |
+| a timer set by a thread that then ends, threads shorter than a period, a first thread that has ended, and `sigwaitinfo` | as natively |
+| a timer of 1 to 28 ms that outlives an `exec`, by the first thread or another | it ended the new program in 10 runs of 10 |
+| the longest time that can be set | **the timer expired at a move**: [endless-cpu-timer](bug-endless-cpu-timer.md) |
+
+Among several threads, `getitimer` gives zero before another thread has begun the handler more often than natively: in up to 30 of 60 rounds, against 7. On overloaded cores, up to 5 of 100 cancellations there had an old value that did not agree with
+the signals of the next 20 ms. That fits a handler that comes later than those 20 ms, and was not looked into.
+One run on a host, beside those labs, did not get through its first 60 timers in 100 s. A shorter program showed that it was advancing, at a sixth of the native pace, and on quiet cores the run ended.

@@ -20,7 +20,7 @@ Speed at home, at some 60 µs for each stop. An open takes two stops in a thread
 Every call of a threaded process with a filter of its own takes two stops. Calls made away cost nothing more.
 
 ## What is left
-A descriptor that has come over a socket is not looked at until the next move or exec. By reading, `tcdrain` and an `io_uring_enter` that submits and waits are exposed too.
+A descriptor that has come over a socket is not looked at until the next move or exec. [An `io_uring_enter` that submits and waits](bug-ring-submit-wait.md) is exposed too, and [`tcdrain`](bug-drained-terminal.md) was.
 
 ## Attacks
 The change was read by a second engineer, without a finding. Java, node and Python with threads ran at home as before. No new program with a filter of its own was tried.

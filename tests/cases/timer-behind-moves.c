@@ -1,0 +1,16 @@
+// Makes calls under a long CPU timer, and compares what that has counted with the CPU clock.
+#include <stdio.h>
+#include <sys/time.h>
+#include <time.h>
+#include <unistd.h>
+
+int main(void) {
+    struct itimerval timer = {.it_value.tv_sec = 100};
+    clock_t start = clock();
+    setitimer(ITIMER_PROF, &timer, NULL);
+    for (int step = 0; step < 150; step++) close(dup(1));
+    setitimer(ITIMER_PROF, &(struct itimerval){0}, &timer);
+    long used_ms = (clock() - start) / 1000, counted_ms = 100000 - timer.it_value.tv_sec * 1000 - timer.it_value.tv_usec / 1000;
+    printf("the clock counted %ld ms, and the timer %ld\n", used_ms, counted_ms);
+    return used_ms - counted_ms > 30;
+}
