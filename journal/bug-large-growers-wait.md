@@ -17,3 +17,15 @@ A queue that stands still can fill four fifths of its home. Running processes th
 
 ## What is left
 A queue that is larger than that, or whose size no sibling has shown, waits for cores. One of 5 GB or more first waits for a minute.
+
+## Attacks
+A second engineer ran other servers on the same two nodes of 2 GB, once each. No process was killed in any run.
+
+| servers | outcome |
+|---|---|
+| twelve of 100 MB, in huge pages | all were ready after 25 s |
+| three of 100 MB and nine of 140 MB | all were ready after 22 s |
+| three of 100 MB and nine of 300 MB, which is more than home has | four were ready after 70 s |
+| two jobs of twelve of 100 MB, which is more than home has | seven were ready after 70 s |
+
+The last two are what is left above: the host had memory for the rest, but no core.

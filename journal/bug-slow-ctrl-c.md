@@ -18,4 +18,4 @@ or makes a large allocation. One that has done neither after 3 s is left to the 
 The keeper reads two small files every 2 ms for such a process, for up to 3 s.
 
 ## What is left
-A program that takes more than 2 MB on its way out is held again, on a full home until there is room.
+A program that takes more than 2 MB on its way out is held again, on a full home until there is room. So is one whose other threads go on growing meanwhile. A handler that waits for a command there does not end either.

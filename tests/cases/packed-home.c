@@ -2,12 +2,14 @@
 //   plain    does no more
 //   ticking  begins once the file `go` exists, and grows at 1 GB/s at most under a timer of 20 ms
 //   deaf     the same at a third of that pace, with no timer. It says its PID beforehand, and goes on after SIGTERM
+//   jumping  the same, and its handler leaves by `siglongjmp`
 //   call     once `go` exists, makes a call that works only at home, and ends
 //   swelling the same, but takes twice as much again just before that call
 //   scanning the same, but instead reads thirty times as much that it has never written
 //   sharing  once `go` exists, uses shared memory far too often to gain from being away, and says so
 //   mapping  maps the file `table`, and ends once that has changed
 #include <fcntl.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -24,6 +26,13 @@ static void await(const char *file) {
 }
 
 static void on_tick(int signal) {}
+
+static sigjmp_buf growing;
+static volatile size_t grown_bytes;
+
+static void jump(int signal) {
+    siglongjmp(growing, 1);
+}
 
 static void swell(size_t bytes) {
     void *more = mmap(NULL, bytes, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -51,17 +60,21 @@ int main(int argc, char **argv) {
         signal(SIGALRM, on_tick);
         setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL);
     }
-    if (strcmp(way, "deaf") == 0) {
-        signal(SIGTERM, on_tick);
+    int jumps = strcmp(way, "jumping") == 0, is_deaf = jumps || strcmp(way, "deaf") == 0;
+    int steps = strcmp(way, "ticking") == 0 ? 10000 : is_deaf ? 30000 : 0;
+    if (is_deaf && !sigsetjmp(growing, 1)) {
+        signal(SIGTERM, jumps ? jump : on_tick);
         dprintf(1, "%d\n", getpid());
         await("go");
     }
-    int steps = strcmp(way, "ticking") == 0 ? 10000 : strcmp(way, "deaf") == 0 ? 30000 : 0;
-    for (size_t at = 0; at < bytes; at += PAGE) {
-        memory[at] = 1;
+    for (; grown_bytes < bytes; grown_bytes += PAGE) {
+        memory[grown_bytes] = 1;
         for (volatile int step = 0; step < steps; step++) {
         }
     }
+    // A jump out of `dprintf` would leave the C library's list of files in a circle.
+    if (jumps)
+        signal(SIGTERM, SIG_IGN);
     volatile char *table = strcmp(way, "mapping") ? NULL : mmap(NULL, PAGE, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);
     dprintf(1, "%d\n", getpid());
     if (strcmp(way, "call") == 0 || strcmp(way, "swelling") == 0 || strcmp(way, "scanning") == 0) {
