@@ -12,7 +12,7 @@ The daemon tells each runner how much memory its guests have, and the node has f
 like one that is too large for any host (`Body::may_carry`). That is decided before anything is copied. A replay does whichever the log shows.
 
 ## Test
-`tests/cases/big-call-kills`.
+`tests/cases/big-call-kills`. It also passed its one run with cgroup v2, in an emulated machine. A guest that waited for a full home with such a call was recovered on a larger host, in one run by hand.
 
 ## Cost
 On such a host the process comes home for the call, also for a read into a large buffer that would have returned little. The terms have a new field, so the protocol between a daemon and its runners has changed.

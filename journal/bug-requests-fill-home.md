@@ -11,7 +11,7 @@ Only the first three of a signal in a row are excepted, and each [only for 2 MB]
 A handler that runs alone is also held after 2 MB now. Before, it ended the hold after 2 ms of CPU time.
 
 ## Test
-`tests/cases/requests-fill-home`.
+`tests/cases/requests-fill-home`. At half the sizes, it also passed its one run with cgroup v2, in an emulated machine.
 
 ## Cost
 On a full home, a handler that only sets a flag has no effect from the fourth such signal on, until there has been none for 10 s or the process is released.
