@@ -1,63 +1,58 @@
-// killed-but-renames LAUNCHER...: has the launcher start a consumer with two threads, sends that SIGTERM, and only then closes
-// its input. At the end of its input the consumer marks its file as complete, in three ways.
+// killed-but-renames LAUNCHER...: kills a consumer with two threads, and then ends its input, at which the consumer changes its
+// file. It does so in each of the ways that $WAYS names, one in a round, since the first call that is stopped would hide the rest.
 #include <fcntl.h>
-#include <pthread.h>
-#include <signal.h>
 #include <stdio.h>
-#include <string.h>
 #include <sys/mman.h>
-#include <sys/wait.h>
-#include <unistd.h>
+#include <sys/stat.h>
 
-#define ROUNDS 30
+#include "consumer.h"
+
+#define ROUNDS_OF_EACH 30
+
+static int change(const char *way, int file, char *mapped) {
+    switch (way[0]) {
+    case 's': return mapped[0] = 1;
+    case 'p': return pwrite(file, "\1", 1, 0);
+    case 'r': return rename("part", "whole");
+    case 'l': return link("part", "whole");
+    case 'u': return unlink("part");
+    case 't': return ftruncate(file, 2);
+    case 'o': return open("whole", O_CREAT, 0600);
+    case 'c': return fchmod(file, 0400);
+    default: _exit(2);
+    }
+}
 
 static void *consume(void *unused) {
     int file = open("part", O_RDWR);
-    char *mapped = mmap(NULL, 2, PROT_WRITE, MAP_SHARED, file, 0), byte;
+    char *mapped = mmap(NULL, 1, PROT_WRITE, MAP_SHARED, file, 0), *way = getenv("WAY");
     mapped[0] = 0;
-    dprintf(1, "r");
-    while (read(0, &byte, 1) > 0)
-        continue;
-    mapped[0] = 1;
-    _exit(pwrite(file, "\1", 1, 1) != 1 || rename("part", "whole"));
+    await_end_of_input();
+    _exit(change(way, file, mapped) < 0);
+}
+
+static int is_changed_after_kill(int argc, char **argv) {
+    int file = open("part", O_RDWR | O_CREAT | O_EXCL, 0600), has_written;
+    struct stat status;
+    char mark;
+    if (ftruncate(file, 1)) exit(2);
+    kill_consumer(argc, argv, &has_written);
+    if (fstat(file, &status) || read(file, &mark, 1) != 1 || close(file)) exit(2);
+    int has_other_names = (unlink("whole") == 0) | (unlink("part") != 0);
+    return has_other_names || mark || status.st_size != 1 || !(status.st_mode & S_IWUSR);
 }
 
 int main(int argc, char **argv) {
-    if (argc == 1) {
-        pthread_t thread;
-        return pthread_create(&thread, NULL, consume, NULL) || pthread_join(thread, NULL) ? 2 : 3;
+    if (argc == 1) return be_consumer(consume);
+    int total = 0;
+    printf("of %d that were sent SIGTERM, so many changed a file after it:", ROUNDS_OF_EACH);
+    for (char *way = strtok(strdup(getenv("WAYS")), ","); way; way = strtok(NULL, ",")) {
+        int count = 0;
+        setenv("WAY", way, 1);
+        for (int round = 0; round < ROUNDS_OF_EACH; round++) count += is_changed_after_kill(argc, argv);
+        printf(" %d by %s", count, way);
+        total += count;
     }
-    char *command[argc + 1], marks[2];
-    memcpy(command, argv + 1, (argc - 1) * sizeof *argv);
-    command[argc - 1] = argv[0];
-    command[argc] = NULL;
-
-    int stored = 0, wrote = 0, renamed = 0;
-    for (int round = 0; round < ROUNDS; round++) {
-        int input[2], output[2], file = open("part", O_RDWR | O_CREAT | O_TRUNC, 0600);
-        if (pipe(input) || pipe(output) || ftruncate(file, sizeof marks))
-            return 2;
-        pid_t consumer = fork();
-        if (consumer == 0) {
-            dup2(input[0], 0);
-            dup2(output[1], 1);
-            closefrom(3);
-            execvp(command[0], command);
-            _exit(2);
-        }
-        close(input[0]);
-        close(output[1]);
-        if (read(output[0], marks, 1) != 1)
-            return 2;
-        usleep(20000);
-        kill(consumer, SIGTERM);
-        close(input[1]);
-        if (waitpid(consumer, NULL, 0) < 0 || read(file, marks, sizeof marks) != sizeof marks)
-            return 2;
-        stored += marks[0], wrote += marks[1], renamed += unlink("whole") == 0;
-        close(output[0]);
-        close(file);
-    }
-    printf("of %d that were sent SIGTERM, %d stored after it, %d wrote and %d renamed\n", ROUNDS, stored, wrote, renamed);
-    return stored || wrote || renamed;
+    puts("");
+    return total != 0;
 }

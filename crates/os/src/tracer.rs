@@ -125,6 +125,13 @@ impl Tracer {
         }
     }
 
+    /// The same for several. Among few tracees, it is quicker to ask first whether any has something to report.
+    pub fn collect_signals(&self, tids: impl Iterator<Item = i32>) {
+        if self.tracees.borrow().len() > FEW_TRACEES || peek(None).is_some() {
+            tids.for_each(|tid| self.collect_signal(tid));
+        }
+    }
+
     /// Collects what every tracee has to report.
     pub fn collect_all(&self) {
         while self.collect_one(None) {}

@@ -32,6 +32,19 @@ const SETS_MODES: Test =
 /// `getrandom` looks out for signals only in longer requests.
 const WHOLE_RANDOM_BYTES: u64 = 256;
 
+/// The calls that change a file or a name, other than transfers and opens. None may overtake a fatal signal.
+#[rustfmt::skip]
+const FILE_CHANGES: &[u32] = &[
+    __NR_pwrite64, __NR_pwritev, __NR_truncate, __NR_ftruncate, __NR_fallocate,
+    __NR_creat, __NR_mkdir, __NR_mkdirat, __NR_mknod, __NR_mknodat,
+    __NR_link, __NR_linkat, __NR_symlink, __NR_symlinkat,
+    __NR_rename, __NR_renameat, __NR_renameat2, __NR_unlink, __NR_unlinkat, __NR_rmdir,
+    __NR_chmod, __NR_fchmod, __NR_fchmodat, __NR_fchmodat2, __NR_chown, __NR_fchown, __NR_lchown, __NR_fchownat,
+    __NR_utime, __NR_utimes, __NR_futimesat, __NR_utimensat,
+    __NR_setxattr, __NR_lsetxattr, __NR_fsetxattr, __NR_setxattrat,
+    __NR_removexattr, __NR_lremovexattr, __NR_fremovexattr, __NR_removexattrat,
+];
+
 /// Calls from the `stub` pass, since the keeper sees a deputy's results anyway.
 pub fn threaded(watched: Transfers, stub: Range<u64>) -> Vec<Instruction> {
     compile(ALLOW, |nr| {
@@ -41,7 +54,7 @@ pub fn threaded(watched: Transfers, stub: Range<u64>) -> Vec<Instruction> {
             false => widening,
         };
         let decision = match nr {
-            _ if ends_threads(nr.into()) || nr == __NR_openat2 => TRACE,
+            _ if ends_threads(nr.into()) || FILE_CHANGES.contains(&nr) || nr == __NR_openat2 => TRACE,
             _ if nr == __NR_open => Decision::when(has!(1: O_DIRECTORY, O_PATH), ALLOW, TRACE),
             _ if nr == __NR_openat => Decision::when(has!(2: O_DIRECTORY, O_PATH), ALLOW, TRACE),
             _ => transfer(nr, watched).unwrap_or(widening),
@@ -72,9 +85,11 @@ pub fn ends_threads(nr: u64) -> bool {
     [__NR_exit_group, __NR_execve, __NR_execveat].contains(&(nr as u32))
 }
 
-/// Whether the call is one of those shown that send bytes.
+/// Whether the call is one of those shown that send bytes or may change a file.
 pub fn is_output(nr: u64) -> bool {
-    [__NR_write, __NR_writev, __NR_pwritev2, __NR_sendto, __NR_sendmsg, __NR_sendmmsg].contains(&(nr as u32))
+    const WRITES: &[u32] = &[__NR_write, __NR_writev, __NR_pwritev2, __NR_sendto, __NR_sendmsg, __NR_sendmmsg];
+    const COPIES: &[u32] = &[__NR_sendfile, __NR_splice, __NR_copy_file_range];
+    is_open(nr) || [WRITES, COPIES, FILE_CHANGES].iter().any(|calls| calls.contains(&(nr as u32)))
 }
 
 pub fn is_transfer(nr: u64) -> bool {

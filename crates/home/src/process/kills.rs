@@ -80,25 +80,24 @@ fn accepts(status: &Fields, signal: i32) -> bool {
 }
 
 /// For a native thread that is entering a call afresh: whether `overdue_signal` may find one that was sent to the whole process.
-/// This reads one thread's status rather than all.
+/// This is asked at every write, so it reads no status unless some signal is queued.
 pub fn has_untaken_signal(job: &Job, threads: &Threads, tid: Pid) -> bool {
-    let is_native = |thread: &Thread| thread.slot.is_none() && thread.resumed.is_none() && threads.has_rivals(thread);
-    if !threads.get(&tid).is_some_and(is_native) {
-        return false;
-    }
+    let is_native = |thread: &&Thread| thread.slot.is_none() && thread.resumed.is_none() && threads.has_rivals(thread);
+    let Some(caller) = threads.get(&tid).filter(is_native) else { return false };
     let has_fatal = |status: Fields| {
         let pending = status.number("ShdPnd", 16);
         (1..=64).any(|signal| pending & signal_bit(signal) != 0 && Action::of(&status, signal) == Action::Terminate)
     };
     // In this order, since a signal that leaves the queue meanwhile has stopped its thread by the time that it is seen gone.
-    Fields::of(tid.0, "status").is_ok_and(has_fatal)
-        || threads.values().filter(|thread| thread.tracee.tid() != tid.0).any(|thread| {
-            job.tracer.collect_signal(thread.tracee.tid());
-            thread.tracee.signal_in_hand().or(thread.fatal_signal).is_some()
-        })
+    if caller.tracee.has_shared_signal().unwrap_or(true) && Fields::of(tid.0, "status").is_ok_and(has_fatal) {
+        return true;
+    }
+    let others = || threads.values().filter(|thread| thread.tracee.tid() != tid.0);
+    job.tracer.collect_signals(others().map(|thread| thread.tracee.tid()));
+    others().any(|thread| thread.tracee.signal_in_hand().or(thread.fatal_signal).is_some())
 }
 
-/// For a thread that is about to write or to end the others, by an exit or an exec, or that has forked: a signal that natively would have ended them all by now.
+/// For a thread that is about to write, to change a file or to end the others, by an exit or an exec, or that has forked: a signal that natively would have ended them all by now.
 pub fn overdue_signal(job: &Job, threads: &Threads, tid: Pid, awaited_signals: u64) -> Option<i32> {
     let group = threads.get(&tid).filter(|thread| threads.has_rivals(thread))?.group;
     // In this order, since a signal that leaves a queue meanwhile has stopped its thread by the time that it is seen gone.

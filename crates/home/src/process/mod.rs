@@ -61,6 +61,7 @@ use crate::memory::family::Member;
 use crate::memory::sharing::Sharing;
 use crate::placement::process::Placing;
 use crate::record::{Mail, Record};
+use crate::trace::fuse;
 use crate::trace::views::Views;
 
 struct Process {
@@ -107,6 +108,7 @@ struct Process {
     ctrl_c: CtrlC,
     passing: Vec<Passing>,
     filters: AddedFilters,
+    fuse: fuse::Mounts,
     /// See `await_mappings`.
     next_mappings_look: Instant,
 }
@@ -149,6 +151,7 @@ impl Process {
             ctrl_c: CtrlC::default(),
             passing: Vec::new(),
             filters: AddedFilters::default(),
+            fuse: fuse::Mounts::default(),
             next_mappings_look: Instant::now(),
         }
     }

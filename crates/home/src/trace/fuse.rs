@@ -2,10 +2,27 @@
 //!
 //! Natively only a handled or fatal signal does that. A traced process is also woken by ignored signals and by the keeper.
 
+use std::time::{Duration, Instant};
+
 use roam_os::procfs::{self, Fields, Mount};
 
 /// Every desktop has these mounted, and none of them looks out for interruptions.
 const DEAF_KINDS: [&str; 3] = ["fuse.gvfsd-fuse", "fuse.portal", "fuse.lxcfs"];
+
+const FRESH: Duration = Duration::from_secs(1);
+
+/// The answer of the latest look at one process's mounts, and when that was. A look costs more than a stop.
+#[derive(Default)]
+pub struct Mounts(Option<(bool, Instant)>);
+
+impl Mounts {
+    /// Whether the thread's process may have such a file.
+    pub fn is_mounted(&mut self, tid: i32) -> bool {
+        let look = || procfs::mounts(tid).map_or(true, |mut mounts| mounts.any(|mount| is_interruptible(&mount)));
+        self.0.take_if(|(_, looked)| looked.elapsed() >= FRESH);
+        self.0.get_or_insert_with(|| (look(), Instant::now())).0
+    }
+}
 
 fn is_interruptible(mount: &Mount) -> bool {
     matches!(mount.kind.split('.').next(), Some("fuse" | "fuseblk")) && !DEAF_KINDS.contains(&mount.kind.as_str())

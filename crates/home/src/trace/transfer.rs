@@ -119,6 +119,19 @@ impl<'a> Transfer<'a> {
         self.rest(done).is_some() && self.waits_for_all(done)
     }
 
+    /// Whether it is a small write that no wake-up can cut short, so that its exit need not be seen. `has_fuse` says whether
+    /// a file may have a server that would be told of one.
+    pub fn is_whole(self, has_fuse: impl FnOnce() -> bool) -> bool {
+        let is_small = self.nr == SYS_write && self.args[2] <= libc::PIPE_BUF as u64;
+        match is_small.then(|| self.file()) {
+            Some(Ok(file)) if kind_of(file).is_file() => !has_fuse(),
+            Some(Ok(file)) if kind_of(file).is_char_device() => file.stx_rdev_major == MEMORY_DEVICES,
+            // One to an eventfd or its like, which has no type.
+            Some(Ok(file)) => kind_of(file) == FileType::Unknown,
+            _ => false,
+        }
+    }
+
     /// A call that transfers the rest of the buffer in which byte `done` lies.
     pub fn rest(self, done: u64) -> Option<Self> {
         if let Some(rest) = self.rest_of_last_message(done) {

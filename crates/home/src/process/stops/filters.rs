@@ -7,7 +7,6 @@
 
 use std::io;
 
-use roam_abi::cpu::PAGE;
 use roam_abi::filter::{self, Instruction, Transfers};
 use roam_image::script::call_at;
 use roam_os::clock::monotonic_ns;
@@ -222,7 +221,8 @@ impl Process {
         }
         let thread = self.threads.at(tid)?;
         thread.needs_exit_stop |= is_threaded && filter::is_open(nr);
-        if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() {
+        let mut is_whole = || Transfer::new(&thread.tracee, nr, *args).is_whole(|| self.fuse.is_mounted(tid.0));
+        if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() && !is_whole() {
             (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
             let call = (!self.filters.is_barred).then(|| Transfer::new(&thread.tracee, nr, *args));
             thread.written_file = call.and_then(|call| WrittenFile::of(call, thread.group));
@@ -356,22 +356,22 @@ impl Process {
 
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 
-/// Puts a filter on every thread of a process, which may have no stub. It passes through a page of its own, since the other threads
+/// Puts a filter on every thread of a process, which may have no stub. It passes through pages of its own, since the other threads
 /// are running and this one's stack may be tiny.
 async fn wear(thread: &Tracee, filter: &[Instruction]) -> anyhow::Result<()> {
     anyhow::ensure!(thread.registers()?.is_64_bit(), "it is a 32-bit program");
     let site = deputy::call_site(thread)?;
     roam_image::thread::abort_sequence(thread, thread.rseq()?)?;
     let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-    let page = call_at(thread, site, libc::SYS_mmap, [0, PAGE, protection as u64, flags as u64, u64::MAX, 0]).await?;
+    let len = (size_of::<libc::sock_fprog>() + size_of_val(filter)) as u64;
+    let page = call_at(thread, site, libc::SYS_mmap, [0, len, protection as u64, flags as u64, u64::MAX, 0]).await?;
     let header = [filter.len() as u64, page + size_of::<libc::sock_fprog>() as u64];
     let words: Vec<_> = header.into_iter().chain(filter.iter().map(Instruction::word)).collect();
-    anyhow::ensure!(size_of_val(&words[..]) as u64 <= PAGE, "the filter is longer than a page");
     let flags =
         libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
     thread.write_words(page, &words)?;
     let worn =
         call_at(thread, site, libc::SYS_seccomp, [libc::SECCOMP_SET_MODE_FILTER.into(), flags, page, 0, 0, 0]).await;
-    call_at(thread, site, libc::SYS_munmap, [page, PAGE, 0, 0, 0, 0]).await?;
+    call_at(thread, site, libc::SYS_munmap, [page, len, 0, 0, 0, 0]).await?;
     Ok(worn.map(drop)?)
 }

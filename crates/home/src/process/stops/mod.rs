@@ -263,13 +263,23 @@ impl Process {
         self.note_for_baseline(tid, nr, &args);
         self.handle_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
-        let is_served = |(arg, if_written): (usize, bool)| fuse::info_of(tid.0, args[arg] as i32, if_written).is_some();
-        // Only a walk of its path would tell whether such a call reaches a server, and that could wait for one.
-        let may_be_served = filter::changes_names(nr, &args) || nr == libc::SYS_close_range as u64;
-        if is_native && (may_be_served || filter::stored_argument(nr).is_some_and(is_served)) {
+        if is_native && self.may_be_given_up(tid, nr, &args) {
             return self.shield_call(tid, registers);
         }
         self.proceed(tid, 0)
+    }
+
+    /// Whether the call cannot be made twice, and may reach a server that would give it up at a wake-up.
+    fn may_be_given_up(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> bool {
+        match filter::stored_argument(nr) {
+            Some((arg, if_written)) => {
+                self.fuse.is_mounted(tid.0) && fuse::info_of(tid.0, args[arg] as i32, if_written).is_some()
+            }
+            // Only a walk of its path would tell whether such a call reaches a server, and that could wait for one.
+            None => {
+                (filter::changes_names(nr, args) || nr == libc::SYS_close_range as u64) && self.fuse.is_mounted(tid.0)
+            }
+        }
     }
 
     /// Keeps the process at home until the end of a wait that no move may interrupt.
