@@ -8,7 +8,7 @@ then moved, if an ignored signal woke the thread, or if the write was [cut to sa
 An interrupted call is made again, and so looks the number up again. By then the kernel has let go of the file.
 
 ## Fix
-The keeper has a duplicate of the pipe or the stream socket for as long as such a write lasts (`home/src/trace/written_file.rs`). It takes that when a threaded process at home enters the write,
+The keeper has a duplicate of the pipe or the stream socket for as long as such a write lasts (`home/src/trace/kept_file.rs`). It takes that when a threaded process at home enters the write,
 when a deputy is about to close the descriptor, or when the thread is parked in the call. When the call is resumed, the thread is put into `pause` instead,
 and the keeper writes the rest from the thread's memory, without ever waiting in the write. The thread's result is what the keeper had written when it woke, so handlers, SIGPIPE, further moves and cut writes need no rules of their own.
 On a Unix socket the keeper names the thread's process as the sender, since the reader would otherwise be told that root had written.

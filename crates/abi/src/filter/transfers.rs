@@ -3,7 +3,7 @@
 //! Which reads a wake-up can cut short depends on their descriptors, and a filter cannot see those. So there are two filters,
 //! and a process wears the second as soon as it may have a descriptor that needs it. A third is for long reads.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use libc::{MSG_DONTWAIT, MSG_WAITALL, SOL_SOCKET};
 use linux_raw_sys::general::*;
@@ -32,6 +32,10 @@ const SETS_MODES: Test =
 /// `getrandom` looks out for signals only in longer requests.
 const WHOLE_RANDOM_BYTES: u64 = 256;
 
+/// A `close` stops only for descriptors below this, the usual limit. Filters are inherited, and some programs begin by closing
+/// every number up to their own limit, which can be a million.
+pub const WATCHED_CLOSES: u64 = 1024;
+
 /// The calls that change a file or a name, other than transfers and opens. None may overtake a fatal signal.
 #[rustfmt::skip]
 const FILE_CHANGES: &[u32] = &[
@@ -55,6 +59,8 @@ pub fn threaded(watched: Transfers, stub: Range<u64>) -> Vec<Instruction> {
         };
         let decision = match nr {
             _ if ends_threads(nr.into()) || FILE_CHANGES.contains(&nr) || nr == __NR_openat2 => TRACE,
+            _ if nr == __NR_close => Decision::at_least(0, WATCHED_CLOSES, ALLOW, TRACE),
+            _ if [__NR_dup2, __NR_dup3, __NR_close_range].contains(&nr) => TRACE,
             _ if nr == __NR_open => Decision::when(has!(1: O_DIRECTORY, O_PATH), ALLOW, TRACE),
             _ if nr == __NR_openat => Decision::when(has!(2: O_DIRECTORY, O_PATH), ALLOW, TRACE),
             _ => transfer(nr, watched).unwrap_or(widening),
@@ -78,6 +84,17 @@ pub fn long_reads(stub: Range<u64>) -> Vec<Instruction> {
 /// Whether the call gives a descriptor of which only its result tells what has to be watched.
 pub fn is_open(nr: u64) -> bool {
     [__NR_open, __NR_openat, __NR_openat2].contains(&(nr as u32))
+}
+
+/// The descriptors that the call closes, or gives to another file, for all of its process's threads.
+pub fn closed_descriptors(nr: u64, args: &[u64; 6]) -> Option<RangeInclusive<u32>> {
+    let [first, second, flags, ..] = args.map(|arg| arg as u32);
+    match nr as i64 {
+        libc::SYS_close => Some(first..=first),
+        libc::SYS_dup2 | libc::SYS_dup3 => Some(second..=second),
+        libc::SYS_close_range if flags == 0 => Some(first..=second),
+        _ => None,
+    }
 }
 
 /// Whether the call ends the process's other threads, and so would do away with a fatal signal that one of them has taken.

@@ -339,7 +339,14 @@ impl Loan {
             _ if spare::shows_own(packet) || spare::shows_any(packet) => true,
             libc::SYS_sendfile | libc::SYS_splice => self.reads_views,
             _ if affected == Affected::None => false,
-            _ if self.threads.iter().any(|thread| thread.slot.write_to(affected).is_some()) => true,
+            _ if self
+                .threads
+                .iter()
+                .filter_map(|it| it.slot.plain_transfer())
+                .any(|it| affected.covers(it.descriptor)) =>
+            {
+                true
+            }
             _ => affected == Affected::All || self.is_writing(),
         };
         (!is_special && self.threads[at].slot.is_small(packet) && packet.is_well_formed()).then_some(affected)

@@ -19,10 +19,11 @@ use roam_stub::layout::{SCRATCH, SCRATCH_STRIDE, USUAL_SCRATCH_BYTES};
 use tokio::time::Instant;
 
 use super::budget::Room;
-use super::duplicate::{Affected, WrittenDescriptors};
+use super::duplicate::WrittenDescriptors;
 use super::kept_writes::KeptWrite;
 use super::mailbox::Mailbox;
 use crate::trace::interrupted::SavedCall;
+use crate::trace::transfer::PlainTransfer;
 
 /// Scratch memory starts with two stacks, each with room for one signal frame: see `process::serving::signals`.
 const STACK_BYTES: u64 = 16 << 10;
@@ -136,10 +137,12 @@ impl Slot {
         self.posted.is_none() && self.waiting.is_none() && self.saved_call.is_none()
     }
 
-    /// Its call, if that is a write to one of these descriptors.
-    pub fn write_to(&self, affected: Affected) -> Option<&PostedCall> {
-        let is_write = |nr| matches!(nr as i64, libc::SYS_write | libc::SYS_writev | libc::SYS_sendto);
-        self.posted.as_ref().filter(|call| is_write(call.packet.nr()) && affected.covers(call.args[0] as i32))
+    /// The one that is in hand, or that the body is to make again.
+    pub fn plain_transfer(&self) -> Option<PlainTransfer> {
+        match &self.posted {
+            Some(call) => PlainTransfer::of(call.packet.nr(), &call.args),
+            None => self.saved_call.as_ref()?.plain(),
+        }
     }
 
     /// Its call will not be made, or not be answered.

@@ -180,7 +180,7 @@ impl Process {
         self.go_on_catching_up()?;
         self.review_brief_wake();
         self.go_on_with_ctrl_c()?;
-        self.threads.drop_written_files();
+        self.threads.drop_kept_files();
         if let Some((tid, status)) = self.threads.next_status() {
             self.on_status(tid, status).await
         } else if let Some(signal) = self.fatal_signal.take() {

@@ -17,13 +17,13 @@ use roam_protocol::usage::Usage;
 use roam_stub::code;
 
 use super::kills::Kill;
-use crate::calls::duplicate::Affected;
 use crate::calls::slot::{Progress, Review, Slot};
 use crate::trace::call_tracing::CallTracing;
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
+use crate::trace::kept_file::KeptFile;
+use crate::trace::servers;
 use crate::trace::substitution::Substitution;
-use crate::trace::transfer::Transfer;
-use crate::trace::written_file::WrittenFile;
+use crate::trace::transfer::{PlainTransfer, Transfer};
 
 /// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
 /// they must not wait until the child has a core.
@@ -61,8 +61,8 @@ pub struct Thread {
     /// The same once it is back in.
     pub resumed: Option<Resumed>,
     pub entry: Entry,
-    /// Set while it is in a write whose descriptor another thread may close. The reader gets no end of file until this is dropped.
-    pub written_file: Option<Rc<WrittenFile>>,
+    /// Set while it is in a transfer whose descriptor another thread may close. The other end sees no close until this is dropped.
+    pub kept_file: Option<Rc<KeptFile>>,
     /// Its call asks for CPU time, so the answer needs correcting.
     pub asks_usage: bool,
     /// The flags that it gave to the `mmap` that it is in, if the keeper has changed them.
@@ -166,20 +166,11 @@ impl Threads {
         self.get(&tid).is_none_or(|thread| thread.tracee.is_dying()) || self.values().any(takes_over)
     }
 
-    /// For a deputy that is about to close these descriptors.
-    pub fn keep_written_files(&mut self, affected: Affected) {
-        for thread in self.values_mut().filter(|thread| thread.written_file.is_none()) {
-            let call = thread.slot.as_ref().and_then(|slot| slot.write_to(affected));
-            let call = call.map(|call| Transfer::new(&thread.tracee, call.packet.nr(), call.args));
-            thread.written_file = call.and_then(|call| WrittenFile::of(call, thread.group));
-        }
-    }
-
-    /// Lets go of those of a deputy's writes that have been answered or withdrawn.
-    pub fn drop_written_files(&mut self) {
-        for thread in self.values_mut().filter(|thread| thread.written_file.is_some() && !thread.is_in_call()) {
+    /// Lets go of the files of a deputy's calls that have been answered or withdrawn.
+    pub fn drop_kept_files(&mut self) {
+        for thread in self.values_mut().filter(|thread| thread.kept_file.is_some() && !thread.is_in_call()) {
             if thread.slot.as_ref().is_some_and(|slot| slot.posted.is_none()) {
-                thread.written_file = None;
+                thread.kept_file = None;
             }
         }
     }
@@ -206,7 +197,7 @@ impl Thread {
             interrupted: None,
             resumed: None,
             entry: Entry::default(),
-            written_file: None,
+            kept_file: None,
             asks_usage: false,
             given_flags: None,
             needs_exit_stop: false,
@@ -244,7 +235,7 @@ impl Thread {
 
     /// The call that it has been taken out of, if it has stopped with these registers.
     pub fn interruption(&self, registers: &Registers, entry: Entry) -> Option<Interrupted> {
-        Interrupted::of(&self.tracee, registers, entry, self.written_file.as_deref())
+        Interrupted::of(&self.tracee, registers, entry, self.kept_file.as_deref())
     }
 
     /// Takes a thread that has trapped out of whatever call it was in, and notes what that call owes it.
@@ -262,20 +253,35 @@ impl Thread {
             self.interrupted = interrupted;
         }
         if self.interrupted.is_none() && self.slot.is_none() {
-            (self.entry.began_ns, self.written_file) = (None, None);
+            (self.entry.began_ns, self.kept_file) = (None, None);
         }
         (self.state, self.tracing.wider_mask) = (State::Parked, None);
         Ok(())
     }
 
     /// For a parked thread that has rivals. If it has been taken out of a write, one of them may close the descriptor next.
-    pub fn keep_written_file(&mut self) -> io::Result<()> {
-        if self.interrupted.is_some() && self.written_file.is_none() {
-            let registers = self.tracee.registers()?;
-            self.written_file =
-                WrittenFile::of(Transfer::new(&self.tracee, registers.rax, registers.args()), self.group);
+    pub fn keep_written_file(&mut self) {
+        let write = self.interrupted.and_then(|interrupted| interrupted.plain).filter(|call| !call.is_read);
+        if let Some(write) = write.filter(|_| self.kept_file.is_none()) {
+            self.kept_file = KeptFile::of(&self.tracee, self.group, write);
         }
-        Ok(())
+    }
+
+    /// The one that it is in, or is to go back into.
+    pub fn plain_transfer(&self) -> Option<PlainTransfer> {
+        match (&self.slot, &self.resumed, &self.interrupted) {
+            (Some(slot), ..) => slot.plain_transfer(),
+            (None, Some(resumed), _) => resumed.plain(),
+            (None, None, Some(interrupted)) => interrupted.plain,
+            _ => servers::blocked_call_with_arguments(&self.tracee).and_then(|(nr, args)| PlainTransfer::of(nr, &args)),
+        }
+    }
+
+    /// A native thread has stopped in a call that it has begun afresh.
+    pub fn drop_kept_file(&mut self) {
+        if self.slot.is_none() && self.resumed.is_none() {
+            self.kept_file = None;
+        }
     }
 
     /// For a thread that is entering again the call whose exit it was wound back from.
@@ -290,7 +296,8 @@ impl Thread {
         let registers = self.tracee.registers()?;
         self.entry.note(&self.tracee, registers.orig_rax, &registers.args());
         self.entry.deadline_ns = interrupted.deadline_ns.or(self.entry.deadline_ns);
-        self.resumed = Some(interrupted.enter(&self.tracee, flood, self.written_file.clone())?);
+        self.kept_file.take_if(|file| !file.is_for(Transfer::new(&self.tracee, registers.orig_rax, registers.args())));
+        self.resumed = Some(interrupted.enter(&self.tracee, flood, self.kept_file.clone())?);
         Ok(())
     }
 
@@ -329,6 +336,7 @@ impl Thread {
 
     /// A thread is entering a call afresh.
     pub fn note_entry(&mut self, is_always_traced: bool) {
+        self.drop_kept_file();
         // Unless the exit is seen too, this time would be taken for that of a later call.
         if (is_always_traced || self.tracing.traces_calls()) && self.slot.is_none() {
             self.entry.began_ns = Some(monotonic_ns());

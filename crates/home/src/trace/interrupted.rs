@@ -16,9 +16,9 @@ use roam_os::procfs::{CoreTimes, Fields};
 use roam_os::tracee::Tracee;
 
 use super::control::{Control, OUTCOME};
+use super::kept_file::{KeptFile, Relay};
 use super::spare_memory::Borrowed;
-use super::transfer::Transfer;
-use super::written_file::{Relay, WrittenFile};
+use super::transfer::{PlainTransfer, Transfer};
 
 const NS_PER_S: u64 = 1_000_000_000;
 const NS_PER_MS: u64 = 1_000_000;
@@ -37,6 +37,7 @@ pub struct Interrupted {
     pub expiry_ns: Option<u64>,
     /// Of its control buffer.
     pub control_used: u64,
+    pub plain: Option<PlainTransfer>,
 }
 
 /// What is known of the time at which a thread entered its call.
@@ -187,16 +188,17 @@ fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
 }
 
 impl Interrupted {
-    /// The call that a stopped thread has been taken out of, if any. `file` is the one that it was writing to.
-    pub fn of(thread: &Tracee, registers: &Registers, entry: Entry, file: Option<&WrittenFile>) -> Option<Self> {
+    /// The call that a stopped thread has been taken out of, if any. `file` is the one that is kept for it.
+    pub fn of(thread: &Tracee, registers: &Registers, entry: Entry, file: Option<&KeptFile>) -> Option<Self> {
         let (nr, args, result) = (registers.call()?, registers.args(), registers.result());
         let transfer = Transfer::new(thread, nr, args);
+        let (file, plain) = (file.filter(|file| file.is_for(transfer)), transfer.plain());
         let expiry_ns =
             |done| Some(entry.began_ns.filter(|_| file.is_none())?.saturating_add(transfer.timeout_ns(done)?));
         if result > 0 {
             let done = result as u64;
             let is_short = || match file.filter(|file| !file.is_refused()) {
-                Some(file) => transfer.rest(done).is_some() && !file.has_error(),
+                Some(file) => transfer.plain_write().is_some() && transfer.rest(done).is_some() && !file.has_error(),
                 None => transfer.is_short(done),
             };
             // A 32-bit program's numbers mean other calls.
@@ -205,6 +207,7 @@ impl Interrupted {
                 done,
                 expiry_ns: expiry_ns(done),
                 control_used: Control::of(thread, nr, &args).map_or(0, |control| control.len),
+                plain,
             });
         }
         // Only an interruption makes a sleep find out that it has nowhere to put the time left.
@@ -217,7 +220,7 @@ impl Interrupted {
                 Form::Millis | Form::Timespec | Form::RingOptions => entry.deadline_ns,
                 Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
             });
-            Self { deadline_ns, expiry_ns: expiry_ns(0), ..Self::default() }
+            Self { deadline_ns, expiry_ns: expiry_ns(0), plain, ..Self::default() }
         })
     }
 
@@ -262,7 +265,7 @@ impl Interrupted {
     }
 
     /// Changes the call that the thread is entering into what is left of it, which the signals in `flood` will not wake.
-    pub fn enter(self, thread: &Tracee, flood: u64, file: Option<Rc<WrittenFile>>) -> io::Result<Resumed> {
+    pub fn enter(self, thread: &Tracee, flood: u64, file: Option<Rc<KeptFile>>) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
         let (done, expiry_ns, borrowed) = (self.done, self.expiry_ns, Borrowed::default());
@@ -330,13 +333,17 @@ fn block_in_call(
 }
 
 impl Resumed {
-    /// For a thread that is leaving the call. If the keeper has written in its place, that becomes its result.
-    /// Returns how many bytes those were.
+    pub fn plain(&self) -> Option<PlainTransfer> {
+        PlainTransfer::of(self.nr, &self.args)
+    }
+
+    /// For a thread that is leaving the call. If the keeper has made that in its place, this gives it the result.
+    /// Returns how many bytes the keeper has written.
     pub fn finish_relay(&mut self, thread: &Tracee, raise_sigpipe: impl FnOnce() -> io::Result<()>) -> io::Result<u64> {
         let Some(relay) = self.relay.take() else { return Ok(0) };
-        let result = relay.finish(raise_sigpipe)?;
+        let (is_write, result) = (relay.is_write(), relay.finish(thread, raise_sigpipe)?);
         thread.set_registers(Registers { orig_rax: self.nr, rax: result as u64, ..thread.registers()? })?;
-        Ok(result.max(0) as u64)
+        Ok(if is_write { result.max(0) as u64 } else { 0 })
     }
 
     /// For a thread that is leaving the call. A terminal's timeout starts again with each byte.
@@ -396,6 +403,10 @@ impl SavedCall {
 
     pub fn of_cut_write(done: u64) -> Self {
         Self { interrupted: Interrupted { done, ..Interrupted::default() }, received: Vec::new(), is_cut_write: true }
+    }
+
+    pub fn plain(&self) -> Option<PlainTransfer> {
+        self.interrupted.plain
     }
 
     /// To a thread that is about to make the call.

@@ -94,6 +94,16 @@ fn blocked_call(thread: &Tracee) -> Option<i64> {
     own_text(thread, "syscall")?.split(' ').next()?.parse().ok()
 }
 
+/// The same with its arguments. Most threads show those without any privilege, which is quicker.
+pub fn blocked_call_with_arguments(thread: &Tracee) -> Option<(u64, [u64; 6])> {
+    let text = procfs::read(thread.tid(), "syscall").ok().or_else(|| own_text(thread, "syscall"))?;
+    let mut words = text.split_ascii_whitespace();
+    let nr = words.next()?.parse().ok()?;
+    let args: Option<Vec<_>> =
+        words.take(6).map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect();
+    Some((nr, args?.try_into().ok()?))
+}
+
 fn own_text(thread: &Tracee, name: &str) -> Option<String> {
     String::from_utf8(thread.task().ok()?.read_as_itself(name, 4096).ok()?).ok()
 }

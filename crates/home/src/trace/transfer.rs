@@ -14,7 +14,7 @@ use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_rea
 use libc::{SYS_pwrite64, SYS_pwritev};
 use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
 use roam_abi::cpu::{PAGE, words_of};
-use roam_abi::filter::Transfers;
+use roam_abi::filter::{Transfers, WATCHED_CLOSES};
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::Tracee;
 use roam_protocol::marshal::MAX_SIZE;
@@ -45,6 +45,28 @@ pub struct Transfer<'a> {
     pub thread: &'a Tracee,
     pub nr: i64,
     pub args: [u64; 6],
+}
+
+/// A call that reads or writes nothing but bytes, and that the keeper could therefore make in a thread's place.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PlainTransfer {
+    pub descriptor: i32,
+    pub is_read: bool,
+}
+
+impl PlainTransfer {
+    /// As far as its arguments tell.
+    pub fn of(nr: u64, args: &[u64; 6]) -> Option<Self> {
+        let (descriptor, flags, address) = (args[0] as i32, args[3] as i32, args[4]);
+        let is_read = match nr as i64 {
+            SYS_read | SYS_readv => true,
+            SYS_recvfrom if flags & !libc::MSG_NOSIGNAL == 0 && address == 0 => true,
+            SYS_write | SYS_writev => false,
+            SYS_sendto if flags & !(libc::MSG_NOSIGNAL | libc::MSG_MORE) == 0 => false,
+            _ => return None,
+        };
+        Some(Self { descriptor, is_read })
+    }
 }
 
 /// A part of the thread's memory that a call writes to.
@@ -125,6 +147,8 @@ impl<'a> Transfer<'a> {
         let is_small = self.nr == SYS_write && self.args[2] <= libc::PIPE_BUF as u64;
         match is_small.then(|| self.file()) {
             Some(Ok(file)) if kind_of(file).is_file() => !has_fuse(),
+            // If it has to wait for room, the keeper hears of its descriptor's close in time.
+            Some(Ok(file)) if kind_of(file).is_fifo() => self.args[0] < WATCHED_CLOSES,
             Some(Ok(file)) if kind_of(file).is_char_device() => file.stx_rdev_major == MEMORY_DEVICES,
             // One to an eventfd or its like, which has no type.
             Some(Ok(file)) => kind_of(file) == FileType::Unknown,
@@ -225,6 +249,16 @@ impl<'a> Transfer<'a> {
         self
     }
 
+    /// Whether its descriptor is of a pipe or a socket, and lets calls wait.
+    pub fn may_block(self) -> bool {
+        self.file().map(kind_of).is_ok_and(|kind| kind.is_fifo() || kind.is_socket()) && self.is_blocking()
+    }
+
+    fn is_blocking(self) -> bool {
+        let info = Fields::of(self.thread.tid(), &format!("fdinfo/{}", self.args[0] as i32));
+        info.is_ok_and(|info| info.number("flags", 8) as i32 & libc::O_NONBLOCK == 0)
+    }
+
     /// The most that the call can read without waiting for a writer. A pipe or a socket holds little, and counts as empty.
     pub fn bytes_at_hand(self) -> u64 {
         match self.nr {
@@ -252,16 +286,18 @@ impl<'a> Transfer<'a> {
     /// Whether it writes plain bytes to a pipe or a stream, and waits for the reader however long that takes.
     pub fn is_patient_write(self) -> bool {
         let is_stream = |socket| sockopt::socket_type(socket) == Ok(SocketType::STREAM);
-        self.is_plain_write()
+        self.plain_write().is_some()
             && (self.file().is_ok_and(|file| kind_of(file).is_fifo()) || self.socket().is_some_and(is_stream))
             && self.socket_timeout_ns().is_none()
             && self.waits_for_all(0)
     }
 
-    /// Whether it writes nothing but bytes, as far as its arguments tell.
-    pub fn is_plain_write(self) -> bool {
-        matches!(self.nr, SYS_write | SYS_writev | SYS_sendto)
-            && self.flags() & !(libc::MSG_NOSIGNAL | libc::MSG_MORE) == 0
+    pub fn plain(self) -> Option<PlainTransfer> {
+        PlainTransfer::of(self.nr as u64, &self.args)
+    }
+
+    pub fn plain_write(self) -> Option<PlainTransfer> {
+        self.plain().filter(|call| !call.is_read)
     }
 
     /// The most that `received` can be.
@@ -417,11 +453,7 @@ impl<'a> Transfer<'a> {
     /// Whether this transfer, left alone, returns only when it is complete. The cheap tests come first.
     fn waits_for_all(self, done: u64) -> bool {
         let (tid, descriptor, flags) = (self.thread.tid(), self.args[0] as i32, self.flags());
-        let blocks = || {
-            let info = || Fields::of(tid, &format!("fdinfo/{descriptor}"));
-            flags & libc::MSG_DONTWAIT == 0
-                && info().is_ok_and(|info| info.number("flags", 8) as i32 & libc::O_NONBLOCK == 0)
-        };
+        let blocks = || flags & libc::MSG_DONTWAIT == 0 && self.is_blocking();
         let sound_socket = || self.socket().filter(|socket| blocks() && !has_error(socket));
         let is_stream = |socket| sockopt::socket_type(socket) == Ok(SocketType::STREAM);
         match self.nr {

@@ -30,7 +30,7 @@ impl Process {
             && !self.placing.shuffles_at_calls()
             && self.record.inbox.borrow().is_empty()
             && self.threads.values().all(|thread| thread.slot.is_some() && !thread.is_parked())
-            && self.threads.values().all(|thread| thread.written_file.is_none());
+            && self.threads.values().all(|thread| thread.kept_file.is_none());
         let change_count = self.job.files.watches.change_count().filter(|_| is_quiet)?;
         let (segment, since_ns) = (self.deputy.as_ref()?.segment.clone(), monotonic_ns());
         let threads = self.threads.iter_mut().filter_map(|(tid, it)| Some(LentThread::new(*tid, it.slot.take()?)));

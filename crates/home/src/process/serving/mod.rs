@@ -84,6 +84,7 @@ impl Process {
             }
             Request::CannotShare(reason) => self.stop_sharing(reason),
             Request::Packet(packet) if is_free && slot.has_room_for(&packet) => {
+                self.before_close(tid, packet.nr(), packet.args()).await;
                 self.post(tid, call.sequence, packet)?
             }
             _ => {
@@ -135,6 +136,7 @@ impl Process {
         if precedes_repeat && self.await_repeat(tid, sequence, &packet)? {
             return Ok(());
         }
+        self.before_close(tid, packet.nr(), packet.args()).await;
         self.post(tid, sequence, packet)
     }
 
@@ -147,10 +149,7 @@ impl Process {
         }
         // So that a close is the last one if it would be natively.
         self.close_duplicates(Affected::by(&packet));
-        self.threads.drop_written_files();
-        if matches!(packet.nr() as i64, libc::SYS_close | libc::SYS_dup2 | libc::SYS_dup3 | libc::SYS_close_range) {
-            self.threads.keep_written_files(Affected::by(&packet));
-        }
+        self.threads.drop_kept_files();
         let (thread, nr) = (self.threads.at(tid)?, packet.nr());
         let slot = thread.slot.as_mut().context("no slot")?;
         let began_ns = roam_os::clock::monotonic_ns();
@@ -220,7 +219,7 @@ impl Process {
         let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
         let PostedCall { sequence, packet, args, .. } = slot.posted.take().context("no call in hand")?;
         let _room = slot.room.take();
-        self.thread(tid)?.written_file = None;
+        self.thread(tid)?.kept_file = None;
         tracing::trace!(%tid, call = table::name(packet.nr()), result);
         let result = match self.amend_call(tid, packet.nr(), args, result).await {
             Ok(result) => result,

@@ -19,10 +19,10 @@ use crate::process::Process;
 use crate::process::moving::deputy;
 use crate::process::thread::{TerminalRead, Thread};
 use crate::record::Mail;
+use crate::trace::kept_file::KeptFile;
 use crate::trace::terminal::RawRead;
 use crate::trace::transfer::{AtRisk, Transfer};
 use crate::trace::views::{is_read, shows_counters};
-use crate::trace::written_file::WrittenFile;
 use crate::trace::{details, signalfd};
 
 /// The descriptors that are looked at in all of a job's processes together, which takes about half a second, and the least in each.
@@ -224,8 +224,8 @@ impl Process {
         let mut is_whole = || Transfer::new(&thread.tracee, nr, *args).is_whole(|| self.fuse.is_mounted(tid.0));
         if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() && !is_whole() {
             (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
-            let call = (!self.filters.is_barred).then(|| Transfer::new(&thread.tracee, nr, *args));
-            thread.written_file = call.and_then(|call| WrittenFile::of(call, thread.group));
+            let write = Transfer::new(&thread.tracee, nr, *args).plain_write().filter(|_| !self.filters.is_barred);
+            thread.kept_file = write.and_then(|write| KeptFile::of(&thread.tracee, thread.group, write));
         }
         let is_raw_read = is_threaded && Transfer::new(&thread.tracee, nr, *args).is_raw_read();
         thread.terminal_read = is_raw_read.then_some(TerminalRead::Undisturbed);

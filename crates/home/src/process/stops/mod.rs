@@ -4,6 +4,7 @@ pub mod accounting;
 mod allocations;
 pub mod baseline;
 pub mod catching_up;
+mod closes;
 mod cpu_deadlines;
 mod cpus;
 pub mod filters;
@@ -75,6 +76,8 @@ impl Process {
         }
         if matches!(status, Status::Trap | Status::GroupStop | Status::Signal(_)) {
             self.thread(tid)?.reopen_call(has_rivals)?;
+        } else if matches!(status, Status::Seccomp | Status::Birth) {
+            self.thread(tid)?.drop_kept_file();
         }
         let thread = &self.threads[&tid];
         let is_leaving = thread.slot.is_none() && self.halting;
@@ -88,7 +91,7 @@ impl Process {
                 self.note_last_call(tid)?;
                 self.thread(tid)?.park()?;
                 if has_rivals && self.filters.allow_keepers_calls() {
-                    self.thread(tid)?.keep_written_file()?;
+                    self.thread(tid)?.keep_written_file();
                 }
                 self.release(tid).await
             }
@@ -140,7 +143,7 @@ impl Process {
         let tracee = thread.tracee.clone();
         let is_asleep = thread.interruption(&tracee.registers()?, Entry::default()).is_some();
         if !is_asleep && !thread.is_in_call() {
-            thread.written_file = None;
+            thread.kept_file = None;
         }
         let disposition = Disposition::of(&tracee, signal)?;
         if self.put_aside(tid, disposition.action, is_asleep)? {
@@ -252,6 +255,7 @@ impl Process {
         } else if is_native {
             self.stay_for_zero(tid, nr, &args).await?;
             self.collect_children(tid, nr, &args);
+            self.before_close(tid, nr, &args).await;
             self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
@@ -392,7 +396,7 @@ impl Process {
         thread.entry.timed_bytes = interrupted.map_or(0, |_| done_before);
         thread.tracing.wider_mask = interrupted.and(wider_mask);
         match interrupted {
-            None if thread.slot.is_none() => (thread.entry.began_ns, thread.written_file) = (None, None),
+            None if thread.slot.is_none() => (thread.entry.began_ns, thread.kept_file) = (None, None),
             Some(interrupted) if !must_park => {
                 if interrupted.explains(&registers) {
                     thread.tracing.rewind(&tracee, registers, interrupted)?;

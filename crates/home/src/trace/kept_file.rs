@@ -1,12 +1,12 @@
-//! The pipe or socket to which a thread is writing, in case another thread closes the descriptor meanwhile.
+//! The pipe or socket that a thread is reading or writing, in case another thread closes the descriptor meanwhile.
 //!
 //! Natively the call keeps its file. One that is made again looks the number up again, and may find nothing or another file. No look
-//! beforehand can rule that out while other threads run. So the keeper has a duplicate until the call ends, and writes the rest
-//! itself. The thread sleeps in `pause` meanwhile, and takes its signals as it would in the call.
+//! beforehand can rule that out while other threads run. So the keeper has a duplicate until the call ends, and makes the rest
+//! of the call itself. The thread sleeps in `pause` meanwhile, and takes its signals as it would in the call.
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, IoSlice, Write};
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::ops::Deref;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
@@ -20,11 +20,12 @@ use roam_protocol::Pid;
 use rustix::fs::{FileType, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use rustix::net::sockopt::{self, Timeout};
-use rustix::net::{AddressFamily, SendFlags, SocketType};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType};
+use rustix::pipe::SpliceFlags;
 use tokio::io::unix::AsyncFd;
 use tokio::task::AbortHandle;
 
-use super::transfer::{Transfer, has_error};
+use super::transfer::{PlainTransfer, Transfer, has_error};
 
 /// What a pipe holds.
 const CHUNK_BYTES: u64 = 64 << 10;
@@ -36,10 +37,11 @@ const SHUTDOWN_POLL: Duration = Duration::from_millis(250);
 /// Enough for a thread to start and make a close that does not wait.
 const CLOSE_PATIENCE: Duration = Duration::from_millis(20);
 
-pub struct WrittenFile {
+pub struct KeptFile {
     file: Duplicate,
     kind: Kind,
-    /// The keeper cannot write to it, so the call has to go by the number after all.
+    call: PlainTransfer,
+    /// The keeper cannot use it, so the call has to go by the number after all.
     is_refused: Cell<bool>,
 }
 
@@ -53,11 +55,22 @@ enum Kind {
     InternetSocket,
 }
 
-/// The keeper's writing of the rest of the call. It ends with this.
+/// The keeper's making of the rest of the call. It ends with this.
 pub struct Relay {
     task: AbortHandle,
-    outcome: Rc<Outcome>,
-    raises_sigpipe: bool,
+    work: Work,
+}
+
+enum Work {
+    Write {
+        outcome: Rc<Outcome>,
+        raises_sigpipe: bool,
+    },
+    /// The task only waits for bytes. They are taken once the thread has stopped, so none is ever left in the keeper's hands.
+    Read {
+        file: Rc<KeptFile>,
+        pieces: Vec<(u64, u64)>,
+    },
 }
 
 #[derive(Default)]
@@ -66,10 +79,10 @@ struct Outcome {
     errno: Cell<Option<i32>>,
 }
 
-impl WrittenFile {
-    /// `None` unless the call writes plain bytes, and waits for its reader however long that takes.
-    pub fn of(call: Transfer, group: Pid) -> Option<Rc<Self>> {
-        let (number, thread) = (call.args[0] as i32, call.is_plain_write().then_some(call.thread)?);
+impl KeptFile {
+    /// `None` unless the call waits for the other end however long that takes.
+    pub fn of(thread: &Tracee, group: Pid, call: PlainTransfer) -> Option<Rc<Self>> {
+        let number = call.descriptor;
         let kind = FileType::from_raw_mode(thread.task().ok()?.descriptor_status(number).ok()?.stx_mode.into());
         // No other kind is borrowed, since closing it could wait for a server.
         (kind.is_fifo() || kind.is_socket()).then_some(())?;
@@ -77,12 +90,13 @@ impl WrittenFile {
         let duplicate = Duplicate(Some(borrow(thread.tid()).or_else(|_| borrow(group.0)).ok()?));
         let file = &*duplicate;
         let flags = rustix::fs::fcntl_getfl(file).ok()?;
-        (flags.intersects(OFlags::RWMODE) && !flags.contains(OFlags::NONBLOCK)).then_some(())?;
+        let (wrong_mode, timeout) =
+            if call.is_read { (OFlags::WRONLY, Timeout::Recv) } else { (OFlags::RDONLY, Timeout::Send) };
+        (flags & OFlags::RWMODE != wrong_mode && !flags.contains(OFlags::NONBLOCK)).then_some(())?;
         // The number may have changed hands since the look.
         let is_pipe = FileType::from_raw_mode(task::cached_status(file, "").ok()?.stx_mode.into()).is_fifo();
         let is_patient_stream = || {
-            sockopt::socket_type(file) == Ok(SocketType::STREAM)
-                && sockopt::socket_timeout(file, Timeout::Send) == Ok(None)
+            sockopt::socket_type(file) == Ok(SocketType::STREAM) && sockopt::socket_timeout(file, timeout) == Ok(None)
         };
         let kind = match (!is_pipe && is_patient_stream()).then(|| sockopt::socket_domain(file)) {
             None if is_pipe => Kind::Pipe,
@@ -90,7 +104,11 @@ impl WrittenFile {
             Some(Ok(AddressFamily::INET | AddressFamily::INET6)) => Kind::InternetSocket,
             _ => return None,
         };
-        Some(Rc::new(Self { file: duplicate, kind, is_refused: false.into() }))
+        Some(Rc::new(Self { file: duplicate, kind, call, is_refused: false.into() }))
+    }
+
+    pub fn is_for(&self, call: Transfer) -> bool {
+        call.plain() == Some(self.call)
     }
 
     pub fn is_refused(&self) -> bool {
@@ -102,10 +120,13 @@ impl WrittenFile {
         self.kind != Kind::Pipe && has_error(&self.file)
     }
 
-    /// Begins to write the call's bytes from `done` on. The thread is interrupted when that has ended.
+    /// Begins to transfer the call's bytes from `done` on. The thread is interrupted when that has ended.
     pub fn relay(self: Rc<Self>, call: Transfer, done: u64) -> Option<Relay> {
         let [_, _, _, flags, ..] = call.rest(done).filter(|_| !self.is_refused())?.args;
         let pieces = call.pieces_after(done);
+        if self.call.is_read {
+            return Some(self.relay_read(call.thread.clone(), pieces));
+        }
         let raises_sigpipe = match self.kind {
             Kind::Pipe => true,
             Kind::InternetSocket => done == 0 && flags as i32 & libc::MSG_NOSIGNAL == 0,
@@ -122,7 +143,69 @@ impl WrittenFile {
             // One that has just died has a status to say so.
             let _ = thread.interrupt();
         });
-        Some(Relay { task: task.abort_handle(), outcome, raises_sigpipe })
+        Some(Relay { task: task.abort_handle(), work: Work::Write { outcome, raises_sigpipe } })
+    }
+
+    fn relay_read(self: Rc<Self>, thread: Tracee, mut pieces: Vec<(u64, u64)>) -> Relay {
+        let mut room = CHUNK_BYTES;
+        pieces.retain_mut(|(_, len)| {
+            *len = room.min(*len);
+            room -= *len;
+            *len > 0
+        });
+        let work = Work::Read { file: self.clone(), pieces: pieces.clone() };
+        let task = tokio::task::spawn_local(async move {
+            let awaited = async { roam_os::watch(self.file.try_clone()?)?.readable().await.map(drop) };
+            self.is_refused.set(awaited.await.is_err());
+            for (start, len) in pieces {
+                thread.fault_in(start, len).await;
+            }
+            // One that has just died has a status to say so.
+            let _ = thread.interrupt();
+        });
+        Relay { task: task.abort_handle(), work }
+    }
+
+    /// For a thread that is stopped. Returns what its read would have.
+    fn read_into(&self, thread: &Tracee, pieces: &[(u64, u64)]) -> i64 {
+        let bytes = match self.read_at_once(pieces.iter().map(|(_, len)| *len as usize).sum()) {
+            Ok(bytes) => bytes,
+            Err(error) => {
+                let errno = Errno::from_io_error(&error).unwrap_or(Errno::IO);
+                self.is_refused.set(self.is_refused() || REFUSALS.contains(&errno));
+                return -if errno == Errno::AGAIN || self.is_refused() {
+                    ERESTARTSYS
+                } else {
+                    errno.raw_os_error().into()
+                };
+            }
+        };
+        let mut left = &bytes[..];
+        let is_stored = pieces.iter().all(|&(start, len)| {
+            let part = left.split_off(..left.len().min(len as usize)).unwrap_or_default();
+            part.is_empty() || thread.write(start, part).is_ok()
+        });
+        if is_stored { bytes.len() as i64 } else { -i64::from(libc::EFAULT) }
+    }
+
+    fn read_at_once(&self, most: usize) -> io::Result<Vec<u8>> {
+        let (file, mut bytes) = (&*self.file, vec![0; most]);
+        let read = match self.kind {
+            Kind::Pipe => {
+                rustix::io::preadv2(file, &mut [IoSliceMut::new(&mut bytes)], u64::MAX, ReadWriteFlags::NOWAIT)
+            }
+            _ => rustix::net::recv(file, &mut bytes[..], RecvFlags::DONTWAIT).map(|(len, _)| len),
+        };
+        // A named pipe, or any before Linux 6.4.
+        if read == Err(Errno::OPNOTSUPP) && self.kind == Kind::Pipe {
+            let (mut reader, writer) = io::pipe()?;
+            let len = rustix::pipe::splice(file, None, writer, None, most, SpliceFlags::NONBLOCK)?;
+            bytes.truncate(len);
+            reader.read_exact(&mut bytes)?;
+        } else {
+            bytes.truncate(read?);
+        }
+        Ok(bytes)
     }
 
     async fn write_all(
@@ -242,10 +325,18 @@ impl Drop for Duplicate {
 }
 
 impl Relay {
-    /// For the thread as it leaves its `pause`. Returns what a write of that rest would have.
-    pub fn finish(self, raise_sigpipe: impl FnOnce() -> io::Result<()>) -> io::Result<i64> {
-        match (self.outcome.bytes.get(), self.outcome.errno.get()) {
-            (0, Some(libc::EPIPE)) if self.raises_sigpipe => raise_sigpipe().map(|()| -i64::from(libc::EPIPE)),
+    pub fn is_write(&self) -> bool {
+        matches!(self.work, Work::Write { .. })
+    }
+
+    /// For the thread as it leaves its `pause`. Returns what a transfer of that rest would have.
+    pub fn finish(self, thread: &Tracee, raise_sigpipe: impl FnOnce() -> io::Result<()>) -> io::Result<i64> {
+        let (outcome, raises_sigpipe) = match &self.work {
+            Work::Read { file, pieces } => return Ok(file.read_into(thread, pieces)),
+            Work::Write { outcome, raises_sigpipe } => (outcome, *raises_sigpipe),
+        };
+        match (outcome.bytes.get(), outcome.errno.get()) {
+            (0, Some(libc::EPIPE)) if raises_sigpipe => raise_sigpipe().map(|()| -i64::from(libc::EPIPE)),
             (0, errno) => Ok(-errno.map_or(ERESTARTSYS, i64::from)),
             (bytes, _) => Ok(bytes as i64),
         }
