@@ -11,6 +11,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "asleep.h"
+
 enum { PIPE, NAMED_PIPE, SOCKET, KINDS };
 enum { BYTES, WRITER_GONE, HANDLER, ENDINGS };
 enum { REPLACE, CLOSE, CLOSE_RANGE, WAYS };
@@ -30,31 +32,11 @@ static void *transfer(void *call) {
     return (void *)(result < 0 ? -errno : result);
 }
 
-static int is_asleep_in(long call) {
-    char path[64];
-    long seen = -1;
-    sprintf(path, "/proc/self/task/%d/syscall", waiter_tid);
-    FILE *file = fopen(path, "r");
-    int is_read = file && fscanf(file, "%ld", &seen) == 1;
-    if (file) fclose(file);
-    return is_read && seen == call;
-}
-
-// A thread that its tracer has stopped at the entry of a call shows that call too.
-static int is_sleeping(void) {
-    char path[64], state = 0;
-    sprintf(path, "/proc/self/task/%d/stat", waiter_tid);
-    FILE *file = fopen(path, "r");
-    int is_read = file && fscanf(file, "%*d %*s %c", &state) == 1;
-    if (file) fclose(file);
-    return is_read && state == 'S';
-}
-
 static pthread_t disturb(long call, int descriptor, int way) {
     pthread_t waiter;
     waiter_tid = 0;
     if (pthread_create(&waiter, NULL, transfer, (void *)call)) _exit(2);
-    while (!is_asleep_in(call) || !is_sleeping()) usleep(1000);
+    while (!is_asleep_in(waiter_tid, call)) usleep(1000);
     if (way == REPLACE) dup2(other[call == SYS_write], descriptor);
     else if (way == CLOSE) close(descriptor);
     else syscall(SYS_close_range, descriptor, descriptor, 0);
