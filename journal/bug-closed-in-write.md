@@ -8,8 +8,8 @@ then moved, if an ignored signal woke the thread, or if the write was [cut to sa
 An interrupted call is made again, and so looks the number up again. By then the kernel has let go of the file.
 
 ## Fix
-The keeper has a duplicate of the pipe or the stream socket for as long as such a write lasts (`home/src/trace/kept_file.rs`). It takes that when a threaded process at home enters the write,
-when a deputy is about to close the descriptor, or when the thread is parked in the call. When the call is resumed, the thread is put into `pause` instead,
+The keeper has a duplicate of the pipe or the stream socket for as long as such a write lasts (`home/src/trace/kept_file.rs`). It takes that when a threaded process at home enters a write that may go in parts,
+when a thread is [about to close the descriptor](bug-closed-in-read.md), or when the thread is parked in the call. When the call is resumed, the thread is put into `pause` instead,
 and the keeper writes the rest from the thread's memory, without ever waiting in the write. The thread's result is what the keeper had written when it woke, so handlers, SIGPIPE, further moves and cut writes need no rules of their own.
 On a Unix socket the keeper names the thread's process as the sender, since the reader would otherwise be told that root had written.
 
@@ -25,9 +25,9 @@ A watched write of a threaded process at home takes a look at its descriptor, an
 and its `/proc/PID/syscall` shows `pause`. While a deputy's write has such a duplicate, that process's calls all go through the tracing thread.
 
 ## What is left
-Other calls still look their descriptors up again: reads, `sendmsg`, and writes to a terminal or a socket with a timeout.
+Other calls still look their descriptors up again: `sendmsg`, and writes to a terminal or a socket with a timeout.
 So does any write of a process with a seccomp filter of its own, and one to another user's pipe that has a name, or on Linux before 6.4.
-`tests/cases/closed-in-read` shows [that](bug-closed-in-read.md).
+Plain reads [have since been mended](bug-closed-in-read.md).
 
 If a resumed write to a pipe meets a hole in its buffer, it sends and counts the bytes up to the hole. Linux leaves out the last part of a page.
 

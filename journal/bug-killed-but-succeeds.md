@@ -12,7 +12,7 @@ A threaded process stops at those calls ([its filter](bug-resized-window.md)), a
 that is pending, or that a thread has stopped for, or has been resumed with. If there is one, the call is not made, and the process is dealt that signal.
 No thread has to be stopped for the look, so an exit never waits for a disk.
 
-**Still open:** until then the other threads run on, and their other calls take effect, [except for writes](bug-killed-but-writes.md). Linux has no way to make the signal instant for a traced process
+**Still open:** until then the other threads run on, and their other calls take effect, except for [writes](bug-killed-but-writes.md) and [those that change files](bug-killed-but-renames.md). Linux has no way to make the signal instant for a traced process
 (`complete_signal` tests `p->ptrace`), and the keeper cannot hear of it before the woken thread has stopped. Only a stop at every call of every threaded process would hide that.
 
 ## Test

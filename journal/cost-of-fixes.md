@@ -90,10 +90,22 @@ whether it is gone. In the last run of `8e8a01f` the virtual machine's cores wai
 ## Protocol
 The protocol's digest has changed, so a node with these fixes exchanges no work with one without. The upgrade waits for a node's jobs to end, as any such upgrade does.
 
+## A threaded process at home
+Microseconds for one call, in a lab node with three cores on a busy virtual machine: the range of four runs of 5,000 calls, with 2 and with 21 threads. A bare ptrace stop takes 60 µs there.
+The descendants of such a process take one stop for each of these calls.
+
+| call | at `a224000` | since | for |
+|---|---|---|---|
+| a small write to a file | 180 to 245 | 76 to 123 | [killed-but-writes](bug-killed-but-writes.md#cost) |
+| a small write to a pipe | 173 to 247 | 82 to 103 | the same |
+| `pwrite` | 1 | 70 to 78 | [killed-but-renames](bug-killed-but-renames.md) |
+| `rename` | 2 | 65 to 94 | the same |
+| `open` and `close` | 204 to 245 | 242 to 298 | [closed-in-read](bug-closed-in-read.md) |
+
 ## The fixes from `6753109` to `8e8a01f`
 These come on top of the costs above. The four workloads compute for the most part, and away from home, so they say little about them.
 
-**Measured** by itself was one cost, on a busy machine: a small write of a threaded process at home took **205 µs instead of 0.4** ([killed-but-writes](bug-killed-but-writes.md)).
+**Measured** by itself was one cost, on a busy machine: a small write of a threaded process at home took **205 µs instead of 0.4** ([killed-but-writes](bug-killed-but-writes.md)). It has [since fallen to 80 µs](#a-threaded-process-at-home).
 **The rest were not timed for this list.** They are the larger ones that the bugs' files name, and a stop takes some 60 µs.
 
 | what | cost | for |
