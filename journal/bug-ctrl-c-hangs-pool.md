@@ -71,11 +71,16 @@ A body that is held is now let go for the delay, or it could not compute.
 | without roam | 0 of 48 |
 | before | 3 of 96 |
 | after | 0 of 162 |
+| after, with the case's own tasks | 0 of 51 |
+| after, with tasks that also use a shared `Value` and an array | 0 of 59 |
+| without roam, with tasks a thousand times shorter | 13 of 26 |
 
 `tests/cases/ctrl-c-on-slow-host` shows the first way for certain, by pausing the host. The answer to a ping has a further field, so the protocol has changed.
 A body that gets less than 2 ms of CPU time in a second still takes the signal where it is.
 
-The third way is Python's own: a waiter that is woken just as the signal comes takes the lock and dies with it. It needs a contended lock, which this job natively does not have, since its workers seldom finish a task together.
+The third way is Python's own: a waiter that is woken just as the signal comes takes the lock and dies with it. It needs a contended lock. With short tasks there is one natively,
+as the last row shows. With long tasks only roam's slower accesses make one, so a rare hang remains possible where natively there would be none. No case can tell the two apart, since a waiter
+that is put in that position hangs the pool without roam too.
 
 ### Attacks on the stop
 One and three threads added to a shared counter, copied to shared memory and took a semaphore, under `--on` and `--shuffle`, each with and without `--recover`, and once through the crash of their host.

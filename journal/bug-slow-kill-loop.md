@@ -18,6 +18,17 @@ For a signal that would kill it:
 `tests/cases/slow-kill-loop`. It keeps its mark: in three runs of ten, one script of the sixty did not end well. Other work shared the lab's cores in those runs.
 The cause has not been traced. One candidate is a guest that other work keeps from its core for over 0.9 s, after which it no longer counts as behind.
 
+### A search for the cause, which failed
+With each signal's way logged, no script died in 104 rounds: with two to four labs on the same four cores, beside bursts of other work and steady work, with the signals after 1.1 to 3 s, and with a wrapper
+that execs. The case itself passed three times in three. The mark stays, since nothing that would explain the earlier failures is known to have changed.
+
+Reading showed three more ways in which a process stops counting as behind too soon. None was seen to kill one, so none was changed:
+- one that is let go at home, and then moved before it has its handler, does not come back to catch up;
+- a second hold, at an exec, replaces the time that the first one owed;
+- 10 ms of CPU time between two loads ends its catching up. Python needs up to 5 ms, and perhaps twice that on a machine whose other cores are busy.
+
+Scripts that compute for 60 ms before they set their handler did die, 35 to 56 of the 60 with three labs on four cores, as that last rule would have it. They were not run natively under that load.
+
 ## Cost
 A process that is killed within 100 ms of CPU time after a hold first computes for another 10 ms, or loads for up to 0.9 s.
 
