@@ -5,6 +5,61 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
+## At a224000
+Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 399 faults, 3,447 processes, 2,495 moves seen. The last column names rows of the list.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 8000 small | 20 | 200 | 241 | 25 | 0 | 52% | nothing |
+| 8000 small `--recover` | 22 | 180 | 166 | 2 | 7 | 52% | nothing |
+| 8001 large | 12 | 124 | 13 | 11 | 0 | 52% | nothing |
+| 8001 large `--recover` | 12 | 63 | 23 | 2 | 2 | 56% | nothing |
+| 8002 brisk | 97 | 290 | 356 | 104 | 0 | 69% | nothing |
+| 8002 brisk `--recover` | 98 | 154 | 499 | 28 | 67 | 66% | nothing |
+| 8003 tight | 11 | 60 | 37 | 10 | 0 | 59% | nothing |
+| 8003 tight `--recover` | 13 | 51 | 40 | 0 | 7 | 57% | nothing |
+| 8004 mixed | 18 | 220 | 52 | 23 | 0 | 50% | nothing |
+| 8004 mixed `--recover` | 21 | 190 | 84 | 0 | 14 | 55% | nothing |
+| 8005 calm | 3 | 42 | 15 | 0 | 0 | 85% | nothing |
+| 8005 calm `--recover` | 3 | 43 | 9 | 0 | 0 | 89% | nothing |
+| 8006 crowd | 27 | 675 | 405 | 51 | 0 | 70% | nothing |
+| 8006 crowd `--recover` | 26 | 572 | 512 | 9 | 81 | 70% | P11 |
+| 8007 packed | 8 | 310 | 22 | 20 | 0 | 68% | nothing |
+| 8007 packed `--recover` | 8 | 273 | 21 | 0 | 2 | 67% | nothing |
+
+`commands`: all 32 held.
+
+In 8006 `--recover` a handler ran 3.7 s after its signal was sent, behind a backlog of others. That is **new and open:** [queued-in-crowd](bug-queued-in-crowd.md).
+
+Four further packed seeds were run once each, to look for [the kills on a packed home](bug-packed-home-kills.md). They do not count in the list.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 8015 packed `--recover` | 8 | 224 | 29 | 0 | 3 | 78% | nothing |
+| 8023 packed `--recover` | 14 | 222 | 33 | 0 | 2 | 70% | nothing |
+| 8031 packed `--recover` | 13 | 218 | 41 | 0 | 5 | 63% | nothing |
+| 8039 packed `--recover` | 13 | 209 | 30 | 0 | 4 | 70% | nothing |
+
+Three rows that had never been tried in full were tried once each.
+
+| row | trial |
+|---|---|
+| B18 | one job forked 2,000 processes, 20 of 800 MB and the rest of 50 MB, on eight nodes of 1,500 MB. Two hosts crashed meanwhile. Three processes there ended by SIGPWR, and 1,997 ended rightly and wrote their line once, in 88 s with 1,740 moves. Larger clusters were not tried |
+| M2 | with a script in place of logind, and no other host, guests stopped 10 s after the owner came to the keyboard and were back 7 s after he left. A larger reserve took them from 602 to 301 MB in 4 s. All ended rightly |
+| C1 | **broken** twice. Some 330 calls were each made up to 1,200 times, with random descriptors, numbers and pointers, good and bad: 392,000 calls, natively and under `--on`. For half of them the memory was compared too, and they were also made under `--recover`. Most failed, as they were meant to. Calls whose results name or depend on PIDs, times, inodes or devices differed and could not be judged, and `landlock_restrict_self` showed the documented `no_new_privs`. That left [label-size](bug-label-size.md), which is mended, and [empty-signal-stack](bug-empty-signal-stack.md), which is open |
+
+**Real programs.** 34 scripts were run on three nodes, and their output compared with a native run's: R's `parallel` and profiler; Python's pools, asyncio, shared memory, SQLite, joblib, h5py, pandas, Dask and a Jupyter kernel;
+Fortran, C++ with LTO, gprof, gcov and valgrind; MPI, Java, Node.js, Perl, Ruby, LuaJIT, Go, SBCL and Erlang; git, CMake, rsync, archives and GNU parallel; tmux, job control, `timeout` and `ulimit`; user namespaces; and rebuilding a program while it runs.
+
+| mode | scripts | result |
+|---|---|---|
+| ordinary placement, `--on`, `--shuffle 40` | 34 | none differed. Four had flaws of their own at first, and so lack a valid run in some of these modes. One was stopped after 70 s under `--shuffle`, while its `sort` was still starting compressors |
+| `--recover --on` | 24 | none differed. One was stopped after 70 s, while it profiled three million Python calls: [each reading of the clock is a call](../docs/recovery.md#what-it-costs) |
+| `--confine` | 24 | two differed as documented: `tar` named `nobody` as the owner of root's files, and a header outside the folders was not found |
+| `--recover --shuffle 1500`, with a host crashing every 10 s | 14 | none differed; 40 processes were recovered, and none was lost |
+
+SBCL, Erlang, and the programs in user namespaces computed almost wholly at home, so they say little.
+
 ## At 6753109
 Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 383 faults, 2,912 processes, 2,850 moves seen. The last column names rows of the list.
 

@@ -9,6 +9,7 @@ use super::words::*;
 use crate::shape::Written::{ChildInfo, IfPositive, WithChild};
 
 const QUERY: u32 = u32::MAX;
+const NO_FLAGS: u32 = 0;
 const KCMP_EPOLL_TFD: u32 = 7;
 const ID: Arg = overwrites::<u32>();
 const CAP_HEADER: Arg = updates::<__user_cap_header_struct>();
@@ -116,7 +117,11 @@ calls! {
     444 landlock_create_ruleset => deputy(&[In(extensible(1)), Int, Int]),
     445 landlock_add_rule => home("builds a sandbox"),
     446 landlock_restrict_self => pin("puts the process in a sandbox"),
-    459 lsm_get_self_attr => deputy(&[Int, Update(int_at(2)), updates::<u32>(), Int]),
+    // With `LSM_FLAG_SINGLE` the kernel reads a header from the buffer, however small that is said to be.
+    459 lsm_get_self_attr => cases! {
+        is!(3: NO_FLAGS) => deputy(&[Int, Update(int_at(2)), updates::<u32>(), Int]),
+        else home("asks one security module for the process's label"),
+    },
     460 lsm_set_self_attr => pin("changes the process's security label"),
 }
 

@@ -1,0 +1,15 @@
+# A signal stack of all zeros is refused after a move
+
+## How it showed
+In [a sweep of all calls with odd arguments](outside-check.md#at-a224000), `sigaltstack` with an address, a size and flags of 0 succeeded natively, and gave ENOMEM away.
+
+## Cause
+Linux returns early if the new stack equals the stored one, and otherwise refuses a size of 0. A thread without a signal stack has stored flags of either 0 or `SS_DISABLE`, as its ancestors left them, since an exec keeps them.
+It is shown `SS_DISABLE` in both cases, so that is what a move captures and sets.
+
+## Why it is open
+No fix was written. Only an exec can take a thread from `SS_DISABLE` back to zeros, so no call could restore them in a deputy or in a body that is forked from another.
+A program cannot rely on either answer: natively it gets ENOMEM too if a thread other than the first has started one of its ancestors.
+
+## Test
+`tests/cases/empty-signal-stack`, which is expected to fail.
