@@ -23,6 +23,12 @@ and each worker's share of the libraries counts in full. The two workers with a 
 Letting first starts take as much as they leave spare removed that stop, but then the 10 s ran out first: four runs of five hung. With 20 s as well, four of four hung, and those were not traced. All of these had two cores for three nodes, and native runs of 14 to 17 s.
 Neither change was kept. Even the native run used ten of joblib's fourteen tries, so there is little room for any delay.
 
+### A third attempt
+It added to those two changes the one that was left: a worker that is held as it wakes for its last message got its first turn after 20 ms instead of a second. First starts had 30 s, and no memory was kept spare for them.
+Two runs of four hung, against two of five without the change, on four cores. These were not traced, and nothing was kept.
+
+By joblib's code, 24 messages through three places use up seven tries even if every worker is ready, and the other seven cover a first stall of only 127 ms.
+
 ## Test
 `tests/cases/joblib-exit-hangs`. It keeps its mark until it has been repeated often enough.
 
