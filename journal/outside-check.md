@@ -5,6 +5,19 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
+## A part of the check, at 9a5b5b0
+Five runs were made once each, on five cores, while further fixes were landing. The list of promises does not include them.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 8040 small `--recover` | 20 | 256 | 267 | 2 | 13 | 60% | nothing |
+| 8042 brisk `--recover` | 107 | 232 | 498 | 20 | 80 | 69% | nothing |
+| 8043 tight | 15 | 114 | 21 | 10 | 0 | 51% | nothing |
+| 8046 crowd | 19 | 814 | 385 | 177 | 0 | 62% | nothing |
+| 8047 packed `--recover` | 10 | 200 | 27 | 0 | 8 | 66% | nothing |
+
+Thirteen of the scripts below were run again under `--on`, and ten of those with ordinary placement. One differed, only in whether a worker had used 50 ms of CPU time.
+
 ## At a224000
 Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 399 faults, 3,447 processes, 2,495 moves seen. The last column names rows of the list.
 
