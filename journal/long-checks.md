@@ -38,3 +38,20 @@ In that step (`queue_signals` in `random_signals.h`) a thread queues four signal
 Under roam the fourth was still pending when the thread blocked it again, so it was neither lost nor doubled, but late. The step has no race of its own, so the fault is roam's. It has since been [explained and fixed](bug-late-unblocked-signal.md).
 That sequence and the next were run again 53 times at fb53afe and 52 times at 6753109, without a difference.
 `FIRST_SEED=1799163268062163 SEQUENCES=15 make test ONLY=of_threads_leave_the_native_transcript_when_moved_by_the_clock` repeats the batch.
+
+## Random programs at a224000 and e44a10f
+The ten comparisons of `make check-random` ran for 15 minutes at a224000 and for 15½ at e44a10f. Both runs had five cores, which for much of the time also ran builds or other labs.
+**There was no difference from a native run in 17,337 sequences.** Each comparison's seeds count up from the one given.
+
+| program | options | first seed at a224000 | sequences | first seed at e44a10f | sequences |
+|---|---|---|---|---|---|
+| `random_calls` | | 1799170835223121 | 4,600 | 1799173525439240 | 4,600 |
+| `random_calls` | `--on n1` | 1799170835223510 | 1,000 | 1799173525436066 | 1,000 |
+| `random_calls` | `--shuffle 0` | 1799170835228811 | 72 | 1799173525437486 | 84 |
+| `random_threads` | | 1799170835222315 | 1,200 | 1799173525434345 | 1,200 |
+| `random_threads` | `--on n1` | 1799170835220650 | 450 | 1799173525435146 | 480 |
+| `random_threads` | `--shuffle 10` | 1799170835221157 | 210 | 1799173525445025 | 210 |
+| `random_threads` | `--shuffle 0` | 1799170835221534 | 21 | 1799173525442654 | 24 |
+| `random_events` | | 1799170835222531 | 640 | 1799173525438246 | 640 |
+| `random_events` | `--on n1` | 1799170835222682 | 345 | 1799173525435045 | 375 |
+| `random_events` | `--shuffle 0` | 1799170835229258 | 87 | 1799173525437099 | 99 |
