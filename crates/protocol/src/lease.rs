@@ -120,6 +120,11 @@ impl RoundTripTimer {
         self.looked_ns = now_ns;
         self.awake_ns - self.echoed_ns >= Self::LOST_AFTER_NS
     }
+
+    /// A host that is back after a fault answers at once, but may be lost before it has echoed a new token.
+    pub fn is_behind(&self) -> bool {
+        self.awake_ns - self.echoed_ns >= Self::LOST_AFTER_NS / 2
+    }
 }
 
 #[cfg(test)]
@@ -140,6 +145,18 @@ mod tests {
             assert_eq!(lost_ns, RoundTripTimer::LOST_AFTER_NS);
             assert!(!lease.holds(lost_ns - SECOND_NS));
         }
+    }
+
+    #[test]
+    fn a_host_that_is_back_just_before_its_loss_is_behind_until_it_echoes_a_new_token() {
+        let mut round_trips = RoundTripTimer::new(0);
+        for now_ns in (0..RoundTripTimer::LOST_AFTER_NS).step_by(RENEWAL_NS as usize) {
+            assert!(!round_trips.is_lost(now_ns));
+        }
+        round_trips.hear(0);
+        assert!(round_trips.is_behind());
+        round_trips.hear(round_trips.token());
+        assert!(!round_trips.is_behind());
     }
 
     #[test]

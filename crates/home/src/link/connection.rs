@@ -134,6 +134,7 @@ impl Connection {
             tokio::time::sleep(Duration::from_nanos(RENEWAL_NS)).await;
             let now_ns = monotonic_ns();
             let is_lost = self.silence.lock().is_lost(now_ns) | self.round_trips.lock().is_lost(now_ns);
+            self.host.is_behind.store(self.round_trips.lock().is_behind(), Relaxed);
             if is_lost && !Bug::NeverLost.is_planted() {
                 let silence = Duration::from_nanos(LOST_AFTER_NS);
                 return anyhow!("{} has been silent for {silence:?}, so it is down or cut off", self.host.peer.node);
@@ -183,6 +184,7 @@ impl Recipient for Connection {
             ToHome::Renew { asked_ns, token } => {
                 let mut round_trips = self.round_trips.lock();
                 let asked_ns = round_trips.hear(token).then_some(asked_ns);
+                self.host.is_behind.store(round_trips.is_behind(), Relaxed);
                 asked_ns.inspect(|_| note_lease(&self.host));
                 self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
             }

@@ -39,6 +39,8 @@ pub struct Host {
     is_weaker: AtomicBool,
     /// On the monotonic clock. Until then its bodies may be running, even if the link has ended.
     pub(super) stopped_by_ns: AtomicU64,
+    /// See `RoundTripTimer::is_behind`.
+    pub(super) is_behind: AtomicBool,
     /// Those who wait for a sample of a body, by the number of their question.
     lookers: Mutex<HashMap<u64, (Epoch, oneshot::Sender<ProcSample>)>>,
     /// The later images that it keeps, and who waits to hear that it has one.
@@ -79,7 +81,7 @@ impl Host {
         let outbox = Outbox::default();
         let (cache, direct) =
             (CacheClient::new(outbox.clone()).into(), DirectCalls::new(outbox.clone(), changes).into());
-        let (is_weaker, stopped_by_ns, lookers, images, users) = Default::default();
+        let (is_weaker, is_behind, stopped_by_ns, lookers, images, users) = Default::default();
         Self {
             peer,
             outbox,
@@ -91,6 +93,7 @@ impl Host {
             state: watch::Sender::new(State::Dialling),
             is_weaker,
             stopped_by_ns,
+            is_behind,
             lookers,
             images,
             users,
@@ -137,6 +140,11 @@ impl Host {
     /// Whether the last lease that it was granted may still let its bodies run.
     pub fn has_lease(&self) -> bool {
         monotonic_ns() < self.stopped_by_ns.load(Relaxed)
+    }
+
+    /// Whether it is close to being lost, even if it has just been heard.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.load(Relaxed)
     }
 
     pub fn is_in_use(&self) -> bool {

@@ -252,6 +252,9 @@ impl Process {
         let is_signalled = || self.threads.values().any(|thread| thread.is_due_a_signal());
         anyhow::ensure!(!self.placing.is_held_as_newborn() || !is_signalled(), super::urgency::REASON);
         // A host that was lost just after it said so would take a healthy process with it.
+        if let Some(next) = next.as_ref().filter(|next| next.host.is_behind()) {
+            anyhow::bail!("{} does not answer", next.node());
+        }
         next.map_or(Ok(()), |next| self.check_for_failure(next.epoch, &[next.epoch]))?;
         Ok(Some(Event::Verified))
     }
