@@ -23,4 +23,6 @@ With the turns alone, and 2% of a core, two of the five writers were still lost.
 A link carries at most 1 MB for each round trip, which fills a gigabit at up to 8 ms. Where `net.core.rmem_max` is 208 KB, as on older kernels, it is 400 KB and 3 ms. That counts for calls and for files from home. Pages have connections of their own.
 
 ## What remains
-A runner copies a large call's data in one go. With so little CPU time that this takes 7 s, which for the largest call is a few percent of a core, it is silent in fact, and is taken for dead. That is from reading.
+A runner copies a large call's data in one go, on the thread that asks for leases. With so little CPU time that this takes 7 s it is silent in fact, and is taken for dead. `tests/cases/silent-runner` shows that, and is expected to fail.
+After the fix, the 17 jobs still lost at least 11 processes in one run in which their cores also ran a compiler and three other labs. All were on two of the eight hosts. That those runners were in such a copy is an inference.
+A cure would have to copy in pieces, or renew from a thread of its own, which [was decided against](leases.md#what-was-guessed-wrongly). Neither has been tried.

@@ -17,6 +17,9 @@ For any other, an exact fix needs one of these, and none is to be had:
 | give each process at home a spare thread beforehand | a program sees that: `unshare` and `setns` of a user namespace fail, and its last `exit` does not end it |
 | send SIGKILL, and correct what `wait` returns | the parent may be outside the job, as the user's shell is |
 
+The first was also tried in a program of its own, on Linux 7.3, with a tracee in a killable wait and SIGTERM pending. `PTRACE_DETACH` and `PTRACE_SETOPTIONS` both fail there. When the tracer's thread ended, a tracee with `PTRACE_O_EXITKILL`, as all of a keeper's have, died of SIGKILL.
+One without that option went on waiting, even after a second SIGTERM for its thread. So even a job's last process could not be helped by ending the tracing thread.
+
 That leaves a choice between a late end and a wrong status. A server may hang for hours, so there it is SIGKILL. A local disk that takes seconds is usually only busy, and SIGKILL there [was tried and undone](bug-hung-disk-loss.md).
 
 ## Test

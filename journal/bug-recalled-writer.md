@@ -18,6 +18,13 @@ The process is still frozen if the kernel may write to the mapping without a cal
 `tests/cases/recalled-writer`, whose mapping is now also executable and has a written page. `written-during-return` checks that page after a load, a `readv`, an `madvise` and a fork.
 `recalled-large-writer` has written 16 MB, and is expected to fail.
 
+## A failed attempt for large mappings
+A mapping with too many written pages to save was given `PROT_NONE` instead of guards. Its pages then stay in the body, and can be copied while it runs. `recalled-large-writer` passed with that, also with 256 MB written.
+But it gave two wrong answers where the freeze gives none. An `mprotect` across the mapping runs in the body unseen, and the process then read the file's old contents. And `/proc/self/maps` showed the mapping as `---p`.
+A further filter and a corrected view would mend those two, but every other use of a mapping's protection would have to be found as well. A late loss is the lesser evil, so this was dropped.
+
+Saving more in the runner is no cure either. That memory is outside the guests' cgroup, and all of it would travel in the last freeze.
+
 ## Cost
 Up to 8 MB in a runner, and a second filter on a body for each stale mapping.
 

@@ -1,6 +1,6 @@
 # A parent sees its lost children late if its keeper gets little CPU time
 
-There were four causes: keepers that hash files, and on a machine that is short of CPU time as a whole, a starved keeper, a starved parent at home, and one away.
+**Mended in part.** Four causes have been found: keepers that hash files, and on a machine that is short of CPU time as a whole, a starved keeper, a starved parent at home, and one away.
 
 ## How it shows
 `make check-promises` [failed](long-checks.md) the rule `LossSeenInTime`. At 6753109, on six cores, 10 losses were seen late, by up to 3.1 s, where some 2,700 were timed. Each of the four storms had at least one.
@@ -40,6 +40,11 @@ A user's keepers together weigh as much as one runner. With nine times that weig
 A time slice of 0.1 ms for the parent, which nobody but `sched_getattr` would see, brought `overloaded-home` from 13.0 s only to 12.4 s, and to 11.3 s if the children had it too. The parent is short of its share, and not of prompt wake-ups.
 
 A wait cannot do with fewer stops. A filter cannot be taken off, which makes one. The CPU time that the kernel writes has to be corrected, or the argument put back, which makes the other.
+
+## What remains
+`make check-promises` [still fails](long-checks.md) on six cores, with 4 late losses in 3,167 where it had 10. They were late by up to 1.5 s from the fault's start, where it was 3.1 s.
+Each of the three parents was away, had five to ten ended children before it, and took 0.15 to 0.7 s for each, which is several round trips between starved nodes. One came home meanwhile, and reaped its next six in 10 ms.
+So bringing such a parent home at once is the likeliest cure. It has not been tried, and has no case.
 
 ## Test
 `tests/cases/starved-keeper`. Beside eight jobs whose files are being hashed, a parent had not seen its 100 lost children after 14 s. Now it takes 7 s, as without them.

@@ -3,6 +3,14 @@
 `make test` leaves these out. This is every run of them since [the checker's rules were tightened](stricter-checks.md). Each had cores of its own on a machine whose other cores ran other labs.
 None was shortened, except where the table says so.
 
+## At f1a5a4b
+| command | cores | size | result |
+|---|---|---|---|
+| storm 3 alone, before parents that are away were lifted | 6 | 285 faults, 3,189 moves seen | **failed**: one late loss, by 3.2 s |
+| `make check-promises` | 6 | 1,192 faults, 16,635 moves seen, 20,467 processes | **failed**: `LossSeenInTime` broke 0, 0, 2 and 2 times in storms 1 to 4 ([starved-keeper](bug-starved-keeper.md#what-remains)), and `NoFalseDeath` once in storm 3 ([move-before-verdict](bug-move-before-verdict.md)). The balance run was clean |
+
+It has not been run again since that false death was mended.
+
 ## At 6753109
 | command | cores | size | result |
 |---|---|---|---|

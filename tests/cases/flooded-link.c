@@ -8,7 +8,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { WRITERS = 128, WRITTEN_BYTES = 2000000 };
+#ifndef WRITERS
+#define WRITERS 128
+#define WRITTEN_BYTES 2000000
+#endif
+
 static pthread_barrier_t start;
 static char bytes[250 << 20];
 static int zero, reads;
