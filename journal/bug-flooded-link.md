@@ -1,5 +1,7 @@
 # A healthy host was taken for silent while its link was flooded
 
+**Two causes are mended, and [a third](#what-remains) is not.**
+
 ## How it showed
 A dozen or more jobs each wrote 64 MB at a time from eight hosts, on four busy cores. Now and then a keeper said that a host had been silent for 7 s, and its processes there ended by SIGPWR. No node had failed.
 
@@ -24,5 +26,5 @@ A link carries at most 1 MB for each round trip, which fills a gigabit at up to 
 
 ## What remains
 A runner copies a large call's data in one go, on the thread that asks for leases. With so little CPU time that this takes 7 s it is silent in fact, and is taken for dead. `tests/cases/silent-runner` shows that, and is expected to fail.
-After the fix, the 17 jobs still lost at least 11 processes in one run in which their cores also ran a compiler and three other labs. All were on two of the eight hosts. That those runners were in such a copy is an inference.
+**So the workload that first showed this bug still loses processes.** After the fix, its 17 jobs lost 3 on four cores, where they had lost 2: all on one host, within 2 s. They lost at least 11, on two hosts, when their cores also ran a compiler and three other labs. That those runners were in such a copy is an inference.
 A cure would have to copy in pieces, or renew from a thread of its own, which [was decided against](leases.md#what-was-guessed-wrongly). Neither has been tried.

@@ -22,4 +22,4 @@ On a slow network a keeper can use more memory. A fast host still waits until ea
 
 ## Attacks
 Many jobs together [filled their home](bug-slow-calls-of-many-jobs.md), which is mended.
-With a dozen or more jobs that each flood the same links, on four busy cores, some hosts were also taken for silent and their processes lost. With 17 jobs there were 2 such losses before this fix, at least 12 with it, and 2 once it had been mended. That was [another bug](bug-flooded-link.md), which is mended too.
+With a dozen or more jobs that each flood the same links, on four busy cores, some hosts were also taken for silent and their processes lost. With 17 jobs there were 2 such losses before this fix, at least 12 with it, and 2 once it had been mended. That was [another bug](bug-flooded-link.md), which is mended only in part.
