@@ -18,4 +18,8 @@ or makes a large allocation. One that has done neither after 3 s is left to the 
 The keeper reads two small files every 2 ms for such a process, for up to 3 s.
 
 ## What is left
-A program that takes more than 2 MB on its way out is held again, on a full home until there is room. So is one whose other threads go on growing meanwhile. A handler that waits for a command there does not end either.
+A program that takes more than 2 MB on its way out is held again, on a full home until there is room. So is one that needs [more than 0.5 s](bug-growing-sibling.md) while its other threads go on growing. A handler that waits for a command there does not end either.
+
+## Attacks
+A second engineer sent SIGTERM to other programs on a full home. One whose handler calls `exec`, one that stops itself in its handler, one that looks at its flag every 4 MB, and a threaded one that ends at once all ended.
+Threaded ones that need 30 ms to end did not, although they had at `a224000`. [That is mended](bug-growing-sibling.md). This case and `requests-fill-home` fail at `a224000`.

@@ -161,7 +161,7 @@ impl Process {
     pub async fn hold_or_release(&mut self) -> anyhow::Result<()> {
         if !self.is_briefly_awake() {
             self.placing.follow_policy();
-        } else if self.wakes.is_for_handler() {
+        } else if self.wakes.is_for_one_thread() {
             return Ok(());
         }
         self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?;

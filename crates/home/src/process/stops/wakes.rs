@@ -28,6 +28,8 @@ const MOST_REQUESTS: u32 = 3;
 const MOST_BYTES: u64 = 2 << 20;
 /// A handler that takes longer than this may have left by a jump, or be waiting for another thread.
 const LONGEST_HANDLER: Duration = Duration::from_millis(200);
+/// Time for the thread that took a request to save its work, before others can use up the memory. It may be waiting for them.
+const HEAD_START: Duration = Duration::from_millis(500);
 const LONGEST_REQUEST: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(2);
 
@@ -40,11 +42,19 @@ pub struct Wakes {
 
 /// A time in which a process runs although placement holds it.
 struct Brief {
-    /// The only thread that runs, until its handler returns. After a request to end, all do.
-    handler: Option<Pid>,
+    runners: Runners,
     size: Size,
     until: Instant,
     next_look: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Runners {
+    /// Only this thread, until its handler returns.
+    Handler(Pid),
+    /// Only the thread that took a request to end, and then all.
+    Recipient,
+    All,
 }
 
 /// A page that is copied from a relative's shows only as a fault, and a huge page hardly does.
@@ -68,11 +78,11 @@ impl Size {
 
 impl Wakes {
     pub fn follows(&self, tid: Pid) -> bool {
-        self.brief.as_ref().is_some_and(|brief| brief.handler == Some(tid))
+        self.brief.as_ref().is_some_and(|brief| brief.runners == Runners::Handler(tid))
     }
 
-    pub fn is_for_handler(&self) -> bool {
-        self.brief.as_ref().is_some_and(|brief| brief.handler.is_some())
+    pub fn is_for_one_thread(&self) -> bool {
+        self.brief.as_ref().is_some_and(|brief| brief.runners != Runners::All)
     }
 
     pub fn next_look(&self) -> Option<Instant> {
@@ -97,22 +107,32 @@ impl Process {
     pub(super) fn wake_for_handler(&mut self, tid: Pid, signal: i32) {
         let times = self.wakes.count(signal, Instant::now());
         if REQUESTS_TO_END.contains(&signal) && times <= MOST_REQUESTS && self.placing.lacks_memory_at_home() {
-            self.wake_briefly(None, LONGEST_REQUEST);
-            self.record.post(Mail::Holding);
+            let are_others_held =
+                self.threads.len() > 1 && (self.record.is_held_here() || self.wakes.is_for_one_thread());
+            let is_first = are_others_held && self.placing.is_held_on_full_home();
+            self.wake_briefly(if is_first { Runners::Recipient } else { Runners::All });
         } else if self.is_briefly_awake() {
             // The handler runs in the time that an earlier signal has got.
         } else if times > 1 && self.record.is_held_here() && self.placing.is_held_on_full_home() {
-            self.wake_briefly(Some(tid), LONGEST_HANDLER);
+            self.wake_briefly(Runners::Handler(tid));
         } else {
             self.wakes.brief = None;
             self.end_hold();
         }
     }
 
-    fn wake_briefly(&mut self, handler: Option<Pid>, longest: Duration) {
+    fn wake_briefly(&mut self, runners: Runners) {
+        let longest = match runners {
+            Runners::Handler(_) => LONGEST_HANDLER,
+            Runners::Recipient => HEAD_START,
+            Runners::All => LONGEST_REQUEST,
+        };
         let (now, size) = (Instant::now(), Size::of(self.pid).unwrap_or_default());
-        self.wakes.brief = Some(Brief { handler, size, until: now + longest, next_look: now + POLL });
+        self.wakes.brief = Some(Brief { runners, size, until: now + longest, next_look: now + POLL });
         self.record.hold.set(None);
+        if runners == Runners::All {
+            self.record.post(Mail::Holding);
+        }
     }
 
     /// For a thread that is entering a call.
@@ -132,11 +152,14 @@ impl Process {
         // An allocation has it held at once.
         let is_growing =
             self.record.is_held_here() || Size::of(self.pid).is_some_and(|it| it.bytes_since(brief.size) > MOST_BYTES);
-        if !self.placing.lacks_memory_at_home() || is_growing && self.placing.is_held_on_full_home() {
+        let (runners, is_over) = (brief.runners, is_growing || now >= brief.until);
+        if is_over && runners == Runners::Recipient && self.is_briefly_awake() {
+            self.wake_briefly(Runners::All);
+        } else if !self.placing.lacks_memory_at_home() || is_growing && self.placing.is_held_on_full_home() {
             self.wakes.brief = None;
             self.placing.follow_policy();
             self.record.post(Mail::Holding);
-        } else if is_growing || now >= brief.until {
+        } else if is_over {
             self.wakes.brief = None;
             self.end_hold();
         }
