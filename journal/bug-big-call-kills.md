@@ -19,3 +19,6 @@ On such a host the process comes home for the call, also for a read into a large
 
 ## What is left
 Several jobs that make such calls at the same moment count on the same free memory. A replay carries a call that was carried the first time, whatever its own host has free.
+
+## Attacks
+The case fails at `a224000`. A `writev` or `readv` of 200 MB in a hundred pieces goes home too. A guest that is larger than its home was now killed there, for calls that used to work. [That is mended](bug-big-call-small-home.md).

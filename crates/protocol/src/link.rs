@@ -347,6 +347,8 @@ pub enum Outcome {
         tid: Pid,
         epoch: Option<Epoch>,
     },
+    /// Answers a `GoHome` for `marshal::NO_ROOM`: the process would not fit home, so its host has to try the call after all.
+    TooLargeForHome,
 }
 
 /// A signal that the home kernel has decided to handle. The deputy's mask is already the handler's.

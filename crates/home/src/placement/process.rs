@@ -104,6 +104,10 @@ impl Placing {
         self.job.balancer.tell(|policy, now| policy.needs_home(now, self.record.pid, fills_bytes))
     }
 
+    pub fn could_fit_home(&self, fills_bytes: u64) -> bool {
+        self.job.balancer.consult(|policy, now| policy.could_fit_home(now, self.record.pid, fills_bytes))
+    }
+
     /// Whether home has granted the memory for its return. If not, and it asks again, the policy makes room.
     pub async fn may_return(&self) -> bool {
         self.await_verdict(Scheduler::may_return).await

@@ -301,6 +301,14 @@ impl Scheduler {
         bytes <= SMALL_RETURN_BYTES || self.begin_return(now, pid, bytes, fills_bytes)
     }
 
+    /// Whether such a process would fit, be it only once room has been made. If not, it would be killed there.
+    pub fn could_fit_home(&mut self, now: Duration, pid: Pid, fills_bytes: u64) -> bool {
+        self.count_usage(now);
+        let bytes = self.table.get(pid).map_or(0, |process| process.meter.resident_bytes().saturating_add(fills_bytes));
+        let home = &self.sites[&Destination::Home];
+        bytes <= home.room_for_return().max(SMALL_RETURN_BYTES) || home.can_make_room_for(bytes)
+    }
+
     /// Whether a process that has to come home, or has been ordered to, may set out. The job's other returns and those of
     /// other jobs count on the same room, so this is unknown until the daemon has heard of it.
     pub fn may_return(&mut self, now: Duration, pid: Pid) -> Option<bool> {

@@ -26,7 +26,7 @@ use roam_image::script::is_error;
 use roam_os::maps::{self, Index};
 use roam_os::tracee::gone;
 use roam_protocol::link::{Call, Order, Outcome, Request, Signal};
-use roam_protocol::marshal::{MAX_SIZE, Packet};
+use roam_protocol::marshal::{MAX_SIZE, NO_ROOM, Packet};
 use roam_protocol::{Pid, ranges};
 use roam_stub::code;
 
@@ -75,6 +75,11 @@ impl Process {
         let needs_parking = slot.saved_call.is_some() || slot.leads_to_repeat(&call);
         let is_free = !is_held && !is_parked && !needs_parking && !slot.waits_for_budget();
         match call.request {
+            Request::GoHome { reason, .. }
+                if reason.ends_with(NO_ROOM) && !self.placing.could_fit_home(fills_bytes) =>
+            {
+                self.send_reply(tid, call.sequence, Outcome::TooLargeForHome, Vec::new())
+            }
             // The thread stays in its call, which a signal or a move withdraws as any other.
             Request::GoHome { reason, is_call: true, .. } if !self.placing.may_come_home(fills_bytes) => {
                 self.recovery.note_waiting_return(Recall { reason, native_call: Some(tid) })

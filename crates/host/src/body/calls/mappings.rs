@@ -82,7 +82,9 @@ impl Body {
                 }
             }
             Outcome::Done { result, .. } => return self.cancel_map(tid, &mapping).await.map(|()| Some(result)),
-            Outcome::Born { .. } | Outcome::Detached(_) => anyhow::bail!("home's answer does not fit the call"),
+            Outcome::Born { .. } | Outcome::Detached(_) | Outcome::TooLargeForHome => {
+                anyhow::bail!("home's answer does not fit the call")
+            }
         };
         if let Ok(opened) = &mapped {
             let mut args = mapping.args;

@@ -67,7 +67,7 @@ impl Outstanding {
             | Then::Access(_)
             | Then::Clone(_) => true,
             Then::Nothing | Then::Result | Then::Unpack(_) | Then::Learn(..) | Then::Times(..) => false,
-            Then::Exit | Then::ReturnFromSignal | Then::TakeSignals | Then::AnsweredEarly => false,
+            Then::Exit | Then::ReturnFromSignal | Then::TakeSignals | Then::Carry(..) | Then::AnsweredEarly => false,
         }
     }
 }
@@ -76,6 +76,8 @@ impl Outstanding {
 pub(super) enum Then {
     /// No reply is expected: a signal, a freeze or the end will come instead.
     Nothing,
+    /// The same, unless home has no room for the process. This call is then carried, although the host has little room either.
+    Carry(u64, [u64; 6]),
     /// The call has no outputs.
     Result,
     Unpack(Receipt),
@@ -239,9 +241,19 @@ impl Body {
         nr: u64,
         args: [u64; 6],
     ) -> anyhow::Result<Option<(Packet, Receipt)>> {
+        self.try_packing(tid, nr, args, false)
+    }
+
+    fn try_packing(
+        &mut self,
+        tid: Pid,
+        nr: u64,
+        args: [u64; 6],
+        must_carry: bool,
+    ) -> anyhow::Result<Option<(Packet, Receipt)>> {
         let tracee = self.tracee(tid)?;
         let memory = Window { thread: &tracee, regions: Some(&self.regions) };
-        match self.pack(nr, &args, memory) {
+        match self.pack(nr, &args, memory, must_carry) {
             // The memory of a body that is being killed reads as faults, and those must not become a call.
             Ok(_) if tracee.has_final_status() => bail!("it has died"),
             Ok((mut packet, receipt)) => {
@@ -252,7 +264,8 @@ impl Body {
             }
             Err(which) => {
                 let (reason, buffer) = (refusal(nr, which), self.empty_buffer(tid, nr, &args)?);
-                self.ask(tid, Request::GoHome { reason, is_call: true, buffer }, Then::Nothing).map(|()| None)
+                let then = if which == NO_ROOM { Then::Carry(nr, args) } else { Then::Nothing };
+                self.ask(tid, Request::GoHome { reason, is_call: true, buffer }, then).map(|()| None)
             }
         }
     }
@@ -390,6 +403,10 @@ impl Body {
                 self.finish_access(tid, &pending, (result, outputs.bytes()), signals.is_empty()).await.map(|()| None)?
             }
             (Then::Clone(birth), Outcome::Born { tid: born, .. }) => self.finish_clone(tid, birth, born, child).await?,
+            (Then::Carry(nr, args), Outcome::TooLargeForHome) => {
+                let Some((packet, receipt)) = self.try_packing(tid, nr, args, true)? else { return Ok(()) };
+                return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt));
+            }
             (Then::AnsweredEarly, _) => None,
             (Then::TakeSignals, _) => {
                 self.thread(tid)?.awaits_timer_signal = false;
@@ -427,8 +444,10 @@ impl Body {
     /// Notes where the call was made, to know the return to it from the handler.
     pub(super) async fn withdraw_for_signal(&mut self, tid: Pid) -> anyhow::Result<()> {
         let then = self.thread(tid)?.call().map(|call| &call.then);
-        let is_in_call =
-            !matches!(then, None | Some(Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing));
+        let is_in_call = !matches!(
+            then,
+            None | Some(Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing | Then::Carry(..))
+        );
         self.withdraw(tid).await?;
         if is_in_call {
             self.leave_stub(tid)?;

@@ -111,9 +111,15 @@ impl Body {
     }
 
     /// Packs a call. A plain buffer in shared memory is left where it is, since that is where the deputy has it too.
-    pub(super) fn pack(&self, nr: u64, args: &[u64; 6], window: Window) -> Result<(Packet, Receipt), &'static str> {
+    pub(super) fn pack(
+        &self,
+        nr: u64,
+        args: &[u64; 6],
+        window: Window,
+        must_carry: bool,
+    ) -> Result<(Packet, Receipt), &'static str> {
         let shape = table::shape(nr, args).unwrap_or_default();
-        let has_room = |bytes| self.may_carry(nr, bytes);
+        let has_room = |bytes| must_carry || self.may_carry(nr, bytes);
         if self.watched.is_empty() && self.covered.is_empty() {
             return marshal::pack_within(nr, args, shape, &window, &has_room);
         }

@@ -1,0 +1,19 @@
+# A guest that was larger than its home was killed for a call that its host could have carried
+
+## How it showed
+A guest of 600 MB, with a host of 1 GB and a home of 512 MB, ended by SIGKILL when it wrote 150 MB, or read five bytes into a buffer of 200 MB. At `a224000` both had worked.
+
+## Cause
+The fix for [big-call-kills](bug-big-call-kills.md) sends a process home for a call that may not fit its host. That is an estimate with a margin, and takes a read's buffer for full. A process that has to come home, and never can fit there, comes regardless and is killed.
+
+## Fix
+Home answers such a request with `Outcome::TooLargeForHome` if the process would not fit even once room has been made (`Scheduler::could_fit_home`). The host then carries the call as it used to.
+
+## Test
+`tests/cases/big-call-small-home`.
+
+## Cost
+One more round trip for such a call. The protocol has a new outcome.
+
+## What is left
+If the call's copies really do not fit the host either, the guest is killed there, as before both fixes. Home goes by the guest's last report, so one that has only just outgrown it can still be brought home.

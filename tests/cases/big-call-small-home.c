@@ -1,0 +1,28 @@
+// Takes 600 MB once the file `grow` exists, and says so. Once `go` exists, reads a short file into 200 MB of them.
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+enum { BYTES = 600 << 20, CALL_BYTES = 200 << 20, PAGE = 4096 };
+
+static void await(const char *file) {
+    while (access(file, F_OK))
+        usleep(50000);
+}
+
+int main(void) {
+    await("grow");
+    volatile char *memory = malloc(BYTES);
+    for (size_t at = 0; at < BYTES; at += PAGE) {
+        memory[at] = 1;
+        for (volatile int step = 0; step < 10000; step++) {
+        }
+    }
+    dprintf(STDOUT_FILENO, "grown\n");
+    await("go");
+    int file = open("short", O_RDWR | O_CREAT, 0644);
+    dprintf(file, "text");
+    return pread(file, (char *)memory, CALL_BYTES, 0) != 4 || memcmp((char *)memory, "text", 4);
+}
