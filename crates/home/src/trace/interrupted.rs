@@ -163,7 +163,9 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
             let mut words = words_of(&bytes);
             let (seconds, fraction) = words.next().zip(words.next())?;
             let unit_ns = if form == Form::UpdatedTimeval { NS_PER_US } else { 1 };
-            seconds.saturating_mul(NS_PER_S).saturating_add(fraction.saturating_mul(unit_ns))
+            // Most calls refuse a negative part, but a ring adds the two up as they are.
+            let ns = |count: u64, unit_ns: u64| i128::from(count as i64) * i128::from(unit_ns);
+            (ns(seconds, NS_PER_S) + ns(fraction, unit_ns)).max(0).try_into().unwrap_or(u64::MAX)
         }
     };
     Some(now_ns(thread, nr, args).saturating_add(span_ns))
