@@ -13,7 +13,7 @@ Home answers such a request with `Outcome::TooLargeForHome` if the process would
 `tests/cases/big-call-small-home`.
 
 ## Cost
-One more round trip for such a call. The protocol has a new outcome.
+One more round trip for the first such call on each host. To ask for each made 200 reads under a timer of 1.5 ms take 9 s longer, since a signal withdraws the question. The protocol has a new outcome.
 
 ## What is left
 If the call's copies really do not fit the host either, the guest is killed there, as before both fixes. Home goes by the guest's last report, so one that has only just outgrown it can still be brought home.

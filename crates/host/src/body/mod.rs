@@ -65,6 +65,8 @@ struct Body {
     watched: Vec<Range<u64>>,
     /// Its CPU time at its last access to that, or else at its arrival.
     accessed_at_ns: u64,
+    /// Home has said so, and is not asked again before each large call.
+    is_too_large_for_home: bool,
     allocations: Allocations,
     arguments_end: ArgumentsEnd,
     cpu_timers: Timers,
@@ -120,6 +122,7 @@ impl Body {
             regions,
             watched: Vec::new(),
             accessed_at_ns: 0,
+            is_too_large_for_home: false,
             allocations: Allocations::default(),
             arguments_end: ArgumentsEnd::default(),
             cpu_timers: Timers::default(),

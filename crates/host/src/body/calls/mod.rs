@@ -275,7 +275,7 @@ impl Body {
         let refused = || Request::GoHome { reason: refusal(nr, NO_ROOM), is_call: true, buffer: None };
         match self.log.next_call() {
             Some(digest) => digest != Digest::of_request(&refused()),
-            None => bytes <= self.session.most_call_bytes.get(),
+            None => self.is_too_large_for_home || bytes <= self.session.most_call_bytes.get(),
         }
     }
 
@@ -404,6 +404,7 @@ impl Body {
             }
             (Then::Clone(birth), Outcome::Born { tid: born, .. }) => self.finish_clone(tid, birth, born, child).await?,
             (Then::Carry(nr, args), Outcome::TooLargeForHome) => {
+                self.is_too_large_for_home = true;
                 let Some((packet, receipt)) = self.try_packing(tid, nr, args, true)? else { return Ok(()) };
                 return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt));
             }
