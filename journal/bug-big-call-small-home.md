@@ -17,3 +17,7 @@ One more round trip for the first such call on each host. To ask for each made 2
 
 ## What is left
 If the call's copies really do not fit the host either, the guest is killed there, as before both fixes. Home goes by the guest's last report, so one that has only just outgrown it can still be brought home.
+
+## Attacks
+By its author. Such a guest was recovered after 200 of those reads, also under a timer of 3 ms and on a larger host. Under a timer of 0.7 ms or less it gets signals faster than its link carries them, is brought home for that,
+and is killed there as it would be without roam. That happened in each of six runs, and in one of four at `a224000`.

@@ -15,3 +15,10 @@ A stretch that does not help now reaches back to the next earlier place where th
 
 ## Cost
 Protocol: a replay's plan has a new field. A replay that cannot be exact may be made up to some 40 times instead of 25, if its threads are ahead in each.
+
+## Second reading
+An engineer who did not write the change accepts it. `judge_pace` has the two cases' steps, times and limit of 70% word for word. In their program the semaphore is posted before a worker is born, so it never waits, unless the new step
+`early` is given. At `a224000`, `replay-hidden-race` fails with 42%. This case passed its one run there, as it does nine times in ten, so it is the unit test that guards the fix.
+
+## Attacks
+By reading, no recovery is lost that used to work. `origins_tried` only rises, and every order of tries still ends with the whole log at each pace.

@@ -19,8 +19,7 @@ On a full home, a handler that only sets a flag has no effect from the fourth su
 ## What is left
 The keeper looks every 2 ms, in which a core can fill some 20 MB of huge pages.
 
-**A handler that leaves by `siglongjmp` can still fill home**, by 2 MB for each signal, as it could before (`tests/cases/jumps-fill-home`, which is expected to fail). No call marks the end of such a handler,
-so the only way left is not to run it until there is room. That has not been tried.
+A handler that leaves by a jump could still fill home. That is [mended for `siglongjmp`](bug-jumps-fill-home.md), and [open for other jumps](bug-leaps-fill-home.md).
 
 ## Attacks
 By its author, with 200 SIGTERMs each. A process that fills huge pages at full speed took 28 MB, where it had had a process killed before. Ones that take the signal with `sigwait` or a `signalfd` took nothing.

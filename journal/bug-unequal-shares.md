@@ -40,3 +40,16 @@ An engineer who wrote neither change read and ran both, and accepts them.
   On 4 cores, and on 8 or more, the lab is the same as before, and elsewhere the nodes are no faster, so its deadlines are no easier. It passed on six cores, in one run beside other tests.
 - **`tests/cases/unequal-shares`** has the same band of 42 to 58%, and still shows the bug: 33% in one run without the fix. But that the 39 to 45% at 0.15 of a core came of the kernel's time slices is an estimate, and was not measured.
   So a pass at 0.45 will not show that shares are equal on nodes as small as that.
+
+## Attacks
+A second engineer tried other loads in the simulator, with five seeds each, and found none that the fix makes worse. The figures are the newcomer's cores after 25 s, where an equal share is half.
+
+| the first researcher has | cores | before | with the fix |
+|---|---|---|---|
+| three jobs at three homes | 6 | 1.0 | 3.0 |
+| the same, and the newcomer shares a home | 6 | 0.4 | 3.3 |
+| six jobs at six homes | 12 | 1.0 | 5.8 to 5.9 |
+| ten jobs at two homes | 32 | 12 to 15 | 15 to 16 |
+| a new job of under 3 s of work each second | 6 | 3.4 to 3.8 | 3.4 to 3.8 |
+
+Four or eight sweeps of one or four researchers took as long as before, within 2%, or less. At `a224000` the case failed in two runs of seven only, so it is the simulator's test that guards the fix.

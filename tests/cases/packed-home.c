@@ -3,6 +3,7 @@
 //   ticking  begins once the file `go` exists, and grows at 1 GB/s at most under a timer of 20 ms
 //   deaf     the same at a third of that pace, with no timer. It says its PID beforehand, and goes on after SIGTERM
 //   jumping  the same, and its handler leaves by `siglongjmp`
+//   leaping  the same with a jump that makes no call, out of a handler that does not block its signal
 //   call     once `go` exists, makes a call that works only at home, and ends
 //   swelling the same, but takes twice as much again just before that call
 //   scanning the same, but instead reads thirty times as much that it has never written
@@ -60,10 +61,13 @@ int main(int argc, char **argv) {
         signal(SIGALRM, on_tick);
         setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL);
     }
-    int jumps = strcmp(way, "jumping") == 0, is_deaf = jumps || strcmp(way, "deaf") == 0;
+    int leaps = strcmp(way, "leaping") == 0, jumps = leaps || strcmp(way, "jumping") == 0;
+    int is_deaf = jumps || strcmp(way, "deaf") == 0;
     int steps = strcmp(way, "ticking") == 0 ? 10000 : is_deaf ? 30000 : 0;
-    if (is_deaf && !sigsetjmp(growing, 1)) {
+    if (is_deaf && !sigsetjmp(growing, !leaps)) {
         signal(SIGTERM, jumps ? jump : on_tick);
+        if (leaps)
+            sigaction(SIGTERM, &(struct sigaction){.sa_handler = jump, .sa_flags = SA_NODEFER}, NULL);
         dprintf(1, "%d\n", getpid());
         await("go");
     }

@@ -166,7 +166,7 @@ impl Process {
             tracee.interrupt()?;
         }
         if disposition.action == Action::Handle && (is_held || self.placing.has_turn() || self.is_briefly_awake()) {
-            self.wake_for_handler(tid, signal);
+            self.wake_for_handler(tid, signal)?;
         }
         let signal = self.pass_to_recipient(tid, signal, disposition)?;
         recipients::restore_details(&tracee)?;
@@ -406,7 +406,10 @@ impl Process {
             }
             _ => {}
         }
-        self.proceed(tid, 0)
+        match self.follow_jump(tid).await? {
+            Some(status) => Box::pin(self.on_status(tid, status)).await,
+            None => self.proceed(tid, 0),
+        }
     }
 
     /// Whether something waits for this thread to be parked.
