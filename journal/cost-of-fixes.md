@@ -137,3 +137,10 @@ The protocol has changed again, so `8e8a01f` exchanges no work with `6753109`:
 
 ## After `8e8a01f`
 Later fixes are in none of the figures above. A confined shell [has no job control](bug-stolen-keyboard.md) in a pipeline, beside a script's background command, or where `hidepid` hides processes.
+
+For memory and placement:
+- A process that is held on a full home [does not act on a fourth request to end in a row](bug-requests-fill-home.md#cost) until there is room, if its handler only sets a flag. Nor does it run [what follows a repeated `siglongjmp`](bug-jumps-fill-home.md#cost).
+  Its other threads act on a request [up to 0.5 s late](bug-growing-sibling.md#cost).
+- A call of over 16 MB [brings its process home](bug-big-call-kills.md#cost) from a host that has less than three times that free.
+- A job whose cores at home use up its share [can lose its last core on a host](bug-unequal-shares.md).
+- Protocol: a runner's terms and [a replay's plan and progress](bug-replay-hidden-race.md#cost) have new fields, and [a call has a new outcome](bug-big-call-small-home.md#cost).
