@@ -10,7 +10,7 @@ The fix for [big-call-kills](bug-big-call-kills.md) sends a process home for a c
 Home answers such a request with `Outcome::TooLargeForHome` if the process would not fit even once room has been made (`Scheduler::could_fit_home`). The host then carries the call as it used to.
 
 ## Test
-`tests/cases/big-call-small-home`.
+`tests/cases/big-call-small-home`. It also passed its one run with cgroup v2, in an emulated machine.
 
 ## Cost
 One more round trip for the first such call on each host. To ask for each made 200 reads under a timer of 1.5 ms take 9 s longer, since a signal withdraws the question. The protocol has a new outcome.

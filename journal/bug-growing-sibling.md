@@ -10,7 +10,7 @@ The fix for [slow-ctrl-c](bug-slow-ctrl-c.md) let all threads run for 2 MB after
 On a full home, that thread has a head start of 0.5 s, or of 2 MB (`Runners::Recipient` in `home/src/process/stops/wakes.rs`). Then all run for another 2 MB.
 
 ## Test
-`tests/cases/growing-sibling`.
+`tests/cases/growing-sibling`. It also passed its one run with cgroup v2, in an emulated machine.
 
 ## Cost
 If it is another thread that acts on the request, or that has a lock which the first one needs, the program acts up to 0.5 s later. Each of three requests can add 4 MB to a threaded process, and no longer 2 MB.

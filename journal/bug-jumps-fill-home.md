@@ -13,7 +13,7 @@ If the stack pointer gets back to where the signal had found it, the handler is 
 To hold it at the call would be simpler. But the next signal's frame would then lie below this one's, and a timer would overflow the stack.
 
 ## Test
-`tests/cases/jumps-fill-home`, which is no longer marked.
+`tests/cases/jumps-fill-home`, which is no longer marked. It also passed its one run with cgroup v2, in an emulated machine.
 
 ## Cost
 In such a process, each of these signals takes up to 100 more stops for each change of the mask. What follows the jump waits for room, as a main loop does that has a flag to look at.
