@@ -44,3 +44,5 @@ A body is now *dormant* while each of its threads is parked or in a call that th
 No growth is seen later than before. The runners of 25 jobs that poll ten times a second took 31% of a core, and now take 10%. A thread that waits in the host's kernel, as for a private futex, does not count as dormant.
 
 `tests/cases/idle-runners` counts a runner's wake-ups. `cached-input-kills` has lost its mark.
+
+Three guests on a host of 1 GB were woken together, from a sleep and from a call at home, and each at once filled 900 MB of huge pages. All ended and none was killed, in 21 to 23 s against 21 to 24 s at a224000.

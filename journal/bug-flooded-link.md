@@ -22,9 +22,22 @@ The reader and the writer each give way after 128 KB (`Turn` in `net/src/channel
 With the turns alone, and 2% of a core, two of the five writers were still lost.
 
 ## Cost
-A link carries at most 1 MB for each round trip, which fills a gigabit at up to 8 ms. Where `net.core.rmem_max` is 208 KB, as on older kernels, it is 400 KB and 3 ms. That counts for calls and for files from home. Pages have connections of their own.
+A link carries about 0.6 MB for each round trip, which fills a gigabit at up to some 5 ms ([figures](cost-of-fixes.md#links-with-a-long-round-trip)). Where `net.core.rmem_max` is 208 KB, as on older kernels, it should be two fifths of that, which was not measured.
+That counts for calls and for files from home. Pages have connections of their own.
 
 ## What remains
 A runner copies a large call's data in one go, on the thread that asks for leases. With so little CPU time that this takes 7 s it is silent in fact, and is taken for dead. `tests/cases/silent-runner` shows that, and is expected to fail.
 **So the workload that first showed this bug still loses processes.** After the fix, its 17 jobs lost 3 on four cores, where they had lost 2: all on one host, within 2 s. They lost at least 11, on two hosts, when their cores also ran a compiler and three other labs. That those runners were in such a copy is an inference.
-A cure would have to copy in pieces, or renew from a thread of its own, which [was decided against](leases.md#what-was-guessed-wrongly). Neither has been tried.
+A cure would have to copy in pieces, as below, or renew from a thread of its own, which [was decided against](leases.md#what-was-guessed-wrongly).
+
+## An attempt at the rest
+The runner read the buffer of a large `write` a megabyte at a time, giving way in between, and the link serialised a large message a megabyte at a time as it left. `silent-runner` then passed 3 times in 3. The change was dropped for two reasons:
+
+- **It filled the host.** The runner holds calls back once its backlog is full, but counts a call only when that has been copied. Now many were copied at once. Sixteen guests that each write 100 MB on a host of 1 GB were all lost for lack of memory. Without the change none is, and their runner takes 200 MB.
+- **Reads were no better.** A reply is decoded, and then written into the body, in one go each. A runner that was starved just as a read of 250 MB had arrived lost its process in 2 runs of 2, and in 1 of 2 without the change.
+
+So a call would have to count before it is copied, and replies would have to be taken in pieces too. A reader that only waits for another thread to decode them would not do, since the tokens behind them would grow old.
+
+## Attacks
+Neither end's reader waits for its writer, so the narrow window cannot deadlock a link. Large writes, reads, cached files and mapped files all went through at round trips of up to 30 ms.
+Seventeen jobs that each wrote 64 MB at a time from two hosts, on three cores and for 25 s, lost nothing in one run. That is fewer hosts than in the workload above.

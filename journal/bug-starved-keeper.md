@@ -44,7 +44,8 @@ A wait cannot do with fewer stops. A filter cannot be taken off, which makes one
 ## What remains
 `make check-promises` [still fails](long-checks.md) on six cores, with 4 late losses in 3,167 where it had 10. They were late by up to 1.5 s from the fault's start, where it was 3.1 s.
 Each of the three parents was away, had five to ten ended children before it, and took 0.15 to 0.7 s for each, which is several round trips between starved nodes. One came home meanwhile, and reaped its next six in 10 ms.
-So bringing such a parent home at once is the likeliest cure. It has not been tried, and has no case.
+So bringing such a parent home at once is the likeliest cure. It has not been tried.
+`tests/cases/slow-reaper` is expected to fail: beside 200 programs at home, a parent that is away takes 13 s or more to see 160 lost children. There it is the deputy that waits for a core, since it is lent nothing.
 
 ## Test
 `tests/cases/starved-keeper`. Beside eight jobs whose files are being hashed, a parent had not seen its 100 lost children after 14 s. Now it takes 7 s, as without them.
@@ -52,3 +53,7 @@ So bringing such a parent home at once is the likeliest cure. It has not been tr
 `tests/cases/overloaded-home`. Beside 200 programs that compute on home's one core, the same parent took 11 to 14 s, and now takes 8 s.
 
 `tests/cases/starved-parent`. Away, beside an owner's two programs, a parent had not seen its 40 lost children after 13 s, and now takes 8 s. The keeper's priority has no test but `make check-promises`.
+
+## Attacks
+Seven parents lost twelve children each beside 100 programs, and five were seen from outside to be lent niceness. Between their waits those five read their niceness in a SIGCHLD handler, in a new child, in a new thread and after an `exec`, or computed for ever with no call.
+None read a wrong value, and all had their own again afterwards. So had the keepers. A parent that sets its own niceness meanwhile was one of the two that got no loan, so that was not tested.

@@ -23,3 +23,6 @@ On a slow network a keeper can use more memory. A fast host still waits until ea
 ## Attacks
 Many jobs together [filled their home](bug-slow-calls-of-many-jobs.md), which is mended.
 With a dozen or more jobs that each flood the same links, on four busy cores, some hosts were also taken for silent and their processes lost. With 17 jobs there were 2 such losses before this fix, at least 12 with it, and 2 once it had been mended. That was [another bug](bug-flooded-link.md), which is mended only in part.
+
+On a home of 384 MB, five fast hosts made calls of 3 to 20 MB for 12 s beside two slow ones with 64 MB. Nothing was lost or cut short. The keeper took at most 99 MB for writes and 212 MB for reads.
+The calls of up to 12 MB went round, 90 times or more each. Those of 20 MB mostly waited, as in `slow-neighbours-no-room`.

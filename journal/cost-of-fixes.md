@@ -144,3 +144,16 @@ For memory and placement:
 - A call of over 16 MB [brings its process home](bug-big-call-kills.md#cost) from a host that has less than three times that free.
 - A job whose cores at home use up its share [can lose its last core on a host](bug-unequal-shares.md).
 - Protocol: a runner's terms and [a replay's plan and progress](bug-replay-hidden-race.md#cost) have new fields, and [a call has a new outcome](bug-big-call-small-home.md#cost).
+
+A move [can fail](bug-move-before-verdict.md) in the first half second after its destination is back from a fault of 4 s or more.
+After a loss, [a starved parent comes before other programs](bug-starved-keeper.md#cost) for up to 4 s, also before its host's owner. The protocol has the new order `Reaping` for that.
+
+### Links with a long round trip
+At most 1 MB [may wait unread on a link](bug-flooded-link.md). That costs nothing on a local network, and much on a distant one. These are single runs in the lab, with `--link 1gbit` and `--delay`, of 64 MB each: at a224000, and then with the limit.
+
+| round trip | writes of 32 MB, MB/s | reads of 32 MB, MB/s | a file through the cache, MB/s | a mapped file, MB/s | a move, ms |
+|---|---|---|---|---|---|
+| no delay | 82, 79 | 80, 80 | 114, 113 | 108, 106 | 661, 648 |
+| 2 ms | 83, 85 | 82, 79 | 111, 111 | 106, 106 | 665, 667 |
+| 10 ms | 78, **41** | 76, **48** | 84, **57** | 73, **55** | 800, 808 |
+| 30 ms | 60, **16** | 62, **19** | 32, **20** | 28, **20** | 1,379, 1,351 |

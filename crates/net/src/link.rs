@@ -39,7 +39,7 @@ const MEMBER_PREFIX: u8 = 5;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// Little may wait unsent in the kernel, so that an urgent message is not stuck behind bulk data.
 const UNSENT_LIMIT_BYTES: u32 = 128 * 1024;
-/// Nor may much wait unread. This keeps a gigabit link busy at round trips of up to 8 ms.
+/// Nor may much wait unread. This keeps a gigabit link busy at round trips of up to about 5 ms.
 const UNREAD_LIMIT_BYTES: u32 = 1 << 20;
 /// Without a cap, retransmission backs off so far during a short cut that the lease lapses after the cut has healed.
 const RETRANSMIT_CAP: Duration = Duration::from_secs(1);
