@@ -9,17 +9,16 @@ since any might have been part of taking a lock.
 
 ## Fix
 The locks with which Python dies are named semaphores, and each of those is a mapping of its own, of one page, whose file's name gives it away (`home/src/process/serving/ctrl_c.rs`).
+A process that maps none gets the signal at once, like any other signal.
 
-- A process that maps none gets the signal at once, like any other signal.
-- In one that does, only accesses and futex calls on those pages leave the delay standing. The result of any other waits for the signal, and reaches the body with it.
-  That moment is safe, since a thread that is at other memory is not taking a lock.
+In one that does, any access to other memory at first ended the delay too. That [left locks taken](bug-ctrl-c-under-lock.md), and has been undone.
 
 ## Test
-`tests/cases/ctrl-c-behind-store`, with and without a lock. `ctrl-c-overtaken` and `ctrl-c-miscounted` would no longer have met the delay, so each now runs a second time with a semaphore for its counter.
+`tests/cases/ctrl-c-behind-store`. `ctrl-c-overtaken` and `ctrl-c-miscounted` would no longer have met the delay, so each now runs a second time with a semaphore for its counter.
 
 ## Cost
 Each Ctrl-C for a body with shared memory has the keeper read its deputy's list of mappings. Locks of other kinds, such as a mutex in a shared mapping, have no delay, so a handler finds a body at one more often than natively.
 
 ## What is left
-The process can still hear of something later through a semaphore itself, or through a pipe whose older bytes another reader has taken.
-`tests/cases/ctrl-c-behind-semaphore` shows the first, and is expected to fail. A post by the sender looks just like a pool's lock that a sibling has given back, and a signal that comes with the sight of that is the one that hangs the pool.
+A process with semaphores can still hear of something later through one of them, through other shared memory, or through a pipe whose older bytes another reader has taken.
+`tests/cases/ctrl-c-behind-semaphore` and `ctrl-c-beside-lock` show the first two, and are expected to fail. A post by the sender looks just like a pool's lock that a sibling has given back, and a signal that comes with the sight of that is the one that hangs the pool.

@@ -53,7 +53,7 @@ With three labs on four cores, about one round in twenty still hung, at `6753109
 | tasks half as long, with every stop logged | 6 of 45 | 3 of 93 |
 
 The load was not the same in all of these runs, and no test shows one of those ways for certain. The case passed 10 times in 10, beside another lab.
-The cost is that any body with a writable shared mapping now handles Ctrl-C at least 0.12 s late, unless it is asleep.
+The cost is that a body with a writable shared mapping handles Ctrl-C at least 0.12 s late, unless it is asleep. That [now holds only](bug-ctrl-c-behind-store.md) if it maps a named semaphore.
 
 ### The rest of those hangs
 The same job, with tasks half as long, then ran in turns with and without roam, in three labs on four cores. roam was still worse, and traces of its three hangs showed:
@@ -81,6 +81,8 @@ A body that gets less than 2 ms of CPU time in a second still takes the signal w
 The third way is Python's own: a waiter that is woken just as the signal comes takes the lock and dies with it. It needs a contended lock. With short tasks there is one natively,
 as the last row shows. With long tasks only roam's slower accesses make one, so a rare hang remains possible where natively there would be none. No case can tell the two apart, since a waiter
 that is put in that position hangs the pool without roam too.
+
+A fourth way is roam's own, and is open: [a worker whose accesses never pause](bug-ctrl-c-busy-lock.md).
 
 ### Attacks on the stop
 One and three threads added to a shared counter, copied to shared memory and took a semaphore, under `--on` and `--shuffle`, each with and without `--recover`, and once through the crash of their host.

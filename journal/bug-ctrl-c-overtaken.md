@@ -23,7 +23,7 @@ So a read that does not end the delay now counts as an access.
 During the delay, that process's calls all go through the tracing thread.
 
 ## What is left
-The process could still hear of the sender first through shared memory. Now [only accesses to semaphores](bug-ctrl-c-behind-store.md) leave the delay standing.
+The process could still hear of the sender first through shared memory. Now [only a process that maps named semaphores](bug-ctrl-c-behind-store.md) has the delay.
 
 ## Attacks
 The hang under load was older than this fix, and had [several causes](bug-ctrl-c-hangs-pool.md#on-overloaded-cores).

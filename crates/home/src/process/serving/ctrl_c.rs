@@ -3,12 +3,11 @@
 //! Python dies with a lock that it takes while a signal is pending. Natively that moment lasts microseconds. But a body waits a
 //! round trip at each access to the lock, and a signal that is on its way would find it there. So the keeper waits until the
 //! accesses pause, stops the body, and sends the signal if that has computed since and no access has crossed the order.
-//! Nothing in the job knows when a key was pressed, but a sender can go on to write to the job, or to other memory that it
-//! shares. So the delay ends before any result that may tell of that.
+//! Nothing in the job knows when a key was pressed, but a sender can go on to write to the job. So the delay ends before any
+//! result that may tell of that. No access ends it: Python would notice the signal only on its way out of the lock's block.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::time::Duration;
 
 use roam_abi::cpu::{PAGE, SignalInfo};
@@ -54,22 +53,20 @@ struct Delayed {
     stage: Stage,
     /// By descriptor, the bytes that its pipes held when the signal came, less those that it has read since.
     older_bytes: BTreeMap<i32, u64>,
-    semaphores: Vec<Range<u64>>,
 }
 
 impl Delayed {
-    /// Whether a call is part of taking a lock, or its result is known to tell of nothing that happened after the signal. That
-    /// lets a pool's worker read a whole message from its queue, rather than leave half of one to the next.
+    /// Whether a call may be part of using a lock, or its result is known to tell of nothing that happened after the signal.
+    /// That lets a pool's worker read a whole message from its queue, rather than leave half of one to the next.
     fn admits(&mut self, call: &PostedCall, result: i64) -> bool {
-        let is_at_lock = self.semaphores.iter().any(|semaphore| semaphore.contains(&call.args[0]));
         match call.packet.nr() as i64 {
-            libc::SYS_futex => is_at_lock,
+            libc::SYS_futex | libc::SYS_process_vm_readv | libc::SYS_process_vm_writev => true,
             libc::SYS_write => result > 0,
             libc::SYS_read if result > 0 => {
                 let older = self.older_bytes.get_mut(&(call.args[0] as i32));
                 older.filter(|bytes| **bytes >= result as u64).map(|bytes| *bytes -= result as u64).is_some()
             }
-            nr => is_at_lock && [CHANGE_CALL, EXCHANGE_CALL].contains(&(nr as u64)),
+            nr => [CHANGE_CALL, EXCHANGE_CALL].contains(&(nr as u64)),
         }
     }
 }
@@ -183,19 +180,14 @@ impl Process {
             let is_exit = |call: &PostedCall| call.packet.nr() == libc::SYS_exit_group as u64;
             let is_leaving = self.threads.slots().any(|slot| slot.posted.as_ref().is_some_and(is_exit));
             return Ok(!is_leaving && self.ctrl_c.take_back());
-        } else if !is_own || !self.is_ctrl_c(&info) || is_asleep {
-            return Ok(false);
-        }
-        let semaphores = Vec::from_iter(maps::list(tid.0)?.into_iter().filter(is_semaphore).map(|region| region.range));
-        if semaphores.is_empty() {
+        } else if !is_own || !self.is_ctrl_c(&info) || is_asleep || !maps::list(tid.0)?.iter().any(is_semaphore) {
             return Ok(false);
         } else if is_woken {
             // It is about to take a lock.
             self.ctrl_c.note_access();
         }
         let (deadline, older_bytes) = (Instant::now() + LONGEST_DELAY, bytes_in_pipes(&tracee, self.pid));
-        self.ctrl_c.delayed =
-            Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause, older_bytes, semaphores }));
+        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause, older_bytes }));
         // It may have been held at a lock.
         if self.record.is_held_away() {
             self.end_hold();
