@@ -414,9 +414,11 @@ impl<'a> Transfer<'a> {
     }
 
     /// The sender's address, which comes with a call's first bytes, and its length, which is at `length`.
+    /// That length is the whole address's, so it can reach past a short buffer. An empty one is nowhere in a deputy.
     fn outputs_of_name(self, name: u64, length: u64) -> Vec<Output> {
         let len = (name != 0).then(|| self.thread.read(length, 4).ok()?.try_into().ok()).flatten();
-        let len = len.map(|len| u64::from(u32::from_ne_bytes(len)).min(size_of::<libc::sockaddr_storage>() as u64));
+        let len = len.map(|len| (u32::from_ne_bytes(len) as usize).min(size_of::<libc::sockaddr_storage>()));
+        let len = len.map(|len| self.thread.read_some(name, &mut vec![0; len]) as u64);
         len.map_or(Vec::new(), |len| vec![Output::whole(length, 4), Output::whole(name, len)])
     }
 
