@@ -14,3 +14,6 @@ With any flag, the call is made at home.
 
 ## Cost
 A trip home for a call that is rare.
+
+## Attacks
+A second reader made 116 calls with five sets of flags, four sizes and null buffers: this one, and eight others that take a size or read one from a header. Away, with and without `--recover`, all results and buffers were the native ones.

@@ -23,3 +23,7 @@ So without a control buffer it counts as an end only on a unix socket that has a
 
 ## Cost
 The copy of the header borrows 72 bytes below the red zone of the thread's stack, as it did already for a call with a control buffer. If they are not mapped, the rest is a `recvfrom` as before.
+
+## Attacks
+A second reader compared 70 random calls with their native results, at home, away and shuffled: unix and TCP streams, four buffers, names with no, little or ample room, credentials, descriptors in each part, timeouts and early ends.
+That showed [a lost process](bug-short-name-buffer.md), which this fix had caused. Since that was mended, 3 of the 70 differ at home and 6 to 8 when shuffled, against 14 and 37 to 43 at `a224000`: see [receipt-in-pieces](bug-receipt-in-pieces.md).

@@ -145,6 +145,11 @@ For memory and placement:
 - A job whose cores at home use up its share [can lose its last core on a host](bug-unequal-shares.md).
 - Protocol: a runner's terms and [a replay's plan and progress](bug-replay-hidden-race.md#cost) have new fields, and [a call has a new outcome](bug-big-call-small-home.md#cost).
 
+For Ctrl-C and cut receipts:
+- Only a body that maps named semaphores [has its Ctrl-C delayed](bug-ctrl-c-behind-store.md#cost), so a handler finds one at another kind of lock more often than natively. That delay also [lasts until it has computed for 2 ms](bug-ctrl-c-hangs-pool.md#the-rest-of-those-hangs), within the same bound of 1.1 s.
+- The rest of a `recvmsg` without a control buffer [borrows 72 bytes of the stack](bug-resumed-receipt-header.md#cost), and asking one security module for a label [is a trip home](bug-label-size.md).
+- Protocol: the answer to a ping has a new field.
+
 A move [can fail](bug-move-before-verdict.md) in the first half second after its destination is back from a fault of 4 s or more.
 After a loss, [a starved parent comes before other programs](bug-starved-keeper.md#cost) for up to 4 s, also before its host's owner. The protocol has the new order `Reaping` for that.
 
