@@ -1,8 +1,11 @@
 // Takes 600 MB once the file `grow` exists, and says so. Once `go` exists, reads a short file into 200 MB of them.
+// With TICKING, it reads 200 times, under a timer of 0.3 ms.
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 enum { BYTES = 600 << 20, CALL_BYTES = 200 << 20, PAGE = 4096 };
@@ -11,6 +14,8 @@ static void await(const char *file) {
     while (access(file, F_OK))
         usleep(50000);
 }
+
+static void on_tick(int signal) {}
 
 int main(void) {
     await("grow");
@@ -24,5 +29,11 @@ int main(void) {
     await("go");
     int file = open("short", O_RDWR | O_CREAT, 0644);
     dprintf(file, "text");
+#ifdef TICKING
+    signal(SIGALRM, on_tick);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 300}, {0, 300}}, NULL);
+    for (int round = 1; round < 200; round++)
+        if (pread(file, (char *)memory, CALL_BYTES, 0) != 4) return 1;
+#endif
     return pread(file, (char *)memory, CALL_BYTES, 0) != 4 || memcmp((char *)memory, "text", 4);
 }
