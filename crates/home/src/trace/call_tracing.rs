@@ -16,12 +16,24 @@ const TRACED_CALLS: u32 = 256;
 /// The result of a call that has yet to be made.
 const ENTERING: i64 = -(libc::ENOSYS as i64);
 
+/// Blocking a signal does not take back the wake-up that it has given a thread. Only a look for signals does, on the way out of
+/// the kernel. So a thread can be sent out and into its call again, and what the keeper has blocked stays so meanwhile.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Reentry {
+    #[default]
+    None,
+    UnderWay,
+    /// It has stopped at that call again, and has not been resumed.
+    Done,
+}
+
 #[derive(Default)]
 pub struct CallTracing {
     /// How many more of its calls stop at their entry and exit.
     traced_calls: u32,
-    /// Signals that the keeper has blocked and the program has not. They are unblocked at every stop.
+    /// Signals that the keeper has blocked and the program has not. They are unblocked at every stop but those of a reentry.
     blocked: u64,
+    reentry: Reentry,
     /// The same for the stretch that ended with its latest stop.
     was_blocked: u64,
     /// It has been wound back from the exit of a call that was cut short, and had these registers there.
@@ -80,6 +92,34 @@ impl CallTracing {
 
     pub fn traces_calls(&self) -> bool {
         self.traced_calls > 0 || self.rewound.is_some()
+    }
+
+    /// For a thread that has stopped. Whatever comes between the two entries to a call ends the reentry.
+    pub fn note_stop(&mut self, thread: &Tracee, status: Status) -> io::Result<()> {
+        self.reentry = match (self.reentry, status) {
+            (Reentry::UnderWay, Status::Syscall) => Reentry::UnderWay,
+            (Reentry::UnderWay, Status::Seccomp) => Reentry::Done,
+            _ => Reentry::None,
+        };
+        if self.reentry == Reentry::None { self.unblock(thread) } else { Ok(()) }
+    }
+
+    /// For a thread that is entering a call with signals blocked. Has it do so again, unless it just has, and says whether it will.
+    pub fn reenter(&mut self, thread: &Tracee, registers: Registers) -> io::Result<bool> {
+        if std::mem::take(&mut self.reentry) == Reentry::Done {
+            return Ok(false);
+        }
+        self.reentry = Reentry::UnderWay;
+        thread.set_registers(registers.before_call(registers.orig_rax)).map(|()| true)
+    }
+
+    /// For a thread that is about to be resumed. Its call may no longer need what it has entered that again for.
+    pub fn end_reentry(&mut self, thread: &Tracee) -> io::Result<()> {
+        if self.reentry != Reentry::Done {
+            return Ok(());
+        }
+        self.reentry = Reentry::None;
+        self.unblock(thread)
     }
 
     /// Gives a stopped thread its own mask back.

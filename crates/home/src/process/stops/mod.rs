@@ -59,7 +59,7 @@ impl Process {
         let before = std::mem::replace(&mut thread.state, State::Running);
         if !status.is_final() {
             thread.fatal_signal = None;
-            thread.tracing.unblock(&thread.tracee)?;
+            thread.tracing.note_stop(&thread.tracee, status)?;
             thread.tracing.correct_frame(&thread.tracee)?;
             thread.tracing.wider_mask.take_if(|_| matches!(status, Status::Syscall | Status::Seccomp));
             if let Some(interrupted) = thread.tracing.take_rewound(&thread.tracee, status)? {
@@ -303,12 +303,18 @@ impl Process {
     /// Lets a thread make the call that it is entering with nothing to wake it but what natively would. Whatever wants the
     /// thread stopped either comes first, or waits for the call's exit.
     fn shield_call(&mut self, tid: Pid, registers: Registers) -> anyhow::Result<()> {
+        let has_rivals = self.threads.get(&tid).is_some_and(|thread| self.threads.has_rivals(thread));
         let (must_trap, thread) = (self.must_trap(tid), self.thread(tid)?);
         if thread.resumed.is_none() && (must_trap || thread.tracee.may_be_interrupted()) {
             thread.tracee.set_registers(registers.before_call(registers.orig_rax))?;
             return self.proceed(tid, 0);
         }
         thread.tracing.block(&thread.tracee, ignored_signals(&Fields::of(tid.0, "status")?))?;
+        // A thread that blocks a pending signal wakes the others for it, even while they are stopped.
+        let is_exposed = has_rivals && thread.resumed.is_none();
+        if is_exposed && thread.tracing.reenter(&thread.tracee, registers)? {
+            return self.resume(tid, 0);
+        }
         thread.tracee.set_shielded(true);
         thread.needs_exit_stop = true;
         self.resume(tid, 0)
@@ -437,6 +443,7 @@ impl Process {
         let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();
         let is_followed = is_followed | (signal == 0 && !self.thread(tid)?.is_held() && self.lend_niceness(tid));
         let (is_always_traced, flood, thread) = (self.is_always_traced(tid), self.ignored.flood(), self.thread(tid)?);
+        thread.tracing.end_reentry(&thread.tracee)?;
         let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;
         let needs_finishing = thread.asks_usage
             || thread.needs_exit_stop
