@@ -14,3 +14,6 @@ A negative reading is taken for the longest time (`from_setting` in `image/src/c
 
 ## Cost
 None.
+
+## Attacks
+The change was reviewed, which found nothing. No further program was written for it.

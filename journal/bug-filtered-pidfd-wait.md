@@ -17,3 +17,6 @@ Some 70 µs for each call of a process that took on a filter and then got a pidf
 
 ## What is left
 [A pidfd that another process has opened](bug-lent-pidfd-wait.md).
+
+## Attacks
+Parents with a filter reaped by `waitpid(-1)` and the three kinds of `waitid`, under ignored signals: with a second thread, after an `exec`, and with a pidfd that is older than the filter. None of 960 children was missed.

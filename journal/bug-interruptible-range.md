@@ -17,3 +17,9 @@ Two stops for each `close_range` of such a job.
 
 ## What is left
 [The close that `exec` makes](bug-interruptible-exec.md).
+
+## Attacks
+Python ran commands and closed ranges on such a mount, at home, away and shuffled. No child and no thread was left with a blocked signal. With several threads, [some closes were still interrupted](bug-interruptible-among-threads.md), plain ones too.
+
+## Second reading of the test
+`interruptible-close.c` changes only if `BY_RANGE` is defined, which its own case does not do. So that case is as strict as before.

@@ -17,3 +17,6 @@ Protocol: `News::Ended` has a second field. The runner reads two more files unde
 
 ## What is left
 If the host is silent there is [no last word](bug-silent-host-time.md).
+
+## Attacks
+Children of 0.3 s were ended by SIGKILL, by SIGTERM and by themselves, beside a second thread, and after their first thread had ended. Away, shuffled and under `--recover`, `schedstat` gave 0.30 to 0.32 s, and `wait4` counted nothing twice.

@@ -18,3 +18,7 @@ One more look at `/proc` for such a handler. Nothing changes without a flood.
 
 ## Attacks
 Only its author has tried it further: with a signal stack, a second thread, and a stream of stops and continuations, at home, away and shuffled. None of 360 handlers had a wrong mask.
+
+## Attacks
+A second reader ended the four waits with handlers that have `SA_NODEFER`, run on a signal stack or leave by `siglongjmp`. That ran with and without a second thread, and with a stop and a SIGCONT before or around the signal.
+In 768 waits at home, away and shuffled, the handler's mask, that in its frame and that afterwards were as natively.

@@ -14,3 +14,9 @@ The way `random` of `tests/cases/written-during-return`.
 
 ## Cost
 In a body with patched calls or a stale mapping, each `getrandom` runs some twenty instructions of that filter.
+
+## Attacks
+Calls with buffers in each read-only mapping of the C library, and of 8 MB at odd addresses, gave the native results away, shuffled and under `--recover`.
+
+## Second reading of the test
+`written-during-return` keeps its five ways as they were, and adds one. That one fails at a224000.

@@ -17,3 +17,6 @@ The keeper reads two more pieces of memory at each such wait, which already had 
 
 ## What is left
 By reading, a timeout in a registered region (`IORING_ENTER_EXT_ARG_REG`) still starts again, since the call gives only an offset. A call that also submits [returns early](bug-ring-submit-wait.md).
+
+## Attacks
+A timeout with a negative part [made the wait hang](bug-ring-negative-timeout.md). That is mended.

@@ -15,5 +15,7 @@ It does so for a character device too, unless that is open with `O_NONBLOCK` (`w
 ## Cost
 None.
 
-## What is left
-The known issues also named `vmsplice`. It waits only before its first byte, and then moves what fits, so by reading no wake-up changes its count. It was not tried.
+## Attacks
+A second reader sent to `/dev/null` from a pipe, a file and `/dev/zero`, and to a terminal that does not block, that hangs up, or whose writer gets a handled signal. That ran under an ignored signal every 500 µs, with one thread and two, at home, away and shuffled. All counts and offsets were as natively.
+
+The known issues also named `vmsplice`. In the same runs it filled and emptied pipes of 64 KB and 1 MB, and waited on full and empty ones, and always gave the native count. It waits only before its first byte, and then moves what fits.

@@ -58,5 +58,7 @@ A further reader compared both timers with native runs, under `--on` and `--shuf
 | the longest time that can be set | **the timer expired at a move**: [endless-cpu-timer](bug-endless-cpu-timer.md) |
 
 Among several threads, `getitimer` gives zero before another thread has begun the handler more often than natively: in up to 30 of 60 rounds, against 7. On overloaded cores, up to 5 of 100 cancellations there had an old value that did not agree with
-the signals of the next 20 ms. That fits a handler that comes later than those 20 ms, and was not looked into.
+the signals of the next 20 ms. Those are late handlers. With the signal blocked, so that `sigtimedwait` can be asked at once, the old value
+agreed in all of 731 rounds at home, away and shuffled, on overloaded cores. With a handler none was lost or came after a cancellation in time, and the latest took 26 ms on a host, against 4 natively.
+The missing periodic signals [are a bug](bug-timer-among-threads.md).
 One run on a host, beside those labs, did not get through its first 60 timers in 100 s. A shorter program showed that it was advancing, at a sixth of the native pace, and on quiet cores the run ended.

@@ -162,3 +162,16 @@ At most 1 MB [may wait unread on a link](bug-flooded-link.md). That costs nothin
 | 2 ms | 83, 85 | 82, 79 | 111, 111 | 106, 106 | 665, 667 |
 | 10 ms | 78, **41** | 76, **48** | 84, **57** | 73, **55** | 800, 808 |
 | 30 ms | 60, **16** | 62, **19** | 32, **20** | 28, **20** | 1,379, 1,351 |
+
+For resumed calls and CPU time:
+
+| what | cost | for |
+|---|---|---|
+| `tcdrain` at home; any other `ioctl` | one or two stops; a few instructions of the filter | [drained-terminal](bug-drained-terminal.md) |
+| `close_range`, beside an unusual writable FUSE mount | two stops | [interruptible-range](bug-interruptible-range.md) |
+| each call of a process that took on a filter and then got a pidfd, and of its descendants | some 70 µs | [filtered-pidfd-wait](bug-filtered-pidfd-wait.md) |
+| a threaded process's close, sync or change of a name, beside such a mount | one to three more stops | [interruptible-among-threads](bug-interruptible-among-threads.md) |
+| a timed wait for an io_uring | two more reads of its memory | [ring-timeout](bug-ring-timeout.md) |
+| `getrandom` in a body with patched calls or a stale mapping | some twenty instructions of a filter | [random-into-stale](bug-random-into-stale.md) |
+
+The protocol has changed too: [a body's last word](bug-killed-zombie-time.md) has its first thread's usage.
