@@ -23,4 +23,6 @@ The check comes before the commit and can only fail the move, so it adds no way 
 Seven processes, six of them writing numbered lines, were shuffled every 100 ms while three hosts were paused or cut off 17 times, for 4 to 8.5 s each. Nothing hung.
 Under `--recover` all 11 losses were recovered, and no line of 8,316 was missing or doubled. Without it, in the run whose losses were listed, each came at the end of a fault of 7 s or more.
 
+Storm 3 [broke no rule](long-checks.md#at-f1a5a4b) when it was run again.
+
 The check is for moves only. A replay can still be started on such a host, and is then lost once more. That is from reading.

@@ -9,7 +9,7 @@ None was shortened, except where the table says so.
 | storm 3 alone, before parents that are away were lifted | 6 | 285 faults, 3,189 moves seen | **failed**: one late loss, by 3.2 s |
 | `make check-promises` | 6 | 1,192 faults, 16,635 moves seen, 20,467 processes | **failed**: `LossSeenInTime` broke 0, 0, 2 and 2 times in storms 1 to 4 ([starved-keeper](bug-starved-keeper.md#what-remains)), and `NoFalseDeath` once in storm 3 ([move-before-verdict](bug-move-before-verdict.md)). The balance run was clean |
 
-It has not been run again since that false death was mended.
+Since that false death was mended, only storm 3 has been run again: once, at 00ad1f7 on six cores, with 285 faults and 3,436 moves seen. It broke no rule, and the slowest of 629 losses was seen after 9.5 s. The cause of the late losses is still there.
 
 ## At 6753109
 | command | cores | size | result |
