@@ -24,7 +24,7 @@ All of its 27 rounds of reads failed before, in each place.
 
 ## Cost
 One stop for each close of a threaded process at home, and of its descendants, which inherit the filter: some 70 µs in the lab. Closing a blocking pipe or socket there also reads one file under `/proc` for each thread.
-In return, a small write to a pipe [no longer needs its second stop](bug-killed-but-writes.md#cost).
+So 480 threads that are each blocked on a socket have those closed in 1.2 s, and a child that closes every number takes 80 ms longer.
 
 ## What is left
 `tests/cases/closed-in-accept`, which is expected to fail, shows one of these:
@@ -32,4 +32,17 @@ In return, a small write to a pipe [no longer needs its second stop](bug-killed-
 - At home, a plain `close` of a descriptor from 1024 up does not stop. Some programs begin by closing every number up to their limit, which can be a million, and would take over a minute if an ancestor had had threads.
 - A process with a seccomp filter of its own gets no duplicate.
 
+A reader that [has just been woken](bug-closed-as-read-wakes.md) is not found.
+
 If the buffer of such a read is not writable, the read fails with EFAULT as it should, but its bytes are lost.
+
+## Attacks
+Relying on this for small writes too [was a regression](bug-closed-as-write-wakes.md), which is undone. These broke nothing, at home, away and shuffled:
+- A reader and a writer on a pipe, a named pipe, a Unix socket and TCP, while a third thread replaced their descriptors and sent them ignored and handled signals. Of some 100 MB no byte was lost or doubled. Also under `--recover`.
+- After the close, the peer got its end of file when the reader was cancelled or ran a handler, and at an exec or an exit. A reset reached the reader, and a restarted read failed with EBADF, as natively.
+- Record locks on a file and on a named pipe outlived the keeper's duplicate.
+
+Nor did these: 480 readers with a socket each and 200 on one, and Java closing sockets and pipes under its readers, at home and away; four threads in `posix_spawn`, at home.
+By reading, a keeper without free descriptors takes no duplicate, and the read goes by its number.
+
+`parallel_make`, `programs_count_them_away` and the coreutils pipelines took 30, 12 and 8 s in a full run, which is as before. The part of `threads-fork-after-kill` that is away took 26 and 32 s, beside 30 and 30 s with `a224000`.

@@ -20,7 +20,7 @@ Calls that change a name used to be [shielded from wake-ups](bug-interrupted-mkd
 The case used to make a store, a `pwrite` and a `rename` in a row. Each round now makes one call, since the first that is stopped would hide the rest. The store has become `tests/cases/killed-but-stores`, with the same 30 rounds.
 
 ## Cost
-One stop for each such call of a threaded process at home, and of its descendants, which inherit the filter: 65 to 95 µs in the lab, against 1 or 2 µs. Calls made away cost nothing more.
+One stop for each such call of a threaded process at home, and of its descendants, which inherit the filter: some 100 µs in the lab, against 1 or 2 µs. Calls made away cost nothing more.
 
 ## What is left
 **Stores.** `tests/cases/killed-but-stores` is expected to fail: 27 of 30 processes stored after the signal. No tracer can mend that. The sender's `kill` returns as soon as the signal is queued, and the sender may
@@ -30,3 +30,8 @@ the thread that is named is traced (`complete_signal` tests `p->ptrace`), and a 
 In the case, the thread learns of the kill from a `read`. A stop at the exit of every call that can wait would hide that form, at some 150 µs for each, and leave the form above.
 
 **Other calls** that are not stopped: sends with `MSG_DONTWAIT`, `ioctl`, System V and POSIX messages, and `io_uring`. No call gets the look in a process that has put on a seccomp filter of its own before its second thread, since that can be given no further filter.
+
+## Attacks
+A second engineer read the changed case. Each of its three former ways still has its 30 rounds and the same verdict, and the case fails with `a224000`.
+The look for a signal [missed those without details](bug-killed-at-signal-limit.md), which is mended.
+By reading, a FUSE mount is noticed up to a second late by a process that was already running. No FUSE server was tried beyond those of the cases.

@@ -102,10 +102,12 @@ The descendants of such a process take one stop for each of these calls.
 | `rename` | 2 | 65 to 94 | the same |
 | `open` and `close` | 204 to 245 | 242 to 298 | [closed-in-read](bug-closed-in-read.md) |
 
+Two of those savings were inexact, and are undone. A write to a pipe [costs what it did at `a224000`](bug-closed-as-write-wakes.md), and each other row [some 30 µs more than it shows](bug-killed-at-signal-limit.md).
+
 ## The fixes from `6753109` to `8e8a01f`
 These come on top of the costs above. The four workloads compute for the most part, and away from home, so they say little about them.
 
-**Measured** by itself was one cost, on a busy machine: a small write of a threaded process at home took **205 µs instead of 0.4** ([killed-but-writes](bug-killed-but-writes.md)). It has [since fallen to 80 µs](#a-threaded-process-at-home).
+**Measured** by itself was one cost, on a busy machine: a small write of a threaded process at home took **205 µs instead of 0.4** ([killed-but-writes](bug-killed-but-writes.md)). It has [since fallen to 110 µs for a file](#a-threaded-process-at-home).
 **The rest were not timed for this list.** They are the larger ones that the bugs' files name, and a stop takes some 60 µs.
 
 | what | cost | for |

@@ -1,10 +1,14 @@
-// Starts a consumer, sends it SIGTERM from outside its job, and only then closes its input.
+// Starts a consumer, sends it a fatal signal from outside its job, and only then closes its input.
 #include <pthread.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/wait.h>
 #include <unistd.h>
+
+#ifndef FATAL_SIGNAL
+#define FATAL_SIGNAL SIGTERM
+#endif
 
 // The consumer's first thread only waits for the second, which says "r" when it is about to read its input.
 static int be_consumer(void *(*consume)(void *)) {
@@ -39,7 +43,7 @@ static int kill_consumer(int argc, char **argv, int *has_written) {
     close(output[1]);
     if (read(output[0], &byte, 1) != 1) exit(2);
     usleep(20000);
-    kill(consumer, SIGTERM);
+    kill(consumer, FATAL_SIGNAL);
     close(input[1]);
     if (waitpid(consumer, &status, 0) < 0) exit(2);
     *has_written = read(output[0], &byte, 1) > 0;

@@ -395,15 +395,6 @@ impl Tracee {
         unsafe { self.request(libc::PTRACE_SETSIGINFO, 0, &raw const info as usize) }
     }
 
-    /// Whether any signal waits in its process's queue. This takes a fortieth of the time of a read of its status.
-    pub fn has_shared_signal(&self) -> io::Result<bool> {
-        let (tid, mut info) = (self.unreaped_tid()?, SignalInfo::default());
-        let first = libc::ptrace_peeksiginfo_args { off: 0, flags: libc::PTRACE_PEEKSIGINFO_SHARED, nr: 1 };
-        // SAFETY: the kernel reads `first` and writes one `siginfo_t`, whose 128 bytes `SignalInfo` has.
-        let count = unsafe { libc::ptrace(libc::PTRACE_PEEKSIGINFO, tid, &raw const first, &raw mut info) };
-        Ok(crate::check(count)? > 0)
-    }
-
     /// Inside `ppoll` and its kin, this is the mask to be restored and not the call's own.
     pub fn mask(&self) -> io::Result<u64> {
         // SAFETY: the kernel writes as many bytes as it is told: those of a `u64`.

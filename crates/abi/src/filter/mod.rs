@@ -20,8 +20,8 @@ pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
 pub use self::exposure::{Exposure, exposure};
 pub use self::transfers::{
-    Transfers, WATCHED_CLOSES, closed_descriptors, ends_threads, is_open, is_output, is_transfer, long_reads,
-    sets_terminal_modes, threaded, transfers_after,
+    Transfers, closed_descriptors, ends_threads, is_open, is_output, is_transfer, long_reads, sets_terminal_modes,
+    threaded, transfers_after,
 };
 pub use self::watch::{advice, watch, watched_arguments};
 use crate::cpu::PAGE;

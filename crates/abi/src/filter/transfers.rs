@@ -34,7 +34,7 @@ const WHOLE_RANDOM_BYTES: u64 = 256;
 
 /// A `close` stops only for descriptors below this, the usual limit. Filters are inherited, and some programs begin by closing
 /// every number up to their own limit, which can be a million.
-pub const WATCHED_CLOSES: u64 = 1024;
+const WATCHED_CLOSES: u64 = 1024;
 
 /// The calls that change a file or a name, other than transfers and opens. None may overtake a fatal signal.
 #[rustfmt::skip]

@@ -80,16 +80,18 @@ fn accepts(status: &Fields, signal: i32) -> bool {
 }
 
 /// For a native thread that is entering a call afresh: whether `overdue_signal` may find one that was sent to the whole process.
-/// This is asked at every write, so it reads no status unless some signal is queued.
+/// This reads one thread's status rather than all. `PTRACE_PEEKSIGINFO` would miss a signal whose details found no room.
 pub fn has_untaken_signal(job: &Job, threads: &Threads, tid: Pid) -> bool {
-    let is_native = |thread: &&Thread| thread.slot.is_none() && thread.resumed.is_none() && threads.has_rivals(thread);
-    let Some(caller) = threads.get(&tid).filter(is_native) else { return false };
+    let is_native = |thread: &Thread| thread.slot.is_none() && thread.resumed.is_none() && threads.has_rivals(thread);
+    if !threads.get(&tid).is_some_and(is_native) {
+        return false;
+    }
     let has_fatal = |status: Fields| {
         let pending = status.number("ShdPnd", 16);
         (1..=64).any(|signal| pending & signal_bit(signal) != 0 && Action::of(&status, signal) == Action::Terminate)
     };
     // In this order, since a signal that leaves the queue meanwhile has stopped its thread by the time that it is seen gone.
-    if caller.tracee.has_shared_signal().unwrap_or(true) && Fields::of(tid.0, "status").is_ok_and(has_fatal) {
+    if Fields::of(tid.0, "status").is_ok_and(has_fatal) {
         return true;
     }
     let others = || threads.values().filter(|thread| thread.tracee.tid() != tid.0);

@@ -14,7 +14,7 @@ use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_rea
 use libc::{SYS_pwrite64, SYS_pwritev};
 use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
 use roam_abi::cpu::{PAGE, words_of};
-use roam_abi::filter::{Transfers, WATCHED_CLOSES};
+use roam_abi::filter::Transfers;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::Tracee;
 use roam_protocol::marshal::MAX_SIZE;
@@ -142,13 +142,11 @@ impl<'a> Transfer<'a> {
     }
 
     /// Whether it is a small write that no wake-up can cut short, so that its exit need not be seen. `has_fuse` says whether
-    /// a file may have a server that would be told of one.
+    /// a file may have a server that would be told of one. A write to a pipe may wait, and has to keep its file meanwhile.
     pub fn is_whole(self, has_fuse: impl FnOnce() -> bool) -> bool {
         let is_small = self.nr == SYS_write && self.args[2] <= libc::PIPE_BUF as u64;
         match is_small.then(|| self.file()) {
             Some(Ok(file)) if kind_of(file).is_file() => !has_fuse(),
-            // If it has to wait for room, the keeper hears of its descriptor's close in time.
-            Some(Ok(file)) if kind_of(file).is_fifo() => self.args[0] < WATCHED_CLOSES,
             Some(Ok(file)) if kind_of(file).is_char_device() => file.stx_rdev_major == MEMORY_DEVICES,
             // One to an eventfd or its like, which has no type.
             Some(Ok(file)) => kind_of(file) == FileType::Unknown,

@@ -146,7 +146,11 @@ impl Process {
             self.restore_default_action(tracee, signal).await?;
         }
         tracee.set_mask(!signal_bit(signal))?;
-        tracee.signal(signal)?;
+        // At `RLIMIT_SIGPENDING`, only `kill` can still send a real-time signal.
+        tracee.signal(signal).or_else(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => tracee.signal_process(signal),
+            _ => Err(error),
+        })?;
         let mut passed = 0;
         while tracee.resume(std::mem::take(&mut passed)).is_ok() {
             match tracee.stop().await {

@@ -1,0 +1,5 @@
+#include "closed-as-wakes.h"
+
+int main(void) {
+    return judge(SYS_write);
+}
