@@ -61,6 +61,18 @@ And after [the fixes since `6753109`](#the-fixes-from-6753109-to-8e8a01f). Every
 Sweep may have lost three points: each of its runs is below each of `dc0dbba`'s here, though that commit's fifteen range from 0.897 to 1.036. The pool's loss did not show this time, and three runs cannot tell
 whether it is gone. In the last run of `8e8a01f` the virtual machine's cores waited 8 s in all for the physical ones, against under 1 s in the others.
 
+And after most of [the fixes since `8e8a01f`](#after-8e8a01f). Every result was the native one, and 81 to 84% of the CPU time was spent away:
+
+| workload | `dc0dbba` | `e1801ff` | medians |
+|---|---|---|---|
+| farm | 0.941; 0.922; 0.956 | 0.958; 0.983; 0.954 | 0.941, 0.958 |
+| sweep | 0.955; 0.955; 0.876 | 0.934; 0.957; 1.063 | 0.955, 0.957 |
+| pool | 0.900; 0.910; 0.880 | 0.881; 0.915; 0.855 | 0.900, 0.881 |
+| threads | 0.951; 0.885; 0.960 | 0.961; 0.922; 0.925 | 0.951, 0.925 |
+
+No median is below the range of `dc0dbba`, and sweep's loss did not show again. Over the last two comparisons, the pool's median is 0.89 at `dc0dbba` and 0.88 with the fixes, in six runs each.
+Sweep and threads forward 3% more calls.
+
 ## Single calls
 | what | cost | for |
 |---|---|---|
@@ -138,7 +150,27 @@ The protocol has changed again, so `8e8a01f` exchanges no work with `6753109`:
 - [A new datagram proves an address](bug-knock-elsewhere.md). A node with another port than its peers cannot join those that run an earlier version.
 
 ## After `8e8a01f`
-Later fixes are in none of the figures above. A confined shell [has no job control](bug-stolen-keyboard.md) in a pipeline, beside a script's background command, or where `hidepid` hides processes.
+Of the comparisons of whole jobs, only the last has these fixes, and only those up to `e1801ff`. A confined shell [has no job control](bug-stolen-keyboard.md) in a pipeline, beside a script's background command, or where `hidepid` hides processes.
+
+At home, 50,000 lines from Java, node or a threaded Python [take 4 s or more](bug-killed-but-writes.md#cost), against 0.2 to 0.5 s natively.
+These further costs are as the bugs' files name them, and were not timed for this list:
+
+| what | cost | for |
+|---|---|---|
+| a threaded process's write at home to a socket that lingers | the keeper starts a thread | [lingering-socket](bug-lingering-socket.md) |
+| a resumed write to a Unix socket that is shut down | ends up to 250 ms late | [shut-down-in-write](bug-shut-down-in-write.md) |
+| the first large call on a host that has no room for it, if the process would not fit home | one more round trip | [big-call-small-home](bug-big-call-small-home.md) |
+| a threaded process's close of a blocking pipe or socket at home, a Ctrl-C for a body with shared memory, a handler in a flood of ignored signals, a body's end | more reads under `/proc` | [closed-in-read](bug-closed-in-read.md), [ctrl-c-behind-store](bug-ctrl-c-behind-store.md), [mask-in-flood](bug-mask-in-flood.md), [killed-zombie-time](bug-killed-zombie-time.md) |
+| a move that cuts a receipt in two | one more read of the process's memory | [short-name-buffer](bug-short-name-buffer.md) |
+| a request to end, for a process that is held for memory | the keeper reads two files every 2 ms, for up to 3 s | [slow-ctrl-c](bug-slow-ctrl-c.md) |
+| a signal for such a process, if its handler leaves by `siglongjmp` | up to 100 stops for each change of the mask | [jumps-fill-home](bug-jumps-fill-home.md) |
+
+- A replay of a race with an older thread [takes up to eight more tries](bug-replay-hidden-race.md#cost).
+- A process with many threads that all have signals coming [can take longer to halt](bug-late-unblocked-signal.md).
+- Hashing a large file [yields to the same user's other keepers](bug-starved-keeper.md), so a move or an `mmap` that needs it can be later.
+- On a home with many jobs, [two slow hosts delay a third sooner](bug-slow-calls-of-many-jobs.md).
+- A return for which other jobs can make no room [no longer waits for ever](bug-return-waits-in-vain.md), so on a home without swap the kernel may kill a process.
+- Protocol: [a grant](bug-slow-calls-of-many-jobs.md) has a new field. With the changes below, nodes exchange no work with `8e8a01f` or `a224000`.
 
 For memory and placement:
 - A process that is held on a full home [does not act on a fourth request to end in a row](bug-requests-fill-home.md#cost) until there is room, if its handler only sets a flag. Nor does it run [what follows a repeated `siglongjmp`](bug-jumps-fill-home.md#cost).
