@@ -1,15 +1,23 @@
-# An ignored signal makes a FUSE server give up the close that `exec` makes
+# An ignored signal made a FUSE server give up the close that `exec` makes
 
-**Open.**
-
-## How it shows
-A file that is open for writing with `O_CLOEXEC` is not stored, if an ignored signal comes while the server is at it and the server honours interruptions.
+## How it showed
+A file that was open for writing with `O_CLOEXEC` was not stored, if an ignored signal came while the server was at it and the server honours interruptions.
 
 ## Cause
-[A close is made with the ignored signals blocked](bug-interruptible-server.md). An exec hands the mask to the new program, and so is not.
+[A close is made with the ignored signals blocked](bug-interruptible-server.md). An exec hands the mask to the new program, and so was not.
 
-## Why it is not mended
-No fix has been written. The keeper could block them and put the mask back at the exec's stop. But an exec by any thread, by a deputy and by a child of `vfork` each ends on another path, and a mask that is left over on one would harm every program.
+## Fix
+In a job that can write to FUSE, each exec stops at its entry. If it is going to close such a file, or the process has over 32 descriptors, it is made as a close is.
+Every exec that succeeds, by any thread, deputy or child of `vfork`, stops again before the new program's first instruction. The keeper puts the mask back there, or at the exit of one that fails.
 
 ## Test
-`tests/cases/interruptible-exec`, which is expected to fail.
+`tests/cases/interruptible-exec`. `tests/cases/exec-keeps-mask` checks the mask after each kind of exec, at home, away and shuffled.
+
+## Cost
+On a home with a writable FUSE mount, one more stop for each exec, and a look at up to 32 descriptors. Other homes pay nothing.
+
+## What is left
+By reading, a move or a hold can still interrupt that close if a thread other than the first makes the exec. The kernel has given it the first one's ID by then, and the keeper does not know that yet.
+
+## Attacks
+No second reader has tried this fix.

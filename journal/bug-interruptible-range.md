@@ -16,7 +16,7 @@ In a job that can write to FUSE, every `close_range` is made with the ignored si
 Two stops for each `close_range` of such a job.
 
 ## What is left
-[The close that `exec` makes](bug-interruptible-exec.md).
+The close that `exec` makes [was mended later](bug-interruptible-exec.md).
 
 ## Attacks
 Python ran commands and closed ranges on such a mount, at home, away and shuffled. No child and no thread was left with a blocked signal. With several threads, [some closes were still interrupted](bug-interruptible-among-threads.md), plain ones too.

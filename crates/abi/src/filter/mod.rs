@@ -266,9 +266,13 @@ pub fn reapings() -> Vec<Instruction> {
 pub fn stores() -> Vec<Instruction> {
     compile(ALLOW, |nr| match stored_argument(nr.into()) {
         Some(_) => TRACE,
-        None if nr == __NR_close_range => TRACE,
+        None if nr == __NR_close_range || is_exec(nr.into()) => TRACE,
         None => Decision::of(naming_rule(nr), &|changes_names| if *changes_names { TRACE } else { ALLOW }),
     })
+}
+
+pub fn is_exec(nr: u64) -> bool {
+    matches!(nr as i64, libc::SYS_execve | libc::SYS_execveat)
 }
 
 /// Whether the call makes or removes a name, of a file or of an attribute, so that it can fail if it is made twice.

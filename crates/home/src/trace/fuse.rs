@@ -5,11 +5,14 @@
 use std::time::{Duration, Instant};
 
 use roam_os::procfs::{self, Fields, Mount};
+use roam_os::tracee::Tracee;
 
 /// Every desktop has these mounted, and none of them looks out for interruptions.
 const DEAF_KINDS: [&str; 3] = ["fuse.gvfsd-fuse", "fuse.portal", "fuse.lxcfs"];
 
 const FRESH: Duration = Duration::from_secs(1);
+/// Looking at so many descriptors can take some milliseconds.
+const MOST_LOOKS: usize = 32;
 
 /// The answer of the latest look at one process's mounts, and when that was. A look costs more than a stop.
 #[derive(Default)]
@@ -32,6 +35,17 @@ fn is_interruptible(mount: &Mount) -> bool {
 pub fn is_mounted_writable() -> bool {
     let is_writable = |mount: Mount| is_interruptible(&mount) && mount.options.split(',').any(|option| option == "rw");
     procfs::mounts(std::process::id() as i32).is_ok_and(|mut mounts| mounts.any(is_writable))
+}
+
+/// Whether an exec by this thread may close such a file that is open for writing. With many descriptors, that is assumed.
+pub fn may_close_on_exec(thread: &Tracee) -> bool {
+    let Ok(mut numbers) = thread.task().and_then(|task| task.descriptors()) else { return true };
+    let is_closed = |number: &i32| {
+        let info = Fields::of(thread.tid(), &format!("fdinfo/{number}"));
+        info.is_ok_and(|info| info.number("flags", 8) as i32 & libc::O_CLOEXEC != 0)
+    };
+    let is_stored = |number| info_of(thread.tid(), number, true).is_some();
+    numbers.by_ref().take(MOST_LOOKS).filter(is_closed).any(is_stored) || numbers.next().is_some()
 }
 
 /// The descriptor's `fdinfo`, if it is of such a file. No server is asked.

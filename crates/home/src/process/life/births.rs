@@ -235,6 +235,10 @@ impl Process {
         if former != tid {
             self.job.tracer.forget(former.0);
         }
+        // The new program inherits the mask, in which the keeper may have blocked signals for the call.
+        if let Ok(thread) = self.thread(former) {
+            thread.tracing.unblock(&tracee)?;
+        }
         if let Some(host) = self.record.host() {
             self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
         }

@@ -279,6 +279,9 @@ impl Process {
             Some((arg, if_written)) => {
                 self.fuse.is_mounted(tid.0) && fuse::info_of(tid.0, args[arg] as i32, if_written).is_some()
             }
+            None if filter::is_exec(nr) => {
+                self.fuse.is_mounted(tid.0) && fuse::may_close_on_exec(&self.threads[&tid].tracee)
+            }
             // Only a walk of its path would tell whether such a call reaches a server, and that could wait for one.
             None => {
                 (filter::changes_names(nr, args) || nr == libc::SYS_close_range as u64) && self.fuse.is_mounted(tid.0)
