@@ -18,7 +18,7 @@ gone already. A subreaper's own questions first do that for all that have ended,
 In such a job each wait takes two stops and a walk through the list of processes. A subreaper outside the job, such as a user's systemd, costs nothing.
 
 ## What is left
-A process with a seccomp filter of its own can be given no other. A zombie of its that has gone by its end counts as reaped by it, as before.
+A process with a seccomp filter of its own can be given no other. It [is followed instead](bug-filtered-parent-time.md).
 
 ## Attacks
 A second reader ran a tree of 27 workers, with orphans, zombies and subreapers at two levels, of which one asked late. The sum was 1.39 to 1.44 s for 1.35, away and shuffled, and 0.29 s at 6753109. Stopped children, and `multiprocessing` and `asyncio` under a

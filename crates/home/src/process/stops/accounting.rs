@@ -4,7 +4,7 @@
 
 use std::io;
 
-use roam_abi::cpu::{CpuClock, SignalInfo, signal_bit};
+use roam_abi::cpu::{CpuClock, Registers, SignalInfo, signal_bit};
 use roam_image::script::{Results, Script, call_at};
 use roam_os::procfs::{Fields, Stat, TICK_NS};
 use roam_os::tracee::Tracee;
@@ -82,12 +82,8 @@ impl Process {
         if registers.call() == Some(libc::SYS_clock_gettime as u64) {
             self.refresh_clock(args[0] as i32).await;
         }
-        if self.filters.shows_waits && registers.call().is_some_and(is_wait) && result >= 0 {
-            let is_waitid = registers.call() == Some(libc::SYS_waitid as u64);
-            match if is_waitid { tracee.read_words(args[2]).map(|[_, _, pid]| pid) } else { Ok(result as u64) } {
-                Ok(pid) => self.note_reaping(Pid(pid as i32)),
-                Err(_) => self.note_reapings(),
-            }
+        if self.filters.shows_waits {
+            self.note_wait(&tracee, &registers);
         }
         let children = || self.children_away(&self.record);
         let add_rusage =
@@ -117,6 +113,30 @@ impl Process {
             _ => Ok(()),
         };
         Ok(())
+    }
+
+    /// For a thread that is leaving any call, in a process that can be given no filter for its waits.
+    pub fn note_followed_wait(&self, tid: Pid) -> io::Result<()> {
+        if !self.is_followed_for_waits() || self.deputy.is_some() {
+            return Ok(());
+        }
+        if !self.record.facts.borrow().shows_waits {
+            self.note_reapings();
+        }
+        let tracee = &self.threads[&tid].tracee;
+        tracee.registers().map(|registers| self.note_wait(tracee, &registers))
+    }
+
+    /// Does nothing unless the thread is leaving a wait that has succeeded.
+    fn note_wait(&self, thread: &Tracee, registers: &Registers) {
+        let (args, result) = (registers.args(), registers.result());
+        if registers.call().is_some_and(is_wait) && result >= 0 {
+            let is_waitid = registers.call() == Some(libc::SYS_waitid as u64);
+            match if is_waitid { thread.read_words(args[2]).map(|[_, _, pid]| pid) } else { Ok(result as u64) } {
+                Ok(pid) => self.note_reaping(Pid(pid as i32)),
+                Err(_) => self.note_reapings(),
+            }
+        }
     }
 
     /// Adding ticks would round twice, and give one fewer than the process or its child has already read. So the thread is

@@ -112,11 +112,17 @@ impl Process {
         self.job.has_spread.get() && self.deputy.is_none() && (has_signalfd || keeps_view) && !shows_reads
     }
 
-    /// Whether only following shows its opens, its reads of what tells of CPU time, or its waits after a look at a pidfd.
+    /// Whether only following shows its opens, its reads of what tells of CPU time, or its waits after a look at a pidfd
+    /// or under a subreaper.
     pub fn is_followed_for_filters(&self) -> bool {
         let AddedFilters { has_own, shows_opens, has_signalfd, keeps_view, .. } = self.filters;
         has_own && self.job.has_spread.get() && (!shows_opens || has_signalfd || keeps_view)
             || self.is_followed_for_polls()
+            || self.is_followed_for_waits()
+    }
+
+    pub fn is_followed_for_waits(&self) -> bool {
+        self.filters.has_own && self.job.has_spread.get() && self.hides_waits()
     }
 
     fn is_followed_for_polls(&self) -> bool {
@@ -154,6 +160,8 @@ impl Process {
 
     /// A process has left home. If it is the job's first, the others need a filter.
     pub fn note_departure(&self) {
+        // A deputy is not followed.
+        self.record.facts.borrow_mut().shows_waits = self.filters.shows_waits;
         if !self.job.has_spread.replace(true) {
             self.job.processes.all().iter().for_each(|record| record.post(Mail::Spread));
         }

@@ -380,6 +380,7 @@ impl Process {
         if std::mem::take(&mut thread.asks_usage) {
             self.correct_usage(tid).await?;
         }
+        self.note_followed_wait(tid)?;
         self.correct_status(tid)?;
         self.ignored.drop_awaited(&self.threads, tid)?;
         if self.deputy.is_none() {
