@@ -9,8 +9,9 @@
 The kernel makes that check only on the controlling terminal, which [the job's is not](bug-confined-job-control.md). The relay sees that the modes have changed, but not who has changed them.
 
 ## Why it is not mended
-No fix has been written. The keeper would have to stop each such `ioctl`, and do as the kernel does: look at the caller's mask and action, refuse an orphaned group, signal the group, and restart the call. That group can have members outside the job,
-and a shell whose `tcsetpgrp` [was refused](bug-stolen-keyboard.md) would then see its foreground commands stopped.
+In an attempt the keeper stopped each `ioctl` that sets the modes. For a caller in the background that neither blocks nor ignores SIGTTOU, it signalled the job's processes in that group, and had the call made again. The case passed 5 times in 5.
+It was left out for what reading shows. The kernel refuses an orphaned group with EIO, where this would repeat the call for ever. The group can have members outside the job.
+And a shell whose `tcsetpgrp` [was refused](bug-stolen-keyboard.md) would see its foreground commands stopped. Each of those is worse than the bug.
 
 ## Test
 `tests/cases/confined-background-modes`, which is expected to fail.

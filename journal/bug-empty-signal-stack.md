@@ -8,7 +8,9 @@ Linux returns early if the new stack equals the stored one, and otherwise refuse
 It is shown `SS_DISABLE` in both cases, so that is what a move captures and sets.
 
 ## Why it is open
-No fix was written. Only an exec can take a thread from `SS_DISABLE` back to zeros, so no call could restore them in a deputy or in a body that is forked from another.
+In an attempt each capture tried the call itself, which tells the two states apart. The sandbox's first process set a signal stack before its exec, so that bodies begin with zeros, and a restore of zeros was allowed to fail. The case passed 5 times in 5.
+It was left out because it changes each thread's capture and restore in every move, and had only that case's testing. Nor is it exact: only an exec can take a thread from `SS_DISABLE` back to zeros, so it does nothing for a body or a deputy that has once had those flags.
+
 A program cannot rely on either answer: natively it gets ENOMEM too if a thread other than the first has started one of its ancestors.
 
 ## Test

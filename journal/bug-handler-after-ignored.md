@@ -9,7 +9,8 @@ One thread sends another a SIGWINCH, which is ignored, and then sets a handler f
 Linux drops such a signal as it is sent, but [queues it for a traced process](ignored-signals.md). What it does is decided when a thread has stopped for it, some 100 µs later.
 
 ## Why it is not mended
-No fix has been written. The keeper [knows when a child ends](bug-late-child-handler.md), but not when any other signal was sent. It would have to stop each `sigaction`, park all threads and take their ignored signals first. A shell makes dozens of those for each command.
+The keeper [knows when a child ends](bug-late-child-handler.md), but not when any other signal was sent. In an attempt a threaded process stopped at each `sigaction` that sets an action, and was made to repeat it while the signal was still ignored and on its way to any thread.
+The case passed 5 times in 5. But each such call took 105 µs instead of 0.3. Children inherit the filter, and `posix_spawn` makes some sixty of those calls. By reading, the call could also be repeated without end under a flood. So it was left out.
 
 ## Test
 `tests/cases/handler-after-ignored`, which is expected to fail.

@@ -20,4 +20,4 @@ On a home with a writable FUSE mount, one more stop for each exec, and a look at
 By reading, a move or a hold can still interrupt that close if a thread other than the first makes the exec. The kernel has given it the first one's ID by then, and the keeper does not know that yet.
 
 ## Attacks
-No second reader has tried this fix.
+Under a SIGWINCH every 10 ms, execs by a fork, a second thread and a child of `vfork` each had their file stored: at home, away, with `--recover`, and with `--shuffle 0` and `50`. At a224000 it was lost in all five. No second reader has tried this fix.

@@ -9,7 +9,7 @@ A parent is killed away while it waits in `vfork`, and its child then makes a ca
 The child runs in [its dead parent's body](bug-killed-in-fork.md). A move is of a process with its first thread, and no process can be moved in the middle of a `vfork`.
 
 ## Why it is not mended
-No fix has been written. The body would have to be captured and rebuilt under the child's PID, which is a new kind of move. The calls that `posix_spawn` makes before its exec need none.
+No attempt was made, for lack of time. The body would have to be captured and rebuilt under the child's PID, which is a new kind of move. The calls that `posix_spawn` makes before its exec need none.
 
 ## Test
 `tests/cases/vfork-orphan-home`, which is expected to fail.

@@ -209,3 +209,4 @@ For resumed calls and CPU time:
 | `getrandom` in a body with patched calls or a stale mapping | some twenty instructions of a filter | [random-into-stale](bug-random-into-stale.md) |
 
 The protocol has changed too: [a body's last word](bug-killed-zombie-time.md) has its first thread's usage.
+On a home with a writable FUSE mount, [each exec takes one more stop](bug-interruptible-exec.md#cost). That changes a filter, and with it the protocol's digest. In a job with a subreaper, [a few more processes with a seccomp filter are followed](bug-filtered-parent-time.md#cost).
