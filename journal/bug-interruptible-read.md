@@ -9,7 +9,10 @@ The read fails with EINTR, if the server honours interruptions and another threa
 The server is told of any pending signal. The keeper has such a call made again when its thread stops for the signal, and [this one does not stop](ignored-signals.md).
 
 ## Why it is not mended
-No fix has been written. A filter cannot tell which file system a call reaches, so every read and every call on a path would need two stops, in each threaded process on a home with such a mount.
+A filter cannot tell which file system a call reaches. In an attempt a threaded process with a FUSE file open stopped at every read, and made those of such files [as a close is made](bug-interruptible-server.md). That left 1 to 6 of 200 reads failing, for [a reason that closes shared](bug-interruptible-among-threads.md).
+With the signals also blocked at the stop at the call's entry, the case passed 5 times in 5.
+
+It was left out because each read of such a process, of any file, then stops for good, in its children too. A watched read took 162 µs instead of 0.4. And it does nothing for `stat` and the other calls on a path, which would all need two stops.
 
 ## Test
 `tests/cases/interruptible-read`, which is expected to fail.
