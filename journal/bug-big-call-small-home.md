@@ -21,3 +21,7 @@ If the call's copies really do not fit the host either, the guest is killed ther
 ## Attacks
 By its author. Such a guest was recovered after 200 of those reads, also under a timer of 3 ms and on a larger host. Under a timer of 0.7 ms or less it gets signals faster than its link carries them, is brought home for that,
 and is killed there as it would be without roam. That happened in five runs of six, and in one of four at `a224000`. Probably the first question to home takes longer than the timer's period, and is withdrawn each time.
+
+## Second reading of the test
+By reading, 362eed3 leaves the case as strict. It hands its arguments to the compiler, so that [ticking-small-home](bug-ticking-small-home.md) can add a timer and further reads. `tests/cases/run` gives it none,
+and then the program differs only by a function that is never called. The sizes, time limits and verdicts are unchanged.

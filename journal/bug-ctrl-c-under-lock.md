@@ -17,3 +17,8 @@ It would not be enough to know whether the thread has a lock. In `while not flag
 
 ## Cost
 In a body with semaphores, a later store can overtake the signal again, as it could at `a224000`.
+
+## Second reading of the tests
+By reading, 75add21 loosened no demand. Both halves keep their program, their pauses of 0.6 s, 0.2 s and 15 ms, their lab, and the verdict that the signal comes first. An argument now asks for the lock, where a file did,
+and the half with the lock has gained a run without roam. `ctrl-c-behind-store` makes the same calls and demand as at `a224000`, where it was expected to fail and had no lock, and it must now pass.
+The half with the lock came with c76b6a7, whose fix for it was undone. `make test` no longer requires it to pass, so it is an open bug, and the README lists it.
