@@ -5,6 +5,37 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
+## At ce0054c
+This followed the last fixes. Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 391 faults, 3,673 processes, 1,942 moves seen. The last column names rows of the list.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 8048 small | 21 | 229 | 142 | 17 | 0 | 58% | nothing |
+| 8048 small `--recover` | 22 | 188 | 136 | 1 | 18 | 58% | nothing |
+| 8049 large | 24 | 166 | 34 | 23 | 0 | 62% | nothing |
+| 8049 large `--recover` | 24 | 126 | 29 | 0 | 12 | 59% | nothing |
+| 8050 brisk | 86 | 336 | 348 | 105 | 0 | 71% | nothing |
+| 8050 brisk `--recover` | 86 | 220 | 407 | 20 | 61 | 64% | A2, P4 |
+| 8051 tight | 12 | 79 | 29 | 6 | 0 | 54% | nothing |
+| 8051 tight `--recover` | 13 | 64 | 37 | 0 | 5 | 60% | nothing |
+| 8052 mixed | 20 | 271 | 61 | 23 | 0 | 54% | nothing |
+| 8052 mixed `--recover` | 20 | 160 | 76 | 1 | 26 | 62% | nothing |
+| 8053 calm | 2 | 37 | 26 | 0 | 0 | 84% | nothing |
+| 8053 calm `--recover` | 2 | 45 | 24 | 0 | 0 | 86% | nothing |
+| 8054 crowd | 21 | 728 | 220 | 116 | 0 | 62% | nothing |
+| 8054 crowd `--recover` | 20 | 570 | 327 | 31 | 237 | 75% | R2 |
+| 8055 packed | 9 | 242 | 22 | 2 | 0 | 67% | nothing |
+| 8055 packed `--recover` | 9 | 212 | 24 | 0 | 3 | 72% | nothing |
+
+`commands`: all 32 held.
+
+| run | what the record shows | cause |
+|---|---|---|
+| 8054 `--recover` | a process was being replayed on a host that was cut off at 34.40 s. It was sent SIGSTOP at 34.54 s, and its parent saw the stop 3 ms later. The replay computed for another 1.3 s. It wrote nothing meanwhile, and the process later ended rightly | **new and open**, without a case, and no fix has been tried. By reading, `await_obedience` does not wait for the host of a replay, so the fix of [stop-seen-early](bug-stop-seen-early.md) does not cover one. That breaks V6 too, which the judge does not count in these runs |
+| 8050 `--recover` | a process lost n5 at 50.07 s, and its replay was lost on n4 at 50.29 s, "with no fault there". But n4 was paused from 47.70 to 50.22 s, and its runners were sent SIGKILL at 48.52 s. The process was recovered, and ended rightly | most likely a flaw of the judge. Under cgroup v1 a frozen process dies only when it is thawed, so the link could not break before 50.22 s. The judge dates the kill from its sending, and discards it as older than the process's last run elsewhere. The judge was not changed, and the list counts the breach |
+
+That second recovery took 15.1 s, which breaks no row. Home's daemon was killed 0.6 s into it, and 15 s is how long a keeper waits for the daemon to answer a request for room. So such a request was probably lost.
+
 ## A part of the check, at 9a5b5b0
 Five runs were made once each, on five cores, while further fixes were landing. The list of promises does not include them.
 
