@@ -95,6 +95,10 @@ impl Recovery {
         (self.start, self.attempt, self.waiting_return) = (None, None, None);
     }
 
+    pub fn is_replaying(&self) -> bool {
+        matches!(self.attempt, Some(Attempt { stage: Stage::Replaying(_), .. }))
+    }
+
     pub fn note_waiting_return(&mut self, recall: Recall) {
         self.waiting_return = Some(recall);
     }

@@ -230,12 +230,13 @@ impl Process {
     /// Returns once the body has obeyed all its orders so far, or is gone, or `is_moot`. A host that does not answer within
     /// the term of its lease has frozen it anyway.
     pub async fn await_obedience(&self, is_moot: impl Fn() -> bool) {
-        let Some(body) = self.record.live().filter(|_| !self.record.is_recovering()) else { return };
+        let may_run = !self.record.is_recovering() || self.recovery.is_replaying();
+        let Some(body) = self.record.live().filter(|_| may_run) else { return };
         let (id, deadline) = (self.job.next_number(), Instant::now() + Duration::from_nanos(lease::TERM_NS));
         body.order(Order::Ping(id));
         let is_answer = |mail: &Mail| match mail {
             Mail::News(epoch, News::Pong { id: of, .. }) => *epoch == body.epoch && *of == id,
-            Mail::News(epoch, News::Died(_)) => *epoch == body.epoch,
+            Mail::News(epoch, News::Died(_) | News::Diverged(..)) => *epoch == body.epoch,
             _ => false,
         };
         let is_over = || is_moot() || self.record.inbox.borrow().iter().any(is_answer);

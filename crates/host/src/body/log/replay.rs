@@ -188,6 +188,8 @@ impl Replay {
             }
             Order::End(ended) if ended == pid => return Ok(Some(order)),
             Order::Look { .. } => return Ok(Some(order)),
+            // Home waits to hear that it stands still.
+            Order::Ping(_) if self.is_stopped => return Ok(Some(order)),
             _ => {
                 // It may name a thread that is yet to be born, but all threads stop together.
                 if let Order::JobStopped { stopped, .. } = order {
