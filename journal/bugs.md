@@ -322,6 +322,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [still-stored-from-outside](bug-still-stored-from-outside.md) | A private mapping misses stores from outside the job while their writer keeps its mapping |
 | [stolen-keyboard](bug-stolen-keyboard.md) | A confined job could take the keyboard from the rest of its pipeline |
 | [stop-seen-early](bug-stop-seen-early.md) | A process ran on after its parent had seen it stop |
+| [stopped-replay](bug-stopped-replay.md) | A replay computed on after its parent had seen it stop |
 | [stored-from-outside](bug-stored-from-outside.md) | A private mapping missed stores by a process outside the job |
 | [strict-overcommit](bug-strict-overcommit.md) | A guest is killed on a host that is near its limit under strict overcommit |
 | [strict-seccomp](bug-strict-seccomp.md) | Seccomp's strict mode could not be entered |

@@ -140,6 +140,7 @@ Availability, apart from the guests on disk and the held processes' turns above:
 - Transfers [need UDP between the two nodes](bug-knock-elsewhere.md). One to a daemon that is down fails after 8 s, and no longer at once.
 - A move [waits for a call that changes a name](bug-interrupted-mkdir.md) on a home with such a FUSE mount, and is given up after 2 s.
 - A replay that cannot be exact is [made up to some 40 times](bug-replay-late-outcome.md#cost) instead of ten.
+- A stop during a replay [waits for its host](bug-stopped-replay.md#cost), for up to 5 s if that is silent.
 - Of two confined jobs on one terminal, [only one at a time can change its modes](bug-terminal-answer-left.md).
 - The keeper [uses one more capability](bug-limited-from-shell.md).
 
