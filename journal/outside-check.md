@@ -5,8 +5,37 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
 
+## At ce3c95d
+This followed the last fix, [stopped-replay](bug-stopped-replay.md). The seeds are new, so 8054, which showed that bug, is not among them. Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated.
+In all: 16 runs, 390 faults, 3,463 processes, 2,684 moves seen. The last column names rows of the list.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 8056 small | 19 | 242 | 136 | 15 | 0 | 62% | nothing |
+| 8056 small `--recover` | 20 | 171 | 129 | 1 | 8 | 59% | nothing |
+| 8057 large | 21 | 122 | 37 | 11 | 0 | 64% | nothing |
+| 8057 large `--recover` | 24 | 67 | 38 | 1 | 11 | 61% | nothing |
+| 8058 brisk | 90 | 224 | 347 | 139 | 0 | 67% | nothing |
+| 8058 brisk `--recover` | 88 | 170 | 486 | 44 | 80 | 74% | nothing |
+| 8059 tight | 11 | 106 | 35 | 3 | 0 | 62% | nothing |
+| 8059 tight `--recover` | 11 | 78 | 25 | 0 | 3 | 61% | nothing |
+| 8060 mixed | 18 | 205 | 105 | 9 | 0 | 63% | nothing |
+| 8060 mixed `--recover` | 18 | 175 | 93 | 1 | 6 | 64% | nothing |
+| 8061 calm | 0 | 43 | 17 | 0 | 0 | 85% | nothing |
+| 8061 calm `--recover` | 0 | 35 | 19 | 0 | 0 | 89% | nothing |
+| 8062 crowd | 26 | 756 | 448 | 134 | 0 | 69% | nothing |
+| 8062 crowd `--recover` | 26 | 631 | 731 | 2 | 72 | 81% | V1 |
+| 8063 packed | 9 | 239 | 18 | 8 | 0 | 69% | nothing |
+| 8063 packed `--recover` | 9 | 199 | 20 | 1 | 2 | 65% | nothing |
+
+`commands`: all 32 held.
+
+| run | what the record shows | cause |
+|---|---|---|
+| 8062 `--recover` | a process on n3 logged at 23.59 s the step in which it calls `posix_spawn`, and never logged that child's birth. n3 crashed at 24.17 s. The process's user sent it SIGKILL at 25.81 s, and its parent saw that status at 30.82 s. At 31.15 s a loss was recorded under its PID: "it could not be recovered: its parent has ended" | **open**, without a case, and no fix has been tried. By reading, what was lost is the child, which still ran in [its dead parent's body](bug-killed-in-fork.md#attacks). `leave_body` rules out the recovery of such a body, and did so before the last fix. recovery.md does not list that kind, so V1 is broken. The judge found no wrong answer |
+
 ## At ce0054c
-This followed the last fixes. Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 391 faults, 3,673 processes, 1,942 moves seen. The last column names rows of the list.
+Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 391 faults, 3,673 processes, 1,942 moves seen. The last column names rows of the list.
 
 | seed | faults | processes | moves | lost | recovered | cores busy | broken |
 |---|---|---|---|---|---|---|---|
@@ -31,8 +60,8 @@ This followed the last fixes. Each run had five cores of its own, so that each n
 
 | run | what the record shows | cause |
 |---|---|---|
-| 8054 `--recover` | a process was being replayed on a host that was cut off at 34.40 s. It was sent SIGSTOP at 34.54 s, and its parent saw the stop 3 ms later. The replay computed for another 1.3 s. It wrote nothing meanwhile, and the process later ended rightly | **new and open**, without a case, and no fix has been tried. By reading, `await_obedience` does not wait for the host of a replay, so the fix of [stop-seen-early](bug-stop-seen-early.md) does not cover one. That breaks V6 too, which the judge does not count in these runs |
-| 8050 `--recover` | a process lost n5 at 50.07 s, and its replay was lost on n4 at 50.29 s, "with no fault there". But n4 was paused from 47.70 to 50.22 s, and its runners were sent SIGKILL at 48.52 s. The process was recovered, and ended rightly | most likely a flaw of the judge. Under cgroup v1 a frozen process dies only when it is thawed, so the link could not break before 50.22 s. The judge dates the kill from its sending, and discards it as older than the process's last run elsewhere. The judge was not changed, and the list counts the breach |
+| 8054 `--recover` | a process was being replayed on a host that was cut off at 34.40 s. It was sent SIGSTOP at 34.54 s, and its parent saw the stop 3 ms later. The replay computed for another 1.3 s. It wrote nothing meanwhile, and the process later ended rightly | **new**, and mended in ce3c95d: [stopped-replay](bug-stopped-replay.md). `await_obedience` did not wait for the host of a replay, so the fix of [stop-seen-early](bug-stop-seen-early.md) did not cover one. That broke V6 too, which the judge does not count in these runs |
+| 8050 `--recover` | a process lost n5 at 50.07 s, and its replay was lost on n4 at 50.29 s, "with no fault there". But n4 was paused from 47.70 to 50.22 s, and its runners were sent SIGKILL at 48.52 s. The process was recovered, and ended rightly | most likely a flaw of the judge. Under cgroup v1 a frozen process dies only when it is thawed, so the link could not break before 50.22 s. The judge dates the kill from its sending, and discards it as older than the process's last run elsewhere. The judge was not changed |
 
 That second recovery took 15.1 s, which breaks no row. Home's daemon was killed 0.6 s into it, and 15 s is how long a keeper waits for the daemon to answer a request for room. So such a request was probably lost.
 
