@@ -360,6 +360,7 @@ Each file says how a bug showed, its cause, the fix, its test and its cost. Thos
 | [valgrind-killed](bug-valgrind-killed.md) | A program under valgrind was killed when it was to be held |
 | [vectored-read-kills](bug-vectored-read-kills.md) | Workers that filled their home with one `readv` each were killed |
 | [vfork-orphan-home](bug-vfork-orphan-home.md) | An orphan of `vfork` cannot come home before its exec |
+| [vfork-orphan-lost](bug-vfork-orphan-lost.md) | An orphan of `vfork` is not recovered |
 | [waiting-mapper](bug-waiting-mapper.md) | Threads stood still while another slept in a mapping call |
 | [waits-for-home](bug-waits-for-home.md) | A process waited for good to come home for a call |
 | [wide-pool-exit](bug-wide-pool-exit.md) | The keeper of a wide pool served nothing for minutes when the job first spread |
