@@ -32,7 +32,7 @@ In all: 16 runs, 390 faults, 3,463 processes, 2,684 moves seen. The last column 
 
 | run | what the record shows | cause |
 |---|---|---|
-| 8062 `--recover` | a process on n3 logged at 23.59 s the step in which it calls `posix_spawn`, and never logged that child's birth. n3 crashed at 24.17 s. The process's user sent it SIGKILL at 25.81 s, and its parent saw that status at 30.82 s. At 31.15 s a loss was recorded under its PID: "it could not be recovered: its parent has ended" | **open**, without a case, and no fix has been tried. By reading, what was lost is the child, which still ran in [its dead parent's body](bug-killed-in-fork.md#attacks). `leave_body` rules out the recovery of such a body, and did so before the last fix. recovery.md does not list that kind, so V1 is broken. The judge found no wrong answer |
+| 8062 `--recover` | a process on n3 logged at 23.59 s the step in which it calls `posix_spawn`, and never logged that child's birth. n3 crashed at 24.17 s. The process's user sent it SIGKILL at 25.81 s, and its parent saw that status at 30.82 s. At 31.15 s a loss was recorded under its PID: "it could not be recovered: its parent has ended" | **open** ([vfork-orphan-lost](bug-vfork-orphan-lost.md)), and no fix has been tried. By reading, what was lost is the child, which still ran in [its dead parent's body](bug-killed-in-fork.md#attacks). `leave_body` rules out the recovery of such a body, and did so before the last fix. recovery.md does not list that kind, so V1 is broken. The judge found no wrong answer |
 
 ## At ce0054c
 Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated. In all: 16 runs, 391 faults, 3,673 processes, 1,942 moves seen. The last column names rows of the list.
