@@ -19,7 +19,7 @@ JOBS ?= 1
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb check-package faulty test test-faults check-promises check-large check-recovery check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
+.PHONY: build deb check-package faulty test test-quick test-faults check-promises check-large check-recovery check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -37,6 +37,13 @@ test: packages tools lint build faulty
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) -E 'not test(matrix::further)' $(if $(ONLY),--no-tests pass $(ONLY))
 	@cat "$(ROAM_NOT_RUN)"
 	tests/cases/run --containing '$(ONLY)'
+
+# For each step of a change. `make test` is for its end.
+test-quick: packages tools lint build
+	@: >"$(ROAM_NOT_RUN)"
+	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) --profile quick
+	@cat "$(ROAM_NOT_RUN)"
+	tests/cases/run --programs
 
 # Every kind of fault at every fault point. `make test` has the crashes, pauses and cuts.
 test-faults: packages tools build faulty
@@ -92,6 +99,7 @@ demo:
 	@cargo run --quiet --locked --package roam-bench -- demo
 
 lint: tools
+	scripts/check-scripts
 	cargo fmt --all --check
 	scripts/check-imports home host image
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings

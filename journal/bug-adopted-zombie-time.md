@@ -12,7 +12,7 @@ In a job that has a subreaper, a further filter shows every `wait4` and `waitid`
 gone already. A subreaper's own questions first do that for all that have ended, since it may hear of them sooner than the keeper.
 
 ## Test
-`tests/cases/adopted-zombie-time`. Its parent now also reaps one child, which must count for that parent alone.
+`tests/programs/regressions/adopted-zombie-time.c`. Its parent now also reaps one child, which must count for that parent alone.
 
 ## Cost
 In such a job each wait takes two stops and a walk through the list of processes. A subreaper outside the job, such as a user's systemd, costs nothing.
@@ -24,6 +24,6 @@ A process with a seccomp filter of its own can be given no other. It [is followe
 A second reader ran a tree of 27 workers, with orphans, zombies and subreapers at two levels, of which one asked late. The sum was 1.39 to 1.44 s for 1.35, away and shuffled, and 0.29 s at 6753109. Stopped children, and `multiprocessing` and `asyncio` under a
 subreaper, were as natively.
 
-Reaping 800 zombies that had been away took 5.8 s instead of 0.2, since each wait looked at all of them. A wait now looks only at the child that it names, and they take 0.4 s (`tests/cases/many-adopted-zombies`).
+Reaping 800 zombies that had been away took 5.8 s instead of 0.2, since each wait looked at all of them. A wait now looks only at the child that it names, and they take 0.4 s (`tests/programs/regressions/many-adopted-zombies.c`).
 
 The changed case keeps its old demand, adds three, and also runs shuffled. It is stricter than before.

@@ -10,7 +10,7 @@ Its first thread had ended, the other blocked SIGTERM, and it exited with that s
 Threads that have ended do not count. Nor do they when `kill` waits for its victim, which took half a second here.
 
 ## Test
-`tests/cases/blocked-but-killed`.
+`tests/programs/regressions/blocked-but-killed.c`.
 
 ## Cost
 None.

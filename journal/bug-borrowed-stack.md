@@ -11,7 +11,7 @@ They now go into the padding between the end of the vDSO's file and the end of i
 A page of roam's own would show among the mappings, and mapping it takes a call that the process's own filter may forbid.
 
 ## Test
-`tests/cases/borrowed-stack`.
+`tests/programs/regressions/borrowed-stack.c`.
 
 ## Cost
 Such a process has its own copy of one page of the vDSO. Each resumed wait with a `timespec` takes some ten calls more of the keeper's.

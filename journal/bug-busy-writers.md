@@ -11,7 +11,7 @@ A process's stops are served in the order of thread IDs, which is fair only beca
 That look collects only stops for signals (`Tracer::collect_signal`). And all threads' statuses are read only if a pending signal would be fatal, and not for any that is pending.
 
 ## Test
-`tests/cases/busy-writers`.
+`tests/programs/regressions/busy-writers.c`.
 
 ## Cost
 None.

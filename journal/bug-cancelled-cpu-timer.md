@@ -12,7 +12,7 @@ news went first. The wait survives a move: it is in the thread's image, a captur
 raises all expiries that it has heard of before it commits.
 
 ## Test
-`tests/cases/cancelled-cpu-timer`. `small_programs::time::timer_signals` does the same while it is being moved.
+`tests/programs/regressions/cancelled-cpu-timer.c`. `small_programs::time::timer_signals` does the same while it is being moved.
 
 ## Cost
 Each expiry stops its thread for a round trip. Protocol: `Request::TakeSignals` and `ThreadImage::awaits_timer_signal` are new.

@@ -10,7 +10,7 @@ The keeper interrupts the parent's threads just before it reaps the child, and t
 See [main-thread-signal](bug-main-thread-signal.md).
 
 ## Test
-`tests/cases/child-signal-thread`.
+`tests/programs/regressions/child-signal-thread.c`.
 
 ## Cost
 As there.

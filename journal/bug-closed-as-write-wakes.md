@@ -10,7 +10,7 @@ To save a stop, the keeper took its duplicate for such a write only [when anothe
 That saving is undone. Every write to a pipe by a threaded process at home [gets its duplicate as it is entered](bug-closed-in-write.md), and stops at its exit.
 
 ## Test
-`tests/cases/closed-as-write-wakes`.
+`tests/programs/regressions/closed-as-write-wakes.c`.
 
 ## Cost
 Such a write takes some 170 µs again, as at `a224000`, instead of 80.

@@ -19,7 +19,7 @@ Such a thread then sleeps in `pause` until the duplicate is readable. The keeper
 A read whose descriptor nobody closes is resumed by its number, as before. A thread that is only just entering its read is not found, but then the program cannot tell that the close did not come first.
 
 ## Test
-`tests/cases/closed-in-read`. `tests/cases/closed-read-ends` takes the descriptor away in three ways from three kinds of file, and ends the read in three ways, at home, away and shuffled. It does the same to a small write to a full pipe.
+`tests/programs/regressions/closed-in-read.c`. `tests/programs/regressions/closed-read-ends.c` takes the descriptor away in three ways from three kinds of file, and ends the read in three ways, at home, away and shuffled. It does the same to a small write to a full pipe.
 All of its 27 rounds of reads failed before, in each place.
 
 ## Cost

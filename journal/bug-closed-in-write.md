@@ -18,7 +18,7 @@ At first the keeper did so only if the number no longer led to the file. But aft
 A duplicate in the process itself would show in `/proc/PID/fd` and be inherited. A `close` that waited for the write would hang the programs that close a descriptor in order to cancel one.
 
 ## Test
-`tests/cases/closed-in-write`. `tests/cases/closed-write-ends` reuses the number, and ends the write in three ways on three kinds of file, at home, away and shuffled. All of its 27 rounds failed before.
+`tests/cases/closed-in-write`. `tests/programs/regressions/closed-write-ends.c` reuses the number, and ends the write in three ways on three kinds of file, at home, away and shuffled. All of its 27 rounds failed before.
 
 ## Cost
 A watched write of a threaded process at home takes a look at its descriptor, and for a pipe or a socket some seven calls more of the keeper's. The rest of a threaded process's resumed write is copied once more, by the tracing thread,

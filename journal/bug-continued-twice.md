@@ -10,7 +10,7 @@ Its SIGCONT was [passed on to the first thread](bug-main-thread-signal.md) by qu
 SIGCONT stays with the thread that took it. It wakes all threads of a stopped process, so natively too any may take it.
 
 ## Test
-`tests/cases/continued-twice`.
+`tests/programs/regressions/continued-twice.c`.
 
 ## Cost
 None.

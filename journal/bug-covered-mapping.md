@@ -10,7 +10,7 @@ An anonymous `mmap` with `MAP_FIXED` ran in the body unseen, whatever it replace
 It goes to the runner. If it covers a file or shared memory, the deputy unmaps that first. If it covers roam's own pages, the process goes home. So does an `mremap` onto a file.
 
 ## Test
-`tests/cases/covered-mapping`.
+`tests/programs/regressions/covered-mapping.c`.
 
 ## Cost
 Each such call passes the runner, and takes a round trip if it covers a file, as the loading of most libraries does once.

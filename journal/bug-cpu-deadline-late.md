@@ -11,7 +11,7 @@ The job's filter stops `timer_settime` with `TIMER_ABSTIME`, and `clock_nanoslee
 (`home/src/process/stops/cpu_deadlines.rs`). A process whose clock another one times comes home until its next `exec`, since its deputy's clock would never get there.
 
 ## Test
-`tests/cases/cpu-deadline-late`, and `tests/programs/time/cpu_accounts.c` for the sleep.
+`tests/programs/regressions/cpu-deadline-late.c`, and `tests/programs/time/cpu_accounts.c` for the sleep.
 
 ## Cost
 A stop at each `timer_settime` with an absolute time, on any clock.

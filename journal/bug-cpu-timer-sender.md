@@ -10,7 +10,7 @@ The keeper raises such a signal at home, and gave it the kernel's details at the
 The calls that are [amended for SIGCHLD](bug-signalfd-cpu-time.md) are now amended for SIGPROF, SIGVTALRM and SIGXCPU too (`home/src/trace/details.rs`).
 
 ## Test
-`tests/cases/cpu-timer-sender`, and `random_calls::of_events_`.
+`tests/programs/regressions/cpu-timer-sender.c`, and `random_calls::of_events_`.
 
 ## Cost
 A `sigtimedwait` for one of these signals takes one more stop, and so do the reads of a signalfd for them once the job has spread.

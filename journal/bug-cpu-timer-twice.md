@@ -13,7 +13,7 @@ Only one copy of a timer can raise its signal (`image/src/cpu_timers.rs`). At ho
 since its signals count only if it runs again.
 
 ## Test
-`tests/cases/cpu-timer-twice`, and `small_programs::time::timer_signals`.
+`tests/programs/regressions/cpu-timer-twice.c`, and `small_programs::time::timer_signals`.
 
 ## Cost
 The CPU time of a capture is no longer charged to a timer.

@@ -10,7 +10,7 @@ The runner asked home for the SIGSEGV once ([overflow-hangs](bug-overflow-hangs.
 The thread keeps the failure until its SIGSEGV has come, and asks again whenever it would otherwise run. An image carries the failure, and home forces the signal on a thread that returns with one.
 
 ## Test
-`tests/cases/crossed-failed-frame`, which failed both away and shuffled before the fix.
+`tests/programs/regressions/crossed-failed-frame.c`, which failed both away and shuffled before the fix.
 
 ## Cost
 A new field in the image of a thread.

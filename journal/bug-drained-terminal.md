@@ -10,7 +10,7 @@ The call fails if any signal is pending at its end. [Another thread took the sig
 It is watched, as `epoll_wait` is. The same request with a zero sends a break, and is left alone.
 
 ## Test
-`tests/cases/drained-terminal`. The filter's test now expects this stop, and has `lseek` in place of `ioctl` among the calls that the kernel lets pass without running the filter.
+`tests/programs/regressions/drained-terminal.c`. The filter's test now expects this stop, and has `lseek` in place of `ioctl` among the calls that the kernel lets pass without running the filter.
 
 ## Cost
 A stop for each `tcdrain`, and two in a threaded process. Every other `ioctl` at home runs a few instructions of the filter.

@@ -10,7 +10,7 @@ Linux cuts the time to 2⁶³ ns and then adds a tick, so for the first tick it 
 A negative reading is taken for the longest time (`from_setting` in `image/src/cpu_timers.rs`).
 
 ## Test
-`tests/cases/endless-cpu-timer`.
+`tests/programs/regressions/endless-cpu-timer.c`.
 
 ## Cost
 None.

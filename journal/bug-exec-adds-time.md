@@ -10,7 +10,7 @@ At a body's end the keeper counts its latest report, and then added the differen
 The final account replaces the report.
 
 ## Test
-`tests/cases/exec-adds-time`.
+`tests/programs/regressions/exec-adds-time.c`.
 
 ## Cost
 None.

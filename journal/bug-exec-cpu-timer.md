@@ -11,7 +11,7 @@ The runner reads the timers before an exec. If one is running, which is rare, th
 Every exec ends at home in any case, and the new program leaves again as usual.
 
 ## Test
-`tests/cases/exec-cpu-timer`, and `small_programs::time::timer_signals`.
+`tests/programs/regressions/exec-cpu-timer.c`, and `small_programs::time::timer_signals`.
 
 ## Cost
 Each exec away stops its thread for two injected calls. One with a running timer first sends its memory home.

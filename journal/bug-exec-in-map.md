@@ -10,7 +10,7 @@ The keeper looked for the new mapping in a thread that the exec had ended, and t
 Any failure to answer a call counts as that thread's death if it is dying, or if another thread's exec has taken its ID.
 
 ## Test
-`tests/cases/exec-in-map`.
+`tests/programs/regressions/exec-in-map.c`.
 
 ## Cost
 None.

@@ -10,7 +10,7 @@ The keeper [sees a parent's waits by a filter](bug-adopted-zombie-time.md), whic
 In a job that has spread and has a subreaper, such a parent is followed call by call, which shows its waits too.
 
 ## Test
-`tests/cases/filtered-parent-time`.
+`tests/programs/regressions/filtered-parent-time.c`.
 
 ## Cost
 Two stops for each call of such a process, but only if it took on its filter after the job had spread and before the job had a subreaper. One that did so earlier [was followed already](bug-filtered-reader.md), and one that does so later has the keeper's filter.

@@ -10,7 +10,7 @@ For 127 of 200 children.
 Such a process is followed call by call, as [a filtered reader](bug-filtered-reader.md) is, and the keeper collects its children at the entry to each wait.
 
 ## Test
-`tests/cases/filtered-pidfd-wait`.
+`tests/programs/regressions/filtered-pidfd-wait.c`.
 
 ## Cost
 Some 70 µs for each call of a process that took on a filter and then got a pidfd, and of its descendants.

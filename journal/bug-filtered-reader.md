@@ -10,7 +10,7 @@ A parent that had sandboxed itself kept its child's `/proc/PID/stat` open. It re
 In a job that has spread, such a process is followed without a budget if it lacks the filter for opens, or keeps such a file or a signalfd for SIGCHLD open.
 
 ## Test
-`tests/cases/filtered-reader`.
+`tests/programs/regressions/filtered-reader.c`.
 
 ## Cost
 Some 70 µs for each call of such a process. That includes every process that sandboxed itself before its job first spread, whatever it reads.

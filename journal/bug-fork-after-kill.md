@@ -13,7 +13,7 @@ waits while the thread takes the signal. A handler withdraws it as any other cal
 A first attempt resumed the thread from the script's last stop. Its next stop was then the exit of a skipped call, at which the waiting request was taken up again, so it never reached the signal.
 
 ## Test
-`tests/cases/fork-after-kill`.
+`tests/programs/regressions/fork-after-kill.c`.
 
 ## Cost
 Two more ptrace stops for each fork away.

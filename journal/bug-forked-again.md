@@ -10,7 +10,7 @@ Advice is given in the body alone. The deputy's mapping kept what it had had, so
 A process that becomes a deputy takes back `MADV_DONTFORK` and `MADV_DONTDUMP` on the files that it has left to its body. A return gives again what the image has.
 
 ## Test
-`tests/cases/forked-again`.
+`tests/programs/regressions/forked-again.c`.
 
 ## Cost
 None.

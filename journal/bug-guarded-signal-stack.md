@@ -10,7 +10,7 @@ The runner corrects a frame after the host's kernel has pushed it, and that writ
 The write is then forced. Natively the frame would have been whole before the protection came.
 
 ## Test
-`tests/cases/guarded-signal-stack`.
+`tests/programs/regressions/guarded-signal-stack.c`.
 
 ## Cost
 None.

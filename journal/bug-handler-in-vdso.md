@@ -10,7 +10,7 @@ A body's vDSO has jumps over the first twelve bytes of each function. The frame 
 A return to such an address is made at home, from where the process can leave again.
 
 ## Test
-`tests/cases/handler-in-vdso`.
+`tests/programs/regressions/handler-in-vdso.c`.
 
 ## Cost
 One return home, in that rare event.

@@ -11,7 +11,7 @@ When the following ends, and when the job first spreads, the keeper looks for su
 A dead child's account has its first thread's share too, and all its files with counters are amended from that.
 
 ## Test
-`tests/cases/kept-stat-file`.
+`tests/programs/regressions/kept-stat-file.c`.
 
 ## Cost
 One more stop and a look at each descriptor, 32 calls after a read of such a file. For a process that keeps one open, the same as for a signalfd.

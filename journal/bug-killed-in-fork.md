@@ -11,7 +11,7 @@ When a deputy dies in its fork, the keeper looks for the child and finishes the 
 is only stopped, and ends when that child execs or exits. Such an orphan cannot come home or be replayed before its exec, and ends by SIGPWR if it has to.
 
 ## Test
-`tests/cases/killed-in-fork`.
+`tests/programs/regressions/killed-in-fork.c`.
 
 ## Cost
 The death of a parent that is killed in a fork which made no child is reported 0.3 s later.

@@ -10,7 +10,7 @@ Home was told of a thread's own time only at a move, or when that thread called 
 A body's last word has the usage of its first thread, beside that of the process.
 
 ## Test
-`tests/cases/killed-zombie-time`.
+`tests/programs/regressions/killed-zombie-time.c`.
 
 ## Cost
 Protocol: `News::Ended` has a second field. The runner reads two more files under `/proc` at the end of each body.

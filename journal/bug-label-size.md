@@ -10,7 +10,7 @@ The call table sent as much of the buffer as its size said. With `LSM_FLAG_SINGL
 With any flag, the call is made at home.
 
 ## Test
-`tests/cases/label-size`.
+`tests/programs/regressions/label-size.c`.
 
 ## Cost
 A trip home for a call that is rare.

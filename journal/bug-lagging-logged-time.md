@@ -11,7 +11,7 @@ So threads that read the time in another order would have cost the recovery.
 Such a call waits on the host until the lower bound of the coarse clock is in the same second as the fine clock. It is then answered and logged as any other reading. A signal or a move takes the thread out of the wait as if it had not begun.
 
 ## Test
-`tests/cases/lagging-logged-time`.
+`tests/programs/regressions/lagging-time.c`.
 
 ## Cost
 Under `--recover`, a `time()` in the first six ticks of a second (24 ms at 250 Hz) waits for the rest of those, or for the next message from home. That is 2.4% of the time of a thread that calls it all the time.

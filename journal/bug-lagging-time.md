@@ -10,7 +10,7 @@ Away, it still gave the old second when `clock_gettime` was five ticks into the 
 If a second ends between that bound and the fine clock, the call goes home. The reply's stamp ends the doubt as soon as home's second has turned.
 
 ## Test
-`tests/cases/lagging-time`.
+`tests/programs/regressions/lagging-time.c`.
 
 ## Cost
 A round trip for a `time()` in the first few milliseconds of a second, and a second reading in the last tenth of one.

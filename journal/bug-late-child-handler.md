@@ -10,7 +10,7 @@ The keeper [cancels a SIGCHLD that was ignored when it was sent](bug-main-thread
 It looks just after. A handler that is set later than that was set when the child could already be reaped.
 
 ## Test
-`tests/cases/late-child-handler`, which homes in on that instant.
+`tests/programs/regressions/late-child-handler.c`, which homes in on that instant.
 
 ## Cost
 None.

@@ -10,7 +10,7 @@ A return maps the process's memory into its deputy, which the limit forbids. Lif
 The keeper already stopped each `prlimit` for another process. If the new limit leaves no room for the deputy, it now brings that process home first, where it stays until its next exec.
 
 ## Test
-`tests/cases/limited-from-outside`.
+`tests/programs/regressions/limited-from-outside.c`.
 
 ## Cost
 Such a call asks the host for the size of its target.

@@ -10,7 +10,7 @@ The fix of [closed-in-write](bug-closed-in-write.md) caused it. The keeper's dup
 The duplicate of such a socket is closed on a thread of its own. The tracing thread waits up to 20 ms for that, so that the program's own close is still the last if it comes later.
 
 ## Test
-`tests/cases/lingering-socket`.
+`tests/programs/regressions/lingering-socket.c`.
 
 ## Cost
 A thread is started for each write that a threaded process makes to such a socket at home.

@@ -10,7 +10,7 @@ The runner's interrupt is reported before a pending signal. The thread was parke
 A thread that is interrupted with such a SIGTRAP pending is let stop for it, and is then wound back to before the instruction.
 
 ## Test
-`tests/cases/lost-breakpoint`.
+`tests/programs/regressions/lost-breakpoint.c`.
 
 ## Cost
 One byte of code is read when a thread is parked outside a call.

@@ -17,7 +17,7 @@ The new test then failed once in five runs, for a sibling: a SIGCHLD that native
 threaded process's child, whether that end is ignored, and cancels the signal if so. It cannot know that of signals that others send.
 
 ## Test
-`tests/cases/main-thread-signal` and `child-signal-thread`, and `tests/programs/threads/signal_recipients.c` for details, a forker that is not the first thread, and threads' own signals.
+`tests/programs/regressions/main-thread-signal.c` and `child-signal-thread`, and `tests/programs/threads/signal_recipients.c` for details, a forker that is not the first thread, and threads' own signals.
 
 ## Cost
 Two more stops for a signal that is passed on, and a read of the parent's status at the end of each child of a threaded process.

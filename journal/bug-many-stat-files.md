@@ -10,7 +10,7 @@ It got [another filter](bug-kept-stat-file.md) for each descriptor beyond the ra
 A range that has to grow now reaches to twice, or down to half, the new descriptor's number.
 
 ## Test
-`tests/cases/many-stat-files`.
+`tests/programs/regressions/many-stat-files.c`.
 
 ## Cost
 In such a process, reads of more descriptors take a stop.

@@ -11,7 +11,7 @@ The job's filter shows each `mmap` of a file that is shared and writable. The ke
 no copy of the file is made (`home/src/files/stores.rs`). Once it has gone, as after a linker has written a program, the file is copied as any other.
 
 ## Test
-`tests/cases/mapped-both-ways`.
+`tests/programs/regressions/mapped-both-ways.c`.
 
 ## Cost
 Two stops for such an `mmap`. A process with a private mapping of a file stays at home while its job also has that mapped for writing.

@@ -11,7 +11,7 @@ At the stop for the handled signal, the thread gets the mask that the wait had a
 Taking the signal out of the handler's mask afterwards would not do, since the handler's own `sa_mask` may have it.
 
 ## Test
-`tests/cases/mask-in-flood`, in which 8 of 16 handlers had a wrong mask.
+`tests/programs/regressions/mask-in-flood.c`, in which 8 of 16 handlers had a wrong mask.
 
 ## Cost
 One more look at `/proc` for such a handler. Nothing changes without a flood.

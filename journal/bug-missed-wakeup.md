@@ -10,7 +10,7 @@ A move takes a thread out of its call, and so off the kernel's queue. Other wait
 A wait for zero is made at home, and the process is not moved until it is over. A host must be able to give a guest up at any time, so it cannot be made away.
 
 ## Test
-`tests/cases/missed-wakeup`.
+`tests/programs/regressions/missed-wakeup.c`.
 
 ## Cost
 A process that uses this rare operation without `IPC_NOWAIT` comes home for it.

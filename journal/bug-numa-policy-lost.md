@@ -10,7 +10,7 @@ An image does not hold policies, and a host's NUMA nodes are not home's.
 An `mbind` that names nodes pins the process to home. One that names none, as OpenBLAS makes it, asks for what it would get anyway, and is made away as before.
 
 ## Test
-`tests/cases/numa-policy-lost`.
+`tests/programs/regressions/numa-policy-lost.c`.
 
 ## Cost
 Such a process stays at home until its next exec.

@@ -10,7 +10,7 @@ A dead process's account went to the parent that it had had at birth, and was dr
 When a process ends in a job that has a subreaper, the keeper asks the kernel who has adopted each of its children. Their accounts go there.
 
 ## Test
-`tests/cases/orphan-cpu-time`.
+`tests/programs/regressions/orphan-cpu-time.c`.
 
 ## Cost
 In such a job, each death walks the list of processes.

@@ -11,7 +11,7 @@ A thread that stopped more often than that put it off for good. A socket's timeo
 The process's task looks for such calls at each turn.
 
 ## Test
-`tests/cases/overdue-terminal`.
+`tests/programs/regressions/overdue-terminal.c`.
 
 ## Cost
 None.

@@ -12,7 +12,7 @@ The runner tells home that a frame did not fit (`Request::NoRoomForFrame`), and 
 with the default action if that signal is blocked, is ignored or is the one that failed.
 
 ## Test
-`tests/cases/overflow-hangs`, `overflowed-stack` and `frame-without-room`.
+`tests/programs/regressions/overflow-hangs.c`, `overflowed-stack` and `frame-without-room`.
 
 ## Cost
 A new request in the protocol.

@@ -10,7 +10,7 @@ The same as that of [overflow-hangs](bug-overflow-hangs.md).
 The same.
 
 ## Test
-`tests/cases/overflowed-stack`.
+`tests/programs/regressions/overflowed-stack.c`.
 
 ## Cost
 None of its own.

@@ -10,7 +10,7 @@ The keeper [marked only the file's first page](bug-regrown-map.md), so it could 
 It also marks the pages behind each writable private mapping (`os::canary`). A return drops the pages from the first one whose mark has gone.
 
 ## Test
-`tests/cases/partly-regrown-map`.
+`tests/programs/regressions/partly-regrown-map.c`.
 
 ## Cost
 Up to 64 pages in the keeper for each such mapping, apart from those of root's files under `/usr`, and one more `open`. Beyond 8 MB in all, a mapping gets one page.

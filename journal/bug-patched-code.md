@@ -10,7 +10,7 @@ Any code that was mapped from a file could be patched, and `madvise` was not see
 Only the C library is patched, which programs do not copy. A filter then shows the runner each `madvise` that begins in that library, and the patches are taken out first.
 
 ## Test
-`tests/cases/patched-code` and `dropped-library`. `tests/programs/files/hot_calls.c` is linked under the C library's name, so that its own code is still patched.
+`tests/programs/regressions/patched-code.c` and `dropped-library`. `tests/programs/files/hot_calls.c` is linked under the C library's name, so that its own code is still patched.
 
 ## Cost
 Frequent calls of static programs, and those made outside the C library, go to the runner again: 24 to 76 µs each instead of under one.

@@ -10,7 +10,7 @@ A traced zombie goes to its tracer first, but its pidfd is readable at once. Onl
 A process that calls `pidfd_open` or clones with `CLONE_PIDFD` gets a filter that stops its waits with `WNOHANG`. The keeper then collects the child that is named, or all.
 
 ## Test
-`tests/cases/pidfd-waitpid`, and `tests/programs/processes/polled_children.c` for the other forms of wait.
+`tests/programs/regressions/pidfd-waitpid.c`, and `tests/programs/processes/polled_children.c` for the other forms of wait.
 
 ## Cost
 A stop (some 60 µs) at each `pidfd_open`, and at each such wait of that process and its descendants.

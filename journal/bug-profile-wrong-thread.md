@@ -11,7 +11,7 @@ The news of an expiry named no thread, so the keeper sent the signal by way of t
 Linux then prefers unless it blocks the signal.
 
 ## Test
-`tests/cases/profile-wrong-thread`.
+`tests/programs/regressions/profile-wrong-thread.c`.
 
 ## Cost
 Protocol: `News::Raise` has a thread.

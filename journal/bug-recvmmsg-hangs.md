@@ -10,7 +10,7 @@ Any count below its room was taken for the work of a wake-up. Its timeout also s
 It is a wait with a relative timeout like the others, so it resumes with the time that is left, and that is copied back. A call that has left no time has ended by itself.
 
 ## Test
-`tests/cases/recvmmsg-hangs`, and `tests/programs/ipc/unfinished_messages.c`.
+`tests/programs/regressions/recvmmsg-hangs.c`, and `tests/programs/ipc/unfinished_messages.c`.
 
 ## Cost
 A stop for each `recvmmsg` that has a timeout.

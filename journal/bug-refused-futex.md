@@ -10,7 +10,7 @@ The runner took that flag off [a wait that it ends itself](bug-unwoken-futex.md)
 The flag stays. It does nothing to a valid wait that has no timeout.
 
 ## Test
-`tests/cases/refused-futex`.
+`tests/programs/regressions/refused-futex.c`.
 
 ## Cost
 None.

@@ -12,7 +12,7 @@ The keeper maps the first page of each such local file privately, and marks it (
 [partly-regrown-map](bug-partly-regrown-map.md) is about a file that is only cut to a shorter length, or is on a file server.
 
 ## Test
-`tests/cases/regrown-map`.
+`tests/programs/regressions/regrown-map.c`.
 
 ## Cost
 One page in the keeper for each mapped local file, apart from root's under `/usr`, and one more `open` of it.

@@ -14,7 +14,7 @@ and reads too, once it has a socket with a timeout. The first two [have since be
 [Long reads, and a process with a seccomp filter of its own](bug-unwatched-calls.md), were mended later. The 256 calls stay for those in [the known issues](../docs/known-issues.md).
 
 ## Test
-`tests/cases/resized-window`, and `tests/programs/driven/first_ignored_signal.c` for pipes, small writes to TCP, an inherited timeout, and a thread that takes the signal without any stop.
+`tests/programs/regressions/resized-window.c`, and `tests/programs/driven/first_ignored_signal.c` for pipes, small writes to TCP, an inherited timeout, and a thread that takes the signal without any stop.
 
 ## Cost
 Speed at home. A watched call takes two stops in a threaded process, as a timed `epoll_wait` does (some 130 µs on a busy machine). Filters are inherited, so it takes one stop (some 60 µs) in that process's

@@ -19,7 +19,7 @@ Descriptors end such a call even without room for them, and `MSG_CTRUNC` is then
 So without a control buffer it counts as an end only on a unix socket that has asked for no other control messages.
 
 ## Test
-`tests/cases/resumed-receipt-header`: with a nameless sender, a named one, `SO_PASSCRED` and `recvfrom`, at home, away and shuffled.
+`tests/programs/regressions/resumed-receipt-header.c`: with a nameless sender, a named one, `SO_PASSCRED` and `recvfrom`, at home, away and shuffled.
 
 ## Cost
 The copy of the header borrows 72 bytes below the red zone of the thread's stack, as it did already for a call with a control buffer. If they are not mapped, the rest is a `recvfrom` as before.

@@ -13,7 +13,7 @@ The runner makes its allocations, and one that is refused is made again at home,
 A limit that another process lowers to less than that still makes a return fail, and the process then ends by SIGPWR. See [limited-from-outside](bug-limited-from-outside.md).
 
 ## Test
-`tests/cases/return-at-limit` and `threads-at-limit`.
+`tests/programs/regressions/return-at-limit.c` and `threads-at-limit`.
 
 ## Cost
 Under such a limit, each `mmap`, `munmap`, `mprotect` and `brk` stops for the runner. A process within a few megabytes of it runs at home.

@@ -10,7 +10,7 @@ The keeper read both parts as unsigned. Most calls refuse a negative one, and so
 So does the keeper, and a sum below zero counts as zero (`deadline_ns` in `home/src/trace/interrupted.rs`). Valid timeouts give the same deadline as before.
 
 ## Test
-`tests/cases/ring-negative-timeout`.
+`tests/programs/regressions/ring-negative-timeout.c`.
 
 ## Cost
 None.

@@ -10,7 +10,7 @@ The keeper [has a woken call made again](ignored-signals.md) with the time that 
 The call is made again with a copy of that structure, which points to the time that is left (`shorten_ring_wait` in `home/src/trace/interrupted.rs`). The time to wait for a whole batch is cut to that too.
 
 ## Test
-`tests/cases/ring-timeout`.
+`tests/programs/regressions/ring-timeout.c`.
 
 ## Cost
 The keeper reads two more pieces of memory at each such wait, which already had a stop.

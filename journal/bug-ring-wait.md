@@ -10,7 +10,7 @@ The signal woke that thread and [another took it](ignored-signals.md), and the c
 It is watched if it only waits, as `epoll_wait` is.
 
 ## Test
-`tests/cases/ring-wait`.
+`tests/programs/regressions/ring-wait.c`.
 
 ## Cost
 A stop for each such wait, and two in a threaded process.

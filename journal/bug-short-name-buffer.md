@@ -11,7 +11,7 @@ An empty buffer has no place in a deputy, and a short one can lie at the end of 
 A move carries only as much of the name as can be read (`Transfer::outputs_of_name`).
 
 ## Test
-`tests/cases/short-name-buffer`.
+`tests/programs/regressions/short-name-buffer.c`.
 
 ## Cost
 One more read of the process's memory at such a move.

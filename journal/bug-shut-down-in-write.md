@@ -10,7 +10,7 @@ The fix of [closed-in-write](bug-closed-in-write.md) caused it. The keeper waits
 While it waits on a Unix socket, the keeper sends no bytes every 250 ms, which fails after a shutdown. The thread then gets the socket's error, or else EPIPE, and no signal.
 
 ## Test
-`tests/cases/shut-down-in-write`.
+`tests/programs/regressions/shut-down-in-write.c`.
 
 ## Cost
 Such a write ends up to 250 ms late, and wakes the keeper four times a second meanwhile.

@@ -10,7 +10,7 @@ The home kernel fills them in, and nothing corrected them.
 The keeper adds the time away when a handler gets the signal, at home or away, and when `sigwaitinfo` returns it. A parent's last 64 reaped children are remembered, since the signal can be taken after the wait.
 
 ## Test
-`tests/cases/sigchld-cpu-time`, and `tests/programs/time/cpu_accounts.c` for `sigwaitinfo`.
+`tests/programs/regressions/sigchld-cpu-time.c`, and `tests/programs/time/cpu_accounts.c` for `sigwaitinfo`.
 
 ## Cost
 A wait for SIGCHLD with details stops at its exit too.

@@ -11,7 +11,7 @@ The job's filter shows the making of a signalfd. Once the job has spread, a proc
 The keeper then adds the time to each record, as it does after a deputy's read (`home/src/trace/signalfd.rs`).
 
 ## Test
-`tests/cases/signalfd-cpu-time`, and `kept-stat-file` for a duplicate.
+`tests/programs/regressions/signalfd-cpu-time.c`, and `kept-stat-file` for a duplicate.
 
 ## Cost
 A filter knows only numbers, and stays for good. So in such a process and its descendants at home, every read from the lowest to the highest such descriptor takes a stop (some 60 µs), whatever has that number later.

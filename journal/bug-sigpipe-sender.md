@@ -10,7 +10,7 @@ The fix of [closed-in-write](bug-closed-in-write.md) caused it: the keeper sent 
 It is queued with the true details, in the form that signals have which are passed from one thread to another (`home/src/process/stops/recipients.rs`).
 
 ## Test
-`tests/cases/sigpipe-sender`.
+`tests/programs/regressions/sigpipe-sender.c`.
 
 ## Cost
 None. As with those, a thread that takes the signal by `sigwaitinfo` finds the code `SI_QUEUE`.

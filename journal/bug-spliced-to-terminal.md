@@ -10,7 +10,7 @@ Natively both go on until their source is empty. The keeper took them up again o
 It does so for a character device too, unless that is open with `O_NONBLOCK` (`waits_for_all` in `home/src/trace/transfer.rs`).
 
 ## Test
-`tests/cases/spliced-to-terminal`.
+`tests/programs/regressions/spliced-to-terminal.c`.
 
 ## Cost
 None.

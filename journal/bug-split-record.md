@@ -13,7 +13,7 @@ or that stop has already been served and the reader was awake then. If so, the t
 A deputy's reads pass no filter, so there the keeper looks when it finds a short count in the mailbox.
 
 ## Test
-`tests/cases/split-record` and `split-record-away`. `overdue-terminal` checks that a real timeout still ends in time.
+`tests/programs/regressions/split-record.c` and `split-record-away`. `overdue-terminal` checks that a real timeout still ends in time.
 
 ## Cost
 Two stops for each read of such a process, and one for each `tcsetattr` of any threaded process at home. A read that was woken can end late by its timeout's length.

@@ -15,7 +15,7 @@ A hash is remembered only if the next write will be noticed (`Files::watch`):
 Root's files under `/usr` are taken to be replaced and never rewritten, as before.
 
 ## Test
-`tests/cases/stale-mapping` and `later-writer`. The readers in the first [now stay at home](bug-mapped-both-ways.md) until its last step, so `stale-copy` does the same with a writer outside the job, and checks that they stay away.
+`tests/programs/regressions/stale-mapping.c` and `later-writer`. The readers in the first [now stay at home](bug-mapped-both-ways.md) until its last step, so `stale-copy` does the same with a writer outside the job, and checks that they stay away.
 
 ## Cost
 A file that has a writer is hashed again for each mapping and each move. Any other is opened once more in each job, and on tmpfs for each mapping. A process with a private mapping on tmpfs comes home when somebody opens that file for writing.

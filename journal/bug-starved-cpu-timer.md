@@ -1,7 +1,7 @@
 # A CPU timer hardly ever expired under `--shuffle 0`
 
 ## How it showed
-A program that computed for a millisecond or so between calls got 2 signals from a timer of 5 ms in 2,000 calls. `tests/cases/cpu-timer-sender` took from 5 to 11 s for the same reason, and passed only because its process now and then stayed longer.
+A program that computed for a millisecond or so between calls got 2 signals from a timer of 5 ms in 2,000 calls. `tests/programs/regressions/cpu-timer-sender.c` took from 5 to 11 s for the same reason, and passed only because its process now and then stayed longer.
 
 ## Cause
 Linux adds a tick to whatever a timer is set to, so the least that a move can restore is a tick and a microsecond. That takes two ticks on one node. After one tick a microsecond was left, and the next move added the tick again.
@@ -12,7 +12,7 @@ A timer that comes home with a microsecond left expires there at once, and a per
 A first attempt did that when the process left home. It changed nothing, since such a process does not compute at home.
 
 ## Test
-`tests/cases/starved-cpu-timer`, which passed ten times in ten.
+`tests/programs/regressions/starved-cpu-timer.c`, which passed ten times in ten.
 
 ## Cost
 None that was measured.

@@ -10,7 +10,7 @@ Linux refuses that mode to a process that has a filter, and every process of a j
 The keeper turns the request into one for a filter that allows the same four calls. At any other it kills the process, or ends the thread if there are others (`home/src/process/stops/strict_mode.rs`).
 
 ## Test
-`tests/cases/strict-seccomp`.
+`tests/programs/regressions/strict-seccomp.c`.
 
 ## Cost
 None.

@@ -10,7 +10,7 @@ A second thread got EINVAL, and so did the children of the others.
 The keeper tells the two apart.
 
 ## Test
-`tests/cases/strict-threads`.
+`tests/programs/regressions/strict-threads.c`.
 
 ## Cost
 None.

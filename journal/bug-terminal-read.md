@@ -11,7 +11,7 @@ The keeper reads the terminal's modes (`home/src/trace/terminal.rs`). A read wit
 Like that, it can end late by its length once, since the keeper does not see a native read begin.
 
 ## Test
-`tests/cases/terminal-read`.
+`tests/programs/regressions/terminal-read.c`.
 
 ## Cost
 A look at the descriptor for each short or interrupted read that the keeper sees.

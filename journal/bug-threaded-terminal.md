@@ -10,7 +10,7 @@ A threaded deputy's short read is reviewed at its next stop. That took every suc
 Only a thread that has got past the exit counts as unseen.
 
 ## Test
-`tests/cases/threaded-terminal`.
+`tests/programs/regressions/threaded-terminal.c`.
 
 ## Cost
 Such a read can end late by its timeout's length, as in a process with one thread.

@@ -10,7 +10,7 @@ The keeper knows a [signal that it has raised for a CPU timer](bug-cpu-timer-sen
 The code must be `SI_USER` too.
 
 ## Test
-`tests/cases/timer-id-as-sender`, which passed ten times in ten.
+`tests/programs/regressions/timer-id-as-sender.c`, which passed ten times in ten.
 
 ## Cost
 None.

@@ -14,7 +14,7 @@ An image has the exact time left. What home's kernel has to round up is taken of
 A timer no longer expires as its process comes home, as it had since [starved-cpu-timer](bug-starved-cpu-timer.md). That could cut short a sleep in which no CPU time was used.
 
 ## Test
-`tests/cases/timer-runs-ahead` now gives 98 or 99%, and also demands at least 90. `tests/cases/moving-cpu-timer` is for the moves.
+`tests/cases/timer-runs-ahead` now gives 98 or 99%, and also demands at least 90. `tests/programs/regressions/moving-cpu-timer.c` is for the moves.
 
 ## Cost
 Protocol: the timers in an image have another form. Away, `setitimer` of these timers is a call to the runner and stops the thread for an injected call, so a loop that does little else is some twenty times slower. Each signal takes an injected call too, unless the period is at most two ticks. While one runs, each call to the runner reads three more clocks.
@@ -29,9 +29,9 @@ A second reader found four defects in the first form of the fix. None of them wa
 | what showed | cause | fix | test |
 |---|---|---|---|
 | CPython's `test_itimer_virtual` did not end within a minute. It polls `getitimer` until a second of user time has passed | The runner answered `getitimer`, so the process hardly ran | The body's kernel answers again. Its timers have the true interval, and are set anew after each expiry. The loop takes 1.4 s, and 1.1 s natively | `cpython::test_signal::away` |
-| A thread that slept for a millisecond at a time got up to 174 of 200 profiling signals, and natively 3 | A timer that was due went to whichever thread next finished a call | In a threaded process that happens only once it is four ticks overdue. That thread now gets 1 to 10 | `tests/cases/profiled-thread` |
+| A thread that slept for a millisecond at a time got up to 174 of 200 profiling signals, and natively 3 | A timer that was due went to whichever thread next finished a call | In a threaded process that happens only once it is four ticks overdue. That thread now gets 1 to 10 | `tests/programs/regressions/profiled-thread.c` |
 | A process that mostly made calls got 2 signals of `ITIMER_VIRTUAL` for 9 periods of user time | System ticks were taken from the exact total, and can exceed it | User time is at least the user ticks' share of the total | `user_time_passes_even_if_the_ticks_run_ahead_or_miss_the_process` |
-| A timer that was off lost its interval at an `exec` away | Only running timers brought the process home | Any that is set does | `tests/cases/exec-keeps-interval` |
+| A timer that was off lost its interval at an `exec` away | Only running timers brought the process home | Any that is set does | `tests/programs/regressions/exec-keeps-interval.c` |
 
 One-shot timers of 1 µs to 31 ms, of both kinds, were tried with `--on`, `--recover`, `--shuffle 0` and `15`, and with 100 MB under `--shuffle 100`. There was no second signal, none after a cancellation, and no sleep was cut short.
 None of 200 came early on a host, against 10 of 100 at 6753109. Of 300 under `--shuffle` 3 did, presumably at home, where the kernel's ticks count. Periods of 1 to 30 ms gave 94 to 99% of their signals on a host, as natively, and 81 to 94% under `--shuffle 20`. Errors and `fork` are as natively.
@@ -41,7 +41,7 @@ None of 200 came early on a host, against 10 of 100 at 6753109. Of 300 under `--
 With three labs on four cores, `timer-runs-ahead` gave 95 to 98% in ten runs, and `moving-cpu-timer` had 5 to 10 signals more than periods in thirty.
 
 ## Short timers came late
-`tests/cases/cancelled-cpu-timer` then failed, since none of its timers of 4 ms expired within a step of 4 to 12 ms. At 6753109 about 95 of 1,000 did, and 8 after the first fix.
+`tests/programs/regressions/cancelled-cpu-timer.c` then failed, since none of its timers of 4 ms expired within a step of 4 to 12 ms. At 6753109 about 95 of 1,000 did, and 8 after the first fix.
 The runner waited, by the exact clock, for the tick that Linux adds to each timer too. So the kernel's alarm mostly came too early, and the next one two ticks later. An alarm now counts once the time that was asked for has been used.
 
 ## Attacks on that change

@@ -14,7 +14,7 @@ Other code used the room below the red zone too. A timed futex wait away now has
 A process at home has no such pages. So a call that is resumed there still has its changed arguments below the red zone, but the old bytes are put back as it ends.
 
 ## Test
-`tests/cases/tiny-stack` and `tiny-stack-waits`. `hot_calls` checks registers, flags and results under signals and among threads.
+`tests/programs/regressions/tiny-stack.c` and `tiny-stack-waits`. `hot_calls` checks registers, flags and results under signals and among threads.
 
 ## Cost
 One more locked instruction for each call. A call that meets another thread's in the stub takes 24 to 76 µs instead of under one.

@@ -11,7 +11,7 @@ Linux does not tell when a byte came. So if a stop finds the thread at the exit 
 so that the usual end of a record does not come late.
 
 ## Test
-`tests/cases/trickling-terminal`.
+`tests/programs/regressions/trickling-terminal.c`.
 
 ## Cost
 Such a read can end late by the timeout's length, as one that began at home already could.

@@ -15,7 +15,7 @@ in a call that cannot be interrupted, for home's clock, or for the server of a m
 For a file that is long again before the return, see [regrown-map](bug-regrown-map.md).
 
 ## Test
-`tests/cases/truncated-map`, `rewritten-input` and `impossible-return`.
+`tests/programs/regressions/truncated-map.c`, `rewritten-input` and `impossible-return`.
 
 ## Cost
 A process whose return would have worked after more than 20 s of errors is lost, or after five minutes if the network is to blame.

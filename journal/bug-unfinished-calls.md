@@ -13,7 +13,7 @@ The kernel overwrites the control buffer's room, and counts a message that has g
 - A `sigtimedwait` for signals that are not blocked stops at its exit, and goes on if it has got an ignored one.
 
 ## Test
-`tests/cases/unfinished-calls`, and `tests/programs/ipc/unfinished_messages.c` for descriptors, and for moves in the middle.
+`tests/programs/regressions/unfinished-calls.c`, and `tests/programs/ipc/unfinished_messages.c` for descriptors, and for moves in the middle.
 
 ## Cost
 A stop for each `recvmsg` with `MSG_WAITALL`.

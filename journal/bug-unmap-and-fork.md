@@ -10,7 +10,7 @@ The deputy had made the `munmap` before the fork, but the body got its answer af
 A fork stays in the inbox while another thread has a call that changes mappings, and later such calls stay behind the fork (`serving/forks.rs`).
 
 ## Test
-`tests/cases/unmap-and-fork`.
+`tests/programs/regressions/unmap-and-fork.c`.
 
 ## Cost
 Such calls wait for each other, as they do natively for the lock on the mappings.

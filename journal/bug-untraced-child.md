@@ -10,7 +10,7 @@ It inherits the filters, and a call that they show fails if there is no tracer. 
 The keeper clears the flag, so the child is part of the job like any other. A filter cannot read the flags of `clone3`, which was [mended later](bug-untraced-clone3.md). A confined job is still ended for asking.
 
 ## Test
-`tests/cases/untraced-child`.
+`tests/programs/regressions/untraced-child.c`.
 
 ## Cost
 A stop at such a `clone`.

@@ -10,7 +10,7 @@ A filter cannot read the flags of `clone3`, so the keeper did not clear `CLONE_U
 Every `clone3` stops. If it has that flag, the kernel is handed a copy of the arguments without it.
 
 ## Test
-`tests/cases/untraced-clone3`.
+`tests/programs/regressions/untraced-clone3.c`.
 
 ## Cost
 One more stop (some 60 µs) for each thread or `posix_spawn` at home.

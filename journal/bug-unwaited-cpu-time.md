@@ -10,7 +10,7 @@ Any child that was no longer a zombie counted as waited for.
 A child that is gone at once, and whose parent ignores SIGCHLD or has set `SA_NOCLDWAIT`, counts for nobody. `/proc` does not show that flag, so the job's filter now stops `rt_sigaction` when it sets the action for SIGCHLD.
 
 ## Test
-`tests/cases/unwaited-cpu-time`, and `tests/programs/time/cpu_accounts.c` for the flag.
+`tests/programs/regressions/unwaited-cpu-time.c`, and `tests/programs/time/cpu_accounts.c` for the flag.
 
 ## Cost
 A stop at each such call, which a shell makes about once for each command.

@@ -13,7 +13,7 @@ Once the process has had such a device open, it wears a further filter, which sh
 A process's own filter may kill it for the call that installs ours. So while such a process has several threads, all of their calls are traced, and not just 256 after a sign of ignored signals.
 
 ## Test
-`tests/cases/unwatched-calls`.
+`tests/programs/regressions/unwatched-calls.c`.
 
 ## Cost
 Speed at home, at some 60 µs for each stop. An open takes two stops in a threaded process, and one in its descendants. So do long and vectored reads of any file, once a threaded process has had `/dev/urandom` or `/dev/zero` open, as Java does.

@@ -10,7 +10,7 @@ A wait of over a second was ended early on purpose and made again, so that it co
 Such a wait has no timeout in the host's kernel. The runner looks at home's clock once a second and at the deadline, and only then takes the thread out of the wait.
 
 ## Test
-`tests/cases/unwoken-futex`, for each kind of timeout.
+`tests/programs/regressions/unwoken-futex.c`, for each kind of timeout.
 
 ## Cost
 The runner wakes once a second for a body with such a wait. It used to stop the thread that often for a wait on the wall clock.

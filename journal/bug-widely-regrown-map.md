@@ -10,7 +10,7 @@ Such a mapping has a mark in only one page of every sixteen, so the keeper knew 
 The job's filter shows `truncate` and `ftruncate`. Before such a call returns, the keeper notes the length of each changed local file of which a body has a copy. A return drops the pages past the least length that was noted.
 
 ## Test
-`tests/cases/widely-regrown-map`.
+`tests/programs/regressions/widely-regrown-map.c`.
 
 ## Cost
 Two stops for each such call, at home and away.

@@ -10,7 +10,7 @@ Linux accepts an inotify watch on a memfd, but tells it of no write through the 
 A memfd is polled, as a file is for which no watch can be had. Its times show a change only if the last one is over 2 s old, so until then a process that maps it privately is at home.
 
 ## Test
-`tests/cases/written-memfd`.
+`tests/programs/regressions/written-memfd.c`.
 
 ## Cost
 Those first seconds at home, and a `statx` before each reply to the job's guests while one maps a memfd privately.

@@ -10,7 +10,7 @@ The file was amended from the process's record, which goes when the process ends
 For a zombie it is amended from the account that the parent has been handed.
 
 ## Test
-`tests/cases/zombie-cpu-time`.
+`tests/programs/regressions/zombie-cpu-time.c`.
 
 ## Cost
 The keeper reads one more small file for each such read that it sees.
