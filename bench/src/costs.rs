@@ -1,6 +1,7 @@
 //! What the split itself costs: in speed, and for each forwarded call.
 
 use anyhow::Result;
+use roam_sim::night::Program;
 use roam_tests::{Lab, Outcome};
 
 use crate::timed::seconds_for;
@@ -16,7 +17,7 @@ pub fn speed() -> Result<()> {
     println!("speed: one CPU-bound process of {SPEED_SECONDS} s and 1 MB; lab; median of {REPEATS} pairs of runs");
     let lab = Lab::with_nodes(2);
     lab.nodes().for_each(machine::install_workloads);
-    let steps = Plan::calibrate(lab.node(0), Workload::Sweep, 1, SPEED_SECONDS)?.steps;
+    let steps = Plan::calibrate(lab.node(0), Workload::Of(Program::Sweep), 1, SPEED_SECONDS)?.steps;
     let command = format!("./sweep_point 1 0 {steps} 1 >>results");
 
     for (place, node, launcher) in [("at home", 0, "roam run"), ("away", 1, "roam run --on n1")] {

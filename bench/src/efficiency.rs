@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use roam_sim::night::Program;
 use roam_tests::{Lab, Node, roam_binary};
 
-use crate::breakdown::{Breakdown, Sampler, Tally, sample_during};
+use crate::breakdown::{Breakdown, HomeCost, RampUp, Sampler, Tally, sample_during};
 use crate::workload::{Plan, Results, Workload};
 use crate::{Size, machine, median, timed};
 
@@ -23,7 +24,11 @@ pub struct Case {
 }
 
 impl Case {
-    pub fn of(workload: Workload, processes_on_24_cores: usize) -> Case {
+    pub fn of(program: Program, processes_on_24_cores: usize) -> Case {
+        Case::new(Workload::Of(program), processes_on_24_cores)
+    }
+
+    pub fn new(workload: Workload, processes_on_24_cores: usize) -> Case {
         Case { name: workload.to_string(), workload, processes_on_24_cores, seconds: 2.0 }
     }
 }
@@ -72,7 +77,9 @@ pub struct Cluster<'a> {
 
 /// Returns a score for each binary and way of running. In each run they all get the same job, and are held against the same native run.
 pub fn measure(case: &Case, size: &Size) -> Result<Vec<Score>> {
-    let (cluster, contenders, megabytes) = (Cluster::of(size), contenders(size)?, size.megabytes);
+    let (cluster, contenders) = (Cluster::of(size), contenders(size)?);
+    let megabytes =
+        if let Workload::Of(program) = case.workload { program.megabytes(size.megabytes) } else { size.megabytes };
     let processes = size.processes.unwrap_or((case.processes_on_24_cores * cluster.cores()).div_ceil(24));
     let seconds = size.seconds.unwrap_or(case.seconds);
     let label = format!("{processes} x {seconds} s x {megabytes} MB; {cluster}");
@@ -150,6 +157,7 @@ impl Cluster<'_> {
     fn run_natively(&self, plan: &Plan) -> Result<(f64, Results)> {
         let run = |at_once: usize| -> Result<(f64, Results)> {
             let lab = self.one_machine();
+            lab.node(0).shell(&plan.preparation()).ok();
             let turnaround = timed::seconds_for(lab.node(0), &plan.command("", at_once))?;
             let results = Results::read(lab.node(0));
             ensure!(results.processes() == plan.processes, "the native run gave {} results", results.processes());
@@ -170,6 +178,7 @@ impl Cluster<'_> {
     fn run(&self, contender: &Contender, plan: &Plan, ideal: f64, expected: &Results) -> Result<(f64, String)> {
         let lab = self.up(&contender.binary);
         let home = lab.node(0);
+        home.shell(&plan.preparation()).ok();
 
         // Longer than home would need on its own.
         let hang = Duration::from_secs_f64(60.0 + 1.5 * ideal * self.nodes as f64);
@@ -189,8 +198,14 @@ impl Cluster<'_> {
         let job = || timed::watch(home, &command, hang, strike);
         let (turnaround, samples) = sample_during(samplers.collect(), Instant::now(), PERIOD, job);
         timed::check_interrupt()?;
-        let account = format!("\n{:12}{}\n{:12}{}", "", Breakdown::of(&samples), "", Tally::of(home, processes));
-        let account = if contender.crashes > 0 { format!("{account}\n{:12}{}", "", recoveries(home)) } else { account };
+        let tally = Tally::of(home, plan.workers(self.cores()));
+        let mut lines = vec![
+            Breakdown::of(&samples).to_string(),
+            format!("{}; {tally}", RampUp::of(&samples, PERIOD)),
+            HomeCost::of(&samples[0], &tally).to_string(),
+        ];
+        lines.extend((contender.crashes > 0).then(|| recoveries(home)));
+        let account: String = lines.iter().map(|line| format!("\n{:12}{line}", "")).collect();
         let turnaround = turnaround.map_err(|error| anyhow!("{error:#}{account}"))?;
         ensure!(Results::read(home) == *expected, "the results differ from the native run's{account}");
         let travel = home.last_travel();

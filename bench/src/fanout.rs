@@ -3,6 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use roam_sim::night::Program;
 use roam_tests::{Lab, Node};
 
 use crate::workload::{Plan, Results, Workload};
@@ -19,7 +20,11 @@ pub fn measure(size: &Size) -> Result<()> {
     let plan = {
         let lab = Lab::with_nodes(1);
         machine::install_workloads(lab.node(0));
-        Plan { processes: nodes + 8, megabytes: MEGABYTES, ..Plan::calibrate(lab.node(0), Workload::Farm, 1, SECONDS)? }
+        Plan {
+            processes: nodes + 8,
+            megabytes: MEGABYTES,
+            ..Plan::calibrate(lab.node(0), Workload::Of(Program::Farm), 1, SECONDS)?
+        }
     };
     for run in 1..=size.runs {
         let lab = machine::with_link(Lab::builder(nodes).automatic(), &size.link).up();

@@ -25,6 +25,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Parser, ValueEnum};
+use roam_sim::night::Program;
 
 use crate::efficiency::Case;
 use crate::workload::Workload;
@@ -94,11 +95,20 @@ enum Part {
     ChattyAppends,
     /// Serial runs of 4 s of a program that is linked with Open MPI
     Mpi,
-    /// Runs of 4 s of a Python script that imports numpy and scipy
-    Scipy,
+    /// Runs of 4 s of a Python script that imports numpy and scipy from a folder that only home has
+    #[value(alias = "scipy")]
+    Imports,
+    /// Programs with a timer of 2 Hz, and 100 appends a CPU second
+    Ticker,
+    /// `xargs -P` of pipelines of three stages, whose run times have a long tail
+    Pipelines,
+    /// `make -j` of a few shell commands around a simulation that writes a checkpoint
+    Scripts,
+    /// Programs that each read one input of 200 MB or more, and then compute
+    Table,
     /// Independent programs started by a shell loop
     Sweep,
-    /// Many researchers at once, on nodes with a fraction of a core
+    /// Many researchers at once, each with another kind of job
     Night,
     /// The same with placement at birth only. Needs `make faulty`
     NightAtBirth,
@@ -135,10 +145,10 @@ struct Size {
     /// The rate of each node's link, or "unshaped"
     #[arg(long, default_value = "1gbit")]
     link: String,
-    /// What is added to each round trip, for whole jobs, or "none"
+    /// What is added to each round trip, for whole jobs and the night, or "none"
     #[arg(long, default_value = "1ms")]
     delay: String,
-    /// The roam to measure, for whole jobs. Several take turns on the same jobs [default: the one that was built]
+    /// The roam to measure, for whole jobs and the night. Several take turns on the same jobs [default: the one that was built]
     #[arg(long = "binary", value_name = "PATH")]
     binaries: Vec<PathBuf>,
     /// Also run each whole job with --recover
@@ -156,7 +166,7 @@ struct Size {
     /// The memory of a process
     #[arg(long, default_value_t = 50)]
     megabytes: usize,
-    /// Runs of each workload, each with a new seed, a new lab and its own native run
+    /// Runs of each workload or night, each with a new seed, a new lab and its own native run
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
 }
@@ -187,17 +197,21 @@ fn main() -> Result<()> {
             Part::Move => moves::measure(&size.link, size.runs),
             Part::FanOut => fanout::measure(&size)?,
             Part::Peers => peers::compare(&size)?,
-            Part::Farm => measure(Case::of(Workload::Farm, 500))?,
-            Part::Pool => measure(Case::of(Workload::Pool, 500))?,
-            Part::WidePool => measure(Case { seconds: 1.0, ..Case::of(Workload::WidePool, 3000) })?,
-            Part::Threads => measure(Case::of(Workload::Threads, 500))?,
-            Part::Appender => measure(Case::of(Workload::Appender, 500))?,
-            Part::Equal => measure(Case { name: "equal".into(), seconds: 20.0, ..Case::of(Workload::Farm, 30) })?,
-            Part::Chatty => measure(Case::of(Workload::Chatty, 500))?,
-            Part::ChattyAppends => measure(Case::of(Workload::ChattyAppends, 120))?,
-            Part::Mpi => measure(Case { seconds: 4.0, ..Case::of(Workload::Mpi, 200) })?,
-            Part::Scipy => measure(Case { seconds: 4.0, ..Case::of(Workload::Scipy, 200) })?,
-            Part::Sweep => measure(Case::of(Workload::Sweep, 500))?,
+            Part::Farm => measure(Case::of(Program::Farm, 500))?,
+            Part::Pool => measure(Case::of(Program::Pool, 500))?,
+            Part::WidePool => measure(Case { seconds: 1.0, ..Case::of(Program::WidePool, 3000) })?,
+            Part::Threads => measure(Case::of(Program::Threads, 500))?,
+            Part::Appender => measure(Case::of(Program::Appender, 500))?,
+            Part::Equal => measure(Case { name: "equal".into(), seconds: 20.0, ..Case::of(Program::Farm, 30) })?,
+            Part::Chatty => measure(Case::of(Program::Chatty, 500))?,
+            Part::ChattyAppends => measure(Case::new(Workload::ChattyAppends, 120))?,
+            Part::Mpi => measure(Case { seconds: 4.0, ..Case::new(Workload::Mpi, 200) })?,
+            Part::Imports => measure(Case { seconds: 4.0, ..Case::of(Program::Imports, 200) })?,
+            Part::Ticker => measure(Case::of(Program::Ticker, 500))?,
+            Part::Pipelines => measure(Case::of(Program::Pipelines, 500))?,
+            Part::Scripts => measure(Case::of(Program::Scripts, 500))?,
+            Part::Table => measure(Case::of(Program::Table, 200))?,
+            Part::Sweep => measure(Case::of(Program::Sweep, 500))?,
             Part::Night => nights.push(night::Kind::Night),
             Part::NightAtBirth => nights.push(night::Kind::AtBirth),
             Part::Morning => nights.push(night::Kind::Morning),

@@ -1,39 +1,55 @@
-//! The institute's night in a lab whose nodes have one slot, and a fraction of a core behind it.
+//! The institute's night in a lab: on a few small desktops, or on many nodes with one slot and a fraction of a core.
 
-use std::hash::{BuildHasher, RandomState};
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use roam_sim::night::Night;
-use roam_sim::score::Score;
-use roam_tests::{Job, Lab, Node, millis, seconds};
+use roam_sim::night::{Night, Program};
+use roam_sim::record::{Record, RecordedJob};
+use roam_sim::score::{Outcome, Score};
+use roam_tests::{Job, Lab, Node, millis};
 
-use crate::breakdown::{Breakdown, Sampler, Tally, sample_during};
+use crate::breakdown::{Breakdown, HomeCost, RampUp, Sampler, Tally, sample_during};
 use crate::shift::{FIRST_USER, Follower, Native, Played, Shift};
-use crate::{Size, machine, timed};
+use crate::{Size, efficiency, machine, timed};
 
 /// A night that lasts for more mean process lengths than this hangs.
 const HANG_LENGTHS: f64 = 40.0;
+/// Between samples.
+const PERIOD: Duration = Duration::from_millis(500);
+/// The full-size night has this many cores for each researcher.
+const CORES_PER_RESEARCHER: usize = 120;
 
 #[derive(Args)]
 #[group(skip)]
-#[command(next_help_heading = "The night, whose --nodes is 60 by default")]
+#[command(next_help_heading = "The night, whose default is twelve two-core nodes, or what fits")]
 #[group(id = "night-options")]
 pub struct Options {
-    /// The part of a core that a node has [default: what keeps half of the machine busy, 0.25 at most]
+    /// Use nodes with one slot and this part of a core, 60 by default
     #[arg(long)]
     share: Option<f64>,
-    /// How long a process lasts on such a node, on average
+    /// How long a process lasts, on average
     #[arg(long, default_value_t = 15.0)]
     length: f64,
-    /// The memory of the largest processes
-    #[arg(long, default_value_t = 8)]
-    most_megabytes: usize,
-    /// [default: a new one]
+    /// The memory of the largest processes [default: 200, or 8 with --share]
+    #[arg(long)]
+    most_megabytes: Option<usize>,
+    /// Each has a node as home [default: one for two nodes, or for 15 with --share]
+    #[arg(long)]
+    researchers: Option<usize>,
+    /// The workloads. If there are fewer researchers, the seed chooses among them
+    #[arg(long, value_delimiter = ',', default_values_t = Program::ALL)]
+    kinds: Vec<Program>,
+    /// That of the first run; the others count on [default: a new one]
     #[arg(long)]
     night_seed: Option<u64>,
+    /// Append each plain night to this file, for `roam-sim lab FILE`
+    #[arg(long, value_name = "FILE", conflicts_with = "share")]
+    record: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,76 +64,146 @@ pub enum Kind {
 struct Setting<'a> {
     night: Night,
     nodes: usize,
-    share: f64,
+    /// Of each node.
+    slots: usize,
     shifts: Vec<Shift>,
-    link: &'a str,
+    size: &'a Size,
+    options: &'a Options,
 }
 
-/// All kinds play the same jobs, and are held against one native run.
+/// In each run, all kinds and binaries play the same jobs, and are held against one native run.
 pub fn measure(kinds: &[Kind], size: &Size, options: &Options) -> Result<()> {
-    let nodes = size.nodes.unwrap_or(60);
-    let share = options.share.unwrap_or((machine::cores() as f64 / 2.0 / nodes as f64).min(0.25));
-    let seed = options.night_seed.unwrap_or(RandomState::new().hash_one(0) % 1_000_000);
-    let (researchers, seconds, megabytes) = (nodes.div_ceil(15), options.length, options.most_megabytes);
-    // The full-size night has 120 cores for each researcher.
-    let scaled = |processes: usize| (processes * nodes).div_ceil(120 * researchers);
-    let (least, most) = Night::full_size(seed).processes;
-    let processes = (scaled(least), scaled(most));
-    let night = Night { seed, researchers, processes, seconds, megabytes: (megabytes.div_ceil(16), megabytes) };
-    let setting = Setting { night, nodes, share, shifts: Shift::of_night(&night, share), link: &size.link };
-    let processes: usize = setting.shifts.iter().map(|shift| shift.plan.processes).sum();
-    println!(
-        "night {seed}: {researchers} jobs, {processes} x {seconds} s x up to {megabytes} MB; lab, {nodes} nodes of {share:.3} cores"
-    );
-
+    let (first_seed, binaries) =
+        (options.night_seed.unwrap_or(u64::from(machine::new_seed() % 1_000_000)), efficiency::binaries(size)?);
     machine::build_workloads();
-    let natively = |shift: &Shift| timed::check_interrupt().and_then(|()| shift.run_natively(0, 1, machine::cores()));
-    let natives: Vec<Native> = setting.shifts.iter().map(natively).collect::<Result<_>>()?;
-    kinds.iter().try_for_each(|kind| setting.score(*kind, &natives))
+    let mut all_were_right = true;
+    for run in 0..size.runs as usize {
+        let setting = Setting::new(first_seed + run as u64, size, options)?;
+        println!("{setting}");
+        let cores = if options.share.is_some() { machine::cores() } else { setting.all_slots().min(machine::cores()) };
+        let natives = Shift::run_all_natively(&setting.shifts, 0, 1, cores)?;
+        for &kind in kinds {
+            // Each goes first in its turn.
+            let turns = if kind == Kind::AtBirth { 1 } else { binaries.len() };
+            for binary in binaries.iter().cycle().skip(run).take(turns) {
+                all_were_right &= setting.score(kind, binary, &natives)?;
+            }
+        }
+    }
+    ensure!(all_were_right, "a job failed, hung or gave wrong results");
+    Ok(())
 }
 
-impl Setting<'_> {
-    fn score(&self, kind: Kind, natives: &[Native]) -> Result<()> {
-        let mut lab = machine::with_link(Lab::builder(self.nodes).cpus(self.share).automatic(), self.link);
-        if kind == Kind::AtBirth {
-            lab = lab.planted("AtBirthOnly");
+impl std::fmt::Display for Setting<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Night { seed, researchers, seconds, megabytes: (_, megabytes), .. } = self.night;
+        let processes: usize = self.shifts.iter().map(|shift| shift.plan.processes).sum();
+        let (nodes, cores, Size { link, delay, .. }) = (self.nodes, self.cores(), self.size);
+        write!(f, "night {seed}: {researchers} jobs, {processes} x {seconds} s x up to {megabytes} MB; ")?;
+        write!(f, "lab, {nodes} nodes of {cores} cores, {link} links, delay {delay}")
+    }
+}
+
+impl<'a> Setting<'a> {
+    fn new(seed: u64, size: &'a Size, options: &'a Options) -> Result<Setting<'a>> {
+        let (slots, nodes, nodes_per_researcher, megabytes) = match (options.share, size.cpus.unwrap_or(2)) {
+            (Some(_), _) => (1, 60, 15, 8),
+            (None, cpus) => (cpus, ((machine::cores() * 3 / 4).min(24) / cpus).max(2), 2, 200),
+        };
+        let (nodes, megabytes) = (size.nodes.unwrap_or(nodes), options.most_megabytes.unwrap_or(megabytes));
+        let researchers = options.researchers.unwrap_or(nodes.div_ceil(nodes_per_researcher));
+        ensure!((1..=nodes).contains(&researchers), "there must be from 1 to {nodes} researchers, one for a node");
+        let scaled = |processes: usize| (processes * nodes * slots).div_ceil(CORES_PER_RESEARCHER * researchers);
+        let (least, most) = Night::full_size(seed).processes;
+        let night = Night {
+            seed,
+            researchers,
+            programs: options.kinds.clone(),
+            processes: (scaled(least), scaled(most)),
+            seconds: options.length,
+            megabytes: (megabytes.div_ceil(16), megabytes),
+        };
+        let shifts = Shift::of_night(&night, options.share.unwrap_or(1.0));
+        Ok(Setting { night, nodes, slots, shifts, size, options })
+    }
+
+    fn all_slots(&self) -> usize {
+        self.nodes * self.slots
+    }
+
+    /// Of each node.
+    fn cores(&self) -> f64 {
+        self.options.share.unwrap_or(self.slots as f64)
+    }
+
+    fn up(&self, kind: Kind, binary: &Path) -> Result<Lab> {
+        let lab = Lab::builder(self.nodes).cpus(self.cores()).automatic();
+        let lab = if kind == Kind::AtBirth { lab.planted("AtBirthOnly") } else { lab.binary(binary) };
+        let lab = machine::with_delay(machine::with_link(lab, &self.size.link), &self.size.delay).up();
+        for (home, shift) in lab.nodes().zip(&self.shifts) {
+            machine::install_workloads(home);
+            shift.prepare(&home.home())?;
         }
-        let lab = lab.up();
-        let mut supply = vec![(0.0, self.nodes as f64)];
-        lab.nodes().take(self.shifts.len()).for_each(machine::install_workloads);
+        Ok(lab)
+    }
+
+    /// Returns whether every job gave its native results.
+    fn score(&self, kind: Kind, binary: &Path, natives: &[Native]) -> Result<bool> {
+        let lab = self.up(kind, binary)?;
+        let mut supply = vec![(0.0, self.all_slots() as f64)];
         let sampler = |(index, node): (usize, Node)| {
-            Sampler::of_node(node, Some(self.share), self.shifts.get(index).map(|shift: &Shift| shift.plan))
+            Sampler::of_node(node, self.options.share, self.shifts.get(index).map(|shift: &Shift| shift.plan))
         };
         let samplers = lab.nodes().enumerate().map(sampler).collect();
-        let (played, samples) =
-            sample_during(samplers, Instant::now(), seconds(1), || self.play(&lab, kind, &mut supply));
-        let played = played?;
+        let (played, samples) = sample_during(samplers, Instant::now(), PERIOD, || self.play(&lab, kind, &mut supply));
+        let (played, share) = (played?, self.options.share.unwrap_or(1.0));
         let all = self.shifts.iter().zip(natives).zip(&played);
-        let outcomes = all.map(|((shift, native), played)| shift.outcome(native, played, self.nodes, self.share));
+        let outcomes = all.map(|((shift, native), played)| shift.outcome(native, played, self.all_slots(), share));
         let outcomes = outcomes.collect::<Result<Vec<_>>>()?;
         let score = Score::of(&outcomes, &supply);
 
         let mut tallies = Vec::new();
-        for (home, (shift, job)) in self.shifts.iter().zip(&outcomes).enumerate() {
+        for (home, (Shift { plan, .. }, job)) in self.shifts.iter().zip(&outcomes).enumerate() {
             let row = lab.node(home).jobs().pop().unwrap_or_default();
-            let count = |name: &str| row[name].as_f64().unwrap_or(0.0);
-            tallies.push(Tally::of(lab.node(home), shift.plan.at_once(self.nodes)));
+            let tally = Tally::of(lab.node(home), plan.workers(self.all_slots()));
             println!(
                 "  {:10}{:4} x {:4.1} s from {:5.1} to {:5.1} s: {:.3}; {} moves, {:.2} of its native CPU time",
-                shift.plan.workload,
-                shift.plan.processes,
-                job.work / shift.plan.processes as f64,
+                plan.workload,
+                plan.processes,
+                job.work / plan.processes as f64,
                 job.start,
                 job.end,
                 score.efficiencies[home],
-                count("moves"),
-                count("cpu_seconds") / natives[home].cpu_seconds,
+                tally.moves,
+                row["cpu_seconds"].as_f64().unwrap_or(0.0) / natives[home].cpu_seconds,
             );
+            println!("{:14}{}", "", HomeCost::of(&samples[home], &tally));
+            tallies.push(tally);
         }
-        println!("  {}", Breakdown::of(&samples));
-        println!("{kind:?}: {score}; {}", tallies.into_iter().sum::<Tally>());
-        ensure!(outcomes.iter().all(|job| job.correct), "a job failed, hung or gave wrong results");
-        Ok(())
+        let is_right = outcomes.iter().all(|job| job.correct);
+        if let Some(path) = self.options.record.as_ref().filter(|_| kind == Kind::Night && is_right) {
+            let record = self.record(&outcomes, &tallies, &score)?;
+            write!(OpenOptions::new().create(true).append(true).open(path)?, "{record}")?;
+        }
+        println!("  {}\n  {}", Breakdown::of(&samples), RampUp::of(&samples, PERIOD));
+        let of = if kind != Kind::AtBirth && self.size.binaries.len() > 1 {
+            format!(" of {}", binary.display())
+        } else {
+            String::new()
+        };
+        println!("{kind:?}{of}: {score}; {}", tallies.into_iter().sum::<Tally>());
+        Ok(is_right)
+    }
+
+    fn record(&self, outcomes: &[Outcome], tallies: &[Tally], score: &Score) -> Result<Record> {
+        let mut jobs = Vec::new();
+        for (home, booking) in self.night.bookings().into_iter().enumerate() {
+            let Outcome { start, end, work, .. } = outcomes[home];
+            let lengths = self.shifts[home].portions()?.iter().map(|portion| portion * work).collect();
+            let (program, megabytes, moves) = (booking.program, booking.megabytes, tallies[home].moves);
+            jobs.push(RecordedJob { program, start, end, megabytes, moves, lengths });
+        }
+        Ok(Record { seed: self.night.seed, nodes: self.nodes, cores: self.slots as u32, goodput: score.goodput, jobs })
     }
 
     fn play(&self, lab: &Lab, kind: Kind, supply: &mut Vec<(f64, f64)>) -> Result<Vec<Played>> {
@@ -130,7 +216,8 @@ impl Setting<'_> {
         while played.iter().any(Option::is_none) {
             timed::check_interrupt()?;
             while let Some(Shift { plan, .. }) = self.shifts.get(jobs.len()).filter(|shift| shift.start <= now()) {
-                let (home, script) = (lab.node(jobs.len()), plan.command("exec roam run", plan.at_once(self.nodes)));
+                let (home, script) =
+                    (lab.node(jobs.len()), plan.command("exec roam run", plan.at_once(self.all_slots())));
                 let launch = home.command_as(FIRST_USER + jobs.len() as u32, &["bash", "-c", &script]);
                 jobs.push((now(), launch.spawn()));
             }
@@ -142,7 +229,7 @@ impl Setting<'_> {
                 }
             }
             if kind == Kind::Morning && now() >= self.night.morning() {
-                owners.get_or_insert_with(|| Owners::come_back(lab, now(), supply)).watch(lab, now());
+                owners.get_or_insert_with(|| Owners::come_back(lab, self.slots, now(), supply)).watch(lab, now());
             }
             sleep(millis(100));
         }
@@ -150,7 +237,7 @@ impl Setting<'_> {
     }
 }
 
-/// Each keeps the slot of one of the last nodes busy.
+/// Each keeps the slots of one of the last nodes busy.
 struct Owners {
     since: f64,
     _work: Vec<Job>,
@@ -160,10 +247,14 @@ struct Owners {
 }
 
 impl Owners {
-    fn come_back(lab: &Lab, now: f64, supply: &mut Vec<(f64, f64)>) -> Owners {
+    fn come_back(lab: &Lab, slots: usize, now: f64, supply: &mut Vec<(f64, f64)>) -> Owners {
         let others = lab.nodes().count() - lab.nodes().count() / 5;
-        supply.push((now, others as f64));
-        let work = lab.nodes().skip(others).map(|node| node.spawn("while :; do :; done")).collect();
+        supply.push((now, (others * slots) as f64));
+        let work = lab
+            .nodes()
+            .skip(others)
+            .flat_map(|node| (0..slots).map(move |_| node.spawn("while :; do :; done")))
+            .collect();
         Owners {
             since: now,
             _work: work,

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use roam_sim::night::Program;
 use roam_tests::{Lab, Launch, Node, PATIENCE, wait_until};
 
 use crate::workload::{Plan, Results, Workload};
@@ -23,7 +24,7 @@ pub fn compare(size: &Size) -> Result<()> {
         prepare(lab.node(0), tasks);
         lab
     };
-    let steps = Plan::calibrate(one_machine().node(0), Workload::Sweep, 1, SECONDS)?.steps;
+    let steps = Plan::calibrate(one_machine().node(0), Workload::Of(Program::Sweep), 1, SECONDS)?.steps;
     let mut scores = WAYS.map(|_| Vec::new());
     for run in 1..=size.runs {
         let task = format!("/home/sweep_point {} {{}} {steps} 1", machine::new_seed());

@@ -7,18 +7,21 @@ use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use roam_sim::night::Night;
+use roam_sim::night::{Booking, Night, Program};
 use roam_sim::score::Outcome;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
+use crate::timed;
 use crate::workload::{Plan, Workload, cpu_time, with_cpu_time};
 
 /// Near enough to size a job. Its score rests on the CPU time that it really took.
 const STEPS_PER_SECOND: f64 = 1e6;
-const POOL_STEPS_PER_SECOND: f64 = 1.5e6;
+const NUMPY_STEPS_PER_SECOND: f64 = 1.5e6;
 /// The first researcher. The others follow.
 pub const FIRST_USER: u32 = 5000;
 
@@ -38,6 +41,15 @@ pub struct Native {
     pub digests: Digests,
 }
 
+impl Native {
+    pub fn add(&mut self, part: Native) -> Result<()> {
+        ensure!(part.digests.keys().all(|it| !self.digests.contains_key(it)), "a native run is there twice");
+        self.cpu_seconds += part.cpu_seconds;
+        self.digests.extend(part.digests);
+        Ok(())
+    }
+}
+
 /// What a run under roam gave, with times since the night began.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Played {
@@ -50,7 +62,8 @@ pub struct Played {
 
 impl Shift {
     pub fn new(workload: Workload, seed: u32, processes: usize, cpu_seconds: f64, megabytes: usize) -> Shift {
-        let steps_per_second = if workload.is_pool() { POOL_STEPS_PER_SECOND } else { STEPS_PER_SECOND };
+        let uses_numpy = workload.is_pool() || workload == Workload::Of(Program::Imports);
+        let steps_per_second = if uses_numpy { NUMPY_STEPS_PER_SECOND } else { STEPS_PER_SECOND };
         let steps = (cpu_seconds * steps_per_second) as u64;
         Shift {
             start: 0.0,
@@ -63,7 +76,8 @@ impl Shift {
     pub fn paced(seed: u32, processes: usize, seconds: f64, megabytes: usize) -> Shift {
         let steps_per_second = 2.0 * 5000.0;
         let steps = (seconds * steps_per_second) as u64;
-        let plan = Plan { workload: Workload::Chatty, seed, processes, megabytes, steps, steps_per_second };
+        let plan =
+            Plan { workload: Workload::Of(Program::Chatty), seed, processes, megabytes, steps, steps_per_second };
         Shift { start: 0.0, plan, is_paced: true }
     }
 
@@ -73,19 +87,29 @@ impl Shift {
 
     /// The jobs of a night whose slots are this part of a core.
     pub fn of_night(night: &Night, share: f64) -> Vec<Shift> {
-        let shift = |(job, booking): (usize, roam_sim::night::Booking)| {
+        let shift = |(job, booking): (usize, Booking)| {
             let (seed, cpu_seconds) = ((night.seed as u32 % 1_000_000) * 1000 + job as u32, booking.seconds * share);
             Shift {
                 start: booking.start,
-                ..Shift::new(booking.program.into(), seed, booking.processes, cpu_seconds, booking.megabytes)
+                ..Shift::new(Workload::Of(booking.program), seed, booking.processes, cpu_seconds, booking.megabytes)
             }
         };
         night.bookings().into_iter().enumerate().map(shift).collect()
     }
 
+    /// Makes the job's input in a folder of workloads.
+    pub fn prepare(&self, folder: &Path) -> Result<()> {
+        let preparation = self.plan.preparation();
+        ensure!(bash(folder, &preparation).status()?.success(), "`{preparation}` failed");
+        Ok(())
+    }
+
     /// Runs every `parts`th process here, `at_once` at a time.
     pub fn run_natively(&self, part: usize, parts: usize, at_once: usize) -> Result<Native> {
         let folder = folder_with_workloads()?;
+        if part < self.plan.processes {
+            self.prepare(folder.path())?;
+        }
         let script = with_cpu_time(&self.command("", at_once));
         let output =
             bash(folder.path(), &script).envs([("PART", part.to_string()), ("PARTS", parts.to_string())]).output()?;
@@ -95,25 +119,40 @@ impl Shift {
     }
 
     /// Runs one process alone. The time that the launcher takes without any is taken off, since a whole job has only one.
-    pub fn run_one_natively(&self, process: usize) -> Result<Native> {
+    fn run_one_natively(&self, process: usize) -> Result<Native> {
         let run = |part| self.run_natively(part, self.plan.processes, 1);
         let (launcher, native) = (run(self.plan.processes)?, run(process)?);
         Ok(Native { cpu_seconds: native.cpu_seconds - launcher.cpu_seconds, ..native })
     }
 
+    /// Runs every `parts`th process of all these jobs, one for each of `cores` at a time. Returns each job's part.
+    pub fn run_all_natively(shifts: &[Shift], part: usize, parts: usize, cores: usize) -> Result<Vec<Native>> {
+        let all = shifts.iter().enumerate().flat_map(|(job, shift)| (0..shift.plan.processes).map(move |it| (job, it)));
+        let mine = Mutex::new(all.skip(part).step_by(parts));
+        let natives = Mutex::new(Vec::from_iter(shifts.iter().map(|_| Native::default())));
+        let run = |(job, process): (usize, usize)| {
+            timed::check_interrupt()?;
+            let native = shifts[job].run_one_natively(process)?;
+            natives.lock().expect("no panic")[job].add(native)
+        };
+        let core = || std::iter::from_fn(|| mine.lock().expect("no panic").next()).try_for_each(run);
+        thread::scope(|scope| {
+            let cores: Vec<_> = (0..cores).map(|_| scope.spawn(core)).collect();
+            cores.into_iter().try_for_each(|core| core.join().expect("no panic"))
+        })?;
+        Ok(natives.into_inner().expect("no panic"))
+    }
+
     /// The part of the job's work that each process has, in order of birth.
     pub fn portions(&self) -> Result<Vec<f64>> {
-        let count = self.plan.processes;
-        if self.plan.workload != Workload::Sweep {
-            return Ok(vec![1.0 / count as f64; count]);
-        }
-        // The sweep itself says, if its program only repeats its arguments.
-        let folder = folder_with_workloads()?;
-        bash(folder.path(), &format!("ln -sf /bin/echo sweep_point; {}", self.plan.command("", 1))).status()?;
-        let results = fs::read_to_string(folder.path().join("results"))?;
-        let steps = results.lines().map(|line| line.split(' ').nth(2)?.parse::<f64>().ok());
-        let portions = steps.map(|steps| Some(steps? / (self.plan.steps as f64 * count as f64)));
-        portions.collect::<Option<_>>().context("read the sweep's lengths")
+        let Plan { workload, seed, processes, steps, .. } = self.plan;
+        let sigma = if let Workload::Of(program) = workload { program.sigma() } else { 0.0 };
+        let script = format!("./lengths.sh {seed} {processes} {steps} {sigma}");
+        let lines = String::from_utf8(bash(&workloads(), &script).output()?.stdout)?;
+        let portion =
+            |line: &str| Some(line.split_once(' ')?.1.parse::<f64>().ok()? / (steps as f64 * processes as f64));
+        let portions: Option<Vec<f64>> = lines.lines().map(portion).collect();
+        portions.filter(|all| all.len() == processes).with_context(|| format!("read what `{script}` printed"))
     }
 
     /// For a cluster with so many slots, each of which is `share` of a core.
@@ -165,15 +204,17 @@ impl Follower {
     }
 }
 
-/// A new folder in which any user can run the workloads, which must have been built here or copied to `$ROAM_WORKLOADS`.
+/// They must have been built here, or copied to `$ROAM_WORKLOADS`.
+fn workloads() -> PathBuf {
+    std::env::var("ROAM_WORKLOADS").unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/../target/workloads").into()).into()
+}
+
+/// A new folder in which any user can run the workloads.
 pub fn folder_with_workloads() -> Result<TempDir> {
     let folder = tempfile::Builder::new().prefix("roam-job-").tempdir_in("/var/tmp")?;
     fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o777))?;
-    let built = std::env::var("ROAM_WORKLOADS")
-        .unwrap_or(concat!(env!("CARGO_MANIFEST_DIR"), "/../target/workloads").into())
-        + "/.";
     ensure!(
-        Command::new("cp").arg("-r").arg(built).arg(folder.path()).status()?.success(),
+        Command::new("cp").arg("-r").arg(workloads().join(".")).arg(folder.path()).status()?.success(),
         "run `make -C bench/workloads`"
     );
     Ok(folder)

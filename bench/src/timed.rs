@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use roam_tests::{Node, millis};
 
+const MOST_DISAGREEMENT_SECONDS: f64 = 1.0;
+
 static INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
 /// Makes Ctrl-C an error of the wait in progress, so that the lab is taken down on the way out.
@@ -34,7 +36,10 @@ pub fn watch(node: Node, command: &str, limit: Duration, mut meanwhile: impl FnM
         sleep(millis(20));
     }
     check_interrupt()?;
-    let outcome = job.wait();
+    let (outcome, seen) = (job.wait(), start.elapsed().as_secs_f64());
     ensure!(outcome.code == 0, "`{command}` ended with {}: {}", outcome.code, outcome.stderr);
-    outcome.stderr.lines().last().and_then(|line| line.parse().ok()).context("read the shell's stopwatch")
+    let line = outcome.stderr.lines().last();
+    let seconds: f64 = line.and_then(|line| line.parse().ok()).context("read the shell's stopwatch")?;
+    // That goes by the wall clock, which may have been set meanwhile.
+    Ok(if (seconds - seen).abs() < MOST_DISAGREEMENT_SECONDS { seconds } else { seen })
 }

@@ -9,60 +9,43 @@ use roam_tests::Node;
 
 const CALLS_PER_CPU_SECOND: f64 = 5000.0;
 const APPENDS_PER_CPU_SECOND: f64 = 1000.0;
+const TICKER_APPENDS_PER_CPU_SECOND: f64 = 100.0;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Workload {
-    Farm,
-    Sweep,
-    Pool,
-    WidePool,
-    Threads,
-    Appender,
-    Chatty,
+    /// One of those that a night has.
+    Of(Program),
     ChattyAppends,
     Mpi,
-    Scipy,
 }
 
 impl fmt::Display for Workload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Workload::Farm => "farm",
-            Workload::Sweep => "sweep",
-            Workload::Pool => "pool",
-            Workload::WidePool => "wide-pool",
-            Workload::Threads => "threads",
-            Workload::Appender => "appender",
-            Workload::Chatty => "chatty",
-            Workload::ChattyAppends => "chatty-appends",
-            Workload::Mpi => "mpi",
-            Workload::Scipy => "scipy",
-        })
-    }
-}
-
-impl From<Program> for Workload {
-    fn from(program: Program) -> Workload {
-        match program {
-            Program::Farm => Workload::Farm,
-            Program::Sweep => Workload::Sweep,
-            Program::Pool => Workload::Pool,
-            Program::Threads => Workload::Threads,
-            Program::Appender => Workload::Appender,
-            Program::Chatty => Workload::Chatty,
-            Program::WidePool => Workload::WidePool,
+        match self {
+            Workload::Of(program) => program.fmt(f),
+            Workload::ChattyAppends => f.pad("chatty-appends"),
+            Workload::Mpi => f.pad("mpi"),
         }
     }
 }
 
 impl Workload {
     pub fn is_pool(self) -> bool {
-        matches!(self, Workload::Pool | Workload::WidePool)
+        matches!(self, Workload::Of(Program::Pool | Program::WidePool))
     }
 
     /// Those of each process that compute.
     pub fn threads(self) -> usize {
-        if self == Workload::Threads { 2 } else { 1 }
+        if self == Workload::Of(Program::Threads) { 2 } else { 1 }
+    }
+
+    /// One that computes, and the shells and stages around it.
+    pub fn processes_per_task(self) -> usize {
+        match self {
+            Workload::Of(Program::Pipelines) => 4,
+            Workload::Of(Program::Scripts) => 2,
+            _ => 1,
+        }
     }
 }
 
@@ -82,6 +65,7 @@ impl Plan {
     /// Finds how many steps take one process `seconds` of CPU time on this node. The work is fixed from then on.
     pub fn calibrate(node: Node, workload: Workload, megabytes: usize, seconds: f64) -> Result<Plan> {
         let trial = Plan { workload, seed: 0, processes: 1, megabytes, steps: 0, steps_per_second: 1e6 };
+        node.shell(&trial.preparation()).ok();
         let fastest = |steps| -> Result<f64> {
             let script = with_cpu_time(&Plan { steps, ..trial }.command("", 1));
             (0..3).try_fold(f64::MAX, |best, _| Ok(best.min(cpu_time(&node.shell(&script).stderr)?)))
@@ -94,9 +78,22 @@ impl Plan {
     /// How many processes the job has at a time, as its researcher would start it on a cluster with so many cores.
     pub fn at_once(&self, cores: usize) -> usize {
         match self.workload {
-            Workload::Pool => Program::Pool.at_once(self.processes, cores),
-            Workload::WidePool => Program::WidePool.at_once(self.processes, cores),
+            Workload::Of(program) => program.at_once(self.processes, cores),
             _ => self.processes,
+        }
+    }
+
+    /// Its pools' workers, or else its tasks: what home's costs and the moves are divided by.
+    pub fn workers(&self, cores: usize) -> usize {
+        if self.workload.is_pool() { self.at_once(cores) } else { self.processes }
+    }
+
+    /// Makes the job's input in its folder, before the clock starts.
+    pub fn preparation(&self) -> String {
+        match self.workload {
+            Workload::Of(Program::Imports) => "./copy_packages.sh".into(),
+            Workload::Of(Program::Table) => format!("./write_table {} {}", self.seed, self.megabytes),
+            _ => "true".into(),
         }
     }
 
@@ -106,17 +103,25 @@ impl Plan {
         let slice = |calls: f64| (self.steps_per_second / calls).ceil();
         let chatty = format!("CHATTY_SLICE={}", slice(CALLS_PER_CPU_SECOND));
         let (environment, program) = match self.workload {
-            Workload::Farm => (String::new(), "./farm"),
-            Workload::Sweep => (String::new(), "./sweep.sh"),
-            Workload::Pool | Workload::WidePool => {
+            Workload::Of(Program::Farm) => (String::new(), "./farm"),
+            Workload::Of(Program::Sweep) => (String::new(), "./sweep.sh"),
+            Workload::Of(Program::Pool | Program::WidePool) => {
                 ("OPENBLAS_NUM_THREADS=1".into(), "${PYTHON:-/usr/bin/python3} pool.py")
             }
-            Workload::Threads => (String::new(), "./threads"),
-            Workload::Appender => (format!("APPENDER_SLICE={}", slice(APPENDS_PER_CPU_SECOND)), "./appender"),
-            Workload::Chatty => (chatty, "./chatty"),
+            Workload::Of(Program::Threads) => (String::new(), "./threads"),
+            Workload::Of(Program::Appender) => {
+                (format!("APPENDER_SLICE={}", slice(APPENDS_PER_CPU_SECOND)), "./appender")
+            }
+            Workload::Of(Program::Chatty) => (chatty, "./chatty"),
+            Workload::Of(Program::Imports) => ("OPENBLAS_NUM_THREADS=1".into(), "./imports.sh"),
+            Workload::Of(Program::Ticker) => {
+                (format!("TICKER_SLICE={} POINT=./ticker_point", slice(TICKER_APPENDS_PER_CPU_SECOND)), "./launch")
+            }
+            Workload::Of(Program::Pipelines) => (String::new(), "./pipelines.sh"),
+            Workload::Of(Program::Scripts) => (String::new(), "./scripts.sh"),
+            Workload::Of(Program::Table) => ("POINT=./table_point".into(), "./launch"),
             Workload::ChattyAppends => (chatty + " CHATTY_CALLS=appends", "./chatty"),
             Workload::Mpi => ("POINT=./mpi_point".into(), "./launch"),
-            Workload::Scipy => ("OPENBLAS_NUM_THREADS=1 POINT=./scipy_point.py".into(), "./launch"),
         };
         format!("{environment} {launcher} {program} {seed} {processes} {steps} {megabytes} {at_once}").trim().into()
     }

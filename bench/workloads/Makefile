@@ -8,7 +8,7 @@ MPI := $(wildcard /usr/lib/x86_64-linux-gnu/libmpi.so.40)
 SOURCES := $(filter-out $(if $(MPI),,mpi_point.c),$(wildcard *.c))
 
 .PHONY: all
-all: $(addprefix $(OUT)/,$(basename $(SOURCES)) $(wildcard *.sh *.py) photons job.sh)
+all: $(addprefix $(OUT)/,$(basename $(SOURCES)) $(wildcard *.sh *.py *.mk) photons job.sh)
 
 VPATH := ../../examples
 
@@ -22,6 +22,9 @@ $(OUT)/%.sh: %.sh | $(OUT)
 
 $(OUT)/%.py: %.py | $(OUT)
 	install $< $@
+
+$(OUT)/%.mk: %.mk | $(OUT)
+	install -m 644 $< $@
 
 $(OUT):
 	mkdir -p $@

@@ -8,12 +8,14 @@
 //! 4. *idle beside waiting work*, as far as the jobs had more unfinished threads than all the above and the work explain;
 //! 5. *last wave*: there were fewer unfinished threads than cores.
 
+mod cost;
 mod sampler;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::iter::Sum;
 
+pub use cost::{HomeCost, RampUp};
 use roam_tests::{Node, Value};
 pub use sampler::{Demand, Sample, Sampler, sample_during};
 use serde::{Deserialize, Serialize};
@@ -95,9 +97,10 @@ impl fmt::Display for Breakdown {
 pub struct Tally {
     /// Those that do the work, without their launchers.
     processes: usize,
-    moves: u64,
+    pub moves: u64,
     evictions: usize,
     lost: u64,
+    calls_forwarded: u64,
 }
 
 impl Tally {
@@ -106,7 +109,7 @@ impl Tally {
         let sum = |field: &str| jobs.iter().filter_map(|job| job[field].as_u64()).sum();
         let names_owner = |event: &Value| event["reason"].as_str().is_some_and(|reason| reason.contains("owner"));
         let evictions = events.iter().filter(|event| event["kind"] != "refused" && names_owner(event)).count();
-        Tally { processes, moves: sum("moves"), evictions, lost: sum("lost") }
+        Tally { processes, moves: sum("moves"), evictions, lost: sum("lost"), calls_forwarded: sum("calls_forwarded") }
     }
 
     pub fn of(home: Node, processes: usize) -> Tally {
@@ -121,13 +124,14 @@ impl Sum for Tally {
             moves: sum.moves + tally.moves,
             evictions: sum.evictions + tally.evictions,
             lost: sum.lost + tally.lost,
+            calls_forwarded: sum.calls_forwarded + tally.calls_forwarded,
         })
     }
 }
 
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Tally { processes, moves, evictions, lost } = *self;
+        let Tally { processes, moves, evictions, lost, .. } = *self;
         write!(
             f,
             "{moves} moves ({:.2} a process), {evictions} evictions, {lost} lost",

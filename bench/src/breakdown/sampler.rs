@@ -26,8 +26,13 @@ const PF_KTHREAD: u64 = 0x0020_0000;
 pub struct Sample {
     /// At whose end it was taken, counting from 1. The same on all nodes.
     pub interval: u32,
+    /// All that its programs could have had.
+    pub offered: f64,
     pub work: f64,
     pub roam: f64,
+    /// The keepers' part of `roam`, and their tracing threads' part of that.
+    pub keeper: f64,
+    pub tracing: f64,
     pub other_programs: f64,
     pub kernel: f64,
     pub idle: f64,
@@ -38,6 +43,8 @@ pub struct Sample {
     /// A core for each unfinished thread of this home's job, wherever it is.
     pub wanted: f64,
     pub guest_megabytes: u64,
+    pub bytes_received: u64,
+    pub bytes_sent: u64,
 }
 
 impl Sample {
@@ -57,7 +64,7 @@ pub struct Demand {
 impl Demand {
     /// Every process has a part at home, even when it is away. One of them is the launcher.
     fn threads(&self, processes_at_home: usize) -> usize {
-        let mut unfinished = processes_at_home.saturating_sub(1);
+        let mut unfinished = processes_at_home.saturating_sub(1).div_ceil(self.plan.workload.processes_per_task());
         if self.plan.workload.is_pool() {
             let finished = read(self.folder.join("results")).lines().count();
             unfinished = unfinished.min(self.plan.processes.saturating_sub(finished));
@@ -67,8 +74,8 @@ impl Demand {
 }
 
 pub struct Sampler {
-    /// The node's `/`.
-    root: PathBuf,
+    /// The folder under `/proc` of one of the node's processes.
+    member: PathBuf,
     cores: Cores,
     demand: Option<Demand>,
     before: Counters,
@@ -84,6 +91,8 @@ struct Counters {
     at: Instant,
     cgroup_seconds: f64,
     idle_seconds: f64,
+    /// Received and sent.
+    link_bytes: [u64; 2],
     processes: HashMap<u32, Process>,
 }
 
@@ -91,6 +100,7 @@ struct Counters {
 enum Kind {
     AtHome,
     Guest,
+    Keeper,
     Roam,
     Kernel,
     Other,
@@ -102,7 +112,7 @@ struct Process {
     user_ticks: u64,
     ticks: u64,
     resident_pages: u64,
-    /// For each thread of a guest, the seconds for which it has run, and has waited for a core.
+    /// For each thread of a guest, and a keeper's first, the seconds for which it has run, and has waited for a core.
     threads: HashMap<u32, (f64, f64)>,
 }
 
@@ -136,25 +146,30 @@ impl Sampler {
     pub fn of_node(node: Node, share: Option<f64>, plan: Option<Plan>) -> Sampler {
         let daemon = PathBuf::from(format!("/proc/{}", node.daemon().machine_pid));
         let cores = share.map_or_else(|| cores_of(&daemon), Cores::Share);
-        Sampler::new(daemon.join("root"), cores, plan.map(|plan| Demand { plan, folder: node.home() }))
+        Sampler::new(daemon, cores, plan.map(|plan| Demand { plan, folder: node.home() }))
     }
 
     pub fn of_this_machine(demand: Option<Demand>) -> Sampler {
-        Sampler::new("/".into(), cores_of(Path::new("/proc/self")), demand)
+        Sampler::new("/proc/self".into(), cores_of(Path::new("/proc/self")), demand)
     }
 
-    fn new(root: PathBuf, cores: Cores, demand: Option<Demand>) -> Sampler {
-        Sampler { before: Counters::read(&root, &cores, &HashMap::new()), root, cores, demand }
+    fn new(member: PathBuf, cores: Cores, demand: Option<Demand>) -> Sampler {
+        Sampler { before: Counters::read(&member, &cores, &HashMap::new()), member, cores, demand }
     }
 
     fn sample(&mut self, interval: u32) -> Sample {
-        let (before, now) = (&self.before, Counters::read(&self.root, &self.cores, &self.before.processes));
+        let (before, now) = (&self.before, Counters::read(&self.member, &self.cores, &self.before.processes));
         let seconds = (now.at - before.at).as_secs_f64();
         let mut sample = Sample { interval, ..Sample::default() };
         for (pid, process) in &now.processes {
             let earlier = before.processes.get(pid).filter(|earlier| earlier.born == process.born);
             let used = process.ticks.saturating_sub(earlier.map_or(0, |it| it.ticks)) as f64 / TICKS_PER_SECOND;
             match process.kind {
+                Kind::Keeper => {
+                    let traced = |keeper: &Process| keeper.threads.get(pid).map_or(0.0, |(ran, _)| *ran);
+                    (sample.roam, sample.keeper) = (sample.roam + used, sample.keeper + used);
+                    sample.tracing += (traced(process) - earlier.map_or(0.0, traced)).max(0.0);
+                }
                 Kind::Roam => sample.roam += used,
                 Kind::Kernel => sample.kernel += used,
                 Kind::Other => sample.other_programs += used,
@@ -167,16 +182,20 @@ impl Sampler {
         let threads = self.demand.as_ref().map_or(0, |demand| demand.threads(of_kind(Kind::AtHome).count()));
         sample.wanted = threads as f64 * seconds;
         sample.guest_megabytes = of_kind(Kind::Guest).map(|guest| guest.resident_pages * PAGE_BYTES).sum::<u64>() >> 20;
+        [sample.bytes_received, sample.bytes_sent] =
+            [0, 1].map(|way| now.link_bytes[way].saturating_sub(before.link_bytes[way]));
 
         let in_cgroup = now.cgroup_seconds - before.cgroup_seconds;
         sample.work = in_cgroup - sample.roam - sample.kernel - sample.other_programs;
         match &self.cores {
             Cores::Whole(cores) => {
                 sample.idle = now.idle_seconds - before.idle_seconds;
-                sample.kernel += cores.len() as f64 * seconds - sample.idle - in_cgroup;
+                sample.offered = cores.len() as f64 * seconds;
+                sample.kernel += sample.offered - sample.idle - in_cgroup;
             }
             Cores::Share(share) => {
-                sample.idle = (share * seconds - sample.work - sample.other_programs).max(0.0);
+                sample.offered = share * seconds;
+                sample.idle = (sample.offered - sample.work - sample.other_programs).max(0.0);
                 (sample.guests_asleep, sample.arriving) = (sample.guests_asleep * share, sample.arriving * share);
                 sample.wanted *= share;
             }
@@ -187,14 +206,14 @@ impl Sampler {
 }
 
 impl Counters {
-    fn read(root: &Path, cores: &Cores, known: &HashMap<u32, Process>) -> Counters {
-        let (proc, cgroups) = (root.join("proc"), root.join("sys/fs/cgroup"));
+    fn read(member: &Path, cores: &Cores, known: &HashMap<u32, Process>) -> Counters {
+        let (proc, cgroups) = (member.join("root/proc"), member.join("root/sys/fs/cgroup"));
         let idle_seconds = if let Cores::Whole(cores) = cores { idle_seconds(cores) } else { 0.0 };
         let on_v1 = read(cgroups.join("cpuacct/cpuacct.usage")).trim().parse::<f64>().ok().map(|nanos| nanos / 1e9);
         let on_v2 = || Some(field(&read(cgroups.join("cpu.stat")), "usage_usec")?.parse::<f64>().ok()? / 1e6);
         let (at, cgroup_seconds) = (Instant::now(), on_v1.or_else(on_v2).expect("the top cgroup's CPU time"));
         let processes = numbered(&proc).filter_map(|pid| Some((pid, Process::read(&proc, pid, known.get(&pid))?)));
-        Counters { at, cgroup_seconds, idle_seconds, processes: processes.collect() }
+        Counters { at, cgroup_seconds, idle_seconds, link_bytes: link_bytes(member), processes: processes.collect() }
     }
 }
 
@@ -215,6 +234,7 @@ impl Process {
                 known.kind
             }
             _ => match field(&read(folder.join("status")), "TracerPid:")? {
+                "0" if name == "roam-keeper" => Kind::Keeper,
                 "0" if name.starts_with("roam") && name != "roam-bench" => Kind::Roam,
                 "0" => Kind::Other,
                 tracer if read(proc.join(tracer).join("comm")).trim() == "roam-runner" => Kind::Guest,
@@ -226,10 +246,10 @@ impl Process {
             let mut seconds = counters.split(' ').map(|nanos| Some(nanos.parse::<f64>().ok()? / 1e9));
             Some((tid, (seconds.next()??, seconds.next()??)))
         };
-        let threads = if kind == Kind::Guest {
-            numbered(&folder.join("task")).filter_map(times).collect()
-        } else {
-            HashMap::new()
+        let threads = match kind {
+            Kind::Guest => numbered(&folder.join("task")).filter_map(times).collect(),
+            Kind::Keeper => times(pid).into_iter().collect(),
+            _ => HashMap::new(),
         };
         Some(Process { kind, born, user_ticks, ticks, resident_pages, threads })
     }
@@ -262,6 +282,19 @@ fn idle_seconds(cores: &[usize]) -> f64 {
     let stat = read("/proc/stat");
     let idle = |core| field(&stat, &format!("cpu{core} ")).into_iter().flat_map(|line| line.split(' ').skip(3).take(2));
     cores.iter().flat_map(idle).filter_map(|ticks| ticks.parse::<f64>().ok()).sum::<f64>() / TICKS_PER_SECOND
+}
+
+/// Received and sent by the busiest interface, since a tunnel's bytes pass two.
+fn link_bytes(member: &Path) -> [u64; 2] {
+    let counters = |line: &str| {
+        let mut counters = line.split_once(':').filter(|(name, _)| name.trim() != "lo")?.1.split_whitespace();
+        Some([counters.next()?.parse::<u64>().ok()?, counters.nth(7)?.parse().ok()?])
+    };
+    read(member.join("net/dev"))
+        .lines()
+        .filter_map(counters)
+        .max_by_key(|[received, sent]| received + sent)
+        .unwrap_or_default()
 }
 
 /// The processes or threads in a folder of `/proc`.

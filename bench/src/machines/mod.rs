@@ -8,19 +8,17 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Mutex;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand, ValueEnum};
+use clap::{Args, Subcommand};
 use roam_net::enrolment::Authority;
 use roam_protocol::NodeId;
-use roam_sim::night::Night;
+use roam_sim::night::{Night, Program};
 use roam_sim::score::{Score, on_one_machine};
 use serde::{Deserialize, Serialize};
 
-use crate::breakdown::{Breakdown, Sample, Tally};
+use crate::breakdown::{Breakdown, HomeCost, RampUp, Sample, Tally};
 use crate::median;
 use crate::shift::{Native, Played, Shift};
 use crate::workload::Workload;
@@ -53,6 +51,8 @@ pub enum Step {
 
 #[derive(Args)]
 pub struct Trial {
+    /// A workload, for one job alone; or six, night or overload
+    #[arg(value_parser = kind)]
     kind: Kind,
     /// This machine's number, from 0. The first ones are the homes
     #[arg(long, default_value_t = 0)]
@@ -79,6 +79,9 @@ pub struct Trial {
     /// In a night [default: six: 6; night: 40]
     #[arg(long)]
     researchers: Option<usize>,
+    /// The workloads of a night [default: six: farm,sweep,pool,threads,appender,chatty; night: all]
+    #[arg(long, value_delimiter = ',')]
+    kinds: Option<Vec<Program>>,
 }
 
 fn span(text: &str) -> Result<(usize, usize)> {
@@ -88,15 +91,18 @@ fn span(text: &str) -> Result<(usize, usize)> {
     Ok(span)
 }
 
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
+fn kind(name: &str) -> Result<Kind, String> {
+    match name {
+        "overload" => Ok(Kind::Overload),
+        "six" => Ok(Kind::Six),
+        "night" => Ok(Kind::Night),
+        _ => name.parse().map(Kind::Alone).map_err(|expected| expected + ", six, night, overload"),
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
 enum Kind {
-    Farm,
-    Sweep,
-    Pool,
-    WidePool,
-    Threads,
-    Appender,
-    Chatty,
+    Alone(Program),
     /// Chatty processes that sleep so as to make 5,000 calls a second each
     Overload,
     /// The night of six researchers, for 20 machines
@@ -157,31 +163,28 @@ impl Trial {
         let usual = match self.kind {
             Kind::Six => Night::of_six(seed, seconds),
             Kind::Night => Night::full_size(seed),
-            _ => Night { seed, researchers: 1, processes: (640, 640), seconds, megabytes: (300, 300) },
+            _ => Night { researchers: 1, processes: (640, 640), megabytes: (300, 300), ..Night::full_size(seed) },
         };
         Night {
             seed,
             seconds,
             researchers: self.researchers.unwrap_or(usual.researchers),
+            programs: self.kinds.clone().unwrap_or(usual.programs),
             processes: self.processes.unwrap_or(usual.processes),
             megabytes: self.megabytes.unwrap_or(usual.megabytes),
         }
     }
 
     fn shifts(&self) -> Vec<Shift> {
-        let night @ Night { processes: (_, processes), seconds, megabytes: (_, megabytes), .. } = self.night();
-        let workload = match self.kind {
-            Kind::Farm => Workload::Farm,
-            Kind::Sweep => Workload::Sweep,
-            Kind::Pool => Workload::Pool,
-            Kind::WidePool => Workload::WidePool,
-            Kind::Threads => Workload::Threads,
-            Kind::Appender => Workload::Appender,
-            Kind::Chatty => Workload::Chatty,
-            Kind::Overload => return vec![Shift::paced(self.seed, processes, seconds, megabytes)],
-            Kind::Six | Kind::Night => return Shift::of_night(&night, 1.0),
-        };
-        vec![Shift::new(workload, self.seed, processes, seconds, megabytes)]
+        let night = self.night();
+        let Night { processes: (_, processes), seconds, megabytes: (_, megabytes), .. } = night;
+        match self.kind {
+            Kind::Alone(program) => {
+                vec![Shift::new(Workload::Of(program), self.seed, processes, seconds, program.megabytes(megabytes))]
+            }
+            Kind::Overload => vec![Shift::paced(self.seed, processes, seconds, megabytes)],
+            Kind::Six | Kind::Night => Shift::of_night(&night, 1.0),
+        }
     }
 
     /// The processes of all jobs are dealt out to the machines, each of which runs one for each core at a time.
@@ -191,19 +194,8 @@ impl Trial {
             return Line::Native(0, shifts[0].run_natively(self.index, self.machines, shifts[0].plan.processes)?)
                 .print();
         }
-        let all =
-            shifts.iter().enumerate().flat_map(|(home, shift)| (0..shift.plan.processes).map(move |it| (home, it)));
-        let mine = Mutex::new(all.skip(self.index).step_by(self.machines));
-        let next = || mine.lock().expect("no panic").next();
-        let core = || {
-            let run =
-                |(home, process): (usize, usize)| Line::Native(home, shifts[home].run_one_natively(process)?).print();
-            std::iter::from_fn(next).try_for_each(run)
-        };
-        thread::scope(|scope| {
-            let cores: Vec<_> = (0..self.slots).map(|_| scope.spawn(core)).collect();
-            cores.into_iter().try_for_each(|core| core.join().expect("no panic"))
-        })
+        let natives = Shift::run_all_natively(&shifts, self.index, self.machines, self.slots)?;
+        natives.into_iter().enumerate().try_for_each(|(home, native)| Line::Native(home, native).print())
     }
 
     fn judge(&self) -> Result<()> {
@@ -218,15 +210,7 @@ impl Trial {
                     sampled.insert(machine, samples);
                     mornings.extend(morning.map(|morning| (machine, morning)));
                 }
-                Line::Native(home, part) => {
-                    let whole = natives.entry(home).or_default();
-                    ensure!(
-                        part.digests.keys().all(|it| !whole.digests.contains_key(it)),
-                        "a native run is there twice"
-                    );
-                    whole.cpu_seconds += part.cpu_seconds;
-                    whole.digests.extend(part.digests);
-                }
+                Line::Native(home, part) => natives.entry(home).or_default().add(part)?,
             }
         }
         let (shifts, slots) = (self.shifts(), self.all_slots());
@@ -252,6 +236,7 @@ impl Trial {
                 "{}, {size}, from {:.1} to {:.1} s: {efficiency:.3} of the fluid; {tally}",
                 plan.workload, job.start, job.end
             );
+            sampled.get(&home).into_iter().for_each(|samples| println!("  {}", HomeCost::of(samples, &tally)));
         }
         if let Some(&morning) = mornings.values().next() {
             report_departures(morning, mornings.keys().flat_map(|machine| &sampled[machine]));
@@ -259,6 +244,7 @@ impl Trial {
         let (native, nodes) = (jobs.iter().map(|job| job.work).sum::<f64>(), Vec::from_iter(sampled.into_values()));
         let work: f64 = nodes.iter().flatten().map(|sample| sample.work).sum();
         println!("{} of {} machines, {}", nodes.len(), self.machines, Breakdown::of(&nodes));
+        println!("{}", RampUp::of(&nodes, PERIOD));
         let tally: Tally = played.values().map(|(_, tally)| *tally).sum();
         println!("the work took {:.3} times its native CPU time; {tally}", work / native);
         ensure!(jobs.iter().all(|job| job.correct), "a job failed or gave wrong results; with that, {score}");

@@ -63,6 +63,7 @@ impl Machine {
         timed::end_on_interrupt()?;
 
         let (shifts, folder) = (trial.shifts(), folder_with_workloads()?);
+        shifts.get(trial.index).into_iter().try_for_each(|shift| shift.prepare(folder.path()))?;
         let job = shifts.get(trial.index).map(|shift| EndSignal::new(self.port + 1).map(|signal| (shift, signal)));
         let (job, daemon) = (job.transpose()?, self.start_daemon(trial.index)?);
         let morning = Some(trial.night().morning()).filter(|_| self.morning && trial.owned().contains(&trial.index));
@@ -82,7 +83,7 @@ impl Machine {
             self.await_homes(shifts.len(), deadline).and(played)
         });
         if let Some(played) = played? {
-            let processes = shifts[trial.index].plan.at_once(trial.all_slots());
+            let processes = shifts[trial.index].plan.workers(trial.all_slots());
             let tally = Tally::new(processes, &daemon.list("jobs")?, &daemon.list("events")?);
             Line::Played(trial.index, played, tally).print()?;
         }

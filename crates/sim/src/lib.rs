@@ -13,6 +13,7 @@ mod keepers;
 pub mod night;
 mod physics;
 mod playing;
+pub mod record;
 mod scenario;
 pub mod score;
 

@@ -134,7 +134,10 @@ impl Workload {
             Program::Pool | Program::WidePool => pool(program.at_once(tasks, cores)),
             Program::Threads => Workload { threads: 2, ..equal },
             Program::Appender => Workload { calls: 1000.0, ..equal },
-            Program::Chatty => Workload { calls: 100.0, ..equal },
+            Program::Chatty | Program::Ticker => Workload { calls: 100.0, ..equal },
+            Program::Imports => Workload { files_bytes: 150 << 20, ..equal },
+            Program::Pipelines => Workload { sigma: program.sigma(), ..equal },
+            Program::Scripts | Program::Table => equal,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use roam_protocol::placement::{Claim, Pressure};
 use roam_protocol::{JobKey, NodeId};
-use roam_sim::night::Night;
+use roam_sim::night::{Night, Program};
 use roam_sim::{Behaviour, Cluster, Launch, Workload, World};
 
 const PROMISE_SECONDS: f64 = 30.0;
@@ -187,7 +187,8 @@ fn equal_processes_share_cores_rather_than_leave_a_last_wave_half_empty() {
 
 #[test]
 fn a_small_night_is_close_to_the_fluid() {
-    let night = Night { seed: 1, researchers: 12, processes: (83, 333), seconds: 60.0, megabytes: (6, 100) };
+    let programs = Program::ALL[..7].to_vec();
+    let night = Night { seed: 1, programs, researchers: 12, processes: (83, 333), seconds: 60.0, megabytes: (6, 100) };
     let step = std::time::Duration::from_millis(100);
     let score = World::new(Cluster { cores: 8, loss: 0.1, step, ..Cluster::of(30, 1) }).play(&night, false);
     assert!(score.median() > 0.9 && score.goodput > 0.95, "{score}");
