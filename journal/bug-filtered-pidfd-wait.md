@@ -1,5 +1,7 @@
 # `waitpid` found nothing after a pidfd was readable, in a parent with a seccomp filter of its own
 
+The filter below has gone with [its cause](cause-zombies-through-the-tracer.md).
+
 ## How it showed
 For 127 of 200 children.
 

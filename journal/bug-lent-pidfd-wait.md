@@ -1,6 +1,6 @@
 # `waitpid` can find nothing after a pidfd from another process was readable
 
-**Open.**
+**Mended** at [its cause](cause-zombies-through-the-tracer.md). What follows is from before that.
 
 ## How it shows
 A parent polls a pidfd of its child that it has not opened itself, and `waitpid` with `WNOHANG` then returns 0. A moment later it succeeds.

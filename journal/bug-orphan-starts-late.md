@@ -1,6 +1,6 @@
 # At home, the child of a parent that is killed in its fork starts late
 
-**Open.**
+**Mended** at [its cause](cause-zombies-through-the-tracer.md). What follows is from before that.
 
 ## How it shows
 Such a child ran one to two seconds late. Its results are right.

@@ -1,5 +1,7 @@
 # `waitpid` found nothing although the child's pidfd was readable
 
+The filter below has gone with [its cause](cause-zombies-through-the-tracer.md).
+
 ## How it showed
 An event loop polled a child's pidfd and then called `waitpid` with `WNOHANG`, which often returned 0.
 

@@ -1,13 +1,15 @@
 // With FUSE's options, a server that gives a read or a close up if its caller is interrupted. With "exec" or "read", a program that
-// meets that in this way, under ignored signals.
+// meets that in this way, under ignored signals. With "exit", one whose children leave the close to their exits.
 #define FUSE_USE_VERSION 31
 #include "rain.h"
 #include <errno.h>
 #include <fcntl.h>
 #include <fuse3/fuse.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 static volatile int is_spoilt;
@@ -53,6 +55,19 @@ static int close_by_exec(void) {
     return !is_stored;
 }
 
+static int close_by_exit(void) {
+    int missed = 0;
+    for (int round = 0; round < 10; round++) {
+        pid_t child = fork();
+        if (child == 0) _exit(open("mounted/written", O_WRONLY) < 0);
+        if (poll(&(struct pollfd){syscall(SYS_pidfd_open, child, 0), POLLIN}, 1, -1) != 1) return 2;
+        missed += waitpid(child, NULL, WNOHANG) != child;
+    }
+    int is_stored = open("mounted/file", O_RDONLY) >= 0;
+    printf("the files were %s, and %d children could not be reaped yet\n", is_stored ? "stored" : "not stored", missed);
+    return !is_stored || missed;
+}
+
 static int read_beside_thread(void) {
     int file = open("mounted/file", O_RDONLY), failed = 0;
     start_rain(1000, 5000);
@@ -63,6 +78,7 @@ static int read_beside_thread(void) {
 }
 
 int main(int argc, char **argv) {
+    if (argc == 2 && strcmp(argv[1], "exit") == 0) return close_by_exit();
     if (argc == 2) return strcmp(argv[1], "exec") == 0 ? close_by_exec() : read_beside_thread();
     return fuse_main(argc, argv, (&(struct fuse_operations){.getattr = describe, .open = open_file, .read = give, .flush = store}), NULL);
 }

@@ -1,7 +1,7 @@
 //! What all the processes of a job share. Each part owns its state, and none of them knows of the others.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,8 +52,6 @@ pub struct Job {
     pub losses: Losses,
     /// One of its processes has left home at some time.
     pub has_spread: Cell<bool>,
-    /// The signal that last ended a threaded process at home, and when on the monotonic clock: see `process::life::strays`.
-    pub last_fatal_signal: Cell<Option<(i32, u64)>>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
     pub shares_descriptors: Cell<bool>,
     pub servers: Servers,
@@ -76,8 +74,6 @@ pub struct Job {
     pub balancer: Balancer,
     pub reports: Reports,
     pub broadcast: Broadcast,
-    /// The deputy threads that are in the middle of a fork, whose children are no strays even if they die.
-    pub forking: RefCell<BTreeSet<Pid>>,
     pub turns: Rc<Turns>,
     reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, NoRoom>>>>,
     last_number: Cell<u64>,
@@ -109,7 +105,6 @@ impl Job {
             zombies: RefCell::default(),
             losses: Losses::default(),
             has_spread: Cell::new(false),
-            last_fatal_signal: Cell::new(None),
             shares_descriptors: Cell::new(false),
             servers: Servers::default(),
             cpus: spec.options.cpus.map(ShownCpus::new),
@@ -128,7 +123,6 @@ impl Job {
             balancer: Balancer::new(&spec),
             reports: Reports::new(&spec).context("taking the job's file")?,
             broadcast: Broadcast::default(),
-            forking: RefCell::default(),
             turns: Turns::new(spec.slots),
             reservations: RefCell::default(),
             last_number: Cell::new(0),

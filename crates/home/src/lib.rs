@@ -86,7 +86,6 @@ async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
     tokio::task::spawn_local(commands::answer(job.clone(), daemon));
     tokio::task::spawn_local(placement::balance(job.clone()));
     tokio::task::spawn_local(process::adopt_strays(job.clone()));
-    tokio::task::spawn_local(process::end_own_strays(job.clone()));
     tokio::task::spawn_local(process::find_stuck_threads(job.clone()));
     tokio::task::spawn_local(report_progress(job.clone()));
     tokio::task::spawn_local(tell_of_changed_files(job.clone()));
@@ -134,7 +133,7 @@ pub fn enter_job(shows_baseline: bool, shows_cpus: bool, confined_to: &[PathBuf]
         roam_os::confine::confine(confined_to, ties)?;
         roam_os::seccomp::wear(&roam_abi::filter::confined())?;
     }
-    if trace::fuse::is_mounted_writable() {
+    if trace::fuse::is_mounted_writable(std::process::id() as i32) {
         roam_os::seccomp::wear(&roam_abi::filter::stores())?;
     }
     if shows_baseline {

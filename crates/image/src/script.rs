@@ -85,9 +85,8 @@ impl Script {
             let bytes = bytes_of(calls.as_flattened());
             thread.write(SCRIPT.start, &bytes)?;
             borrow(thread, async |own| {
-                // A child inherits r13, which is for `maker_of`.
-                let (rbx, r12, r13, rsp) = (SCRIPT.start, calls.len() as u64, thread.tid() as u64, SCRIPT.end);
-                thread.set_registers(Registers { rbx, r12, r13, rsp, ..own.at(code::script()) })?;
+                let (rbx, r12, rsp) = (SCRIPT.start, calls.len() as u64, SCRIPT.end);
+                thread.set_registers(Registers { rbx, r12, rsp, ..own.at(code::script()) })?;
                 if let Some(mask) = self.first_mask.take() {
                     run_call_under(thread, mask, &mut done.born).await?;
                 }
@@ -124,10 +123,9 @@ impl Results {
     }
 }
 
-/// The thread whose script made this newborn, if a script did.
-pub fn maker_of(newborn: &Tracee) -> Option<i32> {
-    let registers = newborn.registers().ok()?;
-    (code::script()..code::call()).contains(&registers.rip).then_some(registers.r13 as i32)
+/// Whether these are the registers of a thread in a script, or of a child that it has made there.
+pub fn is_running(registers: &Registers) -> bool {
+    (code::script()..code::call()).contains(&registers.rip)
 }
 
 /// Runs one call from the `syscall` instruction at `site`: for a process that has no stub yet, or is to lose it.

@@ -7,6 +7,7 @@ pub mod confine;
 pub mod cpu;
 pub mod credentials;
 pub mod disk;
+mod exits;
 pub mod huge;
 pub mod inherit;
 pub mod maps;

@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,9 +42,9 @@ pub enum Status {
     /// Has made a thread or a process.
     Birth,
     Exec,
-    /// About to die; its parent does not know yet.
+    /// About to die; its parent does not know yet. Only for a thread that is held there, or has an unclaimed child or an untaken `Exec`.
     Exiting,
-    /// Dead and reaped. `cpu_ns` is its whole process's, and zero unless it was the leader.
+    /// Dead and reaped. `cpu_ns` is its whole process's, and counts only if it was the leader.
     Ended {
         cpu_ns: u64,
         /// As a shell's `$?`.
@@ -69,6 +69,10 @@ struct Shared {
     statuses: RefCell<VecDeque<Status>>,
     wakeup: RefCell<Option<Wakeup>>,
     reaped: Cell<bool>,
+    /// Set once it has been let go at its exit stop, and for as long as its process may have other threads. See `exits`.
+    let_go: RefCell<Option<Weak<OwnedFd>>>,
+    is_held_at_exit: Cell<bool>,
+    born: RefCell<Option<Box<Born>>>,
     /// It has reported a stop, and has not been resumed since.
     stopped: Cell<bool>,
     job_stopped: Cell<bool>,
@@ -81,6 +85,9 @@ struct Shared {
     before_reaping: Cell<Option<Box<dyn FnOnce()>>>,
     after_reaping: Cell<Option<Box<dyn FnOnce()>>>,
 }
+
+/// A thread's latest child, and the registers with which it made that.
+struct Born(Weak<Shared>, Registers);
 
 /// A tracee that never runs by itself, and dies with this.
 pub struct Frozen(pub Tracee);
@@ -108,7 +115,10 @@ impl Tracee {
             Status::Trap => self.0.job_stopped.set(false),
             Status::GroupStop => self.0.job_stopped.set(true),
             Status::Ended { .. } => self.0.reaped.set(true),
-            Status::Exec => self.0.memory.close(),
+            Status::Exec => {
+                self.0.memory.close();
+                self.hold_at_exit(false);
+            }
             _ => {}
         }
         self.0.statuses.borrow_mut().push_back(status);
@@ -125,7 +135,47 @@ impl Tracee {
         wakeup.notify_one();
     }
 
-    /// Has `hook` called once it is dead, but before its parent is told.
+    /// Whether it reports `Exiting`, and waits there for `Tracer::let_exit`. That lasts until an exec.
+    pub fn hold_at_exit(&self, is_held: bool) {
+        self.0.is_held_at_exit.set(is_held);
+    }
+
+    pub(crate) fn must_report_exit(&self) -> bool {
+        self.0.is_held_at_exit.get() || self.unclaimed_child().is_some() || self.check_no_exec().is_err()
+    }
+
+    pub(crate) fn note_birth(&self, child: &Tracee, registers: Registers) {
+        self.0.born.replace(Some(Box::new(Born(Rc::downgrade(&child.0), registers))));
+    }
+
+    /// A thread or a process that it has made and nobody has claimed, and the registers of that call. Linux reports no
+    /// `Birth` for a thread that is being killed, so this has to be asked at `Exiting` too.
+    pub fn unclaimed_child(&self) -> Option<(i32, Registers)> {
+        let born = self.0.born.borrow();
+        let Born(child, registers) = born.as_deref()?;
+        child.upgrade().map(Self).filter(|child| !child.is_claimed()).map(|child| (child.tid(), *registers))
+    }
+
+    /// Lets it out of its exit stop. With its process's pidfd, it is no longer traced.
+    pub(crate) fn finish_exit(&self, pidfd: Option<&Rc<OwnedFd>>) -> io::Result<()> {
+        // SAFETY: the data of both requests is a number.
+        unsafe { self.request(if pidfd.is_some() { libc::PTRACE_DETACH } else { libc::PTRACE_CONT }, 0, 0) }?;
+        self.0.stopped.set(false);
+        self.0.let_go.replace(pidfd.map(Rc::downgrade));
+        Ok(())
+    }
+
+    /// Whether it is a first thread that has left its exit stop untraced. Its `Ended` comes with the end of its process.
+    pub fn is_let_go(&self) -> bool {
+        self.0.let_go.borrow().is_some()
+    }
+
+    /// An exec has given its ID to another thread, which is traced.
+    pub(crate) fn take_back(&self) {
+        self.0.let_go.take();
+    }
+
+    /// Has `hook` called once its process can run no more, but before its parent is told.
     pub fn before_reaping(&self, hook: impl FnOnce() + 'static) {
         self.0.before_reaping.set(Some(Box::new(hook)));
     }
@@ -174,7 +224,7 @@ impl Tracee {
 
     /// Enough for ptrace, which refuses a thread that is not this tracer's.
     fn unreaped_tid(&self) -> io::Result<i32> {
-        if self.0.reaped.get() { Err(gone()) } else { Ok(self.0.tid) }
+        if self.0.reaped.get() || self.is_let_go() { Err(gone()) } else { Ok(self.0.tid) }
     }
 
     /// An exec gives the leader's ID to a new program, which may be set-uid. Until that status has been taken, whoever asks
@@ -185,7 +235,7 @@ impl Tracee {
 
     /// Whether it has stayed in its latest stop, and so cannot have been replaced by an exec. `None` if it has been resumed.
     pub(crate) fn is_still_stopped(&self) -> Option<bool> {
-        self.0.stopped.get().then(|| self.event_tid().is_ok())
+        self.0.stopped.get().then(|| self.event_message().is_ok())
     }
 
     /// Whether it has reported a stop, and has not been resumed since.
@@ -208,10 +258,6 @@ impl Tracee {
         if let Some(&Status::Signal(signal)) = self.0.statuses.borrow().back() { Some(signal) } else { None }
     }
 
-    pub(crate) fn is_at_birth(&self) -> bool {
-        self.0.statuses.borrow().back() == Some(&Status::Birth)
-    }
-
     pub fn has_final_status(&self) -> bool {
         self.0.reaped.get() || self.0.statuses.borrow().iter().any(|status| status.is_final())
     }
@@ -227,7 +273,9 @@ impl Tracee {
         };
         // Any other error, such as a lack of descriptors, says nothing of the thread.
         let is_gone = |error: io::Error| matches!(error.raw_os_error(), Some(libc::ESRCH | libc::ENOENT));
-        self.has_final_status() || crate::procfs::Stat::of_thread(self.tid()).map_or_else(is_gone, is_doomed)
+        self.has_final_status()
+            || self.is_let_go()
+            || crate::procfs::Stat::of_thread(self.tid()).map_or_else(is_gone, is_doomed)
     }
 
     fn is_zombie(&self) -> bool {
@@ -360,7 +408,11 @@ impl Tracee {
             crate::check(send(scope))
                 .or_else(|error| if older_call == libc::SYS_kill { crate::check(send(0)) } else { Err(error) })
         };
-        Privilege::Signal.exercise(|| match task::pidfd(self.unreaped_tid()?).and_then(by_pidfd) {
+        let pidfd = || match self.0.let_go.borrow().as_ref().and_then(Weak::upgrade) {
+            Some(pidfd) => pidfd.try_clone(),
+            None => task::pidfd(self.unreaped_tid()?),
+        };
+        Privilege::Signal.exercise(|| match pidfd().and_then(by_pidfd) {
             Err(error) if error.raw_os_error() != Some(libc::ESRCH) => {
                 // SAFETY: both calls take two numbers.
                 crate::check(unsafe { libc::syscall(older_call, self.live_tid()?, signal) }).map(drop)
@@ -430,13 +482,30 @@ impl Tracee {
 
     /// The new thread's ID at a `Birth`; the thread's former ID at an `Exec`.
     pub fn event_tid(&self) -> io::Result<i32> {
+        let message = self.event_message()?;
+        self.check_no_exit().map(|()| message)
+    }
+
+    /// At its exit stop: its status, as a wait would give it.
+    pub fn exit_status(&self) -> io::Result<i32> {
+        self.event_message()
+    }
+
+    fn event_message(&self) -> io::Result<i32> {
         // SAFETY: the message is one word.
-        unsafe { self.get::<u64>(libc::PTRACE_GETEVENTMSG, 0) }.map(|tid| tid as i32)
+        unsafe { self.get::<u64>(libc::PTRACE_GETEVENTMSG, 0) }.map(|message| message as i32)
+    }
+
+    /// SIGKILL takes a thread from any stop to its exit stop, where the kernel would obey what was meant for the first.
+    fn check_no_exit(&self) -> io::Result<()> {
+        let info = self.signal_info()?;
+        let is_exiting = (info.signal(), info.code()) == (libc::SIGTRAP, libc::SIGTRAP | libc::PTRACE_EVENT_EXIT << 8);
+        if is_exiting { Err(gone()) } else { Ok(()) }
     }
 
     /// At a `Seccomp` stop: the number that the filter gave with its verdict.
     pub fn filter_data(&self) -> io::Result<u16> {
-        self.event_tid().map(|message| message as u16)
+        self.event_message().map(|message| message as u16)
     }
 
     /// The address, length and signature of the thread's restartable-sequence area.
@@ -463,9 +532,14 @@ impl Tracee {
     }
 
     fn plain(&self, request: u32, number: i32) -> io::Result<()> {
+        let is_resuming =
+            matches!(request, libc::PTRACE_CONT | libc::PTRACE_SYSCALL | libc::PTRACE_SINGLESTEP | libc::PTRACE_LISTEN);
+        if is_resuming {
+            self.check_no_exit()?;
+        }
         // SAFETY: every caller in this file names a request whose data is a number.
         unsafe { self.request(request, 0, number as usize) }?;
-        if matches!(request, libc::PTRACE_CONT | libc::PTRACE_SYSCALL | libc::PTRACE_SINGLESTEP | libc::PTRACE_LISTEN) {
+        if is_resuming {
             self.0.stopped.set(false);
             self.0.interrupted.set(false);
         }

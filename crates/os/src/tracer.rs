@@ -1,16 +1,18 @@
 //! Collects the stops and deaths of all tracees, and hands each to its `Tracee`.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::time::Duration;
 
+use roam_abi::cpu::Registers;
 use tokio::io::unix::AsyncFd;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::clock;
+use crate::exits::Exits;
+use crate::procfs::Fields;
 use crate::tracee::{Status, Tracee, Wakeup};
 
 /// Follows births and execs, and takes the tracees along if the tracer dies.
@@ -37,8 +39,12 @@ pub struct Tracer {
     /// Those that stopped or were born last.
     lively: Cell<[i32; 8]>,
     sigchld: AsyncFd<OwnedFd>,
-    birth_or_death: Notify,
+    exits: RefCell<Exits>,
+    has_ended: AsyncFd<OwnedFd>,
+    stays_traced: OnceCell<Predicate>,
 }
+
+type Predicate = Box<dyn Fn(&Tracee) -> bool>;
 
 impl Tracer {
     /// Blocks SIGCHLD, so it must be called before the process has other threads.
@@ -52,8 +58,9 @@ impl Tracer {
             let flags = libc::SFD_CLOEXEC | libc::SFD_NONBLOCK;
             OwnedFd::from_raw_fd(crate::check(libc::signalfd(-1, &set, flags).into())? as i32)
         };
-        let (tracees, lively, birth_or_death) = Default::default();
-        Ok(Self { tracees, lively, sigchld: crate::watch(signals)?, birth_or_death })
+        let ((tracees, lively, stays_traced), (exits, has_ended)) = (Default::default(), Exits::new()?);
+        let (sigchld, has_ended) = (crate::watch(signals)?, crate::watch(has_ended)?);
+        Ok(Self { tracees, lively, sigchld, exits: exits.into(), has_ended, stays_traced })
     }
 
     pub fn seize(&self, tid: i32, wakeup: &Wakeup) -> io::Result<Tracee> {
@@ -61,12 +68,40 @@ impl Tracer {
         Ok(self.claim(tid, wakeup))
     }
 
+    /// The same for a tracee that is another's child, as its descendants will be. Each is let go at its exit stop, unless
+    /// `stays_traced` holds there. Linux wakes a thread that is let go as a signal does, so the closes of its exit can be cut short.
+    pub fn seize_until_exit(
+        &self,
+        tid: i32,
+        wakeup: &Wakeup,
+        stays_traced: impl Fn(&Tracee) -> bool + 'static,
+    ) -> io::Result<Tracee> {
+        self.stays_traced.get_or_init(|| Box::new(stays_traced));
+        Tracee::new(tid).seize(OPTIONS | libc::PTRACE_O_TRACEEXIT)?;
+        Ok(self.claim(tid, wakeup))
+    }
+
+    /// Lets a thread out of its exit stop. A first thread is let go, so that its zombie goes straight to its parent.
+    pub fn let_exit(&self, tracee: &Tracee) -> io::Result<()> {
+        let (tid, status) = (tracee.tid(), tracee.exit_status()?);
+        let watched = self.exits.borrow_mut().watch(tid, decode(status, process_cpu_ns(tid))).ok();
+        let pidfd = watched.filter(|_| self.stays_traced.get().is_some_and(|stays| !stays(tracee)));
+        if pidfd.is_some() && Fields::of(tid, "status").is_ok_and(|status| status.number("Threads", 10) == 1) {
+            tracee.prepare_reaping();
+        }
+        let outcome = tracee.finish_exit(pidfd.as_ref());
+        if !tracee.is_let_go() {
+            self.exits.borrow_mut().unwatch(tid);
+        }
+        outcome
+    }
+
     /// Takes charge of a newborn, whose first status may have come already.
     pub fn claim(&self, tid: i32, wakeup: &Wakeup) -> Tracee {
         let tracee = self.tracee(tid);
         tracee.report_to(wakeup);
         self.note_lively(tid);
-        if tracee.live_tid().is_err() {
+        if is_gone(&tracee) {
             self.forget(tid);
         }
         tracee
@@ -79,14 +114,14 @@ impl Tracer {
 
     /// A leader leaves no status when an untraced thread execs. This gives it one, if that has happened.
     pub fn check_leader(&self, pid: i32) {
-        let vanished = self.tracees.borrow().get(&pid).filter(|tracee| tracee.live_tid().is_err()).cloned();
+        let vanished = self.tracees.borrow().get(&pid).filter(|tracee| is_gone(tracee)).cloned();
         if let Some(tracee) = vanished {
             self.forget(pid);
             tracee.push(VANISHED);
         }
     }
 
-    /// Newborns that nobody has claimed. They stay so when their parent is killed before it can report them.
+    /// Newborns that nobody has claimed.
     pub fn strays(&self) -> Vec<Tracee> {
         self.tracees.borrow().values().filter(|tracee| !tracee.is_claimed()).cloned().collect()
     }
@@ -96,20 +131,17 @@ impl Tracer {
         self.tracees.borrow().values().filter(|tracee| !tracee.is_stopped()).cloned().collect()
     }
 
-    /// Returns when a stray has stopped, or any tracee has died.
-    pub async fn birth_or_death(&self) {
-        self.birth_or_death.notified().await;
-    }
-
     /// For a thread that was claimed once.
     pub fn has_died(&self, tid: i32) -> bool {
+        if self.exits.borrow().has(tid) {
+            self.collect_exits();
+        }
         self.tracees.borrow().get(&tid).is_none_or(Tracee::has_final_status)
     }
 
-    /// Whether some thread has stopped to report this child, and that is yet to be dealt with.
-    pub fn is_birth_queued(&self, child: i32) -> bool {
-        let reports = |parent: &Tracee| parent.is_at_birth() && parent.event_tid().is_ok_and(|tid| tid == child);
-        self.tracees.borrow().values().any(reports)
+    /// Whether it is known which thread has made this stray.
+    pub fn is_announced(&self, stray: i32) -> bool {
+        self.tracees.borrow().values().any(|maker| maker.unclaimed_child().is_some_and(|(child, _)| child == stray))
     }
 
     /// Collects what this one tracee has to report, without waiting for its SIGCHLD to be read.
@@ -157,6 +189,11 @@ impl Tracer {
             let sender = tokio::select! {
                 biased;
                 sender = self.next_sigchld() => Some(sender?),
+                ready = self.has_ended.readable() => {
+                    ready?.clear_ready();
+                    self.collect_exits();
+                    continue;
+                }
                 () = async { sleep_until(next_sweep).await }, if is_sweep_owed => None,
             };
             before_collecting().await;
@@ -204,39 +241,101 @@ impl Tracer {
 
     fn collect_one(&self, of: Option<i32>) -> bool {
         // Look before reaping: a process's CPU clock goes when its zombie does.
-        let Some((tid, stop)) = peek(of) else { return false };
-        let dead = stop.is_none();
-        if dead {
-            self.tracee(tid).prepare_reaping();
-        } else {
-            self.note_lively(tid);
+        let report = peek(of);
+        // The report may be of a parent that has reaped one of these, or of a newborn that has its PID.
+        self.collect_exits();
+        let Some((tid, stop)) = report else { return false };
+        let tracee = self.tracee(tid);
+        if self.exits.borrow_mut().unwatch(tid).is_some() {
+            tracee.take_back();
         }
-        let cpu_ns = if dead { clock::process_cpu_ns(tid, clock::Cpu::Total).unwrap_or(0) } else { 0 };
+        let leader = stop.is_none().then(|| self.leader_ending_with(&tracee));
+        match &leader {
+            Some(leader) => leader.prepare_reaping(),
+            None => self.note_lively(tid),
+        }
+        let cpu_ns = leader.as_ref().map_or(0, |leader| process_cpu_ns(leader.tid()));
         let mut raw = 0;
         // SAFETY: `raw` is valid for the one word that is written.
-        if unsafe { libc::waitpid(tid, &mut raw, libc::WNOHANG | libc::__WALL) } == tid {
-            let (tracee, status) = (self.tracee(tid), decode(raw, cpu_ns));
-            if dead {
-                tracee.finish_reaping();
+        if unsafe { libc::waitpid(tid, &mut raw, libc::WNOHANG | libc::__WALL) } != tid {
+            return true;
+        }
+        let status = decode(raw, cpu_ns);
+        if matches!(status, Status::Birth | Status::Exiting) {
+            born_of(&tracee, status).inspect(|(child, registers)| tracee.note_birth(&self.tracee(*child), *registers));
+        }
+        match status {
+            // If it has been killed meanwhile, its end is yet to be collected.
+            Status::Exiting if !tracee.must_report_exit() => drop(self.let_exit(&tracee)),
+            Status::Ended { .. } => {
+                leader.inspect(|leader| self.exits.borrow_mut().amend(leader.tid(), status));
+                self.end(&tracee, status);
             }
-            if status == Status::Exiting && !tracee.is_claimed() {
-                // Killed with its parent, which will never report it; and its process cannot end before it has.
-                let _ = tracee.resume(0);
-                return true;
-            } else if matches!(status, Status::Ended { .. }) && tracee.is_claimed() {
-                self.forget(tid);
-            }
-            if status.is_final() || !tracee.is_claimed() {
-                self.birth_or_death.notify_one();
-            }
-            tracee.push(status);
+            _ => tracee.push(status),
         }
         true
+    }
+
+    fn collect_exits(&self) {
+        let next = || self.exits.borrow_mut().take_ended();
+        while let Some((pid, status)) = next() {
+            let tracee = self.tracee(pid);
+            tracee.take_back();
+            self.end(&tracee, status);
+        }
+    }
+
+    fn end(&self, tracee: &Tracee, status: Status) {
+        tracee.finish_reaping();
+        if tracee.is_claimed() {
+            self.forget(tracee.tid());
+        }
+        tracee.push(status);
+    }
+
+    /// The first thread that was let go, if this dead one is the last of its process. Otherwise the dead one.
+    fn leader_ending_with(&self, dead: &Tracee) -> Tracee {
+        let exits = self.exits.borrow();
+        let status = (!exits.is_empty()).then(|| Fields::of(dead.tid(), "status").ok()).flatten();
+        let leader = status.filter(|it| it.number("Threads", 10) == 2).map(|it| it.number("Tgid", 10) as i32);
+        leader.filter(|pid| exits.has(*pid)).map_or_else(|| dead.clone(), |pid| self.tracee(pid))
     }
 
     fn tracee(&self, tid: i32) -> Tracee {
         self.tracees.borrow_mut().entry(tid).or_insert_with(|| Tracee::new(tid)).clone()
     }
+}
+
+fn is_gone(tracee: &Tracee) -> bool {
+    !tracee.is_let_go() && tracee.live_tid().is_err()
+}
+
+/// The child that a thread in this stop has made, and the registers of that call. At its exit stop, a thread that has been
+/// killed in a fork still has the result.
+fn born_of(maker: &Tracee, status: Status) -> Option<(i32, Registers)> {
+    const FORKS: [i64; 4] = [libc::SYS_clone, libc::SYS_clone3, libc::SYS_fork, libc::SYS_vfork];
+    let registers = maker.registers().ok()?;
+    if status == Status::Birth {
+        return Some((maker.event_tid().ok()?, registers));
+    }
+    (registers.is_64_bit() && FORKS.contains(&(registers.orig_rax as i64)) && registers.result() > 0).then_some(())?;
+    let child = own_id_of(registers.result() as i32, maker.tid())?;
+    crate::task::check_traced(child).ok().map(|()| (child, registers))
+}
+
+/// The ID that this process has for a child which `parent` knows by `id`. They differ if that is in a PID namespace of its own.
+fn own_id_of(id: i32, parent: i32) -> Option<i32> {
+    let depth = Fields::of(parent, "status").ok()?.words("NSpid").count();
+    if depth <= 1 {
+        return Some(id);
+    }
+    let is_meant = |status: Fields| status.words("NSpid").nth(depth - 1) == Some(&id.to_string());
+    let children = std::fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).ok()?;
+    children.split_whitespace().flat_map(str::parse).find(|child| Fields::of(*child, "status").is_ok_and(is_meant))
+}
+
+fn process_cpu_ns(pid: i32) -> u64 {
+    clock::process_cpu_ns(pid, clock::Cpu::Total).unwrap_or(0)
 }
 
 /// A thread that has something to report, and the code of its stop unless that is its death.

@@ -116,7 +116,7 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
 /// that pin, report others' CPU time or bear on its accounts and deadlines, may allocate or fill much, map a file for stores, truncate one, reach into or kill another process, queue a signal for one thread, may ask for an untraced child or for an exit signal that the keeper cannot ignore,
-/// get or reap by a pidfd or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
+/// or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     let stub = halt / PAGE * PAGE..halt / PAGE * PAGE + PAGE;
     compile(TRACE, |nr| {
@@ -134,7 +134,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 asks_own_usage(nr, ALLOW, if nr == __NR_getrusage { TRACE } else { by_row })
             }
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
-            _ if nr == __NR_pidfd_open || nr == __NR_rt_tgsigqueueinfo => TRACE,
+            _ if nr == __NR_rt_tgsigqueueinfo => TRACE,
             _ if is_truncation(nr.into()) => TRACE,
             _ if nr == __NR_signalfd || nr == __NR_signalfd4 => TRACE,
             _ if nr == __NR_clone => {
@@ -178,9 +178,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
                 _ => by_row.clone(),
             }),
             _ if nr == __NR_wait4 => Decision::when(null(3, "no usage"), ALLOW, TRACE),
-            _ if nr == __NR_waitid => {
-                Decision::when(is!(0: P_PIDFD), TRACE, Decision::when(null(4, "no usage"), ALLOW, TRACE))
-            }
+            _ if nr == __NR_waitid => Decision::when(null(4, "no usage"), ALLOW, TRACE),
             _ => by_row,
         };
         halting(nr, halt, decision)
@@ -247,15 +245,6 @@ pub fn baseline() -> Vec<Instruction> {
     })
 }
 
-/// Worn as well by a process that has had a pidfd, and so may know that a child has ended before the keeper does.
-pub fn polled_children() -> Vec<Instruction> {
-    compile(ALLOW, |nr| match nr {
-        _ if nr == __NR_wait4 => Decision::when(has!(2: WNOHANG), TRACE, ALLOW),
-        _ if nr == __NR_waitid => Decision::when(has!(3: WNOHANG), TRACE, ALLOW),
-        _ => ALLOW,
-    })
-}
-
 /// Worn as well in a job with a subreaper. Only so can the keeper tell who has reaped a zombie whose parent has since ended.
 pub fn reapings() -> Vec<Instruction> {
     compile(ALLOW, |nr| if nr == __NR_wait4 || nr == __NR_waitid { TRACE } else { ALLOW })
@@ -263,10 +252,13 @@ pub fn reapings() -> Vec<Instruction> {
 
 /// Worn as well by a job that can write to a FUSE file system. A close that is woken there cannot be made again, and a server
 /// that has given up storing a file may have lost its data. Nor can a call be repeated that has made or removed a name.
+/// A child that exits with such a file open stays traced, so a wait that does not block could miss its zombie.
 pub fn stores() -> Vec<Instruction> {
     compile(ALLOW, |nr| match stored_argument(nr.into()) {
         Some(_) => TRACE,
         None if nr == __NR_close_range || is_exec(nr.into()) => TRACE,
+        None if nr == __NR_wait4 => Decision::when(has!(2: WNOHANG), TRACE, ALLOW),
+        None if nr == __NR_waitid => Decision::when(has!(3: WNOHANG), TRACE, ALLOW),
         None => Decision::of(naming_rule(nr), &|changes_names| if *changes_names { TRACE } else { ALLOW }),
     })
 }

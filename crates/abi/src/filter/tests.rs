@@ -155,7 +155,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(get_robust_list | prlimit64) => call.args[0] as i32 != 0,
             Some(clock_gettime) => (call.args[0] as i32) < 0,
             Some(prctl) if call.args[0] as i32 == libc::PR_SET_CHILD_SUBREAPER => true,
-            Some(pidfd_open | pidfd_getfd | fanotify_mark | umount2 | rt_tgsigqueueinfo) => true,
+            Some(pidfd_getfd | fanotify_mark | umount2 | rt_tgsigqueueinfo) => true,
             Some(signalfd | signalfd4 | clone3 | truncate | ftruncate) => true,
             Some(clone) => {
                 let flags = call.args[0] as i32;
@@ -181,7 +181,7 @@ fn home_stops_only_what_the_keeper_must_see() {
             Some(timer_settime) => call.args[1] as i32 & libc::TIMER_ABSTIME != 0,
             Some(clock_nanosleep) if matches!(call.args[0] as i32, ..0 | 2 | 3) => true,
             Some(wait4) => call.args[3] != 0,
-            Some(waitid) => call.args[4] != 0 || call.args[0] as u32 == libc::P_PIDFD,
+            Some(waitid) => call.args[4] != 0,
             _ if matches!(table::route(call.nr.into(), &call.args), Route::Pin(_)) => true,
             _ => timeout.is_some_and(|timeout| matches!(timeout.form, Form::Millis | Form::Timespec)),
         };

@@ -41,7 +41,7 @@ use self::ignored_signals::IgnoredSignals;
 pub use self::life::births::seize_root;
 use self::life::deaths::FatalSignal;
 pub use self::life::hangs::find_stuck_threads;
-pub use self::life::strays::{adopt_strays, end_own_strays};
+pub use self::life::strays::adopt_strays;
 use self::moving::deputy::Deputy;
 use self::moving::urgency::Urgency;
 use self::moving::{Recall, Transit};
@@ -198,7 +198,6 @@ impl Process {
                 Mail::News(epoch, news) => self.on_news(epoch, news).await,
                 Mail::Move(order) if self.placing.is_stale(&order) => Ok(()),
                 Mail::Move(order) => Box::pin(self.obey(order)).await,
-                Mail::Stray(child) => Box::pin(self.disown(child)).await,
                 Mail::Replay(to) => Box::pin(self.begin_replay(to)).await,
                 Mail::Stored(epoch, stored) => {
                     self.on_stored(epoch, stored);
@@ -334,7 +333,8 @@ impl Process {
 
     /// The leader, if it is still there.
     fn any_thread(&self) -> io::Result<Tracee> {
-        let thread = self.threads.get(&self.pid).or_else(|| self.threads.values().next());
+        let thread =
+            self.threads.get(&self.pid).into_iter().chain(self.threads.values()).find(|it| !it.tracee.is_let_go());
         thread.map(|thread| thread.tracee.clone()).ok_or_else(roam_os::tracee::gone)
     }
 

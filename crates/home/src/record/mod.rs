@@ -87,8 +87,6 @@ pub enum Mail {
     Room(Pid),
     /// This thread's write may keep only so many of its bytes at home.
     CutWrite(Pid, u64),
-    /// Nobody has reported the birth of this child of its own.
-    Stray(Pid),
     /// It, or this vfork child of its own, waits in the kernel although it has this fatal signal.
     Stuck(Pid, i32),
     /// This child of its own is about to be killed in place of this signal.

@@ -31,21 +31,26 @@ fn is_interruptible(mount: &Mount) -> bool {
     matches!(mount.kind.split('.').next(), Some("fuse" | "fuseblk")) && !DEAF_KINDS.contains(&mount.kind.as_str())
 }
 
-/// Whether this process could open such a file for writing.
-pub fn is_mounted_writable() -> bool {
+/// Whether the thread could open such a file for writing.
+pub fn is_mounted_writable(tid: i32) -> bool {
     let is_writable = |mount: Mount| is_interruptible(&mount) && mount.options.split(',').any(|option| option == "rw");
-    procfs::mounts(std::process::id() as i32).is_ok_and(|mut mounts| mounts.any(is_writable))
+    procfs::mounts(tid).is_ok_and(|mut mounts| mounts.any(is_writable))
 }
 
-/// Whether an exec by this thread may close such a file that is open for writing. With many descriptors, that is assumed.
 pub fn may_close_on_exec(thread: &Tracee) -> bool {
+    may_have_written(thread, libc::O_CLOEXEC)
+}
+
+pub fn may_close_on_exit(thread: &Tracee) -> bool {
+    is_mounted_writable(thread.tid()) && may_have_written(thread, 0)
+}
+
+/// Whether the thread may have such a file open for writing, with these flags. With many descriptors, that is assumed.
+fn may_have_written(thread: &Tracee, flags: i32) -> bool {
     let Ok(mut numbers) = thread.task().and_then(|task| task.descriptors()) else { return true };
-    let is_closed = |number: &i32| {
-        let info = Fields::of(thread.tid(), &format!("fdinfo/{number}"));
-        info.is_ok_and(|info| info.number("flags", 8) as i32 & libc::O_CLOEXEC != 0)
-    };
-    let is_stored = |number| info_of(thread.tid(), number, true).is_some();
-    numbers.by_ref().take(MOST_LOOKS).filter(is_closed).any(is_stored) || numbers.next().is_some()
+    let is_stored =
+        |number| info_of(thread.tid(), number, true).is_some_and(|it| it.number("flags", 8) as i32 & flags == flags);
+    numbers.by_ref().take(MOST_LOOKS).any(is_stored) || numbers.next().is_some()
 }
 
 /// The descriptor's `fdinfo`, if it is of such a file. No server is asked.

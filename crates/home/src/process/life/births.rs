@@ -5,6 +5,7 @@ use std::io;
 use std::rc::Rc;
 
 use anyhow::Context;
+use roam_abi::cpu::Registers;
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
@@ -12,14 +13,12 @@ use roam_os::confine::{Relays, seal_pipe};
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs;
 use roam_os::tracee::Tracee;
-use roam_os::tracer;
 use roam_protocol::Pid;
 use roam_protocol::link::{Call, Order, Outcome, Request};
 use roam_protocol::listing::EventKind;
 use roam_protocol::migrate::{Copies, Place};
 use roam_protocol::usage::Usage;
 
-use super::strays::await_orphan;
 use crate::job::Job;
 use crate::process::Process;
 use crate::process::clock_lead::{CLOCK_PATIENCE, lead_over_home};
@@ -30,7 +29,7 @@ use crate::process::thread::Thread;
 use crate::record::Mail;
 use crate::record::timeline::TEXT_LIMIT_BYTES;
 use crate::recovery::Store;
-use crate::trace::privileges;
+use crate::trace::{fuse, privileges};
 
 const VM: u64 = libc::CLONE_VM as u64;
 const THREAD: u64 = libc::CLONE_THREAD as u64;
@@ -48,8 +47,11 @@ const DEPUTY_FLAGS: u64 = VM
 pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     let (pid, mut process) = (job.spec.root, Process::new(job, job.spec.root, None));
     privileges::check_first(pid, job.spec.uid)?;
-    let tracee =
-        job.tracer.seize(pid.0, &process.record.wakeup).context("tracing the command; is a debugger attached?")?;
+    // A confined job's relays hear of the end of its first process before that one's parent may.
+    let is_confined = job.spec.options.is_confined();
+    let stays_traced = move |thread: &Tracee| is_confined && thread.tid() == pid.0 || fuse::may_close_on_exit(thread);
+    let tracee = job.tracer.seize_until_exit(pid.0, &process.record.wakeup, stays_traced);
+    let tracee = tracee.context("tracing the command; is a debugger attached?")?;
     FileCredentials::act_for(job.spec.uid, pid.0).context("taking on the user's credentials")?;
     // It may have changed between the look and the seizing.
     privileges::check_first(pid, job.spec.uid)?;
@@ -75,8 +77,15 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
 
 impl Process {
     pub async fn on_birth(&mut self, tid: Pid) -> anyhow::Result<()> {
+        // If this is not known, the thread has been killed, and its exit stop will tell.
+        let (child, registers) = self.thread(tid)?.tracee.unclaimed_child().ok_or_else(roam_os::tracee::gone)?;
+        self.take_in(tid, Pid(child), registers).await?;
+        self.proceed(tid, 0)
+    }
+
+    /// For a thread that has made a child at home, by the call in these registers.
+    pub async fn take_in(&mut self, tid: Pid, child: Pid, registers: Registers) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
-        let (child, registers) = (Pid(tracee.event_tid()?), tracee.registers()?);
         let flags = match registers.orig_rax as i64 {
             libc::SYS_clone => registers.rdi,
             libc::SYS_clone3 => tracee.read_words::<1>(registers.rdi)?[0],
@@ -87,7 +96,6 @@ impl Process {
         let mut process = self.adopt(tid, child, flags)?;
         let newborn = process.as_mut().unwrap_or(self).thread(child)?;
         (newborn.state, newborn.tracing) = (State::Newborn, tracing);
-        self.filters.has_pidfd |= flags & libc::CLONE_PIDFD as u64 != 0;
         self.ignored.note_birth(&mut self.threads, tid, flags & THREAD != 0);
         if let Some(mut process) = process {
             process.placing.born();
@@ -99,7 +107,7 @@ impl Process {
         } else if flags & THREAD == 0 {
             self.share_descriptors(child, false);
         }
-        self.proceed(tid, 0)
+        Ok(())
     }
 
     /// Adds a newborn to this process if it shares its memory. Otherwise returns it as a process of its own.
@@ -207,7 +215,7 @@ impl Process {
 
     /// Returns the result of the deputy's call.
     async fn try_clone(&self, tracee: &Tracee, flags: u64) -> io::Result<i64> {
-        let (tid, mut script) = (Pid(tracee.tid()), Script::default());
+        let mut script = Script::default();
         let asked = if flags & CLEAR_SIGHAND == 0 {
             script.attempt(libc::SYS_clone, &[flags & DEPUTY_FLAGS])
         } else {
@@ -218,14 +226,14 @@ impl Process {
         if flags & THREAD == 0 {
             script.expose_first_call(tracee.mask()? | self.ignored.flood());
         }
-        self.job.forking.borrow_mut().insert(tid);
-        let made = match script.run(tracee).await {
+        match script.run(tracee).await {
             // A child outlives a parent that is killed in its fork, and the parent's body can still give it its memory.
-            Err(error) if flags & THREAD == 0 && tracee.is_dying() => await_orphan(&self.job, tid).await.ok_or(error),
+            Err(error) if flags & THREAD == 0 && tracee.is_dying() => {
+                while tracee.stop().await.is_ok() {}
+                tracee.unclaimed_child().map(|(child, _)| child.into()).ok_or(error)
+            }
             outcome => outcome.map(|results| results.result(asked)),
-        };
-        self.job.forking.borrow_mut().remove(&tid);
-        made
+        }
     }
 
     pub async fn on_exec(&mut self, tid: Pid) -> anyhow::Result<()> {
@@ -242,12 +250,8 @@ impl Process {
         if let Some(host) = self.record.host() {
             self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
         }
-        let was_deputy = self.thread(tid)?.slot.is_some();
         let used_away = self.thread(former).map(|thread| thread.used_away).unwrap_or_default();
         self.threads.retain(|_, thread| thread.group != tid);
-        if was_deputy {
-            tracee.set_options(tracer::OPTIONS)?;
-        }
         if tid == self.pid {
             self.threads.insert(tid, Thread::new(tracee.clone(), tid));
             self.end_body().await;

@@ -9,15 +9,17 @@ use std::time::Duration;
 use roam_abi::cpu::signal_bit;
 use roam_faults::{Bug, point};
 use roam_image::script::{self, Script};
-use roam_os::procfs::CoreTimes;
+use roam_os::procfs::{CoreTimes, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Order, Outcome};
 use roam_protocol::usage::Usage;
 use tokio::time::Instant;
 
+use super::strays::end_unclaimed;
 use crate::process::Process;
 use crate::process::moving::deputy;
+use crate::process::stops::accounting::is_wait;
 use crate::process::thread::State;
 use crate::record::Mail;
 use crate::trace::disposition::{Action, Disposition};
@@ -181,7 +183,7 @@ impl Process {
         self.threads.values().for_each(kill);
     }
 
-    /// Only deputy threads stop here. The parent has not heard of the death, so there is time to settle the accounts.
+    /// Only deputy threads stop here, and those that were killed in a fork. The parent has not heard of the death, so there is time to settle the accounts.
     pub async fn on_exiting(&mut self, tid: Pid) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         let (tracee, group) = (thread.tracee.clone(), thread.group);
@@ -189,13 +191,38 @@ impl Process {
             std::future::pending::<()>().await;
         }
         if Bug::UnseenDeath.is_planted() {
-            tracee.resume(0)?;
+            self.job.tracer.let_exit(&tracee)?;
             std::future::pending::<()>().await;
         }
+        let mut settled = self.take_in_orphan(tid, &tracee).await;
         if group == self.pid && self.own_exit(tid).is_none() {
-            self.leave_body().await?;
+            settled = settled.and(self.leave_body().await.map_err(Into::into));
         }
-        Ok(tracee.resume(0)?)
+        self.job.tracer.let_exit(&tracee)?;
+        settled
+    }
+
+    /// For a thread at its exit stop.
+    async fn take_in_orphan(&mut self, tid: Pid, maker: &Tracee) -> anyhow::Result<()> {
+        let Some((child, registers)) = maker.unclaimed_child() else { return Ok(()) };
+        if script::is_running(&registers) {
+            end_unclaimed(&self.job, child);
+            return Ok(());
+        }
+        // Another thread has taken that signal. Natively it may have prevented the fork, so the child, which has not run, goes too.
+        let signal = libc::WTERMSIG(maker.exit_status()?);
+        let is_late = |status: Fields| Action::of(&status, signal) == Action::Terminate;
+        if ![0, libc::SIGKILL].contains(&signal) && Fields::of(tid.0, "status").is_ok_and(is_late) {
+            self.job.tracer.signal_process(child, signal);
+        }
+        self.take_in(tid, Pid(child), registers).await
+    }
+
+    /// For a thread that is entering a watched call. A child that has stayed traced can be reaped only after the tracer has.
+    pub fn before_wait(&mut self, nr: u64) {
+        if is_wait(nr) && self.fuse.is_mounted(self.pid.0) {
+            self.job.tracer.collect_all();
+        }
     }
 
     pub async fn on_ended(&mut self, tid: Pid, cpu_ns: u64, code: u8) -> anyhow::Result<()> {

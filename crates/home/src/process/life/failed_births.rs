@@ -102,7 +102,7 @@ impl Process {
             match child.take_status() {
                 Some(Status::Ended { .. }) => return Ok(()),
                 Some(_) => drop(child.resume(0)),
-                None if child.live_tid().is_err() => return Ok(()),
+                None if child.live_tid().is_err() && !child.is_let_go() => return Ok(()),
                 None => self.record.wakeup.notified().await,
             }
         }

@@ -16,7 +16,6 @@ use roam_os::maps::{self, Region};
 use roam_os::overcommit::Policy;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
-use roam_os::tracer;
 use roam_protocol::Pid;
 use roam_protocol::image::{Backing, CpuTimers, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
 use roam_protocol::ranges::{self, Ranges};
@@ -289,7 +288,7 @@ impl Process {
             let thread = self.thread(captured.tid)?;
             captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
             thread::restore(&thread.tracee, captured, script).await?;
-            thread.tracee.set_options(tracer::OPTIONS)?;
+            thread.tracee.hold_at_exit(false);
             let wait =
                 captured.wait.map(|wait| Interrupted { deadline_ns: wait.deadline_ns, ..Interrupted::default() });
             let saved_call = thread.slot.as_mut().and_then(|slot| slot.saved_call.take());
@@ -425,7 +424,7 @@ pub fn limits(thread: &Tracee) -> io::Result<Limits> {
 async fn start_serving(thread: &Tracee, slot: &Slot, mut script: Script) -> io::Result<()> {
     slot.use_signal_stack(&mut script);
     script.run(thread).await?;
-    thread.set_options(tracer::OPTIONS | libc::PTRACE_O_TRACEEXIT)?;
+    thread.hold_at_exit(true);
     slot.reset(thread)
 }
 

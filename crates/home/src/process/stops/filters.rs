@@ -1,7 +1,7 @@
 //! Gives a process the filters that only some need, since each costs stops for good, in its children too.
 //!
 //! One with threads has to show its transfers: any can be woken by an ignored signal that another thread then takes (see
-//! `process::ignored_signals`). One with a pidfd has to show the waits that do not block, and one in a job with a subreaper all of them. One in a job that has spread
+//! `process::ignored_signals`). One in a job with a subreaper has to show its waits. One in a job that has spread
 //! has to show its opens and the messages that it receives (see `views`), and those of its reads that tell of CPU time: from a signalfd, or from a file under
 //! /proc that it keeps open. One that has a filter of its own can be given none, and is followed instead.
 
@@ -34,13 +34,11 @@ pub struct AddedFilters {
     shown: AtRisk,
     /// `None` until its descriptors have been looked at.
     at_risk: Option<AtRisk>,
-    shows_polls: bool,
     shows_opens: bool,
     pub shows_waits: bool,
     shows_vectored_reads: bool,
     /// It has allocated enough at once for a read that has to be granted: see `allocations`.
     pub has_large_buffer: bool,
-    pub has_pidfd: bool,
     /// It may have a signalfd for SIGCHLD, or for the signal of a CPU timer.
     pub has_signalfd: bool,
     /// It may have a file under /proc open that shows counters, and is not followed for it.
@@ -83,11 +81,8 @@ impl Process {
         let filters = self.filters;
         let hides_transfers =
             filters.at_risk.is_none_or(|at_risk| at_risk.exceeds(filters.shown)) && self.is_threaded_here(tid);
-        let hides_others = filters.has_pidfd && !filters.shows_polls
-            || self.hides_waits()
-            || self.hides_opens()
-            || self.hides_reads()
-            || self.hides_vectored_reads();
+        let hides_others =
+            self.hides_waits() || self.hides_opens() || self.hides_reads() || self.hides_vectored_reads();
         !filters.is_barred && (hides_transfers || hides_others && self.is_own_thread(tid))
     }
 
@@ -112,30 +107,15 @@ impl Process {
         self.job.has_spread.get() && self.deputy.is_none() && (has_signalfd || keeps_view) && !shows_reads
     }
 
-    /// Whether only following shows its opens, its reads of what tells of CPU time, or its waits after a look at a pidfd
-    /// or under a subreaper.
+    /// Whether only following shows its opens, its reads of what tells of CPU time, or its waits under a subreaper.
     pub fn is_followed_for_filters(&self) -> bool {
         let AddedFilters { has_own, shows_opens, has_signalfd, keeps_view, .. } = self.filters;
         has_own && self.job.has_spread.get() && (!shows_opens || has_signalfd || keeps_view)
-            || self.is_followed_for_polls()
             || self.is_followed_for_waits()
     }
 
     pub fn is_followed_for_waits(&self) -> bool {
         self.filters.has_own && self.job.has_spread.get() && self.hides_waits()
-    }
-
-    fn is_followed_for_polls(&self) -> bool {
-        self.filters.has_own && self.filters.has_pidfd && !self.filters.shows_polls
-    }
-
-    /// For a thread that is entering a call.
-    pub fn collect_for_followed(&self, tid: Pid) -> io::Result<()> {
-        if self.is_followed_for_polls() {
-            let registers = self.threads[&tid].tracee.registers()?;
-            self.collect_children(tid, registers.orig_rax, &registers.args());
-        }
-        Ok(())
     }
 
     /// For a thread that is leaving a call, in a process that may have to be followed for its descriptors.
@@ -211,7 +191,6 @@ impl Process {
         };
         // What it opens between its spells with threads is not seen at the call's exit.
         filters.at_risk = filters.at_risk.filter(|_| is_threaded || !filter::is_open(nr)).map(|it| it.with(needed));
-        filters.has_pidfd |= nr == libc::SYS_pidfd_open as u64;
         filters.has_ring |= matches!(nr as i64, libc::SYS_io_setup | libc::SYS_io_uring_setup);
         filters.is_barred |= match nr as i64 {
             libc::SYS_seccomp => args[0] as u32 <= libc::SECCOMP_SET_MODE_FILTER,
@@ -275,10 +254,6 @@ impl Process {
     }
 
     async fn try_to_add_filters(&mut self, tid: Pid, thread: &Tracee) -> anyhow::Result<()> {
-        if self.filters.has_pidfd && !self.filters.shows_polls {
-            wear(thread, &filter::polled_children()).await?;
-            self.filters.shows_polls = true;
-        }
         if self.hides_waits() {
             wear(thread, &filter::reapings()).await?;
             self.filters.shows_waits = true;
@@ -344,21 +319,6 @@ impl Process {
         }
         (filters.shown_reads, filters.shows_reads) = (hull, true);
         Ok(())
-    }
-
-    /// For a thread that is entering a watched call. A pidfd is readable as soon as its process has died, but the parent can
-    /// reap that only after the tracer has.
-    pub fn collect_children(&self, tid: Pid, nr: u64, args: &[u64; 6]) {
-        let of_pidfd = || Fields::of(tid.0, &format!("fdinfo/{}", args[1] as i32)).map(|info| info.number("Pid", 10));
-        let child = match (nr as i64, args[0] as u32) {
-            (libc::SYS_waitid, libc::P_PIDFD) => of_pidfd().unwrap_or(0) as i32,
-            _ if !self.filters.has_pidfd => return,
-            (libc::SYS_waitid, libc::P_PID) => args[1] as i32,
-            (libc::SYS_waitid, _) => 0,
-            (libc::SYS_wait4, pid) => pid as i32,
-            _ => return,
-        };
-        if child > 0 { self.job.tracer.collect(child) } else { self.job.tracer.collect_all() }
     }
 }
 

@@ -109,7 +109,6 @@ impl Process {
                 self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
                 let is_always_traced = self.is_always_traced(tid);
                 self.thread(tid)?.note_entry(is_always_traced);
-                self.collect_for_followed(tid)?;
                 self.catch_up_with_call(tid)?;
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
@@ -155,9 +154,7 @@ impl Process {
         // Not before, since a signal that was put aside is known again by the keeper's name on it.
         disguise_cpu_timer(&tracee, signal)?;
         self.thread(tid)?.fatal_signal = (disposition.action == Action::Terminate).then_some(signal);
-        if disposition.action == Action::Terminate && self.threads.len() > 1 {
-            self.job.last_fatal_signal.set(Some((signal, roam_os::clock::monotonic_ns())));
-        } else if disposition.action == Action::DumpCore {
+        if disposition.action == Action::DumpCore {
             return Ok(tracee.resume_to_dump_core(signal)?);
         }
         self.note_signal(tid, signal, disposition);
@@ -254,7 +251,7 @@ impl Process {
             return Ok(());
         } else if is_native {
             self.stay_for_zero(tid, nr, &args).await?;
-            self.collect_children(tid, nr, &args);
+            self.before_wait(nr);
             self.before_close(tid, nr, &args).await;
             self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;

@@ -1,0 +1,39 @@
+# Births and deaths passed through the tracer
+
+## The problem
+Two open bugs, and several mended ones, had one cause.
+
+- A traced zombie belongs to its tracer. Its pidfd is readable at once, but its parent can reap it only after the keeper has. The repair was a filter that stopped the waits of each
+  process that had made a pidfd. It could not know of [a pidfd from elsewhere](bug-lent-pidfd-wait.md), nor help a parent outside the job.
+- Linux reports no birth if the parent is being killed. The keeper looked for unclaimed tracees once a second, and parked their parents to be sure. So [an orphan started late](bug-orphan-starts-late.md).
+
+## The cure
+Every thread of a job stops as it exits (`PTRACE_O_TRACEEXIT`), and the tracer deals with that stop by itself (`os/src/tracer.rs`).
+
+- **A first thread is let go** there. It makes no further call, so its filter needs no tracer. The kernel then tells the parent and the pidfds in one step, as natively. Other threads stay traced: a process has not ended,
+  for either, until the tracer has reaped those.
+- **The keeper hears of the end through a pidfd of its own** (`os/src/exits.rs`), and only then gives the status `Ended`. So that still means that the memory is free and the children have been adopted, on which the accounts of CPU time
+  and placement rely. Ends are collected before each other status, so a parent that has reaped a child and then stops finds its account in order.
+- **A thread that was killed in a fork still has the result in `rax`.** If that names an unclaimed tracee, the stop is reported, and the child is taken in as at any birth.
+
+Gone are the filter for polled children, the following of processes that could not wear it, the stops at `pidfd_open` and at waits on a pidfd, the parking of a stray's parent, the 0.3 s search for a deputy's orphan, the task that ended roam's own strays,
+and the guess at which signal had killed a stray's parent.
+
+## What was learnt on the way
+| finding | consequence |
+|---|---|
+| `PTRACE_DETACH` wakes a thread as a signal does, and nothing clears that during an exit. A FUSE server got `FUSE_INTERRUPT` for the exit's close after a detach, and none after `PTRACE_CONT` | Such a server may give up storing the file. So a process that has one open for writing stays traced, and in a job that can write to one, waits that do not block stop. `tests/cases/interruptible-exit` checks both |
+| SIGKILL takes a thread from any stop to its exit stop, where requests succeed. The message of a birth would be read as the exit status: a child with PID 9 | Each resumption, and each reading of such a message, first checks that this is not the exit stop. That is one more `ptrace` call for each stop |
+| A first thread also exits when another one execs, and then its ID comes back | The tracer keeps its entry until the pidfd is readable, and takes it back at any status |
+| A first thread can exit long before the others | The last thread gives the status and the CPU time. Signals go through the pidfd |
+| A confined job's relays wait for the end of its first process, and its parent must not hear of that before they have caught up | That process stays traced |
+
+Reporting every exit stop to the process's task was considered and left: a task that waits for a file server or a move would then delay its own death, and an exec would wait for it.
+
+## What is left
+- A pidfd can still be readable some microseconds before the wait succeeds, if the exit stop is missed. Linux skips it when a thread calls `exit_group` just as it is killed. The keeper misses it if it loses its core between its check and the
+  resumption, and the thread is killed just then. The same goes for a process that stays traced for a FUSE file, if its parent is outside the job or the file system was mounted after the job began, and for a confined job's first process.
+- If the stop is skipped for a thread in a fork, which takes two kills, its child is still found by a look once a second (`process/life/strays.rs`).
+
+## Tests
+`tests/cases/lent-pidfd-wait`, `orphan-starts-late`, `last-threads` and `interruptible-exit`.
