@@ -12,7 +12,6 @@ mod paths;
 mod reading;
 mod shared_files;
 mod watcher;
-mod written;
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};

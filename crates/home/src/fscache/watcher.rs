@@ -1,15 +1,15 @@
 //! Makes leases, and finds out when they no longer hold.
 //!
 //! inotify misses a write through a mapping, but not the `open` before it. So a file is leased only while nobody has it
-//! open for writing, and that is checked again whenever anybody opens it. One that has had a writer is left alone for a while.
+//! open for writing, and that is checked again whenever anybody opens it.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use roam_os::disk::HeldFile;
 use roam_os::procfs::Stat;
 use roam_os::task::{Task, reopen};
@@ -26,7 +26,6 @@ use super::client::CacheClient;
 use super::files::{Status, status_of};
 use super::leases::CacheLeases;
 use super::mounts::{Atime, Inode, Mounts};
-use super::written::Written;
 use crate::files::inotify::{Client, Event, Inotify};
 
 /// At either limit everything is revoked, and hosts request again for what they still need.
@@ -68,7 +67,6 @@ pub struct Watcher {
     /// For each lease of contents, its watch and the time at which a read would change the file's status.
     lent: HashMap<CacheLease, (i32, u64)>,
     parents: HashMap<i32, (OwnedFd, CacheLease)>,
-    written: Written,
 }
 
 #[derive(Default)]
@@ -82,8 +80,8 @@ impl Watcher {
     /// The descriptor is readable when a parent has died.
     pub fn new(inotify: Arc<Inotify>) -> io::Result<(Self, AsyncFd<OwnedFd>)> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        let (deaths, (leases, watched, suspects, lent, parents, written)) = (epoll.try_clone()?, Default::default());
-        let watcher = Self { leases, inotify, epoll, mounts: None, watched, suspects, lent, parents, written };
+        let (deaths, (leases, watched, suspects, lent, parents)) = (epoll.try_clone()?, Default::default());
+        let watcher = Self { leases, inotify, epoll, mounts: None, watched, suspects, lent, parents };
         Ok((watcher, roam_os::watch(deaths)?))
     }
 
@@ -159,9 +157,7 @@ impl Watcher {
             let Some((file, status)) = self.watched.get(&id).and_then(|watched| watched.held.as_ref()) else {
                 continue;
             };
-            if was_opened && may_have_writers(file) {
-                self.forget_written(id);
-            } else if status_of(file).ok().as_ref() != Some(status) {
+            if was_opened && may_have_writers(file) || status_of(file).ok().as_ref() != Some(status) {
                 self.forget(id);
             }
         }
@@ -191,7 +187,8 @@ impl Watcher {
 
     fn watch(&mut self, file: &OwnedFd, inode: &Inode, aspect: Aspect) -> anyhow::Result<(i32, CacheLease)> {
         self.atime(inode)?;
-        ensure!(!inode.is_file() || !self.written.is_left_alone(&status_of(file)?, Instant::now()));
+        // This first look spares a file that is being written the watch.
+        ensure!(!inode.is_file() || !may_have_writers(file));
         let has_status = matches!(aspect, Aspect::Status | Aspect::Contents);
         let events = match () {
             () if inode.is_file() => TIMES | WRITERS,
@@ -201,7 +198,7 @@ impl Watcher {
         let id = self.inotify.add_local(Client::Cache, file, ITSELF | events)?;
         let watched = self.watched.entry(id).or_default();
         if has_status && watched.held.is_none() {
-            match hold(file, inode, &mut self.written) {
+            match hold(file, inode) {
                 Ok(held) => watched.held = Some(held),
                 Err(error) => {
                     self.forget(id);
@@ -227,7 +224,6 @@ impl Watcher {
             None if event == ReadFlags::OPEN || event == ReadFlags::ACCESS => {
                 return *self.suspects.entry(id).or_default() |= event == ReadFlags::OPEN;
             }
-            None if event.intersects(ReadFlags::MODIFY | ReadFlags::CLOSE_WRITE) => return self.forget_written(id),
             None => return self.forget(id),
             Some(_) if event == ReadFlags::ACCESS || event == ReadFlags::MODIFY => return,
             // The owner of a symbolic link decides who may follow it.
@@ -252,13 +248,6 @@ impl Watcher {
         self.leases.revoke(dead.map(|(_, lease)| lease));
     }
 
-    fn forget_written(&mut self, id: i32) {
-        if let Some((_, status)) = self.watched.get(&id).and_then(|watched| watched.held.as_ref()) {
-            self.written.note(status, Instant::now());
-        }
-        self.forget(id);
-    }
-
     fn forget(&mut self, id: i32) {
         let Some(watched) = self.watched.remove(&id) else { return };
         self.inotify.remove(Client::Cache, id);
@@ -268,13 +257,10 @@ impl Watcher {
 }
 
 /// The keeper's own descriptor: a duplicate of the program's would keep its locks alive.
-fn hold(file: &OwnedFd, inode: &Inode, written: &mut Written) -> anyhow::Result<(Arc<HeldFile>, Status)> {
+fn hold(file: &OwnedFd, inode: &Inode) -> anyhow::Result<(Arc<HeldFile>, Status)> {
     let how = if inode.is_file() { OFlags::RDONLY | OFlags::NONBLOCK } else { OFlags::PATH };
     let file = reopen(file, how)?;
-    if inode.is_file() && may_have_writers(&file) {
-        written.note(&status_of(&file)?, Instant::now());
-        bail!("it may have a writer");
-    }
+    ensure!(!inode.is_file() || !may_have_writers(&file), "it may have a writer");
     let status = status_of(&file)?;
     Ok((Arc::new(file.into()), status))
 }

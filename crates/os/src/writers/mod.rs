@@ -1,14 +1,14 @@
 //! Whether anybody could write to a file without opening it first.
 
+mod counter;
+
 use std::fs::File;
-use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::AsFd;
 
 use rustix::io::Errno;
 
-use crate::credentials::Privilege;
+pub use self::counter::count;
 
-const F_SETSIG: i32 = 10;
 const ZFS: i64 = 0x2fc1_2fc1;
 /// Those on which every writer is this kernel's, and is counted for as long as its descriptor or mapping lasts.
 const COUNTING: [i64; 6] = [
@@ -44,24 +44,18 @@ pub fn copies_up(file: impl AsFd) -> bool {
 pub fn will_show_mapped_writes(file: &File) -> bool {
     // A file system that is never written has nothing to write back, and says so.
     let is_clean = || matches!(rustix::fs::fdatasync(file), Ok(()) | Err(Errno::INVAL | Errno::ROFS));
-    if are_writers_counted(file) { !may_have_writers(file) } else { is_clean() }
+    exact_count(file).map_or_else(is_clean, |count| count <= 0)
 }
 
-fn are_writers_counted(file: &File) -> bool {
+/// False only if it is certain that no process has the file open or mapped for writing. For a file of a local file system.
+pub fn may_have_writers(file: impl AsFd) -> bool {
+    exact_count(file).is_none_or(|count| count > 0)
+}
+
+/// `None` if there may be writers that the kernel does not count, or it does not tell.
+fn exact_count(file: impl AsFd) -> Option<i32> {
     // The maker of a file that has never had a name, such as a memfd, is not counted.
-    let has_name = file.metadata().is_ok_and(|status| status.nlink() > 0);
-    has_name && rustix::fs::fstatfs(file).is_ok_and(|system| COUNTING.contains(&system.f_type))
-}
-
-/// False only if it is certain that no process has the file open or mapped for writing.
-///
-/// The kernel grants a read lease just then. It is given back at once, since it would hold up the next writer.
-pub fn may_have_writers(file: &File) -> bool {
-    // SAFETY: these requests take a number, and the descriptor is open.
-    let request = |request, number: i32| unsafe { libc::fcntl(file.as_raw_fd(), request, number) } == 0;
-    // A writer who meets the lease raises a signal here, which must be one that does no harm.
-    !(are_writers_counted(file)
-        && request(F_SETSIG, libc::SIGURG)
-        && Privilege::Lease
-            .exercise(|| request(libc::F_SETLEASE, libc::F_RDLCK) && request(libc::F_SETLEASE, libc::F_UNLCK)))
+    let has_name = rustix::fs::fstat(&file).is_ok_and(|status| status.st_nlink > 0);
+    let is_counted = has_name && rustix::fs::fstatfs(&file).is_ok_and(|system| COUNTING.contains(&system.f_type));
+    is_counted.then(|| count(file.as_fd()).ok())?
 }

@@ -1,0 +1,207 @@
+//! Reads the kernel's count of a file's writers, for which there is no system call. No other process can notice.
+//!
+//! A BPF program follows the pointers from the calling thread to the inode behind one of its descriptors. It is attached
+//! to nothing, and runs only when asked. The kernel itself fills in the offsets of the fields as it loads the program.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::sync::LazyLock;
+
+use crate::check;
+use crate::credentials::Privilege;
+
+/// Each is a structure and its field. All but the last lead to the next, `fd` by way of an array of descriptors.
+const FIELDS: [(&str, &str); 5] = [
+    ("task_struct", "files"),
+    ("files_struct", "fdt"),
+    ("fdtable", "fd"),
+    ("file", "f_inode"),
+    ("inode", "i_writecount"),
+];
+/// What the program returns if a pointer could not be followed.
+const FAILED: i32 = i32::MAX;
+
+const PROG_LOAD: u32 = 5;
+const PROG_TEST_RUN: u32 = 10;
+const BTF_LOAD: u32 = 18;
+const RAW_TRACEPOINT: u32 = 17;
+
+static PROGRAM: LazyLock<io::Result<OwnedFd>> = LazyLock::new(|| Privilege::CountWriters.exercise(load));
+
+/// How many open files, counting those that only a mapping keeps, can write to this one. The count is negative while
+/// it is being run as a program, and nobody can become a writer. `O_PATH` is enough, and no file server is asked.
+pub fn count(file: BorrowedFd) -> io::Result<i32> {
+    let program = PROGRAM.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
+    let (descriptor, mut request) = (file.as_raw_fd() as u64, Request::new());
+    request.number(0, program.as_raw_fd() as u32); // prog_fd
+    request.number(40, size_of::<u64>() as u32); // ctx_size_in
+    request.address(48, &descriptor); // ctx_in
+    request.make(PROG_TEST_RUN)?;
+    Some(request.0[1] as i32).filter(|count| *count != FAILED).ok_or(io::ErrorKind::InvalidData.into())
+}
+
+fn load() -> io::Result<OwnedFd> {
+    let (types, (code, relocations)) = (Types::new(), instructions());
+    let (bytes, mut request) = (types.bytes(), Request::new());
+    request.address(0, &bytes[..]); // btf
+    request.number(16, bytes.len() as u32); // btf_size
+    let description = request.open(BTF_LOAD)?;
+
+    // Each has an instruction's offset, a structure, the path to its first field, and 0 for "that field's offset".
+    let relocations: Vec<_> =
+        relocations.iter().zip(types.structures).map(|(at, id)| [*at, id, types.path, 0]).collect();
+    let (function, mut request) = ([0, types.function], Request::new());
+    request.number(0, RAW_TRACEPOINT); // prog_type
+    request.number(4, code.len() as u32); // insn_cnt
+    request.address(8, &code[..]); // insns
+    // The kernel lets only programs with a licence that it knows read its memory.
+    request.address(16, c"Dual MIT/GPL"); // license
+    request.number(72, description.as_raw_fd() as u32); // prog_btf_fd
+    request.number(76, size_of_val(&function) as u32); // func_info_rec_size
+    request.address(80, &function); // func_info
+    request.number(88, 1); // func_info_cnt
+    request.number(116, relocations.len() as u32); // core_relo_cnt
+    request.address(128, &relocations[..]); // core_relos
+    request.number(136, size_of::<[u32; 4]>() as u32); // core_relo_rec_size
+    request.open(PROG_LOAD)
+}
+
+/// The program, and for each of `FIELDS` the offset of the instruction that adds its offset.
+fn instructions() -> (Vec<u64>, Vec<u32>) {
+    let op = |code: u8, target: u8, source: u8, offset: i16, number: i32| {
+        u64::from(code) | u64::from(target | source << 4) << 8 | u64::from(offset as u16) << 16 | (number as u64) << 32
+    };
+    let set = |target, number| op(0xb7, target, 0, 0, number);
+    let copy = |target, source| op(0xbf, target, source, 0, 0);
+    let add = |target, number| op(0x07, target, 0, 0, number);
+    let fetch = |target, source, offset| op(0x79, target, source, offset, 0);
+    let [get_current_task, probe_read_kernel] = [35, 113].map(|helper| op(0x85, 0, 0, 0, helper));
+    let (skip_two_if_zero, end) = (op(0x15, 0, 0, 2, 0), op(0x95, 0, 0, 0, 0));
+    // r3 = *r3, by way of the stack.
+    let follow = [copy(1, 10), add(1, -8), set(2, 8), probe_read_kernel, skip_two_if_zero, set(0, FAILED), end];
+    let follow = [&follow[..], &[fetch(3, 10, -8)]].concat();
+    let (times_eight, add_index) = (op(0x67, 6, 0, 0, 3), op(0x0f, 3, 6, 0, 0));
+
+    let (mut code, mut relocations) = (vec![fetch(6, 1, 0), times_eight, get_current_task, copy(3, 0)], Vec::new());
+    for (_, field) in FIELDS {
+        relocations.push(size_of_val(&code[..]) as u32);
+        code.push(add(3, 0));
+        code.extend(&follow);
+        if field == "fd" {
+            code.push(add_index);
+            code.extend(&follow);
+        }
+    }
+    code.extend([copy(0, 3), end]);
+    (code, relocations)
+}
+
+/// `FIELDS` in the BPF type format, for the kernel to match with its own structures by their names.
+#[derive(Default)]
+struct Types {
+    words: Vec<u32>,
+    names: Vec<u8>,
+    count: u32,
+    structures: Vec<u32>,
+    function: u32,
+    path: u32,
+}
+
+impl Types {
+    fn new() -> Self {
+        let [int, pointer, structure, function, prototype] = [1, 2, 4, 12, 13].map(|kind: u32| kind << 24);
+        let mut types = Self { names: vec![0], ..Self::default() };
+        let (number, address) = (types.add("int", &[int, 4, 32]), types.add("", &[pointer, 0]));
+        let (name, signature) = (types.name("counter"), types.add("", &[prototype, number]));
+        let atomic = types.add("", &[structure | 1, 4, name, number, 0]);
+        for (name, field) in FIELDS {
+            let (kind, field) = (if field == "i_writecount" { atomic } else { address }, types.name(field));
+            let id = types.add(name, &[structure | 1, 8, field, kind, 0]);
+            types.structures.push(id);
+        }
+        (types.function, types.path) = (types.add("roam_writers", &[function, signature]), types.name("0:0"));
+        types
+    }
+
+    fn name(&mut self, name: &str) -> u32 {
+        let at = self.names.len() as u32;
+        self.names.extend(name.bytes().chain([0]));
+        if name.is_empty() { 0 } else { at }
+    }
+
+    fn add(&mut self, name: &str, rest: &[u32]) -> u32 {
+        let name = self.name(name);
+        self.words.extend([name].iter().chain(rest));
+        self.count += 1;
+        self.count
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        const MAGIC_AND_VERSION: u32 = 0x0001_eb9f;
+        let len = size_of_val(&self.words[..]) as u32;
+        let header = [MAGIC_AND_VERSION, 24, 0, len, len, self.names.len() as u32];
+        header.iter().chain(&self.words).flat_map(|word| word.to_le_bytes()).chain(self.names.clone()).collect()
+    }
+}
+
+/// A `union bpf_attr`. Its fields go by their offsets.
+struct Request([u32; 36]);
+
+impl Request {
+    fn new() -> Self {
+        Self([0; _])
+    }
+
+    fn number(&mut self, offset: usize, number: u32) {
+        self.0[offset / 4] = number;
+    }
+
+    fn address<T: ?Sized>(&mut self, offset: usize, input: &T) {
+        let address = std::ptr::from_ref(input).cast::<u8>().expose_provenance();
+        self.number(offset, address as u32);
+        self.number(offset + 4, (address >> 32) as u32);
+    }
+
+    fn make(&mut self, command: u32) -> io::Result<i64> {
+        // SAFETY: the request names no output, so the kernel writes only to the request itself.
+        check(unsafe { libc::syscall(libc::SYS_bpf, command, self.0.as_mut_ptr(), size_of_val(&self.0)) })
+    }
+
+    fn open(&mut self, command: u32) -> io::Result<OwnedFd> {
+        loop {
+            match self.make(command) {
+                // A signal has come while the program was being checked.
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                // SAFETY: the commands that load something return a new descriptor.
+                made => return made.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor as i32) }),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::fd::AsFd;
+
+    use rustix::fs::{Mode, OFlags};
+    use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+
+    use super::*;
+    use crate::task::path_of;
+
+    #[test]
+    fn a_writer_counts_for_as_long_as_its_descriptor_or_its_mapping_lasts() {
+        let writer = rustix::fs::open("/tmp", OFlags::TMPFILE | OFlags::RDWR, Mode::RWXU).unwrap();
+        let place = rustix::fs::open(path_of(&writer), OFlags::PATH, Mode::empty()).unwrap();
+        let second = File::options().write(true).open(path_of(&place)).unwrap();
+        assert_eq!(count(place.as_fd()).unwrap(), 2);
+        // SAFETY: the kernel chooses an address that is free, and nothing refers to it.
+        let page = unsafe { mmap(std::ptr::null_mut(), 1, ProtFlags::WRITE, MapFlags::SHARED, &writer, 0) }.unwrap();
+        drop((writer, second));
+        assert_eq!(count(place.as_fd()).unwrap(), 1);
+        // SAFETY: as above.
+        unsafe { munmap(page, 1) }.unwrap();
+        assert_eq!(count(place.as_fd()).unwrap(), 0);
+    }
+}
