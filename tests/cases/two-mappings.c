@@ -1,5 +1,5 @@
 // "read FILE" maps the file privately, says so, waits for a file named stored, and exits 0 if it then sees a new first byte.
-// "store FILE" changes that byte through a shared mapping. "keep FILE" then makes that file too, and stays for good.
+// "store FILE" changes that byte through a shared mapping.
 #include <fcntl.h>
 #include <stdio.h>
 #include <sys/mman.h>
@@ -8,7 +8,7 @@
 int main(int count, char **words) {
     if (words[1][0] != 'r') {
         *(char *)mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open(words[2], O_RDWR), 0) = 'n';
-        return words[1][0] == 'k' && (creat("stored", 0644) < 0 || pause());
+        return 0;
     }
     volatile char *text = mmap(NULL, 1, PROT_READ, MAP_PRIVATE, open(words[2], O_RDONLY), 0);
     dprintf(1, "mapped %c\n", *text);

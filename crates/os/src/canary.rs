@@ -14,38 +14,39 @@ use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::check;
 
-/// Each mark takes a page of memory. In a larger range they are spread evenly.
-const MOST_MARKS: u64 = 64;
-/// Once this process has so many, a canary gets only one.
-const MOST_MARKS_IN_ALL: u64 = 2048;
+/// Each mark takes a page of memory, so this is 64 MB.
+const MOST_MARKS: u64 = 16 << 10;
 
-static MARKS_IN_ALL: AtomicU64 = AtomicU64::new(0);
+static MARKS: AtomicU64 = AtomicU64::new(0);
 
 type Mark = [u8; 16];
 type Transfer = unsafe extern "C" fn(i32, *const libc::iovec, u64, *const libc::iovec, u64, u64) -> isize;
 
-/// A private mapping of a part of a file, with a mark in its pages.
+/// A private mapping of a part of a file, with a mark in each page.
 pub struct Canary {
     address: usize,
     offsets: Range<u64>,
-    /// From one mark to the next.
-    step: u64,
     mark: Mark,
 }
 
 impl Canary {
-    /// `offsets` starts at a page. Fails if it is empty, or the file ends before it.
+    /// `offsets` starts at a page. Fails if it is empty, if the file ends before it, or if this process has too many marks.
     pub fn new(file: &File, offsets: Range<u64>) -> io::Result<Self> {
         let (mut mark, len) = (Mark::default(), offsets.end.saturating_sub(offsets.start));
         getrandom(&mut mark, GetRandomFlags::empty())?;
         let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the kernel chooses an address that is free.
         let start = unsafe { mmap(std::ptr::null_mut(), len as usize, protection, flags, file, offsets.start) }?;
-        let marks = if MARKS_IN_ALL.load(Relaxed) < MOST_MARKS_IN_ALL { MOST_MARKS } else { 1 };
-        let canary = Self { address: start as usize, offsets, step: len.div_ceil(marks).next_multiple_of(PAGE), mark };
-        MARKS_IN_ALL.fetch_add(canary.marked().count() as u64, Relaxed);
+        let (canary, marks) = (Self { address: start as usize, offsets, mark }, len.div_ceil(PAGE));
+        if MARKS.fetch_add(marks, Relaxed) + marks > MOST_MARKS {
+            return Err(io::Error::other("its job has more writable private mappings than home can follow"));
+        }
         canary.marked().try_for_each(|offset| canary.transfer(libc::process_vm_writev, offset, &mut mark))?;
         Ok(canary)
+    }
+
+    pub fn covers(&self, offsets: &Range<u64>) -> bool {
+        self.offsets.start <= offsets.start && offsets.end <= self.offsets.end
     }
 
     /// The offset of the first page that has lost its mark, and is part of the file again.
@@ -57,7 +58,7 @@ impl Canary {
     }
 
     fn marked(&self) -> impl Iterator<Item = u64> + use<> {
-        self.offsets.clone().step_by(self.step as usize)
+        self.offsets.clone().step_by(PAGE as usize)
     }
 
     /// A plain access would raise SIGBUS while the file ends before the page.
@@ -72,7 +73,7 @@ impl Canary {
 
 impl Drop for Canary {
     fn drop(&mut self) {
-        MARKS_IN_ALL.fetch_sub(self.marked().count() as u64, Relaxed);
+        MARKS.fetch_sub((self.offsets.end - self.offsets.start).div_ceil(PAGE), Relaxed);
         // SAFETY: nothing else refers to the pages.
         let _ = unsafe { munmap(self.address as *mut _, (self.offsets.end - self.offsets.start) as usize) };
     }

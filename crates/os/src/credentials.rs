@@ -113,7 +113,7 @@ pub(crate) enum Privilege {
     FindMappedFile,
     /// Opening a `pagemap` that shows the numbers of frames.
     SeeFrames,
-    /// Loading the BPF program that reads a file's count of writers.
+    /// Loading the BPF programs that read a file's counts of writers.
     CountWriters,
     /// Raising a thread's priority, and advising the kernel on another process's memory.
     Schedule,

@@ -36,8 +36,8 @@ pub fn identity(file: impl AsFd) -> io::Result<(u64, u64)> {
 }
 
 /// Like the two that follow, this can wait for the file's server, or for its user.
-pub fn status(file: impl AsFd) -> io::Result<Statx> {
-    or_by_proxy(&file, |_| statx(&file, c"", AtFlags::EMPTY_PATH, StatxFlags::BASIC_STATS))
+pub fn status(file: impl AsFd, how: AtFlags) -> io::Result<Statx> {
+    or_by_proxy(&file, |_| statx(&file, c"", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS))
 }
 
 /// See `task::reopen`.

@@ -5,14 +5,14 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use roam_os::disk::HeldFile;
 use roam_os::maps::Region;
-use roam_os::private_mounts;
 use roam_os::task::path_of;
 use roam_os::tracee::Tracee;
-use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statx};
+use roam_os::{private_mounts, writers};
+use rustix::fs::{AtFlags, FileType, OFlags, Statx, StatxFlags, makedev, statat, statx};
 
 use super::server::{FileServer, FileServers};
 
@@ -25,6 +25,10 @@ pub struct Mapped {
     pub place: Arc<HeldFile>,
     pub server: Arc<FileServer>,
     pub identity: Identity,
+    /// Whether the mapping was made from a descriptor for writing, and so counts as one of the file's writers.
+    pub is_writer: bool,
+    /// Whether its name is that of a shared library.
+    is_library: bool,
 }
 
 /// Tells one file from another.
@@ -40,17 +44,32 @@ pub struct Version {
     identity: Identity,
     pub len: u64,
     changed: (i64, u32),
-    /// Unlike `changed`, this is left alone by `unlink` and `chmod`.
-    pub modified: (i64, u32),
+    modified: (i64, u32),
     mode: u32,
     owner: u32,
 }
 
+/// The part of a version that a write changes, and that `unlink` and `chmod` leave alone.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Stamp {
+    pub len: u64,
+    modified: (i64, u32),
+}
+
 impl Mapped {
     pub fn behind(servers: &FileServers, thread: &Tracee, region: &Region) -> io::Result<Self> {
-        let place = thread.task()?.mapped_file(&region.range)?;
-        let identity = Identity::of(&place)?;
-        Ok(Self { place: Arc::new(File::from(place).into()), server: servers.of(identity.device), identity })
+        let (task, link) = (thread.task()?, format!("map_files/{:x}-{:x}", region.range.start, region.range.end));
+        let place = Arc::new(HeldFile::from(File::from(task.mapped_file(&region.range)?)));
+        let is_writer = statat(&task, link, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|link| link.st_mode & 0o200 != 0);
+        let (identity, is_library) =
+            (Identity::of(&place)?, region.name.ends_with(".so") || region.name.contains(".so."));
+        Ok(Self { place, server: servers.of(identity.device), identity, is_writer, is_library })
+    }
+
+    /// Whether it is on a server, and neither a library nor a running program. A process has hundreds of those, and would
+    /// crash if one were rewritten, so they are looked at less often.
+    pub fn is_served_data(&self) -> bool {
+        !self.server.is_local() && !self.is_library && !writers::count(self.place.as_fd()).is_ok_and(|count| count < 0)
     }
 
     pub fn name(&self) -> PathBuf {
@@ -94,20 +113,35 @@ impl Mapped {
         private_mounts::reopen(&self.place, OFlags::RDONLY | OFlags::NONBLOCK)
     }
 
-    /// `None` if only the file's server can say.
-    pub fn local_version(&self) -> Option<Version> {
+    /// What home's kernel last knew. `None` on a FUSE mount that refuses the keeper.
+    pub fn cached_version(&self) -> Option<Version> {
         let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        self.server.is_local().then(|| statx(&self.place, "", how, StatxFlags::BASIC_STATS).ok().map(Version::of))?
+        statx(&self.place, "", how, StatxFlags::BASIC_STATS).ok().map(Version::of)
     }
 
+    /// `None` if only the file's server can say.
+    pub fn local_version(&self) -> Option<Version> {
+        self.server.is_local().then(|| self.cached_version())?
+    }
+
+    /// As `stat` gives it.
     pub async fn version(&self) -> io::Result<Version> {
-        if let Some(version) = self.local_version() {
-            return Ok(version);
+        match self.local_version() {
+            Some(version) => Ok(version),
+            None => self.ask_for_version(AtFlags::empty()).await,
         }
+    }
+
+    /// Past any cache of home's.
+    pub async fn servers_version(&self) -> io::Result<Version> {
+        self.ask_for_version(AtFlags::STATX_FORCE_SYNC).await
+    }
+
+    async fn ask_for_version(&self, how: AtFlags) -> io::Result<Version> {
         let Self { place, server, .. } = self.clone();
         let asking = self.server.run(move || {
             server.learn_kind(&place);
-            private_mounts::status(&place).map(Version::of)
+            private_mounts::status(&place, how).map(Version::of)
         });
         self.server.unless_stalled(0, asking).await
     }
@@ -128,6 +162,17 @@ impl Version {
             mode: status.stx_mode.into(),
             owner: status.stx_uid,
         }
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp { len: self.len, modified: self.modified }
+    }
+
+    /// Until then a write may leave its times as they are, since before Linux 6.13 those count in ticks.
+    pub fn rest_of_tick(&self) -> Option<Duration> {
+        const LONGEST_TICK: Duration = Duration::from_millis(10);
+        let modified = Duration::new(self.modified.0.try_into().ok()?, self.modified.1);
+        LONGEST_TICK.checked_sub(SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(modified)?)
     }
 
     pub fn is_file(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod audience;
 pub mod copies;
+mod held;
 pub mod inotify;
 pub mod mapped;
 mod overlays;
@@ -20,7 +21,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::PAGE;
 use roam_net::blob::{Blob, BlobRegistry, Place};
 use roam_os::maps::Region;
@@ -31,12 +32,13 @@ use serde_bytes::ByteBuf;
 use tokio::sync::OnceCell;
 
 use self::audience::Audiences;
+use self::held::{Held, Watch};
 use self::inotify::Inotify;
 use self::mapped::{Mapped, Version};
 use self::server::FileServers;
 use self::sources::{Source, Sources};
 use self::stores::Stores;
-use self::watches::{Held, Watch, Watches};
+use self::watches::Watches;
 use crate::priority::yielding_if_long;
 
 /// A host gets the whole of a mapped file, however little of it is used.
@@ -93,11 +95,19 @@ impl Files {
         ensure!(version.len <= LARGEST_BYTES, "it maps {}, which is too large to copy", file.name().display());
         ensure!(!self.sources.are_full(), "its job maps more files than its keeper has descriptors for");
         let (known, held, len) = self.watch(file, version).await.with_context(|| doing("watching"))?;
+        if let Some(rest) = file.local_version().and_then(|version| version.rest_of_tick()) {
+            tokio::time::sleep(rest).await;
+        }
         if !file.is_constant(&version) {
-            held.place_canary(0..PAGE).await;
+            if !self.watches.look_at(&held, false) {
+                self.watches.end(file.identity);
+                bail!("it maps {}, which a writer could change unseen", file.name().display());
+            }
+            // Mappings that can be written get more, and do not do without.
+            let _ = held.place_canary(0..PAGE).await;
         }
         if let Some(id) = known.id.get() {
-            return Ok(self.sources.add(*id, held));
+            return Ok(self.add_source(*id, held));
         }
         // A task of its own goes on when this process gives up, so that a slow file is ready for the next try.
         let (files, mapped) = (self.clone(), file.clone());
@@ -106,7 +116,14 @@ impl Files {
                 async move { known.id.get_or_try_init(|| files.read(&mapped, len)).await.copied() },
             );
         let id = file.server.unless_stalled(len, async { reading.await? }).await;
-        Ok(self.sources.add(id.with_context(|| doing("reading"))?, held))
+        Ok(self.add_source(id.with_context(|| doing("reading"))?, held))
+    }
+
+    fn add_source(&self, id: FileId, held: Rc<Held>) -> Rc<Source> {
+        if held.copied.replace(Some(id)).is_some_and(|earlier| earlier.hash != id.hash) {
+            self.watches.end(held.file.identity);
+        }
+        self.sources.add(id, held)
     }
 
     /// Returns the place for its hash too, and its length. A hash is remembered only if every later write will be noticed,
@@ -124,7 +141,7 @@ impl Files {
         }
         let held = match guard {
             Some(guard) => guard,
-            None => self.watches.watch(file).await?,
+            None => self.watches.watch(file, version).await?,
         };
         let version = file.version().await?;
         ensure!(version.len <= LARGEST_BYTES, "it has grown too large to copy");
@@ -188,7 +205,7 @@ impl Files {
     }
 
     fn remember(&self, version: Version, watch: &Rc<Watch>) -> Rc<Known> {
-        let known = Rc::new(Known { watch: (!watch.is_polled()).then(|| watch.clone()), id: OnceCell::new() });
+        let known = Rc::new(Known { watch: (!watch.is_polled).then(|| watch.clone()), id: OnceCell::new() });
         insert_within_limit(&mut self.known.borrow_mut(), version, known.clone());
         known
     }

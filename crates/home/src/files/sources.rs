@@ -11,9 +11,9 @@ use roam_net::blob::{Blob, Place};
 use roam_protocol::image::FileId;
 use rustix::process::{Resource, getrlimit};
 
+use super::held::Held;
 use super::mapped::Mapped;
 use super::server::Remote;
-use super::watches::Held;
 
 #[derive(Default)]
 pub struct Sources {
@@ -26,7 +26,7 @@ pub struct Sources {
 /// A file that had the bytes of `id`, and has been watched since before they were read.
 pub struct Source {
     pub id: FileId,
-    held: Rc<Held>,
+    pub held: Rc<Held>,
     /// Only while a host fetches it, since FUSE hides a deleted file that is open.
     open: RefCell<Option<Arc<Remote<Blob>>>>,
     _counted: Rc<()>,
@@ -81,15 +81,13 @@ impl Source {
     /// The least length that it is known to have had.
     pub async fn least_len(&self) -> io::Result<u64> {
         let len = self.file().version().await?.len;
-        Ok(self.held.cut_to().map_or(len, |cut| cut.min(len)))
+        Ok(self.held.cut_to().await.map_or(len, |cut| cut.min(len)))
     }
 
     /// A process may change its own pages at these offsets, and would lose those that a truncation reaches.
-    pub async fn watch_length(&self, offsets: Range<u64>) {
-        if !self.file().local_version().is_some_and(|version| self.file().is_constant(&version)) {
-            let offsets = if self.held.has_many_canaries() { 0..self.id.len } else { offsets };
-            self.held.place_canary(offsets.start..offsets.end.min(self.id.len)).await;
-        }
+    pub async fn watch_length(&self, offsets: Range<u64>) -> io::Result<()> {
+        let is_constant = self.file().local_version().is_some_and(|version| self.file().is_constant(&version));
+        if is_constant { Ok(()) } else { self.held.place_canary(offsets).await }
     }
 
     pub async fn piece(&self, offset: u64) -> io::Result<Vec<u8>> {

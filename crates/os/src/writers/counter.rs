@@ -1,4 +1,4 @@
-//! Reads the kernel's count of a file's writers, for which there is no system call. No other process can notice.
+//! Reads the kernel's counts of a file's writers and of their mappings, for which there is no system call. No other process can notice.
 //!
 //! A BPF program follows the pointers from the calling thread to the inode behind one of its descriptors. It is attached
 //! to nothing, and runs only when asked. The kernel itself fills in the offsets of the fields as it loads the program.
@@ -10,14 +10,11 @@ use std::sync::LazyLock;
 use crate::check;
 use crate::credentials::Privilege;
 
-/// Each is a structure and its field. All but the last lead to the next, `fd` by way of an array of descriptors.
-const FIELDS: [(&str, &str); 5] = [
-    ("task_struct", "files"),
-    ("files_struct", "fdt"),
-    ("fdtable", "fd"),
-    ("file", "f_inode"),
-    ("inode", "i_writecount"),
-];
+/// A structure, and a field of it.
+type Field = (&'static str, &'static str);
+
+/// From a thread to its array of open files.
+const TO_FILES: [Field; 3] = [("task_struct", "files"), ("files_struct", "fdt"), ("fdtable", "fd")];
 /// What the program returns if a pointer could not be followed.
 const FAILED: i32 = i32::MAX;
 
@@ -26,12 +23,24 @@ const PROG_TEST_RUN: u32 = 10;
 const BTF_LOAD: u32 = 18;
 const RAW_TRACEPOINT: u32 = 17;
 
-static PROGRAM: LazyLock<io::Result<OwnedFd>> = LazyLock::new(|| Privilege::CountWriters.exercise(load));
+static WRITERS: LazyLock<io::Result<OwnedFd>> =
+    LazyLock::new(|| load([("file", "f_inode"), ("inode", "i_writecount")]));
+static MAPPINGS: LazyLock<io::Result<OwnedFd>> =
+    LazyLock::new(|| load([("file", "f_mapping"), ("address_space", "i_mmap_writable")]));
 
 /// How many open files, counting those that only a mapping keeps, can write to this one. The count is negative while
 /// it is being run as a program, and nobody can become a writer. `O_PATH` is enough, and no file server is asked.
 pub fn count(file: BorrowedFd) -> io::Result<i32> {
-    let program = PROGRAM.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
+    run(&WRITERS, file)
+}
+
+/// Whether some process is known to have a shared mapping of it that is writable, or can be made so.
+pub fn is_mapped_for_stores(file: BorrowedFd) -> bool {
+    run(&MAPPINGS, file).is_ok_and(|count| count > 0)
+}
+
+fn run(program: &io::Result<OwnedFd>, file: BorrowedFd) -> io::Result<i32> {
+    let program = program.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
     let (descriptor, mut request) = (file.as_raw_fd() as u64, Request::new());
     request.number(0, program.as_raw_fd() as u32); // prog_fd
     request.number(40, size_of::<u64>() as u32); // ctx_size_in
@@ -40,8 +49,10 @@ pub fn count(file: BorrowedFd) -> io::Result<i32> {
     Some(request.0[1] as i32).filter(|count| *count != FAILED).ok_or(io::ErrorKind::InvalidData.into())
 }
 
-fn load() -> io::Result<OwnedFd> {
-    let (types, (code, relocations)) = (Types::new(), instructions());
+/// A program that returns the counter to which these fields lead from an open file.
+fn load(from_file: [Field; 2]) -> io::Result<OwnedFd> {
+    let fields = [&TO_FILES[..], &from_file].concat();
+    let (types, (code, relocations)) = (Types::new(&fields), instructions(&fields));
     let (bytes, mut request) = (types.bytes(), Request::new());
     request.address(0, &bytes[..]); // btf
     request.number(16, bytes.len() as u32); // btf_size
@@ -66,8 +77,8 @@ fn load() -> io::Result<OwnedFd> {
     request.open(PROG_LOAD)
 }
 
-/// The program, and for each of `FIELDS` the offset of the instruction that adds its offset.
-fn instructions() -> (Vec<u64>, Vec<u32>) {
+/// The program, and for each field the offset of the instruction that adds its offset.
+fn instructions(fields: &[Field]) -> (Vec<u64>, Vec<u32>) {
     let op = |code: u8, target: u8, source: u8, offset: i16, number: i32| {
         u64::from(code) | u64::from(target | source << 4) << 8 | u64::from(offset as u16) << 16 | (number as u64) << 32
     };
@@ -83,11 +94,11 @@ fn instructions() -> (Vec<u64>, Vec<u32>) {
     let (times_eight, add_index) = (op(0x67, 6, 0, 0, 3), op(0x0f, 3, 6, 0, 0));
 
     let (mut code, mut relocations) = (vec![fetch(6, 1, 0), times_eight, get_current_task, copy(3, 0)], Vec::new());
-    for (_, field) in FIELDS {
+    for (_, field) in fields {
         relocations.push(size_of_val(&code[..]) as u32);
         code.push(add(3, 0));
         code.extend(&follow);
-        if field == "fd" {
+        if *field == "fd" {
             code.push(add_index);
             code.extend(&follow);
         }
@@ -96,7 +107,7 @@ fn instructions() -> (Vec<u64>, Vec<u32>) {
     (code, relocations)
 }
 
-/// `FIELDS` in the BPF type format, for the kernel to match with its own structures by their names.
+/// Fields in the BPF type format, for the kernel to match with its own structures by their names.
 #[derive(Default)]
 struct Types {
     words: Vec<u32>,
@@ -108,14 +119,15 @@ struct Types {
 }
 
 impl Types {
-    fn new() -> Self {
+    /// The last is an `atomic_t`, and the others are pointers.
+    fn new(fields: &[Field]) -> Self {
         let [int, pointer, structure, function, prototype] = [1, 2, 4, 12, 13].map(|kind: u32| kind << 24);
         let mut types = Self { names: vec![0], ..Self::default() };
         let (number, address) = (types.add("int", &[int, 4, 32]), types.add("", &[pointer, 0]));
         let (name, signature) = (types.name("counter"), types.add("", &[prototype, number]));
         let atomic = types.add("", &[structure | 1, 4, name, number, 0]);
-        for (name, field) in FIELDS {
-            let (kind, field) = (if field == "i_writecount" { atomic } else { address }, types.name(field));
+        for (at, (name, field)) in fields.iter().enumerate() {
+            let (kind, field) = (if at + 1 == fields.len() { atomic } else { address }, types.name(field));
             let id = types.add(name, &[structure | 1, 8, field, kind, 0]);
             types.structures.push(id);
         }
@@ -169,7 +181,7 @@ impl Request {
 
     fn open(&mut self, command: u32) -> io::Result<OwnedFd> {
         loop {
-            match self.make(command) {
+            match Privilege::CountWriters.exercise(|| self.make(command)) {
                 // A signal has come while the program was being checked.
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 // SAFETY: the commands that load something return a new descriptor.
@@ -196,10 +208,12 @@ mod tests {
         let place = rustix::fs::open(path_of(&writer), OFlags::PATH, Mode::empty()).unwrap();
         let second = File::options().write(true).open(path_of(&place)).unwrap();
         assert_eq!(count(place.as_fd()).unwrap(), 2);
+        assert!(!is_mapped_for_stores(place.as_fd()));
         // SAFETY: the kernel chooses an address that is free, and nothing refers to it.
         let page = unsafe { mmap(std::ptr::null_mut(), 1, ProtFlags::WRITE, MapFlags::SHARED, &writer, 0) }.unwrap();
         drop((writer, second));
         assert_eq!(count(place.as_fd()).unwrap(), 1);
+        assert!(is_mapped_for_stores(place.as_fd()));
         // SAFETY: as above.
         unsafe { munmap(page, 1) }.unwrap();
         assert_eq!(count(place.as_fd()).unwrap(), 0);

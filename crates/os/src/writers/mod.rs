@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 
 use rustix::io::Errno;
 
-pub use self::counter::count;
+pub use self::counter::{count, is_mapped_for_stores};
 
 const ZFS: i64 = 0x2fc1_2fc1;
 /// Those on which every writer is this kernel's, and is counted for as long as its descriptor or mapping lasts.

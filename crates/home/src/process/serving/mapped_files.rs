@@ -50,8 +50,10 @@ impl Process {
         let source = self.deputy.as_ref().and_then(|deputy| deputy.copies.source_at(part.start));
         let (Some(source), Some(thread)) = (source, self.threads.get(&tid)) else { return Ok(()) };
         let offset = region.offset + part.start.saturating_sub(region.range.start);
-        if !region.shared && region.protection & libc::PROT_WRITE != 0 {
-            source.watch_length(offset..offset.saturating_add(part.end - part.start)).await;
+        // Linux marks a private mapping that has ever been writable as accounted for.
+        if !region.shared && (region.protection & libc::PROT_WRITE != 0 || region.has_flag("ac")) {
+            let watching = source.watch_length(offset..offset.saturating_add(part.end - part.start)).await;
+            watching.with_context(|| format!("watching {} for a truncation", source.file().name().display()))?;
         }
         self.job.files.check_overlay(source.file(), &thread.tracee, part.clone(), offset).await
     }
@@ -76,6 +78,15 @@ impl Process {
     /// The deputy has unmapped the range, or mapped something else there. A file is let go with its last mapping.
     pub fn forget_copies(&mut self, range: &Range<u64>) {
         self.deputy.iter_mut().for_each(|deputy| deputy.copies.remove(range));
+    }
+
+    /// To be called before a reply, which could have new bytes of a file that another client of its server has written.
+    pub async fn ask_servers_of_copies(&self) {
+        let Some(deputy) = self.deputy.as_ref().filter(|deputy| deputy.copies.need_a_server()) else { return };
+        self.job.files.watches.catch_up();
+        for source in deputy.copies.sources() {
+            self.job.files.watches.ask_server(&source.held).await;
+        }
     }
 
     /// To be called before the body is told anything, since that could be news of a write.

@@ -271,6 +271,7 @@ impl Process {
             }
             _ => {}
         }
+        self.ask_servers_of_copies().await;
         match packet.nr() as i64 {
             // A runner asks this on the way to `shmat`, which a move at every answer would never let it reach.
             libc::SYS_shmctl => self.send_reply(tid, sequence, outcome, signals),

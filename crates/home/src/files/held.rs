@@ -1,0 +1,143 @@
+//! A file of which bodies have copies, and the ways to tell whether it has changed where no event says so: by a store through
+//! a shared mapping, by another client of its server, or by a truncation that has since been undone.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::rc::{Rc, Weak};
+
+use roam_os::canary::Canary;
+use roam_os::writers;
+use roam_protocol::image::FileId;
+use tokio::sync::Mutex;
+
+use super::mapped::{Identity, Mapped, Stamp, Version};
+
+/// For one file. Further parts of it share one that covers it all.
+const MOST_CANARIES: usize = 64;
+/// To hash this much takes about as long as a call home.
+const MOST_COMPARED_BYTES: u64 = 256 << 10;
+
+/// Needs no descriptor, so it can outlast the file's mappings.
+pub struct Watch {
+    pub(super) identity: Identity,
+    pub(super) held: RefCell<Weak<Held>>,
+    /// Set if its status would show a write.
+    pub(super) version: Option<Version>,
+    /// From before it was copied, even if it has not settled.
+    pub(super) stamp: Stamp,
+    /// Such a watch costs time before each reply, for as long as anybody holds it.
+    pub is_polled: bool,
+    pub(super) changed: Cell<bool>,
+    /// Set if whoever opens the file for writing counts as having changed it.
+    pub(super) is_guarded: Cell<bool>,
+}
+
+/// A watched file with its descriptors, which all of its users share. As a mapping does, they keep a deleted file on its disk.
+pub struct Held {
+    pub watch: Rc<Watch>,
+    /// The bytes that were copied, once they have been read.
+    pub(super) copied: Cell<Option<FileId>>,
+    /// To compare those. It is of a local file system.
+    opened: OnceCell<io::Result<File>>,
+    /// How often it has been opened or read at home, and how many of those came before its server was last asked about it.
+    pub(super) uses: Cell<u64>,
+    pub(super) confirmed_uses: Cell<u64>,
+    /// Locked while one is being placed, so that processes which leave together share it.
+    canaries: Mutex<Vec<Canary>>,
+    /// The least that `note_length` has found.
+    least_len: Cell<Option<u64>>,
+    /// Dropped last, since only this can leave the freeing of a deleted file to another thread.
+    pub file: Mapped,
+}
+
+impl Watch {
+    pub(super) fn new(file: &Mapped, version: Version) -> Self {
+        let (identity, stamp, (held, changed, is_guarded)) = (file.identity, version.stamp(), Default::default());
+        let version = file.local_version().filter(Version::is_settled);
+        Self { identity, held, version, stamp, is_polled: false, changed, is_guarded }
+    }
+
+    pub fn hold(self: &Rc<Self>, file: &Mapped) -> Rc<Held> {
+        self.held().unwrap_or_else(|| {
+            let (watch, file, (copied, opened, uses, confirmed_uses, canaries, least_len)) =
+                (self.clone(), file.clone(), Default::default());
+            let held = Rc::new(Held { file, watch, copied, opened, uses, confirmed_uses, canaries, least_len });
+            self.held.replace(Rc::downgrade(&held));
+            held
+        })
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.changed.get()
+    }
+
+    pub(super) fn held(&self) -> Option<Rc<Held>> {
+        self.held.borrow().upgrade()
+    }
+
+    /// For one that has no events, or has lost some.
+    pub(super) fn is_shown_unchanged(&self) -> bool {
+        let now = self.held().filter(|_| !self.is_guarded.get()).and_then(|held| held.file.local_version());
+        self.version.is_some() && self.version == now
+    }
+}
+
+impl Held {
+    /// How many writers it is known to have at home. Negative while it is being run as a program.
+    pub(super) fn writers(&self) -> i32 {
+        writers::count(self.file.place.as_fd()).unwrap_or(0)
+    }
+
+    /// Whether it still has the bytes that were copied, as far as home's kernel knows. Asks no server.
+    pub(super) fn is_intact(&self, has_lost_writer: bool) -> bool {
+        let has_strangers = |own: bool| has_lost_writer || self.writers() > own.into();
+        if self.watch.is_guarded.get() {
+            return !has_strangers(false);
+        }
+        // The first store through a mapping that has gone again has changed the file's times, where any does.
+        let may_differ = writers::is_mapped_for_stores(self.file.place.as_fd())
+            || self.file.server.hides_mapped_writes() && has_strangers(self.file.is_writer)
+            || self.file.cached_version().is_some_and(|version| version.stamp() != self.watch.stamp);
+        !may_differ || self.has_same_bytes()
+    }
+
+    /// False for a file that is too large to compare before each reply, or on a server.
+    fn has_same_bytes(&self) -> bool {
+        let is_same = |id: FileId| {
+            let (mut bytes, opened) = (vec![0; id.len as usize], self.opened.get_or_init(|| self.file.open()));
+            opened.as_ref().is_ok_and(|it| it.read_exact_at(&mut bytes, 0).is_ok()) && blake3::hash(&bytes) == id.hash
+        };
+        let len = self.watch.stamp.len;
+        len <= MOST_COMPARED_BYTES
+            && self.file.local_version().is_some_and(|version| version.len == len)
+            && self.copied.get().is_none_or(is_same)
+    }
+
+    /// From now on `cut_to` tells just which of the pages at these offsets a truncation has reached. Not so on a server,
+    /// since a mapping keeps the file open. Nor is there a need while the file is being run.
+    pub async fn place_canary(&self, offsets: Range<u64>) -> io::Result<()> {
+        let (len, mut canaries) = (self.watch.stamp.len, self.canaries.lock().await);
+        let offsets = if canaries.len() < MOST_CANARIES { offsets.start..offsets.end.min(len) } else { 0..len };
+        let is_needed = !offsets.is_empty() && !canaries.iter().any(|canary| canary.covers(&offsets));
+        if is_needed && self.file.server.is_local() && self.writers() >= 0 {
+            let bytes = offsets.end - offsets.start;
+            let placing = self.file.with_open(move |opened| Canary::new(&opened, offsets));
+            canaries.push(self.file.server.unless_stalled(bytes, placing).await?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_length(&self) {
+        let len = self.file.local_version().map(|version| version.len);
+        self.least_len.set(len.into_iter().chain(self.least_len.get()).min());
+    }
+
+    /// The least length to which it is certain that the file has been cut since then, or to less.
+    pub async fn cut_to(&self) -> Option<u64> {
+        self.canaries.lock().await.iter().filter_map(Canary::first_gone).chain(self.least_len.get()).min()
+    }
+}
