@@ -1,5 +1,7 @@
 # A non-blocking open at home can fail with EAGAIN
 
+**Mended: see [cause-lease-for-writers](cause-lease-for-writers.md).** What follows is from before that.
+
 ## How it shows
 A program opens a file that a guest has read, first for reading and a moment later with `O_WRONLY | O_NONBLOCK`. Now and then the second open fails.
 
@@ -17,4 +19,4 @@ It was not kept, for these reasons, which come from reading:
 [The other ways](privileges.md#the-look-for-writers) were weighed before. The exact one is a fanotify permission mark around the look.
 
 ## Test
-`tests/cases/nonblocking-open`, which is expected to fail.
+`tests/cases/nonblocking-open`.

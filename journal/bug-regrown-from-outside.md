@@ -1,6 +1,6 @@
 # Changed pages outlive a truncation by a process outside the job
 
-**Open.**
+**Mended: see [cause-changes-without-events](cause-changes-without-events.md).** What follows is from before that.
 
 ## How it shows
 Another process shortens a file and makes it long again. A guest keeps some changed pages of its private mapping, which Linux would have discarded.
@@ -12,4 +12,4 @@ The keeper sees only the job's own truncations. Of others it learns from marks i
 [widely-regrown-map](bug-widely-regrown-map.md) goes through inotify, fanotify, leases and a mark in every page, and says why none will do.
 
 ## Test
-`tests/cases/regrown-from-outside`, which is expected to fail.
+`tests/cases/regrown-from-outside`.

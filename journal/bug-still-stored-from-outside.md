@@ -1,6 +1,6 @@
 # A private mapping misses stores from outside the job while their writer keeps its mapping
 
-**Open.**
+**Mended: see [cause-changes-without-events](cause-changes-without-events.md).** What follows is from before that.
 
 ## How it shows
 A process outside the job stores through a shared mapping of a file. A guest that maps it privately does not see that until the writer lets go.
@@ -12,4 +12,4 @@ Such a store raises no event.
 [stored-from-outside](bug-stored-from-outside.md) notices the writer's close, and says why a lease on each mapped file would be worse than the bug.
 
 ## Test
-`tests/cases/still-stored-from-outside`, which is expected to fail.
+`tests/cases/still-stored-from-outside`.
