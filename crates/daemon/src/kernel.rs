@@ -86,6 +86,15 @@ pub fn features() -> Vec<Feature> {
             "Linux 6.7 has it, with CONFIG_USERFAULTFD",
         ),
         feature(
+            "BPF programs that read its structures",
+            Wanted,
+            Path::new("/sys/kernel/btf/vmlinux").exists()
+                && !fs::read_to_string("/sys/kernel/security/lockdown")
+                    .is_ok_and(|it| it.contains("[confidentiality]")),
+            "hosts cache no file of this node's, and a guest's private mapping can miss stores from outside its job",
+            "install a kernel with CONFIG_DEBUG_INFO_BTF, as distributions' kernels have, and boot without lockdown=confidentiality",
+        ),
+        feature(
             "a cap on TCP's pauses",
             Wanted,
             version() >= (6, 15),
