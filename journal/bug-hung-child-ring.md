@@ -1,6 +1,6 @@
 # A parent that waits through an io_uring is told of SIGKILL
 
-**Open.**
+For what is done now, and why no more can be, see [its cause](cause-fatal-signals-wait-for-the-tracer.md). What follows is from before that.
 
 ## How it shows
 Its child waits for a hung disk and is sent SIGTERM. The ring then says that the child has died of SIGKILL. By reading, so do the 32-bit waits.

@@ -1,5 +1,7 @@
 # A job's first process gets the wrong status if it is killed while a file server hangs
 
+For what is done now, and why no more can be, see [its cause](cause-fatal-signals-wait-for-the-tracer.md). What follows is from before that.
+
 **Open.** It is what the fix of [hung-server-status](bug-hung-server-status.md#fixed-only-for-a-parent-in-the-job) has left, and that file has the details.
 
 ## How it shows

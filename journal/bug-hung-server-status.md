@@ -1,5 +1,7 @@
 # A fatal signal cannot end a traced thread's wait with the right status
 
+For what is done now, and why no more can be, see [its cause](cause-fatal-signals-wait-for-the-tracer.md). What follows is from before that.
+
 ## How it showed
 A single-threaded process at home that waits for a hung file server dies of SIGKILL, and not of the signal that it was sent. One that reads a hung local disk waits for the disk.
 

@@ -1,5 +1,7 @@
 # Spare threads used up a limit on processes
 
+A process at home has been helped since: see [its cause](cause-roams-own-children.md). What follows is from before that.
+
 ## How it showed
 Beside a file server, a guest whose `RLIMIT_NPROC` allowed 11 children had 5.
 

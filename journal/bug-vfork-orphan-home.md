@@ -1,6 +1,6 @@
 # An orphan of `vfork` cannot come home before its exec
 
-**Open.**
+**Mended** at [its cause](cause-orphans-of-vfork.md). What follows is from before that.
 
 ## How it shows
 A parent is killed away while it waits in `vfork`, and its child then makes a call that only home can. The child waits for 20 s, and ends by SIGPWR.

@@ -1,6 +1,6 @@
 # An orphan of `vfork` is not recovered
 
-**Open.**
+**Mended** at [its cause](cause-orphans-of-vfork.md). What follows is from before that.
 
 ## How it shows
 In [the outside check](outside-check.md#at-ce3c95d), seed 8062 with `--recover` crashed the host of a process that was in `posix_spawn`, and then killed that process. Its child, which had not reached its exec, was lost.

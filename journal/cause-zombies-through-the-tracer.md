@@ -30,6 +30,16 @@ and the guess at which signal had killed a stray's parent.
 
 Reporting every exit stop to the process's task was considered and left: a task that waits for a file server or a move would then delay its own death, and an exec would wait for it.
 
+## Cost
+One more stop for each thread. In a lab on a machine that was busy with other work, six runs each:
+
+| seconds at home | 6ea925e | now |
+|---|---|---|
+| bash runs 1,000 commands | 2.5 to 3.0 | 2.1 to 3.1 |
+| 5,000 threads in turn | 1.1 to 1.3 | 1.3 to 1.8 |
+
+A thread other than the first needs that stop only for a fork in which it is killed. But nothing tells beforehand which threads fork.
+
 ## What is left
 - A pidfd can still be readable some microseconds before the wait succeeds, if the exit stop is missed. Linux skips it when a thread calls `exit_group` just as it is killed. The keeper misses it if it loses its core between its check and the
   resumption, and the thread is killed just then. The same goes for a process that stays traced for a FUSE file, if its parent is outside the job or the file system was mounted after the job began, and for a confined job's first process.

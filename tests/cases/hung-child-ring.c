@@ -1,6 +1,7 @@
-// Forks a child that reads its input. Once there is a file named "go" it sends that SIGTERM, and prints the signal of which the
+// Forks a child that reads its input, or the file that is named. Once there is a file named "go" it sends that SIGTERM, and prints the signal of which the
 // child has died, as told by an io_uring.
 #include "ring.h"
+#include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
 #include <sys/wait.h>
@@ -8,10 +9,10 @@
 // IORING_OP_WAITID, which came with Linux 6.7.
 enum { WAIT = 50 };
 
-int main(void) {
+int main(int argc, char **argv) {
     siginfo_t info = {0};
     pid_t child = fork();
-    if (child == 0) return read(0, &info, 1) != 1 || pause();
+    if (child == 0) return read(argc > 1 ? open(argv[1], O_RDONLY) : 0, &info, 1) != 1 || pause();
     while (access("go", F_OK))
         usleep(50000);
     if (child < 0 || kill(child, SIGTERM)) return 2;

@@ -2,8 +2,10 @@
 // subreaper sees how.
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 static int await(const char *file) {
@@ -11,13 +13,16 @@ static int await(const char *file) {
     return 0;
 }
 
-int main(void) {
+// With an argument the parent first computes for that many seconds, which a replay has to repeat.
+int main(int argc, char **argv) {
     int status;
     setlinebuf(stdout);
     if (prctl(PR_SET_CHILD_SUBREAPER, 1)) return 2;
     pid_t parent = fork();
     if (parent == 0) {
         await("fork");
+        while (argc > 1 && clock() < atoi(argv[1]) * CLOCKS_PER_SEC)
+            for (volatile int step = 0; step < 100000000; step++) continue;
         if (vfork() == 0) _exit(write(STDOUT_FILENO, "born\n", 5) != 5 || await("end"));
         _exit(0);
     }

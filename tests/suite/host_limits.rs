@@ -45,9 +45,11 @@ fn a_child_that_a_host_refuses_is_born_at_home() {
     let (home, host) = (lab.node(0), lab.node(1));
     let forbid =
         |pid| drop(host.shell(&format!("prlimit --pid {} --nproc=1", host.body(pid).expect("a body").pid)).ok());
-    for way in ["fork", "thread", "spawn"] {
+    for way in ["fork", "thread", "spawn", "beside-zombie"] {
         assert_answer(ask(home, &format!("{way} 0"), forbid), "granted", "its host refused");
     }
+    // Its parent could not take that one back, so no host is asked.
+    assert_answer(ask(home, "sibling 0", forbid), "granted", "unusual kind of child");
 }
 
 #[test]

@@ -313,12 +313,11 @@ fn is_gone(tracee: &Tracee) -> bool {
 /// The child that a thread in this stop has made, and the registers of that call. At its exit stop, a thread that has been
 /// killed in a fork still has the result.
 fn born_of(maker: &Tracee, status: Status) -> Option<(i32, Registers)> {
-    const FORKS: [i64; 4] = [libc::SYS_clone, libc::SYS_clone3, libc::SYS_fork, libc::SYS_vfork];
     let registers = maker.registers().ok()?;
     if status == Status::Birth {
         return Some((maker.event_tid().ok()?, registers));
     }
-    (registers.is_64_bit() && FORKS.contains(&(registers.orig_rax as i64)) && registers.result() > 0).then_some(())?;
+    (registers.is_64_bit() && roam_abi::filter::is_birth(registers.orig_rax) && registers.result() > 0).then_some(())?;
     let child = own_id_of(registers.result() as i32, maker.tid())?;
     crate::task::check_traced(child).ok().map(|()| (child, registers))
 }

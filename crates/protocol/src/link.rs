@@ -151,6 +151,8 @@ pub enum Order {
     },
     /// Destroys the body, or only the vfork child with this PID that borrows its memory. The former answers `Ended`.
     End(Pid),
+    /// The process has ended before a vfork child. Its own threads never run again, and the body ends with that child.
+    Orphan,
     Reply {
         tid: Pid,
         sequence: u64,

@@ -290,6 +290,7 @@ impl Order {
             Self::Reply { .. } | Self::Signals { .. } | Self::Freeze { .. } | Self::Limits(_) | Self::Unshared(_) => {
                 true
             }
+            Self::Orphan => true,
             Self::End(ended) => *ended != pid,
             _ => false,
         }

@@ -51,6 +51,21 @@ static bool succeeds(const char *way, size_t size) {
         }
         return true;
     }
+    // A zombie's signal has been handled long ago, and must not come again.
+    if (!strcmp(way, "beside-zombie")) {
+        int go[2];
+        OK(pipe(go));
+        pid_t child = IN_CHILD(expect(go[0], "go"));
+        for (int round = 0; round < 20; round++) sleep_for(MS);
+        EQ(handled, 1);
+        put(go[1], "go");
+        reap(child);
+        return true;
+    }
+    if (!strcmp(way, "sibling")) {
+        if (OK(syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0)) == 0) _exit(0);
+        return true;
+    }
     if (!strcmp(way, "spawn")) {
         pid_t child;
         EQ(posix_spawnp(&child, "true", NULL, NULL, (char *[]){"true", NULL}, environ), 0);
@@ -68,6 +83,10 @@ static bool succeeds(const char *way, size_t size) {
 int main(int argc, char **argv) {
     EQ(argc, 3);
     handle(SIGCHLD, count_signal, SA_RESTART);
+    if (!strcmp(argv[1], "beside-zombie")) {
+        IN_CHILD();
+        while (!handled) sleep_for(MS);
+    }
     start_thread(sleep_on, 0);
     dprintf(STDOUT_FILENO, "ready %d\n", getpid());
     expect(STDIN_FILENO, "\n");

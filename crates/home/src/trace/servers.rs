@@ -3,7 +3,8 @@
 //! The kernel turns a fatal signal into the SIGKILL that ends such a wait only if the process is not traced, or once one of
 //! its threads has taken the signal. Guarding against that has its costs, so a job pays them only while a server is mounted.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use roam_os::procfs::{self, Mount};
@@ -58,6 +59,10 @@ pub struct Servers {
     last_look: Cell<Option<(bool, Instant)>>,
     /// The job has met a limit on its processes, or would notice spare threads in another way.
     pub forgoes_spares: Cell<bool>,
+    /// Some may still be there.
+    pub has_spares: Cell<bool>,
+    /// The threads at home that have begun a fork or a new thread while that was so.
+    pub forking: RefCell<BTreeSet<i32>>,
 }
 
 impl Servers {

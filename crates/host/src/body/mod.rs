@@ -265,6 +265,7 @@ impl Body {
                 self.handle.last_word = Some(News::Ended(self.meter(Meter::all), first_thread));
                 Ok(())
             }
+            Order::Orphan => self.stop_own_threads().await,
             Order::End(child) => self.take_back_memory(child).await,
             Order::Reply { tid, sequence, outcome, signals } => {
                 self.on_reply(tid, sequence, outcome, signals, child).await

@@ -39,7 +39,6 @@ const EXIT_SIGNAL: u64 = 0xff;
 /// The flags that mean something to a deputy. The rest are about memory and registers, and are the body's business.
 const DEPUTY_FLAGS: u64 = VM
     | THREAD
-    | PARENT
     | CLEAR_SIGHAND
     | EXIT_SIGNAL
     | (libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_SYSVSEM) as u64;

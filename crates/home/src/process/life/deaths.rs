@@ -82,7 +82,7 @@ impl Process {
     pub async fn end_by_signal(&mut self, FatalSignal(victim, signal): FatalSignal) -> anyhow::Result<()> {
         point("killing", self.pid).await;
         self.threads.values().for_each(|thread| thread.tracee.set_shielded(false));
-        let mut last_runs = HashMap::new();
+        let (mut last_runs, mut is_user_told) = (HashMap::new(), false);
         // An exec may kill the thread that is dealt the signal. The new program is then dealt it in the next round.
         loop {
             let _ = self.halt_briefly().await;
@@ -95,7 +95,14 @@ impl Process {
             }
             for group in groups {
                 let Some(taker) = self.take_parked_thread(group).await else {
-                    self.end_killable_wait(group, signal, &mut last_runs);
+                    if self.end_killable_wait(group, signal, &mut last_runs)
+                        && !std::mem::replace(&mut is_user_told, true)
+                    {
+                        let words = format!(
+                            "has a process that waits for a disk or a server, and cannot take signal {signal} until that answers. `kill -9 {group}` ends it now."
+                        );
+                        self.job.reports.terminal.warn(&self.job.processes, &words);
+                    }
                     continue;
                 };
                 if let Err(error) = self.deliver_fatal_signal(&taker, signal).await
@@ -121,25 +128,30 @@ impl Process {
         }
     }
 
-    /// With no thread to take the signal, only SIGKILL can end the wait. That changes the status, unless the parent is in the job,
-    /// so it is sent only where it helps. A local disk is seldom more than busy, and is not worth a wrong status.
+    /// With no thread to take the signal, only SIGKILL can end the wait. That is sent once the parent is ready to be shown the true
+    /// status. Otherwise the process ends with its call, unless it is lost and waits for a server, which may hang for hours.
+    /// Returns whether it is left to that.
+    ///
     /// A thread that still runs now and then is being answered, so its call will end. `last_runs` has each one's CPU time, and since when.
-    fn end_killable_wait(&self, group: Pid, signal: i32, last_runs: &mut HashMap<Pid, (u64, Instant)>) {
+    fn end_killable_wait(&self, group: Pid, signal: i32, last_runs: &mut HashMap<Pid, (u64, Instant)>) -> bool {
+        let mut is_left = false;
         for (tid, thread) in self.threads.iter().filter(|(_, thread)| thread.group == group) {
             let latest = (CoreTimes::of(tid.0).map_or(0, |times| times.running_ns), Instant::now());
             let last_run = last_runs.entry(*tid).or_insert(latest);
             if last_run.0 != latest.0 {
                 *last_run = latest;
             } else if last_run.1.elapsed() >= SERVER_PATIENCE && servers::is_in_killable_wait(&thread.tracee) {
-                let patience =
-                    if self.correctable_parent(group).is_some() { 2 * SERVER_PATIENCE } else { SERVER_PATIENCE };
+                let has_hung = self.correctable_parent(group).is_none() || last_run.1.elapsed() >= 2 * SERVER_PATIENCE;
                 if self.prepare_parent(group, signal)
-                    || self.job.servers.are_mounted() && last_run.1.elapsed() >= patience
+                    || has_hung && self.record.is_lost() && self.job.servers.are_mounted()
                 {
                     kill(thread);
+                } else {
+                    is_left |= has_hung;
                 }
             }
         }
+        is_left
     }
 
     /// Touches the process's memory only if the signal's action has to be changed.
@@ -194,9 +206,9 @@ impl Process {
             self.job.tracer.let_exit(&tracee)?;
             std::future::pending::<()>().await;
         }
-        let mut settled = self.take_in_orphan(tid, &tracee).await;
+        let settled = self.take_in_orphan(tid, &tracee).await;
         if group == self.pid && self.own_exit(tid).is_none() {
-            settled = settled.and(self.leave_body().await.map_err(Into::into));
+            self.leave_body().await;
         }
         self.job.tracer.let_exit(&tracee)?;
         settled
@@ -230,9 +242,10 @@ impl Process {
             self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
         }
         if tid == self.pid {
-            self.leave_body().await?;
+            self.leave_body().await;
         }
         self.job.cpus.iter().for_each(|cpus| cpus.forget(tid));
+        self.job.servers.forking.borrow_mut().remove(&tid.0);
         if self.threads.remove(&tid).is_none_or(|thread| thread.group != tid) {
             return Ok(());
         }
@@ -275,16 +288,12 @@ impl Process {
     }
 
     /// The process is ending. If a vfork child still needs its memory, its body is only stopped, and ends with that child.
-    async fn leave_body(&mut self) -> io::Result<()> {
-        if !self.record.is_away() || self.record.is_recovering() || !self.threads.has_vfork_child(self.pid) {
-            self.end_body().await;
-            return Ok(());
+    async fn leave_body(&mut self) {
+        if !self.record.is_away() || !self.threads.has_vfork_child(self.pid) {
+            return self.end_body().await;
         }
-        self.recovery.rule_out("its parent has ended");
-        let own = self.threads.iter().filter(|(_, thread)| thread.group == self.pid);
-        own.map(|(tid, _)| *tid).collect::<Vec<_>>().into_iter().try_for_each(|tid| self.tell_stopped(tid, true))?;
-        self.await_obedience(|| false).await;
-        Ok(())
+        self.order(Order::Orphan);
+        self.await_obedience(|| self.record.is_recovering()).await;
     }
 
     /// Destroys the live body, and waits a little for its final usage.

@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use roam_abi::cpu::{Registers, signal_bit};
+use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
 use roam_image::script::Script;
 use roam_os::procfs::Fields;
 use roam_os::tracee::{Status, Tracee};
@@ -16,6 +16,7 @@ use roam_stub::code;
 use tokio::time::Instant;
 
 use crate::process::Process;
+use crate::process::stops::recipients::marked;
 use crate::process::thread::Thread;
 use crate::record::Mail;
 
@@ -60,27 +61,37 @@ impl Process {
         self.job.reports.count(|totals| totals.processes -= 1);
         self.stop_other_threads().await;
         let signal = (flags & libc::CSIGNAL as u64) as i32;
+        let siblings = self.states_of_children(Pid(child.tid()));
         let pending = Fields::of(parent.live_tid()?, "status")?.number("ShdPnd", 16);
         self.end_unborn(child).await?;
 
         let mut script = Script::default();
-        let options = (libc::WNOHANG | libc::__WALL) as u64;
-        script.attempt(libc::SYS_wait4, &[child.tid() as u64, 0, options, 0]);
+        script.attempt(libc::SYS_wait4, &[child.tid() as u64, 0, (libc::WNOHANG | libc::__WALL) as u64, 0]);
         if !(1..=64).contains(&signal) || pending & signal_bit(signal) != 0 {
             return script.run(parent).await.map(drop);
         }
-        let (set, no_time) = (script.data(&[signal_bit(signal)]), script.room(2));
-        let (taken, sibling) = (script.room(SIGINFO_WORDS), script.room(SIGINFO_WORDS));
+        let (set, no_time, taken) = (script.data(&[signal_bit(signal)]), script.room(2), script.room(SIGINFO_WORDS));
         script.attempt(libc::SYS_rt_sigtimedwait, &[set, taken, no_time, 8]);
-        let options = options | (libc::WEXITED | libc::WNOWAIT) as u64;
-        script.attempt(libc::SYS_waitid, &[libc::P_ALL.into(), 0, sibling, options, 0]);
-        let results = script.run(parent).await?;
-        let [taken, sibling] = [taken, sibling].map(|info| results.words::<3>(info)[2] as i32);
-        // Another child may have ended meanwhile, and the two signals have merged.
-        if ![0, child.tid()].contains(&taken) || sibling != 0 {
-            parent.signal_process(signal)?;
-        }
-        Ok(())
+        let taken = SignalInfo(script.run(parent).await?.words(taken));
+        // Another's signal may have come first, or have merged with the child's.
+        let now = self.states_of_children(Pid(child.tid()));
+        let owed = match siblings.into_iter().find(|before| !now.contains(before)) {
+            _ if taken.signal() != 0 && taken.sender() != child.tid() => taken,
+            Some((sibling, _)) if signal == libc::SIGCHLD => news_of(parent, sibling).await?,
+            _ => return Ok(()),
+        };
+        parent.queue_signal(self.pid.0, &marked(owed), false)
+    }
+
+    /// Those that live, other than this one, and whether each is stopped.
+    fn states_of_children(&self, unborn: Pid) -> Vec<(Pid, bool)> {
+        let (tracer, all) = (&self.job.tracer, self.job.processes.all());
+        tracer.collect_all();
+        let own = all.iter().filter(|child| child.reaper.get() == Some(self.pid)).map(|child| child.pid);
+        let own = own.chain(self.record.facts.borrow().vfork_children.clone());
+        own.filter(|pid| *pid != unborn && !tracer.has_died(pid.0))
+            .map(|pid| (pid, tracer.is_job_stopped(pid.0)))
+            .collect()
     }
 
     /// No other thread may reap the child or take its signal. Their stops are dealt with afterwards, like any others.
@@ -107,4 +118,16 @@ impl Process {
             }
         }
     }
+}
+
+/// The details of the SIGCHLD for a child that has just ended, stopped or continued.
+async fn news_of(parent: &Tracee, child: Pid) -> io::Result<SignalInfo> {
+    let options = libc::WEXITED | libc::WSTOPPED | libc::WCONTINUED | libc::WNOHANG | libc::WNOWAIT;
+    let mut script = Script::default();
+    let info = script.room(SIGINFO_WORDS);
+    script.attempt(libc::SYS_waitid, &[libc::P_PID.into(), child.0 as u64, info, options as u64, 0]);
+    let info = SignalInfo(script.run(parent).await?.words(info));
+    // Under `SA_NOCLDWAIT` nothing is left to ask.
+    let unknown = SignalInfo::from_process(libc::SIGCHLD, child.0, 0).with(libc::CLD_EXITED, 0);
+    Ok(if info.signal() == 0 { unknown } else { info })
 }

@@ -1,9 +1,11 @@
 //! Keeps a hung file server or disk from delaying a fatal signal, or any process but the one that waits for it. See `trace::servers`.
 
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
 use roam_abi::cpu::signal_bit;
+use roam_abi::filter;
 use roam_os::procfs::{self, CoreTimes, Fields, Stat};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
@@ -24,7 +26,7 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 const THREADS_AT_ONCE: usize = 64;
 const REST: Duration = Duration::from_millis(20);
 
-/// Under a lower limit on processes than this, spare threads could cost a process at home a fork, which the keeper would not see.
+/// Under a lower limit on processes than this, spare threads could cost a process outside the job a fork, which the keeper would not see.
 const ROOMY_LIMIT: u64 = 4096;
 
 /// The looks for threads that hold up mappings take about one part in so many of the time.
@@ -83,6 +85,7 @@ impl Process {
         let mut spare = self.record.spare.lock().await;
         let is_unseen = processes.soft >= ROOMY_LIMIT && !self.job.servers.forgoes_spares.get();
         if is_unseen && !self.record.facts.borrow().lists_threads {
+            self.job.servers.has_spares.set(true);
             *spare = Spare::make(&self.job.tracer, maker).await?;
         }
         Ok(())
@@ -95,6 +98,30 @@ impl Process {
             // It fails only if that process is ending, and its spare thread with it.
             let _ = record.dismiss_spare().await;
         }
+        self.job.servers.has_spares.set(false);
+    }
+
+    /// For a thread that is entering a watched call. Spare threads count against the limits on processes, so they may cause a refusal.
+    pub fn before_fork(&mut self, tid: Pid, nr: u64) -> io::Result<()> {
+        if self.job.servers.has_spares.get() && filter::is_birth(nr) {
+            self.thread(tid)?.needs_exit_stop = true;
+            self.job.servers.forking.borrow_mut().insert(tid.0);
+        }
+        Ok(())
+    }
+
+    /// For a thread that is leaving a call. If that was such a refusal, it makes the call again without them.
+    pub async fn repeat_refused_fork(&mut self, tid: Pid) -> io::Result<()> {
+        if !self.job.servers.forking.borrow_mut().remove(&tid.0) {
+            return Ok(());
+        }
+        let tracee = self.thread(tid)?.tracee.clone();
+        let registers = tracee.registers()?;
+        if filter::is_birth(registers.orig_rax) && registers.result() == -i64::from(libc::EAGAIN) {
+            self.dismiss_all_spares().await;
+            tracee.set_registers(registers.before_call(registers.orig_rax))?;
+        }
+        Ok(())
     }
 
     /// Before the keeper reads the memory of a process at home, for a thread that has stopped. If another thread waits for a

@@ -3,10 +3,12 @@
 //! No filter shows most waits, so the parent's calls are followed from before the kill until the child has been reaped.
 
 use std::io;
+use std::path::Path;
 use std::rc::Rc;
 
 use roam_abi::cpu::{SignalInfo, signal_bit};
 use roam_os::procfs::{Fields, Stat};
+use roam_os::task::Task;
 use roam_protocol::Pid;
 
 use crate::process::Process;
@@ -18,7 +20,7 @@ impl Process {
         let parent = self.job.record(Pid(Stat::of_thread(victim.0).ok()?.parent()))?;
         // A vfork child's parent has this very task. One in a PID namespace of its own knows its child by another number.
         let is_nested = Fields::of(parent.pid.0, "status").ok()?.words("NStgid").count() > 1;
-        (parent.pid != self.pid && !is_nested).then_some(parent)
+        (parent.pid != self.pid && !is_nested && !has_ring(parent.pid)).then_some(parent)
     }
 
     /// For a process that is about to be killed in place of this signal. Whether its parent is ready for that.
@@ -78,4 +80,12 @@ impl Process {
         let signal = is_killed.then(|| self.record.children.borrow().true_signal(Pid(info.sender()))).flatten();
         signal.map_or(info, |signal| info.with_status(signal))
     }
+}
+
+/// An io_uring can give a child's status without any call.
+fn has_ring(pid: Pid) -> bool {
+    let Ok(task) = Task::of(pid.0) else { return false };
+    let is_ring =
+        |number| task.read_link(&format!("fd/{number}")).is_ok_and(|it| it == Path::new("anon_inode:[io_uring]"));
+    task.descriptors().is_ok_and(|mut numbers| numbers.any(is_ring))
 }

@@ -280,7 +280,7 @@ impl Process {
             if let Some(failed) = captured.failed_frame {
                 self.force_segv(captured.tid, failed).await?;
             }
-            let (is_leader, mut script) = (captured.tid == self.pid, Script::default());
+            let (is_leader, mut script) = (captured.tid == image.threads[0].tid, Script::default());
             if is_leader {
                 self.timer_delays = Delays::of(&image.state.cpu_timers);
                 process::restore(&mut script, &image.state);

@@ -77,10 +77,15 @@ impl Process {
         Ok(Some(match step {
             Step::Failed(reason) => bail!(reason),
             _ if !is_awaited => Event::Failed,
-            Step::Frozen(image, bytes) => {
+            Step::Frozen(mut image, bytes) => {
                 roam_image::memory::check(&image)?;
                 ensure!(!is_whole || image.inheritance.is_none(), "its host left pages out");
                 ensure!(image.revision.is_some() == transit.rounds.have_begun(), "its host lost track of the move");
+                if !self.threads.contains_key(&self.pid) {
+                    // Only a vfork child is left of it. That has no timers yet.
+                    image.threads.retain(|thread| self.threads.contains_key(&thread.tid));
+                    image.state.cpu_timers = Default::default();
+                }
                 return self.on_image(*image, bytes).await;
             }
             Step::Precopying(is_running) => {

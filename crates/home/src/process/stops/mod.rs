@@ -252,6 +252,7 @@ impl Process {
         } else if is_native {
             self.stay_for_zero(tid, nr, &args).await?;
             self.before_wait(nr);
+            self.before_fork(tid, nr)?;
             self.before_close(tid, nr, &args).await;
             self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;
@@ -343,6 +344,7 @@ impl Process {
         }
         thread.withheld_exit_signal = None;
         thread.substitution.take().map_or(Ok(()), |substitution| substitution.undo(&thread.tracee))?;
+        self.repeat_refused_fork(tid).await?;
         self.finish_foreign_return(tid)?;
         self.fill_cpu_list(tid).await?;
         self.ignored.note_exit(&mut self.threads, tid)?;

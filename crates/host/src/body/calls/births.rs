@@ -26,8 +26,8 @@ const SIGHAND: u64 = libc::CLONE_SIGHAND as u64;
 const EXIT_SIGNAL: u64 = 0xff;
 /// The flags that have the kernel write the new ID to memory.
 const TID_WORDS: u64 = (libc::CLONE_PARENT_SETTID | libc::CLONE_CHILD_SETTID | libc::CLONE_CHILD_CLEARTID) as u64;
-/// Those that only the deputy acts on.
-const AT_HOME: u64 = FILES | PARENT | SIGHAND | (libc::CLONE_FS | libc::CLONE_SYSVSEM) as u64 | 1 << 32;
+/// Those that only the deputy acts on. `PARENT` is not among them: only a child's parent can undo a birth that is refused here.
+const AT_HOME: u64 = FILES | SIGHAND | (libc::CLONE_FS | libc::CLONE_SYSVSEM) as u64 | 1 << 32;
 
 /// The arguments of any of the four calls.
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Birth {
                 let [flags, _, child_tid, parent_tid, signal, stack, len, tls] = *words.first_chunk()?;
                 let is_plain =
                     words[8..].iter().all(|word| *word == 0) && flags & EXIT_SIGNAL == 0 && (stack == 0) == (len == 0);
-                (is_plain && signal <= 64 && (signal == 0 || flags & (THREAD | PARENT) == 0)).then_some(())?;
+                (is_plain && signal <= 64 && (signal == 0 || flags & THREAD == 0)).then_some(())?;
                 Self { flags: flags | signal, child_tid, parent_tid, stack_top: stack.wrapping_add(len), tls }
             }
         };
@@ -169,6 +169,16 @@ impl Body {
             self.threads.iter_mut().find(|(_, thread)| thread.vfork_child == Some(child)).context("no parent")?;
         thread.vfork_child = None;
         self.release(parent).await
+    }
+
+    pub async fn stop_own_threads(&mut self) -> anyhow::Result<()> {
+        for tid in self.tids() {
+            if self.threads[&tid].group == self.pid {
+                self.thread(tid)?.job_stopped = true;
+                self.park(tid).await?;
+            }
+        }
+        Ok(())
     }
 
     pub fn on_exit(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
