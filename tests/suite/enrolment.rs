@@ -3,7 +3,7 @@
 use roam_tests::{Lab, Node, PATIENCE, SIGPWR, seconds, wait_until};
 
 /// Takes away all that the lab gave a node to be a member. Its init goes on trying to start a daemon.
-fn forget_cluster(node: Node) {
+pub fn forget_cluster(node: Node) {
     let daemon = node.daemon();
     let forget = "cd /etc/roam && rm -rf *.pem *.key charter authority && sed -i /^peers/d roam.toml";
     node.shell(&format!("{forget} && kill -9 {}", daemon.pid)).ok();
@@ -24,7 +24,7 @@ fn wait_to_see(node: Node, names: &[&str]) {
 }
 
 #[track_caller]
-fn assert_can_host(home: Node, host: usize) {
+pub fn assert_can_host(home: Node, host: usize) {
     let (job, pid) = home.start_program(&format!("--on n{host}"), "hold_memory 1");
     assert_eq!(home.place_of(pid), Some(format!("n{host}")));
     job.assert_intact();
@@ -81,6 +81,30 @@ fn a_bad_token_is_refused_with_the_reason() {
     assert!(refusal(other, &["join", &token]).contains("used already, by n1"));
     wait_to_see(first, &["n0", "n1"]);
     assert_can_host(first, 1);
+}
+
+#[test]
+fn a_token_admits_as_many_machines_as_it_is_for_and_joining_again_changes_nothing() {
+    let lab = Lab::with_nodes(4);
+    lab.nodes().for_each(forget_cluster);
+    let (first, late) = (lab.node(0), lab.node(3));
+    first.exec(&["roam", "init"]).ok();
+    wait_to_see(first, &["n0"]);
+    let token = first.exec(&["roam", "invite", "--machines", "2"]).ok();
+    for node in [lab.node(1), lab.node(2)] {
+        assert!(node.exec(&["roam", "join", &token]).ok().contains("has joined"));
+        let identity = node.shell("cat /etc/roam/node.*").ok();
+        assert!(node.exec(&["roam", "join", &token]).ok().contains("is in this cluster already"));
+        assert_eq!(node.shell("cat /etc/roam/node.*").ok(), identity);
+    }
+    assert!(late.exec(&["roam", "join", &token]).failure().contains("used already, by n2"));
+    wait_to_see(first, &["n0", "n1", "n2"]);
+
+    let foreign = late.shell("roam init --identity /tmp/own >&2 && roam invite --identity /tmp/own").ok();
+    let renamed = ["roam", "join", "--config", "/dev/null", "--name", "copy", &token];
+    for words in [&["roam", "join", &foreign][..], &renamed] {
+        assert!(lab.node(1).exec(words).failure().contains("in a cluster already, but not as"));
+    }
 }
 
 #[test]

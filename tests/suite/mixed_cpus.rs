@@ -34,6 +34,26 @@ fn a_process_is_refused_by_a_weaker_cpu_and_told_what_it_lacks() {
 }
 
 #[test]
+fn only_nodes_that_fit_are_counted_and_the_doctor_names_a_baseline_that_adds_the_others() {
+    let lab = Lab::builder(3).node_cpu_features(1, "x86-64-v3").up();
+    if !can_hide_features(lab.node(1)) {
+        return;
+    }
+    let home = lab.node(0);
+    let fits = || home.nodes().iter().map(|row| row["fits"] == true).collect::<Vec<_>>();
+    wait_until("n1 not to fit", PATIENCE, || fits() == [true, false, true]);
+    assert!(home.nodes()[1]["cpu"].as_str().is_some_and(|cpu| cpu.ends_with(" x86-64-v3")));
+    assert_eq!(home.json(&["slots"]), 2);
+    let report = home.exec(&["roam", "doctor"]).ok();
+    assert!(report.contains("1 of 2; `baseline = \"x86-64-v3\"` here would make it 2"), "{report}");
+
+    crate::administration::set(home, "baseline = \"x86-64-v3\"");
+    wait_until("all to fit", PATIENCE, || fits() == [true; 3] && home.json(&["slots"]) == 3);
+    let (_job, pid) = home.start_program("", "cpu_probe");
+    home.move_to(pid, "n1");
+}
+
+#[test]
 fn a_stronger_host_shows_only_what_home_has() {
     let lab = Lab::builder(2).node_cpu_features(0, WEAK).up();
     if !can_hide_features(lab.node(0)) {

@@ -30,3 +30,10 @@ pub fn run(config: Option<PathBuf>, json: bool) -> Result<ExitCode> {
     }
     Ok(ExitCode::from(u8::from(findings.iter().any(|finding| finding.verdict == Verdict::Failure))))
 }
+
+/// Takes every step that confining a job takes, with no job and no terminal.
+pub fn try_confinement() -> Result<()> {
+    rustix::process::setsid()?;
+    let (_keepers_end, ties) = roam_os::confine::ties()?;
+    Ok(roam_os::confine::confine(&[], ties)?)
+}

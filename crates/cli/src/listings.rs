@@ -40,10 +40,10 @@ pub fn print_slots() -> Result<()> {
     Ok(writeln!(io::stdout(), "{}", slots()?)?)
 }
 
-/// The cores of every node that takes guests, and of this one.
+/// The cores of every node that takes guests and fits this home, and of this one.
 pub fn slots() -> Result<u32> {
     let Reply::Nodes(nodes) = Client::ask(Request::Nodes)?.reply()? else { bail!("the daemon answered out of turn") };
-    let usable = nodes.iter().filter(|node| node.state == NodeState::Up || node.this_node);
+    let usable = nodes.iter().filter(|node| node.state == NodeState::Up && node.fits || node.this_node);
     Ok(usable.map(|node| node.slots).sum())
 }
 
@@ -153,11 +153,12 @@ fn guests(out: &mut impl Write, rows: Vec<GuestRow>) -> io::Result<()> {
 }
 
 fn nodes(out: &mut impl Write, rows: Vec<NodeRow>) -> io::Result<()> {
-    let headings = ["NAME", "ADDRESS", "STATE", ">SLOTS", ">LOAD", ">GUESTS", ">FREE MEMORY"];
+    let headings = ["NAME", "ADDRESS", "STATE", ">SLOTS", ">LOAD", ">GUESTS", ">FREE MEMORY", "FITS", "CPU"];
     let cells = |row: NodeRow| {
         let (slots, load, guests) = (row.slots.to_string(), format!("{:.2}", row.load), row.guests.to_string());
         let state = row.other_protocol.map_or_else(|| word(&row.state), |other| format!("other protocol ({other})"));
-        [row.name.0, row.address.to_string(), state, slots, load, guests, bytes(row.free_memory_bytes)]
+        let (fits, cpu) = (if row.fits { "yes" } else { "no" }.into(), row.cpu.unwrap_or("-".into()));
+        [row.name.0, row.address.to_string(), state, slots, load, guests, bytes(row.free_memory_bytes), fits, cpu]
     };
     table::print(out, headings, rows.into_iter().map(cells))
 }

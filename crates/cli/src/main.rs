@@ -100,10 +100,14 @@ enum Command {
         shutdown: bool,
     },
     /// Take guests again
-    Undrain,
+    Undrain {
+        /// The machine has woken up: undo only `roam drain --shutdown`
+        #[arg(long)]
+        resume: bool,
+    },
     #[command(flatten)]
     Enrolment(roam_daemon::Enrolment),
-    /// Check this node's settings, kernel, cgroups, disks, ports, certificate and peers, and say how to mend each
+    /// Check this node's settings, kernel, cgroups, disks, confinement, ports, certificate and peers, and say how to mend each
     Doctor {
         /// The daemon's file of settings [default: /etc/roam/roam.toml]
         #[arg(long, value_name = "FILE")]
@@ -116,6 +120,9 @@ enum Command {
     /// Write the manual pages into a folder
     #[command(hide = true)]
     Manual { folder: PathBuf },
+    /// Started by `roam doctor`
+    #[command(hide = true)]
+    TryConfinement,
     /// Be a node of the cluster
     Daemon(Box<roam_daemon::Settings>),
     #[command(subcommand)]
@@ -180,9 +187,11 @@ fn carry_out(command: Command) -> Result<ExitCode> {
         Command::Slots(_) => listings::print_slots()?,
         Command::Drain { shutdown: true } => listings::print(Request::Vacate, false)?,
         Command::Drain { shutdown: false } => listings::print(Request::Drain(true), false)?,
-        Command::Undrain => listings::print(Request::Drain(false), false)?,
+        Command::Undrain { resume: true } => listings::print(Request::Resume, false)?,
+        Command::Undrain { resume: false } => listings::print(Request::Drain(false), false)?,
         Command::Enrolment(command) => command.run()?,
         Command::Doctor { config, format } => return doctor::run(config, format.json),
+        Command::TryConfinement => doctor::try_confinement()?,
         Command::Completions { shell } => manual::completions(Cli::command(), shell)?,
         Command::Manual { folder } => manual::pages(Cli::command(), &folder)?,
         Command::Daemon(settings) => return service::daemon(*settings),

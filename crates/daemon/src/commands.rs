@@ -14,7 +14,6 @@ use roam_protocol::local::{Answer, Destination, KeeperSpec, Question, Reply, Req
 use roam_protocol::{JobKey, Pid};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::nodes::POLL_LIMIT;
 use crate::quotas::{Claim, Resource};
 use crate::{Daemon, explain, spawn};
 
@@ -85,7 +84,7 @@ impl Daemon {
         // A command says nothing more, so this ends when it has gone.
         let gone = reader.recv::<()>(0);
         let _turn = match request {
-            Request::Run { .. } | Request::Move(..) | Request::Drain(_) | Request::Vacate => None,
+            Request::Run { .. } | Request::Move(..) | Request::Drain(_) | Request::Vacate | Request::Resume => None,
             Request::Events { follow: true } => {
                 return tokio::select! {
                     ended = self.follow_events(caller, &claim, &mut writer) => ended,
@@ -116,12 +115,16 @@ impl Daemon {
             Request::Guests => Ok(Reply::Guests(self.guest_rows())),
             Request::Move(pid, destination) => self.move_process(caller, &claim, pid, destination).await,
             Request::Why(pid) => self.why(caller, pid).await.map(Reply::Why),
-            Request::Nodes => Ok(Reply::Nodes(self.nodes(POLL_LIMIT).await)),
-            Request::Drain(_) | Request::Vacate if caller.uid != 0 => {
+            Request::Nodes => Ok(Reply::Nodes(self.nodes_with_cpus().await)),
+            Request::Drain(_) | Request::Vacate | Request::Resume if caller.uid != 0 => {
                 Err("only root can drain or undrain a node; use sudo".into())
             }
             Request::Drain(draining) => {
                 self.drain(draining).await.map(|()| Reply::Done).map_err(|error| explain(&error))
+            }
+            Request::Resume => {
+                self.resume();
+                Ok(Reply::Done)
             }
             Request::Vacate => self.vacate().await.map(|()| Reply::Done).map_err(|error| explain(&error)),
         };

@@ -1,4 +1,4 @@
-//! Sending the guests away: until further notice, or because the machine is about to be switched off.
+//! Sending the guests away: until further notice, or because the machine is about to be switched off or suspended.
 
 use std::time::Duration;
 
@@ -20,6 +20,12 @@ impl Daemon {
         self.placing.tell(|placer| placer.ledger.set_drain(draining.then_some(Pressure::Drain)));
         tracing::info!(draining, "root has said whether to drain");
         self.state.set_draining(draining).await.context("it is done, but will not outlast this daemon")
+    }
+
+    /// After a suspend, for which the node was vacated.
+    pub fn resume(&self) {
+        let is_draining = self.state.is_draining() || self.cannot_host.is_some();
+        self.placing.tell(|placer| placer.ledger.set_drain(is_draining.then_some(Pressure::Drain)));
     }
 
     /// Returns when the guests have gone. Unlike a drain, this is forgotten by the next daemon.

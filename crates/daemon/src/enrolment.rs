@@ -1,6 +1,7 @@
 //! `roam init`, `invite`, `join` and `revoke`. They work on this node's files, in which the daemon finds the changes.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use roam_protocol::NodeId;
 
 use crate::{Settings, roster, systemd};
 
-/// A token names this many of the machine's addresses at most.
+/// A token names this many of the machine's addresses of each kind at most.
 const ADDRESS_LIMIT: usize = 4;
 
 #[derive(clap::Subcommand)]
@@ -24,18 +25,21 @@ pub enum Enrolment {
         #[command(flatten)]
         newcomer: Newcomer,
     },
-    /// Print a token with which one other machine can join. Run this where `roam init` was run
+    /// Print a token with which another machine can join. Run this where `roam init` was run
     Invite {
         /// How long the token lasts, like 90s, 15m or 2h
         #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
         expires: Duration,
+        /// How many machines can join with it
+        #[arg(long, value_name = "COUNT", default_value = "1")]
+        machines: NonZeroU32,
         /// Where the other machine can reach this one [default: this machine's addresses]
         #[arg(long, value_name = "HOST[:PORT]")]
         address: Option<String>,
         #[command(flatten)]
         files: Files,
     },
-    /// Make this machine a node of the cluster that gave out the token
+    /// Make this machine a node of the cluster that gave out the token, unless it is one already
     Join {
         /// What `roam invite` printed, or - to read it from standard input
         token: String,
@@ -81,15 +85,22 @@ impl Enrolment {
                     start(&settings)
                 );
             }
-            Self::Invite { expires, address, files } => {
+            Self::Invite { expires, machines, address, files } => {
                 let settings = files.settings()?;
-                println!("{}", Authority::open(&settings.identity())?.invite(addresses(address, &settings)?, expires)?);
+                let authority = Authority::open(&settings.identity())?;
+                println!("{}", authority.invite(addresses(address, &settings)?, expires, machines)?);
                 let expires = humantime::format_duration(expires);
-                eprintln!("Within {expires}, run `roam join` with this token on one other machine.");
+                let whom =
+                    if machines.get() == 1 { "one other machine".into() } else { format!("{machines} machines") };
+                eprintln!("Within {expires}, run `roam join` with this token on {whom}.");
             }
             Self::Join { token, newcomer } => {
                 let token = if token == "-" { std::io::read_to_string(std::io::stdin())? } else { token };
                 let (token, (node, settings)): (Token, _) = (token.parse()?, newcomer.resolve()?);
+                if enrolment::has_joined(&token, &node, &settings.identity()) {
+                    println!("{node} is in this cluster already.");
+                    return Ok(());
+                }
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
                 runtime.block_on(enrolment::join(&token, &node, &settings.identity()))?;
                 println!("{node} has joined the cluster. {}", start(&settings));
@@ -139,8 +150,10 @@ fn addresses(given: Option<String>, settings: &Settings) -> Result<Vec<String>> 
         (None, Some(ip)) => Ok(vec![with_port(ip)]),
         (None, None) => {
             let interfaces = if_addrs::get_if_addrs().context("listing this machine's addresses; give --address")?;
-            let outward = interfaces.iter().map(if_addrs::Interface::ip).filter(|ip| ip.is_ipv4() && !ip.is_loopback());
-            let outward: Vec<_> = outward.take(ADDRESS_LIMIT).map(with_port).collect();
+            let is_local = |ip: &IpAddr| ip.is_loopback() || matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local());
+            let outward = interfaces.iter().map(if_addrs::Interface::ip).filter(|ip| !is_local(ip));
+            let of_kind = |is_kind: fn(&IpAddr) -> bool| outward.clone().filter(is_kind).take(ADDRESS_LIMIT);
+            let outward: Vec<_> = of_kind(IpAddr::is_ipv4).chain(of_kind(IpAddr::is_ipv6)).map(with_port).collect();
             Ok(if outward.is_empty() { vec![with_port(Ipv4Addr::LOCALHOST.into())] } else { outward })
         }
     }

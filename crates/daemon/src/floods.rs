@@ -67,7 +67,8 @@ impl FloodFilter {
 
     /// Counts a connection, or a datagram that was of no use.
     pub fn count(self: &Rc<Self>, from: IpAddr) {
-        let key = match from.to_canonical() {
+        let from = from.to_canonical();
+        let key = match from {
             // This machine's own users can take its CPU anyway, and would shut out its other programs.
             from if from.is_loopback() => return,
             IpAddr::V4(from) => from.to_bits(),

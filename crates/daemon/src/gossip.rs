@@ -24,6 +24,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::address::Twin;
 use crate::floods::{Exempt, FloodFilter};
 use crate::seeds;
 use crate::{Daemon, Settings};
@@ -77,6 +78,9 @@ enum Tell {
 pub struct Gossip {
     pub members: RefCell<Members>,
     pub random: RefCell<SmallRng>,
+    pub twin: Twin,
+    /// Where the members of the roster were, for when no seed is at its address any more.
+    pub remembered: RefCell<Vec<SocketAddr>>,
     socket: UdpSocket,
     floods: Rc<FloodFilter>,
     seal: RefCell<Seal>,
@@ -98,6 +102,8 @@ impl Gossip {
             members: RefCell::new(Members::new(own, u64::from_le_bytes(roam_net::random_bytes()))),
             random: RefCell::new(SmallRng::from_seed(roam_net::random_bytes())),
             floods: FloodFilter::new(&socket, Exempt::DatagramsFrom(settings.port()))?,
+            twin: Twin::default(),
+            remembered: RefCell::default(),
             socket,
             seal: RefCell::new(Seal::new(identity)),
             polled: RefCell::default(),
@@ -124,7 +130,10 @@ impl Daemon {
         let mut next_round = std::pin::pin!(sleep(Duration::ZERO));
         loop {
             tokio::select! {
-                Ok((length, from)) = self.gossip.socket.recv_from(&mut buffer) => self.unseal(from, &buffer[..length]),
+                Ok((length, from)) = self.gossip.socket.recv_from(&mut buffer) => {
+                    // A socket for both kinds of address shows those of IPv4 within IPv6.
+                    self.unseal(SocketAddr::new(from.ip().to_canonical(), from.port()), &buffer[..length]);
+                }
                 () = &mut next_round => {
                     next_round.as_mut().reset(Instant::now() + (self.now() / 4).clamp(FIRST_ROUND, ROUND));
                     self.gossip_round();
@@ -155,10 +164,19 @@ impl Daemon {
         calls.new.into_iter().for_each(|to| self.send_hints(to, Tell::All, true));
         calls.repeated.into_iter().for_each(|to| self.send_hints(to, Tell::OwnReport, true));
         if calls.seeds
-            && let Some(seed) = self.settings.peers.iter().choose(&mut self.gossip.random.borrow_mut())
+            && let Some(seed) = self.choose_seed()
         {
-            spawn_local(self.clone().greet_seed(seed.clone()));
+            spawn_local(self.clone().greet_seed(seed));
         }
+        if self.gossip.members.borrow().up().next().is_none()
+            && let Some(address) = self.gossip.remembered.borrow().iter().choose(&mut self.gossip.random.borrow_mut())
+        {
+            spawn_local(self.clone().greet_seed(address.to_string()));
+        }
+    }
+
+    pub fn choose_seed(&self) -> Option<String> {
+        self.settings.peers.iter().choose(&mut self.gossip.random.borrow_mut()).cloned()
     }
 
     async fn greet_seed(self: Rc<Self>, seed: String) {
@@ -267,11 +285,24 @@ impl Daemon {
             Some(Datagram::Hints(hints)) if hints.from.node != *self.node() && self.may_call(hints.from.address) => {
                 self.receive_hints(hints)
             }
+            Some(Datagram::Hints(hints)) if self.may_be_twin(&hints.from) => {
+                self.gossip.twin.heard(self.now(), hints.from.address);
+                if hints.answer_wanted {
+                    self.send_hints(hints.from.address, Tell::OwnReport, false);
+                }
+            }
             Some(Datagram::Hints(_)) => {}
             Some(Datagram::Prompt { host, key }) => self.advise(key, Advice::Prompt(Destination::Node(host))),
             Some(Datagram::Outranked(version)) => self.placing.node.borrow_mut().outrank(version),
             None => tracing::debug!("a datagram was malformed"),
         }
+    }
+
+    /// It may also be this node before its address changed. Only a twin still speaks from there.
+    fn may_be_twin(self: &Rc<Self>, member: &Member) -> bool {
+        let own = self.gossip.members.borrow().own().address;
+        let is_elsewhere = member.address != own && !member.address.ip().is_loopback() && !own.ip().is_loopback();
+        member.node == *self.node() && is_elsewhere && self.may_call(member.address)
     }
 
     fn receive_hints(self: &Rc<Self>, hints: Hints) {
@@ -304,6 +335,9 @@ impl Daemon {
 
     fn receive_records(self: &Rc<Self>, source: SocketAddr, mut entries: Vec<(Record, Option<Report>)>) {
         entries.retain(|(record, _)| record.member.node == *self.node() || self.may_call(record.member.address));
+        if let Some((record, _)) = entries.iter().find(|(record, _)| self.may_be_twin(&record.member)) {
+            self.send_hints(record.member.address, Tell::OwnReport, true);
+        }
         let mut members = self.gossip.members.borrow_mut();
         let generation = members.own().generation;
         for (record, report) in entries {

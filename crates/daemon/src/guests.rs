@@ -42,6 +42,8 @@ pub struct Guests {
     path: PathBuf,
     /// The CPUs that guests may use.
     cpus: Vec<usize>,
+    /// So many of the first of them are left to the owner for now, unless that is all.
+    pub shunned_cpus: usize,
     limit_bytes: u64,
     /// What each job's and user's cgroup was last set to.
     applied: HashMap<JobCgroup, Setting>,
@@ -77,16 +79,16 @@ struct CpuUse {
 
 impl Guests {
     /// Makes the cgroup, or takes over an earlier daemon's.
-    pub fn new(own: &Cgroup, path: PathBuf, limits: Limits) -> Result<Guests> {
-        let (all, parent) = (own.child(&path), own.child(path.parent().unwrap_or(Path::new(""))));
+    pub fn new(own: &Cgroup, path: PathBuf, cpus: Vec<usize>, limits: Limits) -> Result<Guests> {
+        let all = own.child(&path);
         all.create().context("making the guests' cgroup; `roam doctor` may say what to do")?;
-        let cpus = parent.cores().unwrap_or_default();
         let cpus = cpus[(limits.reserve_cores as usize).min(cpus.len().saturating_sub(1))..].to_vec();
         let guests = Guests {
             own: own.clone(),
             all,
             path,
             cpus,
+            shunned_cpus: 0,
             limit_bytes: limits.guest_bytes(),
             applied: HashMap::new(),
             uses: HashMap::new(),
@@ -225,13 +227,14 @@ impl Guests {
     pub fn divide(&mut self, mut jobs: Vec<GuestJob>, available_bytes: u64) {
         jobs.sort_by_key(|job| job.cgroup);
         let granted: usize = jobs.iter().map(|job| job.part.cores as usize).sum();
+        let usable = self.cpus.get(self.shunned_cpus..).filter(|rest| !rest.is_empty()).unwrap_or(&self.cpus);
         let (mut next, mut users) = (0, BTreeMap::<&Path, Vec<(&GuestJob, Setting)>>::new());
         for (job, weight) in jobs.iter().zip(weights(&jobs)) {
             let own = next..next + job.part.cores as usize;
             next = own.end;
             let is_its =
-                |index: &usize| own.is_empty() || granted > self.cpus.len() || own.contains(index) || *index >= granted;
-            let cpus = (0..self.cpus.len()).filter(is_its).map(|index| self.cpus[index]).collect();
+                |index: &usize| own.is_empty() || granted > usable.len() || own.contains(index) || *index >= granted;
+            let cpus = (0..usable.len()).filter(is_its).map(|index| usable[index]).collect();
             users.entry(users_cgroup(job.cgroup)).or_default().push((job, Setting { weight, cpus, limit_bytes: 0 }));
         }
         let weight_of = |jobs: &[(&GuestJob, Setting)]| jobs.iter().map(|(_, setting)| setting.weight as f32).sum();

@@ -3,9 +3,12 @@
 //! The daemon is on no job's data path. Keepers and runners are processes of their own, which outlive it and
 //! introduce themselves to the next one.
 
+mod address;
 mod cache;
 mod cluster_jobs;
 mod commands;
+mod cores;
+mod cpus;
 pub mod doctor;
 mod draining;
 mod endings;
@@ -16,6 +19,7 @@ mod gossip;
 mod grants;
 mod guests;
 mod history;
+mod inhibitor;
 mod job_files;
 mod keepers;
 mod kernel;
@@ -81,6 +85,7 @@ struct Daemon {
     state: state::State,
     gossip: gossip::Gossip,
     peers: peers::Peers,
+    cpus: cpus::Cpus,
     placing: placing::Placing,
     quotas: quotas::Quotas,
     users: users::Users,
@@ -140,6 +145,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let cannot_host = kernel::lack(kernel::Need::ToHost).inspect(|lack| tracing::warn!("{lack}"));
     let (cpu, shown) = settings.cpus();
     let (cache, cpu_tag) = (settings.cache(), cpu.class().tag());
+    let cpus = cpus::Cpus::new(&cpu);
     std::fs::create_dir_all(&cache).with_context(|| format!("making {}", cache.display()))?;
     let daemon = Rc::new(Daemon {
         spec: NodeSpec {
@@ -155,6 +161,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
         versions: upgrade::Versions::new()?,
         identity,
         peers: peers::Peers::default(),
+        cpus,
         placing: placing::Placing::new(
             &settings,
             &node,
@@ -188,6 +195,8 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     spawn_local(daemon.clone().place());
     spawn_local(daemon.clone().gossip());
     spawn_local(daemon.clone().keep_roster());
+    spawn_local(daemon.clone().follow_address());
+    spawn_local(daemon.clone().keep_awake());
     spawn_local(daemon.clone().serve(listeners));
     systemd::say_ready();
     tokio::select! {

@@ -11,6 +11,7 @@ use roam_os::procfs::meminfo;
 use roam_sched::node::Limits;
 
 use crate::Settings;
+use crate::cores::Cores;
 use crate::guests::Guests;
 
 /// Without a setting, this part of the memory is kept free for the owner.
@@ -18,6 +19,7 @@ const RESERVE_DIVISOR: u64 = 8;
 
 pub struct Machine {
     pub limits: Limits,
+    pub cores: Cores,
     pub guests: Guests,
     /// All that this node can see of the machine, and its limit if it has one.
     whole: Cgroup,
@@ -33,11 +35,13 @@ pub struct Machine {
 impl Machine {
     pub fn new(settings: &Settings) -> Result<Machine> {
         let own = Cgroup::own().context("finding the daemon's cgroup")?;
-        let (whole, limits) = (own.root(), limits(settings, own.memory_limit().ok().flatten()));
         let programs = own.child(settings.guests_cgroup().parent().unwrap_or(Path::new("")));
+        let cores = Cores::of(settings, programs.cores().unwrap_or_default());
+        let (whole, limits) = (own.root(), limits(settings, &cores, own.memory_limit().ok().flatten()));
         Ok(Machine {
             limits,
-            guests: Guests::new(&own, settings.guests_cgroup(), limits)?,
+            guests: Guests::new(&own, settings.guests_cgroup(), cores.cpus(), limits)?,
+            cores,
             confinement: programs.cpu_share().filter(|&share| share < 1.0).map(|share| (programs, share)),
             whole_limit_bytes: whole.memory_limit().ok().flatten(),
             whole,
@@ -72,6 +76,12 @@ impl Machine {
         self.servants.iter().map(since).sum()
     }
 
+    /// Keeps guests off the siblings of the cores that other programs are using. These have left `free_slots`.
+    pub fn leave_whole_cores(&mut self, free_slots: u32) {
+        let taken = self.limits.slots.saturating_sub(free_slots).saturating_sub(self.limits.reserve_cores);
+        self.guests.shunned_cpus = if self.cores.threads() > 1 { taken as usize } else { 0 };
+    }
+
     /// What a slot is, if it is less than a core.
     pub fn core_fraction(&self) -> Option<f32> {
         self.confinement.as_ref().map(|(_, share)| *share as f32)
@@ -84,11 +94,12 @@ impl Machine {
 }
 
 /// What the settings make of this machine, of whose memory a cgroup may allow less.
-pub fn limits(settings: &Settings, allowed_bytes: Option<u64>) -> Limits {
+pub fn limits(settings: &Settings, cores: &Cores, allowed_bytes: Option<u64>) -> Limits {
     let limits = [allowed_bytes, settings.memory.map(|size| size.0)];
     let total_bytes = limits.into_iter().flatten().fold(meminfo("MemTotal:"), u64::min);
     let reserve_bytes = settings.reserve.map_or(total_bytes / RESERVE_DIVISOR, |size| size.0);
-    let cores = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    let (slots, reserve_cores) = (settings.slots.unwrap_or_else(cores), settings.reserve_cores.unwrap_or(0));
+    let cpus = || std::thread::available_parallelism().map_or(1, |cpus| cpus.get() as u32);
+    let slots = settings.slots.unwrap_or_else(cpus);
+    let reserve_cores = cores.cpus_of_first(settings.reserve_cores.unwrap_or(0));
     Limits { slots, reserve_cores, total_bytes, reserve_bytes }
 }

@@ -9,7 +9,7 @@ use roam_protocol::placement::Report;
 use roam_protocol::{NodeId, Peer};
 use tokio::time::sleep;
 
-use crate::Daemon;
+use crate::{Daemon, cpus};
 
 /// A listing asks this many nodes for a fresh report.
 pub const POLL_LIMIT: usize = 128;
@@ -37,6 +37,17 @@ impl Daemon {
     /// The rows of `roam nodes`. Gossip is seconds old, so the nodes with the oldest news are asked first.
     pub async fn nodes(&self, polled: usize) -> Vec<NodeRow> {
         self.poll_members(self.stalest(polled)).await;
+        self.rows()
+    }
+
+    /// The same, having also asked about new kinds of CPU.
+    pub async fn nodes_with_cpus(&self) -> Vec<NodeRow> {
+        self.poll_members(self.stalest(POLL_LIMIT)).await;
+        self.learn_cpus().await;
+        self.rows()
+    }
+
+    fn rows(&self) -> Vec<NodeRow> {
         self.own_report();
         let (members, placer) = (self.gossip.members.borrow(), self.placing.node.borrow());
         let all = members.others().map(|known| (&known.member, known.is_up())).chain([(members.own(), true)]);
@@ -63,7 +74,12 @@ impl Daemon {
 
     fn row(&self, member: &Member, up: bool, report: Option<&Report>) -> NodeRow {
         let report = report.filter(|_| up);
+        let (this_node, class) = (member.node == *self.node(), report.and_then(|report| self.cpus.class(report.cpu)));
         NodeRow {
+            cpu: class.as_ref().map(cpus::describe),
+            fits: this_node || up && class.is_none_or(|class| self.spec.shown.class().fits(&class).is_ok()),
+            baselines: class.map(|class| self.cpus.baselines_for(&class)).unwrap_or_default(),
+            twin: self.gossip.twin.address(self.now()).filter(|_| this_node),
             name: member.node.clone(),
             address: member.address,
             state: report.map_or(if up { NodeState::Up } else { NodeState::Down }, |report| report.state),
@@ -71,7 +87,7 @@ impl Daemon {
             load: report.map_or(0.0, |report| report.load),
             guests: report.map_or(0, |report| report.guests),
             free_memory_bytes: report.map_or(0, |report| report.free_memory_bytes),
-            this_node: member.node == *self.node(),
+            this_node,
             other_protocol: self.versions.foreigners.borrow().get(&member.node).map(|(_, other)| other.to_string()),
         }
     }

@@ -32,6 +32,8 @@ pub enum Request {
     CallBack,
     /// For `roam jobs --cluster`.
     Jobs { limit_bytes: usize },
+    /// For `roam nodes`: the class that the tag in its reports stands for.
+    Cpu,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub enum Response {
     Room(Result<Granted, Refusal>, Report),
     CalledBack { by_tcp: bool, is_heard: bool },
     Jobs(Vec<JobRow>),
+    Cpu(Class),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -78,6 +81,10 @@ impl Peers {
 
     pub fn close(&self, node: &NodeId) {
         self.connections.borrow_mut().remove(node);
+    }
+
+    pub fn close_all(&self) {
+        self.connections.borrow_mut().clear();
     }
 
     fn stream_to(&self, node: &NodeId, now: Duration) -> Rc<Mutex<Option<Stream>>> {
@@ -124,6 +131,7 @@ impl Daemon {
                     Response::Room(self.make_room(&node, key, wanted, cpu).await, self.own_report())
                 }
                 Request::Jobs { limit_bytes } => Response::Jobs(self.jobs_for(&node, limit_bytes).await),
+                Request::Cpu => Response::Cpu(self.spec.cpu.class()),
                 Request::CallBack => {
                     let is_heard = self.gossip.members.borrow().is_up(&node);
                     let by_tcp = match self.find_member(&node).await {

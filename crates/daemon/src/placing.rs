@@ -30,6 +30,7 @@ impl Placing {
         let machine = Machine::new(settings)?;
         let seed = u64::from_le_bytes(roam_net::random_bytes());
         let mut node = Node::new(name.clone(), machine.limits, cpu, generation, seed);
+        node.ledger.set_threads_per_core(machine.cores.threads());
         node.ledger.set_drain(draining.then_some(Pressure::Drain));
         Ok(Placing { node: node.into(), machine: machine.into(), stirred: Notify::new() })
     }
@@ -78,6 +79,7 @@ impl Daemon {
             node.ledger.set_load(runner.key, interval, slots);
         }
         node.tick(now, interval, own_load);
+        machine.leave_whole_cores(node.ledger.cores_left());
     }
 
     /// Also before each grant, since a process can fill a gigabyte between two ticks.

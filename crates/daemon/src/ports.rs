@@ -3,12 +3,12 @@
 //! A reload passes the sockets on across its `exec`. For a restart or a crash, systemd keeps copies of them.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use anyhow::{Result, anyhow};
 use rustix::io::{FdFlags, fcntl_setfd, ioctl_fionbio};
-use rustix::net::{SocketType, getsockname, listen, sockopt};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, getsockname, listen, socket_with, sockopt};
 
 use crate::{Settings, systemd, trouble};
 
@@ -72,13 +72,19 @@ impl Ports {
 }
 
 fn bind((kind, address): Port) -> io::Result<OwnedFd> {
-    if kind == SocketType::DGRAM {
-        return Ok(UdpSocket::bind(address)?.into());
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = socket_with(family, kind, SocketFlags::CLOEXEC, None)?;
+    if address.is_ipv6() {
+        // Whatever net.ipv6.bindv6only says.
+        sockopt::set_ipv6_v6only(&socket, false)?;
     }
-    let listener = TcpListener::bind(address)?;
-    // The longest queue that the kernel allows: a connection that finds it full tries again only after a second.
-    listen(&listener, i32::MAX)?;
-    Ok(listener.into())
+    sockopt::set_socket_reuseaddr(&socket, kind == SocketType::STREAM)?;
+    rustix::net::bind(&socket, &address)?;
+    if kind == SocketType::STREAM {
+        // The longest queue that the kernel allows: a connection that finds it full tries again only after a second.
+        listen(&socket, i32::MAX)?;
+    }
+    Ok(socket)
 }
 
 fn listener(socket: &OwnedFd) -> io::Result<tokio::net::TcpListener> {

@@ -1,5 +1,5 @@
 //! The nodes that this one has ever met, kept on disk. Gossip tells a new daemon only of those that are up, and a node
-//! that is off must not pass for a typing mistake.
+//! that is off must not pass for a typing mistake. They also serve as seeds.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -20,19 +20,21 @@ type Roster = BTreeMap<NodeId, SocketAddr>;
 
 impl Daemon {
     pub async fn keep_roster(self: Rc<Self>) {
-        let mut count = 0;
+        let remembered = self.state.on_disk(read).await.unwrap_or_default();
+        self.gossip.remembered.replace(remembered.into_values().collect());
+        let mut saved = Roster::new();
         loop {
             tokio::time::sleep(self.now().clamp(PERIODS.0, PERIODS.1)).await;
             let met: Roster = {
                 let members = self.gossip.members.borrow();
                 members.others().map(|known| (known.member.node.clone(), known.member.address)).collect()
             };
-            if met.len() != count {
-                let new_count = met.len();
-                let add = move |state: &Path| write(&state.join(FILE), &read(state).into_iter().chain(met).collect());
+            if met != saved {
+                let news = met.clone();
+                let add = move |state: &Path| write(&state.join(FILE), &read(state).into_iter().chain(news).collect());
                 // On a full disk the old list stays, and this is tried again.
                 if let Some(Ok(())) = self.state.on_disk(add).await {
-                    count = new_count;
+                    saved = met;
                 }
             }
         }

@@ -16,7 +16,8 @@ fn parse_address(seed: &str) -> Option<SocketAddr> {
 /// May block, to look up a name.
 pub fn resolve(seed: &str) -> Option<SocketAddr> {
     let look_up = || seed.to_socket_addrs().or_else(|_| (seed, roam_net::PORT).to_socket_addrs());
-    parse_address(seed).or_else(|| look_up().ok()?.min_by_key(SocketAddr::is_ipv6))
+    let unfitness = |address: &SocketAddr| (source_towards(*address).is_none(), address.is_ipv6());
+    parse_address(seed).or_else(|| look_up().ok()?.min_by_key(unfitness))
 }
 
 /// The address that packets to `peer` would come from. Nothing is sent.

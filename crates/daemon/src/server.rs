@@ -47,7 +47,7 @@ impl FilteredListener {
     pub async fn accept(&self) -> io::Result<(Source, TcpStream)> {
         let (socket, from) = self.listener.accept().await?;
         self.floods.count(from.ip());
-        Ok((Source::address(from.ip()), socket))
+        Ok((Source::address(from.ip().to_canonical()), socket))
     }
 }
 

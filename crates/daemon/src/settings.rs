@@ -2,7 +2,7 @@
 
 use roam_protocol::local::RecoverySpec;
 use std::io::ErrorKind;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use roam_protocol::cpu::Cpu;
 use serde::Deserialize;
 
+use crate::cores::Cores;
 use crate::machine;
 use crate::owner::{Period, YieldTo};
 use crate::trouble::BadSetting;
@@ -42,7 +43,7 @@ pub struct Settings {
     /// For TCP and UDP [default: 326]
     #[arg(long)]
     pub port: Option<u16>,
-    /// How many processes can compute here at once [default: one for each core]
+    /// How many processes can compute here at once [default: one for each core or hyperthread]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub slots: Option<u32>,
     /// The memory to count on, like 12G. Guests may use all but the reserve [default: the machine's]
@@ -51,7 +52,7 @@ pub struct Settings {
     /// The memory that is kept free for the owner [default: an eighth]
     #[arg(long, value_name = "SIZE")]
     pub reserve: Option<Size>,
-    /// How many cores guests never get [default: 0]
+    /// How many cores guests never get, each with all its hyperthreads [default: 0]
     #[arg(long, value_name = "CORES")]
     pub reserve_cores: Option<u32>,
     /// When guests may come, like "mon-fri 19:00-07:00,sat-sun" [default: always]
@@ -171,8 +172,10 @@ impl Settings {
         self.check_trust()?;
         ensure!(self.port != Some(0), "`port` must be from 1 to 65535");
         ensure!(self.slots != Some(0), "`slots` must be 1 or more; `roam drain` keeps guests away");
-        let (limits, kept) = (machine::limits(self, None), self.reserve_cores.unwrap_or(0));
-        ensure!(kept < limits.slots, "`reserve_cores` leaves guests none of {} cores", limits.slots);
+        let cores = Cores::of_this_process(self);
+        let limits = machine::limits(self, &cores, None);
+        let count = self.slots.unwrap_or(cores.count());
+        ensure!(limits.guest_slots() > 0, "`reserve_cores` leaves guests none of {count} cores");
         ensure!(limits.guest_bytes() > 0, "`reserve` leaves guests none of {} MB", limits.total_bytes >> 20);
         for peer in &self.peers {
             let host =
@@ -227,8 +230,13 @@ impl Settings {
         self.port.unwrap_or(roam_net::PORT)
     }
 
+    /// By default every address of both kinds, or of IPv4 on a kernel without IPv6.
     pub(crate) fn listening_address(&self) -> SocketAddr {
-        SocketAddr::new(self.address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), self.port())
+        let any = || match UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)) {
+            Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(self.address.unwrap_or_else(any), self.port())
     }
 
     pub(crate) fn metrics(&self) -> Option<SocketAddr> {

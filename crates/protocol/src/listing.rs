@@ -184,6 +184,14 @@ pub struct NodeRow {
     pub this_node: bool,
     /// What it spoke when it was last heard, if that is why it counts as down.
     pub other_protocol: Option<String>,
+    /// Its make and level, if it is up and has told.
+    pub cpu: Option<String>,
+    /// Whether it is up, and its CPU can take this home's processes.
+    pub fits: bool,
+    /// The settings of `baseline` at this home with which its CPU could.
+    pub baselines: Vec<String>,
+    /// Of this node only: another machine that has its identity.
+    pub twin: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

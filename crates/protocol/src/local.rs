@@ -157,6 +157,8 @@ pub enum Request {
     Timeline(Option<u64>),
     /// Answered once the guests have gone, wherever they could.
     Vacate,
+    /// Undoes that, and leaves a drain as it is.
+    Resume,
     Kill {
         job: u64,
         signal: i32,

@@ -53,6 +53,29 @@ fn each_fault_of_the_machine_is_named_with_its_remedy() {
 }
 
 #[test]
+fn confinement_is_tried_and_swap_is_advised() {
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    let has = |prelude: &str, verdict: &str, check: &str| {
+        findings(node, prelude, verdict).iter().any(|finding| finding.starts_with(check))
+    };
+    let can_confine = node.command_as(1001, &["roam", "run", "--confine", ".", "true"]).finish().code == 0;
+    assert_eq!(has("", "ok", "confinement"), can_confine);
+
+    // The kernel gives no user namespace to a process that has changed its root.
+    let no_namespaces = "mkdir -p /tmp/root; mount --rbind / /tmp/root; roam() { chroot /tmp/root roam \"$@\"; }";
+    assert!(has(no_namespaces, "warning", "confinement: `roam run --confine` fails here"));
+    node.shell("echo 'confine = [\".\", \"/data\"]' >>/etc/roam/roam.toml").ok();
+    assert_finds(node, no_namespaces, &["`confine` keeps jobs from starting", "take it out"]);
+    assert_finds(node, "", &["/data does not exist"]);
+
+    for (kilobytes, verdict) in [(0, "warning"), (4 << 20, "ok")] {
+        let edit = format!("sed '/^SwapTotal/s/[0-9]* kB/{kilobytes} kB/' /proc/meminfo >/tmp/meminfo");
+        assert!(has(&format!("{edit}; mount --bind /tmp/meminfo /proc/meminfo"), verdict, "swap"));
+    }
+}
+
+#[test]
 fn a_firewall_is_found_from_both_sides() {
     let lab = Lab::with_nodes(2);
     let (open, walled) = (lab.node(0), lab.node(1));

@@ -1,5 +1,7 @@
 //! What an administrator meets: the package, the settings, `roam doctor`, metrics, upgrades and shutdowns.
 
+mod addresses;
+mod desktops;
 mod doctor;
 mod errors;
 mod metrics;

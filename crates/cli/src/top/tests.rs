@@ -25,6 +25,10 @@ fn institute(nodes: usize, jobs: u64) -> Screen {
         free_memory_bytes: 0,
         this_node: number == 0,
         other_protocol: Default::default(),
+        cpu: None,
+        fits: true,
+        baselines: Vec::new(),
+        twin: None,
     };
     let job = |job| {
         let places = (200..240).map(|number| (name(number), 8)).collect();

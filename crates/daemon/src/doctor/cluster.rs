@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::Findings;
 use crate::Settings;
+use crate::cpus::BASELINES;
 use crate::peers::{Request, Response};
 
 /// So many nodes that are up are called on, and as many that are down.
@@ -57,11 +58,33 @@ pub fn certificate(found: &mut Findings, settings: &Settings) -> Option<Identity
 }
 
 pub fn daemon(found: &mut Findings, nodes: &Result<Vec<NodeRow>>) {
+    if let Some((name, twin)) = nodes.iter().flatten().find_map(|row| Some((&row.name, row.twin?))) {
+        found.fail(format!(
+            "the machine at {} is {name} too, as after copying a disk; on one of the two remove node.pem, and join under another name",
+            twin.ip()
+        ));
+    }
     let own = nodes.as_ref().map(|nodes| nodes.iter().find(|row| row.this_node).map(|row| row.state));
     match own {
         Err(error) => found.fail(format!("{error:#}")),
         Ok(Some(NodeState::Draining)) => found.warn("it is draining, and takes no guests; `roam undrain` ends that"),
         Ok(_) => found.ok(format!("it is running, and speaks protocol {}", Protocol::own())),
+    }
+}
+
+pub fn cpus(found: &mut Findings, nodes: &[NodeRow]) {
+    let up: Vec<_> = nodes.iter().filter(|row| !row.this_node && row.state != NodeState::Down).collect();
+    let misfits: Vec<_> = up.iter().copied().filter(|row| !row.fits).collect();
+    let fitting = up.len() - misfits.len();
+    let tally = format!("other nodes that fit this home: {fitting} of {}", up.len());
+    let count = |baseline| up.iter().filter(|row| row.baselines.iter().any(|fit| fit == baseline)).count();
+    // Of equals this takes the last.
+    let best = BASELINES.into_iter().rev().max_by_key(|baseline| count(*baseline)).filter(|best| count(best) > fitting);
+    match best {
+        _ if up.is_empty() => {}
+        _ if misfits.is_empty() => found.ok(tally),
+        Some(best) => found.warn(format!("{tally}; `baseline = \"{best}\"` here would make it {}", count(best))),
+        None => found.warn(format!("{tally}; no plain baseline adds {}, and `roam move` says why", names(&misfits))),
     }
 }
 

@@ -1,10 +1,13 @@
 //! The checks of this machine alone.
 
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use roam_os::cgroup::Cgroup;
+use roam_os::procfs::meminfo;
 use rustix::fs::StatVfsMountFlags;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -17,6 +20,7 @@ use crate::{Settings, owner, systemd, trouble};
 const CACHE_BYTES: u64 = 1 << 30;
 /// About what a small program and its libraries take.
 const PROGRAM_BYTES: u64 = 8 << 20;
+const NOBODY: u32 = 65534;
 
 pub fn kernel(found: &mut Findings) {
     let features = kernel::features();
@@ -87,6 +91,40 @@ fn cache(found: &mut Findings, folder: &Path) {
         found.fail(format!("{name} {fault}, so it cannot hold guests' programs; {remedy}, or set `cache`"));
     } else if free_bytes < CACHE_BYTES {
         found.warn(format!("under 1 GB is free for {name}, so guests may be refused; free some, or set `cache`"));
+    }
+}
+
+pub fn swap(found: &mut Findings) {
+    match meminfo("SwapTotal:") >> 20 {
+        0 => found
+            .warn("there is none, so a job that fills this machine is killed, not slowed; add some if jobs start here"),
+        megabytes => found.ok(format!("there are {megabytes} MB")),
+    }
+}
+
+/// It is tried as an ordinary user, to whom kernels allow less than to root.
+pub fn confinement(found: &mut Findings, settings: &Settings) {
+    for folder in settings.confine.iter().filter(|folder| folder.is_absolute() && !folder.exists()) {
+        found.fail(format!("{} does not exist, so jobs do not start; make it, or change `confine`", folder.display()));
+    }
+    let mut trial = Command::new("/proc/self/exe");
+    if rustix::process::geteuid().is_root() {
+        trial.uid(NOBODY).gid(NOBODY);
+    }
+    let obstacle = match trial.arg("try-confinement").current_dir("/usr").output() {
+        Ok(output) if output.status.success() => return found.or_ok("users can confine their jobs"),
+        Ok(output) => String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("roam: ").to_owned(),
+        Err(error) => return found.warn(format!("it could not be tried: {error}")),
+    };
+    let restriction = std::fs::read_to_string("/proc/sys/kernel/apparmor_restrict_unprivileged_userns");
+    let remedy = match restriction.is_ok_and(|value| value.trim() == "1") && !obstacle.contains("Landlock") {
+        true => "copy /usr/share/roam/apparmor/roam to /etc/apparmor.d and reload AppArmor",
+        false => "use Linux 6.12 or later, with user namespaces for everyone",
+    };
+    if settings.confine.is_empty() {
+        found.warn(format!("`roam run --confine` fails here: {obstacle}; {remedy}"));
+    } else {
+        found.fail(format!("`confine` keeps jobs from starting: {obstacle}; take it out, or {remedy}"));
     }
 }
 

@@ -45,11 +45,14 @@ pub fn examine(config: Option<PathBuf>, nodes: Result<Vec<NodeRow>>) -> Result<V
     machine::kernel(found.about("kernel"));
     machine::cgroups(found.about("cgroups"), &settings);
     machine::disks(found.about("disks"), &settings);
+    machine::swap(found.about("swap"));
+    machine::confinement(found.about("confinement"), &settings);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         machine::owner(found.about("owner"), &settings).await;
         machine::ports(found.about("ports"), &settings, nodes.is_ok()).await;
         let identity = cluster::certificate(found.about("certificate"), &settings);
         cluster::daemon(found.about("daemon"), &nodes);
+        cluster::cpus(found.about("cpus"), nodes.as_deref().unwrap_or_default());
         if let Some(identity) = identity {
             cluster::peers(found.about("peers"), &settings, &identity, &nodes.unwrap_or_default()).await;
         }

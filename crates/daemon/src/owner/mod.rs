@@ -9,7 +9,7 @@ use std::time::Duration;
 pub use hours::Period;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-pub use sessions::{YieldTo, someone_present};
+pub use sessions::{YieldTo, someone_at_a_seat, someone_present};
 
 use crate::Daemon;
 

@@ -33,15 +33,23 @@ pub async fn someone_present(yield_to: YieldTo) -> Result<Option<&'static str>> 
     if yield_to == YieldTo::Load {
         return Ok(None);
     }
-    let listing = match list().await {
-        // loginctl gives up at a session that has just ended.
-        Err(_) => list().await?,
-        Ok(listing) => listing,
-    };
-    Ok(judge(&listing, yield_to, SystemTime::now()))
+    Ok(judge(&list().await?, yield_to, SystemTime::now()))
+}
+
+/// Also at a login screen or a locked one, which have a menu for suspending.
+pub async fn someone_at_a_seat() -> Result<bool> {
+    Ok(list().await?.split("\n\n").any(|session| is_attended(session, SystemTime::now()) == Some(true)))
 }
 
 async fn list() -> Result<String> {
+    match try_to_list().await {
+        // loginctl gives up at a session that has just ended.
+        Err(_) => try_to_list().await,
+        listing => listing,
+    }
+}
+
+async fn try_to_list() -> Result<String> {
     let entries = fs::read_dir(FOLDER).with_context(|| format!("logind is not running: reading {FOLDER}"))?;
     let names = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
     let sessions: Vec<_> = names.filter(|name| !name.contains('.')).collect();
@@ -63,22 +71,31 @@ async fn list() -> Result<String> {
 
 fn judge(listing: &str, yield_to: YieldTo, now: SystemTime) -> Option<&'static str> {
     listing.split("\n\n").find_map(|session| {
-        let get = |name: &str| session.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix('='));
-        if !get("Class")?.starts_with("user") || get("State")? == "closing" {
-            return None;
+        if !property(session, "Class")?.starts_with("user") || property(session, "State")? == "closing" {
+            None
         } else if yield_to == YieldTo::Login {
-            return Some("someone is logged in");
+            Some("someone is logged in")
+        } else {
+            let is_locked = property(session, "LockedHint") == Some("yes") && property(session, "Type") != Some("tty");
+            (is_attended(session, now)? && !is_locked).then_some("someone is at the keyboard")
         }
-        let is_in_use = match get("Type")? {
-            "tty" => {
-                let last_used = SystemTime::UNIX_EPOCH + Duration::from_micros(get("IdleSinceHint")?.parse().ok()?);
-                now < last_used + CONSOLE_IDLE
-            }
-            "x11" | "wayland" | "mir" => get("IdleHint")? == "no" && get("LockedHint")? == "no",
-            _ => false,
-        };
-        (is_in_use && get("Remote")? == "no" && get("State")? == "active").then_some("someone is at the keyboard")
     })
+}
+
+fn is_attended(session: &str, now: SystemTime) -> Option<bool> {
+    let get = |name| property(session, name);
+    let is_in_use = match get("Type")? {
+        "tty" => {
+            now < SystemTime::UNIX_EPOCH + Duration::from_micros(get("IdleSinceHint")?.parse().ok()?) + CONSOLE_IDLE
+        }
+        "x11" | "wayland" | "mir" => get("IdleHint")? == "no",
+        _ => false,
+    };
+    Some(is_in_use && get("Remote")? == "no" && get("State")? == "active")
+}
+
+fn property<'a>(session: &'a str, name: &str) -> Option<&'a str> {
+    session.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix('='))
 }
 
 #[cfg(test)]

@@ -30,7 +30,7 @@ pub(super) const POINT_BYTES: usize = 65;
 
 pub struct Authority {
     /// The identity folder of the node that keeps it.
-    identity: PathBuf,
+    pub(super) identity: PathBuf,
     issuer: Issuer<'static, KeyPair>,
     /// That of the first node's own certificate, which all others follow.
     term: Option<Term>,

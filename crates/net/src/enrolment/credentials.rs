@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use rcgen::KeyPair;
 use serde::{Deserialize, Serialize};
 
-use crate::charter::SignedCharter;
-use crate::identity::{AUTHORITY_FILE, CERTIFICATE_FILE, CHARTER_FILE, KEY_FILE, SEEDS_FILE};
+use crate::charter::{Fingerprint, SignedCharter};
+use crate::identity::{AUTHORITY_FILE, CERTIFICATE_FILE, CHARTER_FILE, KEY_FILE, SEEDS_FILE, read_pem};
 
 pub const PUBLIC: u32 = 0o644;
 pub const SECRET: u32 = 0o600;
@@ -40,6 +40,11 @@ impl Credentials {
 /// Whether `folder` holds a node's identity.
 pub fn is_member(folder: &Path) -> bool {
     folder.join(CERTIFICATE_FILE).exists()
+}
+
+/// What tells the cluster of the identity in `folder` from others.
+pub(super) fn cluster_of(folder: &Path) -> Result<Fingerprint> {
+    Ok(Fingerprint::of(&read_pem(&folder.join(AUTHORITY_FILE))?))
 }
 
 /// The addresses of some members, which the node was given when it joined.

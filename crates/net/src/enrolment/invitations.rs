@@ -1,6 +1,7 @@
 //! The authority's record of the tokens that it has given out. Only its own clock judges their age.
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -9,7 +10,7 @@ use roam_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::authority::{Authority, INVITATIONS, POINT_BYTES, PublicKey};
-use super::credentials::{Credentials, SECRET, flush, write_file};
+use super::credentials::{Credentials, SECRET, cluster_of, flush, write_file};
 use super::joining::Application;
 use super::token::{Secret, Token};
 use crate::link::Tag;
@@ -22,12 +23,16 @@ const ADVICE: &str = "get a new one with `roam invite`";
 struct Invitation {
     digest: [u8; 32],
     expires: SystemTime,
+    /// The machine that used it up.
     used_by: Option<NodeId>,
+    /// How many may use it before the last. Written after the rest, and absent from the records of earlier versions.
+    #[serde(skip)]
+    spare_uses: u32,
 }
 
 impl Authority {
-    /// A token with which one machine can join, by asking this one's daemon at any of `addresses`.
-    pub fn invite(&self, addresses: Vec<String>, life: Duration) -> Result<Token> {
+    /// A token with which so many machines can join, by asking this one's daemon at any of `addresses`.
+    pub fn invite(&self, addresses: Vec<String>, life: Duration, machines: NonZeroU32) -> Result<Token> {
         let _turn = self.take_turn()?;
         for entry in fs::read_dir(self.path(INVITATIONS))?.flatten() {
             if read(&entry.path()).is_ok_and(|old| old.expires.elapsed().is_ok_and(|age| age > MEMORY)) {
@@ -36,8 +41,9 @@ impl Authority {
         }
         let secret = Secret(crate::random_bytes());
         let expires = SystemTime::now().checked_add(life).context("a token cannot last that long")?;
-        self.keep(secret, &Invitation { digest: secret.digest().into(), expires, used_by: None })?;
-        Ok(Token { addresses, inviter: self.own_certificate()?, secret })
+        let spare_uses = machines.get() - 1;
+        self.keep(secret, &Invitation { digest: secret.digest().into(), expires, used_by: None, spare_uses })?;
+        Ok(Token { addresses, inviter: self.own_certificate()?, secret, cluster: Some(cluster_of(&self.identity)?) })
     }
 
     pub(super) fn has_invited(&self, tag: Tag) -> bool {
@@ -58,13 +64,21 @@ impl Authority {
         }
         ensure!(public_key.len() == POINT_BYTES, "the node's key is not of the kind that roam uses");
         self.check_vacancy(node)?;
-        self.keep(*secret, &Invitation { used_by: Some(node.clone()), ..invitation })?;
+        let used = match invitation.spare_uses.checked_sub(1) {
+            Some(spare_uses) => Invitation { spare_uses, ..invitation },
+            None => Invitation { used_by: Some(node.clone()), ..invitation },
+        };
+        self.keep(*secret, &used)?;
         let credentials = self.certify(node, &PublicKey(public_key))?;
         flush(&self.record_of(node)).map(|()| credentials)
     }
 
     fn keep(&self, secret: Secret, invitation: &Invitation) -> Result<()> {
-        Ok(write_file(&self.invitation(secret.tag()), SECRET, &postcard::to_stdvec(invitation)?)?)
+        Ok(write_file(
+            &self.invitation(secret.tag()),
+            SECRET,
+            &postcard::to_stdvec(&(invitation, invitation.spare_uses))?,
+        )?)
     }
 
     fn invitation(&self, tag: Tag) -> PathBuf {
@@ -73,5 +87,7 @@ impl Authority {
 }
 
 fn read(path: &Path) -> Result<Invitation> {
-    Ok(postcard::from_bytes(&fs::read(path)?)?)
+    let bytes = fs::read(path)?;
+    let (invitation, rest) = postcard::take_from_bytes(&bytes)?;
+    Ok(Invitation { spare_uses: postcard::from_bytes(rest).unwrap_or(0), ..invitation })
 }

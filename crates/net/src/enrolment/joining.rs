@@ -23,7 +23,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::authority::{Authority, check_name, new_key};
-use super::credentials::{Credentials, SECRET, check_room, flush, is_member, write_file};
+use super::credentials::{Credentials, SECRET, check_room, cluster_of, flush, is_member, write_file};
 use super::token::{Secret, Token};
 use crate::charter::{self, Fingerprint};
 use crate::frame;
@@ -47,12 +47,18 @@ pub struct Welcome {
     seeds: Vec<SocketAddr>,
 }
 
+/// Whether `folder` has the identity of `node` in the token's cluster. Nobody is asked, so the node may have been revoked.
+pub fn has_joined(token: &Token, node: &NodeId, folder: &Path) -> bool {
+    let is_node = Identity::load(folder).is_ok_and(|identity| identity.node() == node);
+    is_node && cluster_of(folder).is_ok_and(|cluster| token.cluster == Some(cluster))
+}
+
 /// Makes this machine the member `node`, with its identity in `folder`.
 pub async fn join(token: &Token, node: &NodeId, folder: &Path) -> Result<()> {
     check_name(node)?;
     ensure!(
         !is_member(folder),
-        "this machine is in a cluster already; to enrol it anew, first remove {}",
+        "this machine is in a cluster already, but not as {node} of this one; to enrol it anew, first remove {}",
         folder.join(identity::CERTIFICATE_FILE).display()
     );
     check_room(folder)?;

@@ -11,6 +11,6 @@ mod token;
 
 pub use authority::Authority;
 pub use credentials::{is_member, seeds};
-pub use joining::{Application, Welcome, admit, join};
+pub use joining::{Application, Welcome, admit, has_joined, join};
 pub use renewal::{Term, grant_renewal, renew};
 pub use token::Token;

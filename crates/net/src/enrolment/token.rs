@@ -21,6 +21,9 @@ pub struct Token {
     /// The certificate that it must show. Any member's would not do, since a member could then collect tokens.
     pub(super) inviter: Fingerprint,
     pub(super) secret: Secret,
+    /// Written after the rest, and absent from the tokens of earlier versions.
+    #[serde(skip)]
+    pub(super) cluster: Option<Fingerprint>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ impl Secret {
 
 impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
+        let mut bytes = postcard::to_stdvec(&(self, self.cluster)).map_err(|_| fmt::Error)?;
         bytes.extend(checksum(&bytes));
         write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -53,7 +56,8 @@ impl FromStr for Token {
         let parse = || {
             let bytes = URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
             let (body, sum) = bytes.split_last_chunk()?;
-            (checksum(body) == *sum).then(|| postcard::from_bytes(body).ok())?
+            let (token, rest) = postcard::take_from_bytes(body).ok().filter(|_| checksum(body) == *sum)?;
+            Some(Token { cluster: postcard::from_bytes(rest).unwrap_or_default(), ..token })
         };
         let advice = "copy the whole of what `roam invite` printed";
         parse().ok_or_else(|| anyhow::anyhow!("the token is damaged, or is not one of roam's; {advice}"))
@@ -63,4 +67,17 @@ impl FromStr for Token {
 fn checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let hash = blake3::hash(body);
     std::array::from_fn(|at| hash.as_bytes()[at])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_that_names_no_cluster_is_read() {
+        let mut bytes = postcard::to_stdvec(&(["first:326"].as_slice(), [7_u8; 32], [9_u8; 16])).unwrap();
+        bytes.extend(checksum(&bytes));
+        let token: Token = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes)).parse().unwrap();
+        assert!(token.addresses == ["first:326"] && token.secret.0 == [9; 16] && token.cluster.is_none());
+    }
 }

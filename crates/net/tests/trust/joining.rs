@@ -1,6 +1,7 @@
 //! A token proves the cluster to the newcomer as well as the newcomer to the cluster.
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use roam_net::enrolment::{self, Token, is_member};
@@ -16,7 +17,7 @@ impl Door {
     async fn open(cluster: &Cluster) -> (Door, Token) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let addresses = vec![listener.local_addr().unwrap().to_string()];
-        (Door(listener), cluster.authority.invite(addresses, Duration::from_hours(1)).unwrap())
+        (Door(listener), cluster.authority.invite(addresses, Duration::from_hours(1), NonZeroU32::MIN).unwrap())
     }
 
     /// Has `inviter` answer one attempt to join, and returns the newcomer's complaint.

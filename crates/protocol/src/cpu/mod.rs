@@ -171,6 +171,14 @@ impl Class {
         }
     }
 
+    pub fn make(&self) -> &'static str {
+        match self.vendor.map(u32::to_le_bytes).as_flattened() {
+            b"GenuineIntel" => "Intel",
+            b"AuthenticAMD" => "AMD",
+            _ => "other",
+        }
+    }
+
     /// Stands for the class in gossip. Only the node itself works it out, so nodes need not agree on how.
     pub fn tag(&self) -> u32 {
         BuildHasherDefault::<DefaultHasher>::default().hash_one(self) as u32

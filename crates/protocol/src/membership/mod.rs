@@ -82,7 +82,7 @@ impl Members {
         self.others().filter(|record| record.is_up()).map(|record| &record.member)
     }
 
-    /// The nodes that have come up (`true`) or gone down since the last call.
+    /// The nodes that have come up or changed their address (`true`), or gone down, since the last call.
     pub fn take_changes(&mut self) -> Vec<(NodeId, bool)> {
         std::mem::take(&mut self.changes)
     }
@@ -115,7 +115,8 @@ impl Members {
     pub fn heard_from(&mut self, member: &Member) -> Option<Record> {
         let claim = Record { member: member.clone(), standing: Standing::Up };
         self.unanswered.remove(&member.node);
-        let held = self.get(&member.node).filter(|held| held.rank() > claim.rank()).cloned();
+        let is_namesake = |held: &Record| held.rank() == claim.rank() && held.member.address != member.address;
+        let held = self.get(&member.node).filter(|held| held.rank() > claim.rank() || is_namesake(held)).cloned();
         self.merge(claim);
         held
     }
@@ -183,7 +184,8 @@ impl Members {
             Standing::Suspect => self.suspects.insert(node.clone(), self.awake),
             _ => self.suspects.remove(node),
         };
-        if record.is_up() != self.is_up(node) {
+        let has_moved = self.get(node).is_some_and(|held| held.member.address != record.member.address);
+        if record.is_up() != self.is_up(node) || has_moved {
             self.changes.push((node.clone(), record.is_up()));
         }
         self.table.put(record);

@@ -47,6 +47,8 @@ pub(super) struct Capacity {
     users: u64,
     other_load: f32,
     cores_taken: u32,
+    /// Other programs take cores whole, and each of these is a slot.
+    pub threads_per_core: u32,
     swamped_for: Duration,
     trend: Growth,
     /// The same from tick to tick. A virtual machine or a large array can fill the node before there is a trend.
@@ -89,6 +91,7 @@ impl Capacity {
             users,
             other_load,
             cores_taken,
+            threads_per_core: 1,
             swamped_for,
             trend,
             surge,
@@ -129,7 +132,7 @@ impl Capacity {
 
     /// For the node's own jobs and guests together.
     pub fn cores(&self) -> u32 {
-        self.limits.slots.saturating_sub(self.cores_taken)
+        self.limits.slots.saturating_sub(self.cores_taken.saturating_mul(self.threads_per_core))
     }
 
     pub fn is_swamped(&self) -> bool {

@@ -105,6 +105,15 @@ impl Ledger {
         self.settle();
     }
 
+    pub fn set_threads_per_core(&mut self, threads: u32) {
+        self.capacity.threads_per_core = threads;
+    }
+
+    /// By other programs.
+    pub fn cores_left(&self) -> u32 {
+        self.capacity.cores()
+    }
+
     pub(super) fn tick(&mut self, now: Duration, interval: Duration, own_load: f32, workers_cpu: Duration) {
         self.capacity.tick(interval, own_load, workers_cpu);
         self.owner_present_for = self.owner_present_for.map(|time| time + interval);
