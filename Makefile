@@ -19,7 +19,7 @@ JOBS ?= 1
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb check-package faulty test test-quick test-faults check-promises check-large check-recovery check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
+.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -27,6 +27,10 @@ build:
 
 deb: build
 	packaging/build-deb target/debian
+
+rpm: build
+	@scripts/install-missing rpm
+	packaging/build-rpm target/rpm
 
 # The same program with fault points and planted bugs. It shares the compiled libraries of `make build`.
 faulty:
@@ -106,7 +110,7 @@ lint: tools
 	cargo deny --locked check licenses bans sources
 
 packages:
-	@scripts/install-missing build lab test cases suites
+	@scripts/install-missing build lab test cases suites rpm
 
 tools:
 	@scripts/install-missing build tools

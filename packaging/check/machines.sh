@@ -6,11 +6,11 @@ work=$PWD/target/machines
 
 # Takes a few minutes, the first time.
 make_disk() {
-  [[ ! -e $work/disk ]] || return 0
+  [[ ! $work/disk -nt ${BASH_SOURCE[0]} ]] || return 0
   local root=$work/root number
   rm -rf "$work" && mkdir -p "$work"
   debootstrap --variant=minbase \
-    --include=linux-image-cloud-amd64,systemd-sysv,udev,dbus,libpam-systemd,openssh-server,iproute2,procps,man-db,curl \
+    --include=linux-image-cloud-amd64,systemd-sysv,udev,dbus,libpam-systemd,openssh-server,iproute2,procps,man-db,curl,python3,network-manager,needrestart \
     bookworm "$root" >"$work/debootstrap.log"
   ssh-keygen -qt ed25519 -N '' -f "$work/key"
   install -Dm600 "$work/key.pub" "$root/root/.ssh/authorized_keys"
@@ -18,7 +18,7 @@ make_disk() {
     printf '[Match]\nMACAddress=52:54:00:00:00:0%s\n[Network]\nAddress=10.64.0.%s/24\nLinkLocalAddressing=no\n' \
       "$number" "$number" >"$root/etc/systemd/network/$number.network"
   done
-  chroot "$root" sh -c 'systemctl --quiet enable systemd-networkd; useradd -ms /bin/bash ada; rm -f /etc/hostname /etc/resolv.conf'
+  chroot "$root" sh -c 'systemctl --quiet enable systemd-networkd; systemctl --quiet disable NetworkManager; useradd -ms /bin/bash ada; rm -f /etc/hostname /etc/resolv.conf'
   cp "$root"/boot/vmlinuz-* "$work/kernel"
   cp "$root"/boot/initrd.img-* "$work/initrd"
   mkfs.ext4 -qd "$root" "$work/draft" 4G >/dev/null
@@ -60,4 +60,8 @@ on() {
 
 press_a_key() {
   echo "sendkey ret" >"$work/$1.in"
+}
+
+wake() {
+  echo system_wakeup >"$work/$1.in"
 }

@@ -12,7 +12,10 @@ fn the_package_has_the_program_its_unit_manual_and_completions() {
     let folder = tempfile::tempdir().expect("a folder");
     let script = r#"
         "$0" . && dpkg-deb -x roam_*.deb .
-        test -f lib/systemd/system/roam.service -a -f usr/share/zsh/vendor-completions/_roam
+        grep -x ManagedOOMPreference=omit lib/systemd/system/roam.service
+        perl -e 'require "./etc/needrestart/conf.d/roam.conf"; ($unit, $restarts) = %{$nrconf{override_rc}};
+            exit !("roam.service" =~ $unit && $restarts == 0)'
+        test -f lib/systemd/system/roam-sleep.service -a -f usr/share/zsh/vendor-completions/_roam
         zcat usr/share/man/man1/roam-run.1.gz | grep 'shuffle'
         zcat usr/share/man/man5/roam.toml.5.gz | grep 'reserve_cores'
         usr/bin/roam daemon --check --config etc/roam/roam.toml
@@ -22,6 +25,22 @@ fn the_package_has_the_program_its_unit_manual_and_completions() {
     bash.args(["-ec", script]).arg(in_repository("packaging/build-deb")).current_dir(&folder);
     let output = Launch::new(bash).env("ROAM_BIN", roam_binary()).finish().ok();
     assert!(output.ends_with("\ndoctor"), "{output}");
+}
+
+#[test]
+fn the_rpm_has_the_files_of_the_deb() {
+    let folder = tempfile::tempdir().expect("a folder");
+    let script = r#"
+        "$0/build-deb" . >&2 && dpkg-deb -x roam_*.deb deb && "$0/build-rpm" . >&2
+        rpm --root "$PWD/rpm" --dbpath /db --install --nodeps --noscripts roam-*.x86_64.rpm
+        cp -r deb/lib deb/usr && rm -r deb/lib deb/etc/needrestart deb/usr/share/{doc,roam/apparmor} rpm/db rpm/usr/share/doc
+        mv deb/usr/share/zsh/{vendor-completions,site-functions}
+        diff -r deb rpm >&2
+        rpm --query --package --scripts roam-*.rpm | sed -E 's/^[a-z]+ scriptlet.*//' | sh -n
+        rpm --query --package --configfiles roam-*.rpm"#;
+    let mut bash = Command::new("bash");
+    bash.args(["-ec", script]).arg(in_repository("packaging")).current_dir(&folder);
+    assert_eq!(Launch::new(bash).env("ROAM_BIN", roam_binary()).finish().ok(), "/etc/roam/roam.toml");
 }
 
 #[test]
