@@ -3,6 +3,7 @@
 use roam_tests::{Lab, Node, PATIENCE, wait_until};
 
 use crate::enrolment::{assert_can_host, forget_cluster};
+use crate::placement::{spinners, start_spinners};
 
 fn in_switch(lab: &Lab, script: &str) {
     let enter = r#"nsenter --net --target "$(<"$ROAM_LAB/switch.pid")" sh -e"#;
@@ -44,6 +45,14 @@ fn a_node_follows_its_address_and_is_found_there_when_no_seed_is_right() {
     let address = renumber(&lab, 0, 98);
     home.shell(&format!("kill -KILL {daemon}")).ok();
     wait_to_list(host, "n0", &address);
+}
+
+#[test]
+fn work_spreads_to_a_node_at_its_new_address() {
+    let lab = Lab::builder(2).automatic().up();
+    wait_to_list(lab.node(0), "n1", &renumber(&lab, 1, 99));
+    let _job = start_spinners(lab.node(0), 0, 2);
+    wait_until("a guest on n1", PATIENCE, || spinners(lab.node(0), "running") == ["n0", "n1"]);
 }
 
 #[test]
