@@ -50,7 +50,7 @@ macro_rules! programs {
 
 programs! {
     cpu: cpu_identity, floating_point, general_registers, restartable_sequences, segment_bases, vector_registers;
-    memory: bad_pointers, changing_files ["has changed"], libraries, memory_advice,
+    memory: bad_pointers, changing_files ["has changed"], guard_regions ["only a part", "guard regions"], libraries, memory_advice,
         partial_buffers ["only a part", "readv"], private_file_mappings ["past the end", "/dev/zero"], program_break,
         protections, remapping, sparse_memory, stack_growth;
     files: appends, changing_answers, descriptors, directories, file_io, file_locks ["has changed"], hot_calls,

@@ -5,6 +5,7 @@
 
 pub mod cpu_timers;
 pub mod family;
+pub mod guard_regions;
 pub mod interrupted;
 pub mod memory;
 pub mod precopy;

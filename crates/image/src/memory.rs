@@ -63,7 +63,7 @@ pub fn own_pages(thread: &Tracee, image: &Image, regions: &[Region]) -> io::Resu
     let is_blank =
         |mapping: &&Mapping| mapping.backing == Backing::Anonymous && !mapping.traits.contains(&Trait::GrowsDown);
     let blank = image.mappings.iter().filter(is_blank).map(|mapping| mapping.range.clone()).collect();
-    Ok(Memory { blank, ..Memory::new(task.memory()?, ranges) })
+    Ok(Memory { blank, ..Memory::new(task.memory()?, ranges::subtract(&ranges, &image.guard_regions)) })
 }
 
 /// The mappings that can have pages of their own.
@@ -101,6 +101,9 @@ pub fn check(image: &Image) -> io::Result<()> {
     };
     if !image.revision.as_ref().is_none_or(|revision| is_within(&revision.kept) && is_within(&revision.dropped)) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "the image's revision is malformed"));
+    }
+    if !is_within(&image.guard_regions) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the image's guard regions are malformed"));
     }
     match image.threads.first() {
         Some(leader) if leader.tid == image.pid => Ok(()),

@@ -114,6 +114,7 @@ impl Precopy {
                 Err(error) => return Err(error),
             }
         }
+        let guarded = ranges::subtract(&guarded, &image.guard_regions);
         let inherited = image.inheritance.as_ref().map_or(&[][..], |inheritance| &inheritance.ranges);
         // Whatever has just been guarded will pass for sent.
         let due = ranges::intersect(&ranges::union(&pages.ranges, &ranges::subtract(&guarded, inherited)), &private);

@@ -33,6 +33,8 @@ impl Memory for Window<'_> {
                 _ => break,
             }
         }
-        len.min(reached - address)
+        let end = address + len.min(reached - address);
+        let mut doubtful = regions.perhaps_guard_regions(address..end).into_iter().flatten();
+        doubtful.find(|page| self.read(*page, &mut [0]) == 0).unwrap_or(end).saturating_sub(address)
     }
 }

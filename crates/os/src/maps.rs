@@ -5,11 +5,14 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::sync::{LazyLock, OnceLock};
 
-use roam_abi::cpu::{PAGE, words_of};
+use roam_abi::cpu::{PAGE, USER_END, words_of};
 
 use crate::procfs;
 
+pub const MADV_GUARD_INSTALL: u64 = 102;
+pub const MADV_GUARD_REMOVE: u64 = 103;
 const PROCMAP_QUERY: u64 = 0xc068_6611;
 const PAGEMAP_SCAN: u64 = 0xc060_6610;
 
@@ -89,11 +92,12 @@ fn parse_heading(line: &str) -> Option<Region> {
 pub struct Index {
     tid: i32,
     maps: File,
+    pagemap: OnceLock<File>,
 }
 
 impl Index {
     pub fn open(tid: i32) -> io::Result<Self> {
-        Ok(Self { tid, maps: procfs::open(tid, "maps")? })
+        Ok(Self { tid, maps: procfs::open(tid, "maps")?, pagemap: OnceLock::new() })
     }
 
     /// The region that holds `address`, or else the next one above it.
@@ -121,6 +125,18 @@ impl Index {
         self.at_or_after(address).filter(|region| region.range.contains(&address))
     }
 
+    /// The pages of `range` that may be in a guard region, and are if they cannot be read.
+    pub fn perhaps_guard_regions(&self, range: Range<u64>) -> io::Result<impl Iterator<Item = u64>> {
+        if !has_guard_regions() {
+            return Ok(pages_of(Vec::new()));
+        }
+        let pagemap = match self.pagemap.get() {
+            Some(pagemap) => pagemap,
+            None => procfs::open(self.tid, "pagemap").map(|pagemap| self.pagemap.get_or_init(|| pagemap))?,
+        };
+        swapped(pagemap, range.start / PAGE * PAGE..range.end.next_multiple_of(PAGE)).map(pages_of)
+    }
+
     pub fn overlapping(&self, range: Range<u64>) -> impl Iterator<Item = Region> {
         let next = move |from| (from < range.end).then(|| self.at_or_after(from)).flatten();
         std::iter::successors(next(range.start), move |last| next(last.range.end))
@@ -136,6 +152,7 @@ pub(crate) mod kind {
     pub const PRESENT: u64 = 1 << 3;
     pub const SWAPPED: u64 = 1 << 4;
     pub const ZERO: u64 = 1 << 5;
+    pub const GUARD_REGION: u64 = 1 << 8;
 }
 
 /// Asks for the pages that are of `all` these kinds, of `any` of those, and of `none` of the last.
@@ -169,7 +186,52 @@ pub(crate) fn scan(pagemap: &File, range: Range<u64>, query: Query) -> io::Resul
     Ok(runs)
 }
 
+/// Whether this kernel has guard regions.
+pub fn has_guard_regions() -> bool {
+    // SAFETY: the range is empty, so the kernel only checks that it knows the advice.
+    static HAS: LazyLock<bool> =
+        LazyLock::new(|| unsafe { libc::madvise(std::ptr::null_mut(), 0, MADV_GUARD_INSTALL as i32) == 0 });
+    *HAS
+}
+
+/// Those of the process whose `pagemap` and `mem` these are.
+pub fn guard_regions(tid: i32, pagemap: &File, memory: &File) -> io::Result<Vec<Range<u64>>> {
+    if !has_guard_regions() {
+        return Ok(Vec::new());
+    }
+    match scan(pagemap, 0..USER_END, Query { all: kind::GUARD_REGION, any: 0, none: 0, guards: false }) {
+        Err(error) if error.raw_os_error() == Some(libc::EINVAL) => guard_regions_slowly(tid, pagemap, memory),
+        found => found,
+    }
+}
+
+/// For Linux 6.13 and 6.14. They allow them only in anonymous memory, and show them as swapped pages that cannot be read.
+fn guard_regions_slowly(tid: i32, pagemap: &File, memory: &File) -> io::Result<Vec<Range<u64>>> {
+    let mut runs = Vec::new();
+    for region in list(tid)?.into_iter().filter(|region| region.inode == 0 && region.range.end <= USER_END) {
+        let pages = pages_of(swapped(pagemap, region.range)?);
+        pages.filter(|page| memory.read_at(&mut [0], *page).is_err()).for_each(|page| add_page(&mut runs, page));
+    }
+    Ok(runs)
+}
+
+fn swapped(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    scan(pagemap, range, Query { all: kind::SWAPPED, any: 0, none: 0, guards: false })
+}
+
+fn pages_of(runs: Vec<Range<u64>>) -> impl Iterator<Item = u64> {
+    runs.into_iter().flat_map(|run| run.step_by(PAGE as usize))
+}
+
+fn add_page(runs: &mut Vec<Range<u64>>, page: u64) {
+    match runs.last_mut() {
+        Some(run) if run.end == page => run.end += PAGE,
+        _ => runs.push(page..page + PAGE),
+    }
+}
+
 /// The pages in `range` that a fresh mapping would not reproduce: present or swapped, and neither a file's nor zero.
+/// Guard regions pass for swapped.
 pub fn own_pages(pagemap: &File, range: Range<u64>, is_anonymous: bool) -> io::Result<Vec<Range<u64>>> {
     match scan(pagemap, range.clone(), Query::own(is_anonymous)) {
         Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => own_pages_slowly(pagemap, range),
@@ -185,10 +247,7 @@ fn own_pages_slowly(pagemap: &File, range: Range<u64>) -> io::Result<Vec<Range<u
         let pages =
             frames(pagemap, &(start..range.end.min(start + BLOCK)))?.into_iter().zip((start..).step_by(PAGE as usize));
         for (_, page) in pages.filter(|(frame, _)| frame.0 & Frame::EXISTS != 0 && frame.0 & Frame::FILE == 0) {
-            match runs.last_mut() {
-                Some(run) if run.end == page => run.end += PAGE,
-                _ => runs.push(page..page + PAGE),
-            }
+            add_page(&mut runs, page);
         }
     }
     Ok(runs)
@@ -244,5 +303,21 @@ mod tests {
         let (pagemap, range) = (File::open("/proc/self/pagemap").unwrap(), start..start + (512 << 10));
         assert_eq!(own_pages(&pagemap, range.clone(), true).unwrap(), std::slice::from_ref(&range));
         assert_eq!(own_pages_slowly(&pagemap, range.clone()).unwrap(), [range]);
+    }
+
+    #[test]
+    fn both_ways_of_looking_find_a_guard_region() {
+        let (me, room) = (std::process::id() as i32, vec![7u8; 1 << 20].leak());
+        let start = (room.as_ptr() as u64).next_multiple_of(PAGE);
+        // SAFETY: the pages are within `room`, which is never used again.
+        let is_made = unsafe { libc::madvise(start as *mut _, 2 * PAGE as usize, MADV_GUARD_INSTALL as i32) } == 0;
+        assert_eq!(is_made, has_guard_regions());
+        let [pagemap, memory] = ["pagemap", "mem"].map(|name| procfs::open(me, name).unwrap());
+        let made = Vec::from_iter(is_made.then_some(start..start + 2 * PAGE));
+        let among_room = |mut found: Vec<Range<u64>>| Vec::from_iter(found.extract_if(.., |run| run.start == start));
+        assert_eq!(among_room(guard_regions(me, &pagemap, &memory).unwrap()), made);
+        if is_made {
+            assert_eq!(among_room(guard_regions_slowly(me, &pagemap, &memory).unwrap()), made);
+        }
     }
 }

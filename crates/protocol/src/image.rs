@@ -18,6 +18,8 @@ pub struct Image {
     pub pid: Pid,
     /// In order of address.
     pub mappings: Vec<Mapping>,
+    /// The pages that fault whatever their mapping allows.
+    pub guard_regions: Ranges,
     pub inheritance: Option<Inheritance>,
     pub revision: Option<Revision>,
     pub vdso: Vdso,
@@ -170,6 +172,7 @@ pub struct Limits {
     /// Of one allocation.
     pub largest_bytes: u64,
     pub map_count: u64,
+    pub has_guard_regions: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,6 +25,9 @@ int main(int argc, char **argv) {
     fill(heap, SMALL, 2);
     char *sparse = OK(mmap(NULL, 100000 * MB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
     for (long at = 0; at < 1000; at++) sparse[at * 100 * MB] = at | 1;
+    char *guarded = map_anonymous(2 * SMALL), *guard = guarded + SMALL - PAGE;
+    fill(guarded, SMALL, 5), fill(guarded + SMALL, SMALL, 6);
+    bool has_guard = madvise(guard, PAGE, 102 /* MADV_GUARD_INSTALL */) == 0;
     // A mapping that has been moved does not merge with a new one beside it.
     char *large = map_anonymous(PAGE), *elsewhere = map_anonymous(size);
     large[0] = 1;
@@ -51,6 +54,9 @@ int main(int argc, char **argv) {
     OK(mprotect(closed, SMALL, PROT_READ));
     CHECK(is_filled(readable, SMALL, PROT_READ) && is_filled(closed, SMALL, PROT_NONE));
     for (long at = 0; at < 1000; at++) CHECK(sparse[at * 100 * MB] == (char)(at | 1) && sparse[at * 100 * MB + PAGE] == 0);
+    CHECK(is_filled(guarded, SMALL - PAGE, 5) && is_filled(guarded + SMALL, SMALL, 6));
+    if (has_guard) FAILS(write(ends[1], guard, 1), EFAULT);
+    OK(mremap(guarded, 2 * SMALL, 3 * SMALL, MREMAP_MAYMOVE));
     // Neither would hold for a mapping of a file, nor the second for one that is in pieces.
     OK(madvise(rest, MB, MADV_DONTNEED));
     CHECK(is_zero(rest, MB));

@@ -2,13 +2,14 @@
 // hold. At each line of input, and at its end, every page is checked. The MB are ballast, which makes a move take time.
 #include "check.h"
 
-enum { THREADS = 3, ARENAS = 24, MOST_PAGES = 64, WORDS = PAGE / 8 };
+enum { THREADS = 3, ARENAS = 24, MOST_PAGES = 64, WORDS = PAGE / 8, GUARD_INSTALL = 102, GUARD_REMOVE = 103 };
 
 // A page holds its tag in every word. Page n of the file has the tag n + 1.
 typedef struct {
     uint64_t (*pages)[WORDS], tags[MOST_PAGES];
     long count;
     int protection;
+    void *guard; // a guard region of one page, until the next change
     enum { ANONYMOUS, OF_FILE, HEAP, STACK } kind;
 } Arena;
 
@@ -28,8 +29,9 @@ static void note_fresh(Arena *arena, long from, long to) {
 }
 
 static void check(Arena *arena) {
+    if (arena->guard) FAILS(access(arena->guard, F_OK), EFAULT);
     for (long page = 0; page < arena->count; page++)
-        for (int word = 0; word < WORDS; word += WORDS - 1)
+        for (int word = 0; word < WORDS && arena->pages[page] != arena->guard; word += WORDS - 1)
             if (arena->pages[page][word] != arena->tags[page])
                 FAIL("page %p of kind %d holds %lx, not %lx", arena->pages[page], arena->kind, arena->pages[page][word],
                      arena->tags[page]);
@@ -57,7 +59,9 @@ static void change(Arena *arena, uint64_t *seed) {
     bool is_mapped = arena->kind == ANONYMOUS || arena->kind == OF_FILE;
     check(arena);
     if (arena->protection != READ_WRITE) OK(mprotect(arena->pages, arena->count * PAGE, arena->protection = READ_WRITE));
-    switch (next_random(seed) % 12) {
+    if (arena->guard) OK(madvise(arena->guard, PAGE, GUARD_REMOVE));
+    arena->guard = NULL;
+    switch (next_random(seed) % 13) {
     case 0:
         OK(madvise(arena->pages[page], rest * PAGE, MADV_DONTNEED));
         return note_fresh(arena, page, page + rest);
@@ -87,6 +91,10 @@ static void change(Arena *arena, uint64_t *seed) {
     case 9:
         if (rest % 8 == 0) reap(IN_CHILD(check(arena), set_tag(arena, page, 1)));
         return;
+    case 12:
+        if (arena->kind != ANONYMOUS || madvise(arena->pages[page], PAGE, GUARD_INSTALL) != 0) return;
+        arena->guard = arena->pages[page];
+        return note_fresh(arena, page, page + 1);
     default:
         while (rest--) set_tag(arena, page + rest, next_random(seed));
     }

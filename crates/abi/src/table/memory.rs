@@ -26,7 +26,7 @@ const MADVISE: Rule<Entry> = cases! {
         MADV_DOFORK, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTDUMP, MADV_DODUMP, MADV_WIPEONFORK, MADV_KEEPONFORK,
         MADV_COLD, MADV_PAGEOUT, MADV_DONTNEED_LOCKED, MADV_UNMERGEABLE) => BODY,
     is!(2: MADV_POPULATE_READ, MADV_POPULATE_WRITE) => runner(Duty::Populate),
-    is!(2: MADV_GUARD_INSTALL) => pin("hides guard pages inside a mapping"),
+    is!(2: MADV_GUARD_INSTALL, MADV_GUARD_REMOVE) => runner(Duty::Guard),
     else UNKNOWN_REQUEST,
 };
 

@@ -65,6 +65,8 @@ pub enum Duty {
     MapOver,
     /// `mmap` or `madvise` that fills memory. No pause would interrupt it, and it would fail where a file that has changed is covered.
     Populate,
+    /// `madvise` that makes or removes guard regions, which the kernel of home or of the host may lack.
+    Guard,
     Unmap,
     Remap,
     Sync,

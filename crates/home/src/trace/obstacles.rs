@@ -13,13 +13,12 @@ use roam_stub::layout::ZONE;
 
 use super::views::ProcFile;
 
-const MAPPING_FLAGS: [(&str, &str); 7] = [
+const MAPPING_FLAGS: [(&str, &str); 6] = [
     ("io", "it maps a device"),
     ("pf", "it maps a device"),
     ("ht", "it maps reserved huge pages"),
     ("ss", "it has a shadow stack"),
     ("sl", "it has sealed memory"),
-    ("gu", "it has guard regions"),
     ("um", "it handles its own page faults"),
 ];
 

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use roam_abi::cpu::PAGE;
+use roam_image::guard_regions;
 use roam_image::memory::{self, span};
 use roam_image::script::{self, Script};
 use roam_os::disk::DiskFile;
@@ -80,8 +81,13 @@ impl PageFile {
         let can_go = |region: &Region| {
             region.inode == 0 && region.has_own_pages && !STAYING_FLAGS.iter().any(|flag| region.has_flag(flag))
         };
-        for region in memory::regions(body)?.into_iter().filter(can_go) {
-            let movable = region.range.start + PAGE..region.range.end;
+        // Guard regions would go with their mapping, so each stretch between them counts as one of its own.
+        let (regions, guard_regions) = (memory::regions(body)?, guard_regions::of(body)?);
+        let stretches = |region: &Region| ranges::subtract(std::slice::from_ref(&region.range), &guard_regions);
+        for (region, stretch) in
+            regions.iter().filter(|it| can_go(it)).flat_map(|region| std::iter::repeat(region).zip(stretches(region)))
+        {
+            let movable = stretch.start + PAGE..stretch.end;
             let pages = maps::own_pages(&pagemap, movable.clone(), true)?;
             // A chunk is then committed twice for a moment, holes and all.
             let counted = if is_strict && region.has_flag("ac") { std::slice::from_ref(&movable) } else { &pages };

@@ -10,7 +10,7 @@ use roam_abi::table::{self, Duty, Route};
 use roam_image::cpu_timers::{self, Delays};
 use roam_image::memory::{self, overlaps, span};
 use roam_image::script::{self, Script};
-use roam_image::{precopy, process, thread};
+use roam_image::{guard_regions, precopy, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::{self, Region};
 use roam_os::overcommit::Policy;
@@ -124,6 +124,7 @@ impl Process {
         let mut image = Image {
             pid: self.pid,
             mappings,
+            guard_regions: guard_regions::of(&leader)?,
             inheritance: None,
             revision: None,
             vdso,
@@ -132,6 +133,7 @@ impl Process {
             usage,
             last_readings,
         };
+        ensure!(guard_regions::can_travel(&image), "it has guard regions in a mapped file or in locked memory");
         // The leader goes last, so that the process's time includes all that this has cost the other threads.
         for tid in
             self.threads.tids().into_iter().filter(|tid| *tid != image.pid).chain([image.pid]).collect::<Vec<_>>()
@@ -284,6 +286,7 @@ impl Process {
             if is_leader {
                 self.timer_delays = Delays::of(&image.state.cpu_timers);
                 process::restore(&mut script, &image.state);
+                guard_regions::restore(&mut script, image);
             }
             let thread = self.thread(captured.tid)?;
             captured.rseq.inspect(|rseq| thread::register_rseq(&mut script, *rseq));
@@ -418,7 +421,7 @@ pub fn limits(thread: &Tracee) -> io::Result<Limits> {
     let resources = [libc::RLIMIT_STACK, libc::RLIMIT_DATA, libc::RLIMIT_AS];
     let [stack, data, address_space] = procfs::limits(thread.live_tid()?, resources)?.map(|limit| limit.soft);
     let Policy { largest_bytes, map_count, .. } = Policy::read();
-    Ok(Limits { stack, data, address_space, largest_bytes, map_count })
+    Ok(Limits { stack, data, address_space, largest_bytes, map_count, has_guard_regions: maps::has_guard_regions() })
 }
 
 async fn start_serving(thread: &Tracee, slot: &Slot, mut script: Script) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use roam_abi::cpu::PAGE;
 use roam_image::memory::{overlaps, pages, span};
 use roam_image::script::{Script, is_error};
+use roam_os::maps;
 use roam_protocol::Pid;
 use roam_protocol::link::{Outcome, Request};
 use roam_protocol::marshal::Packet;
@@ -168,6 +169,20 @@ impl Body {
         }
         if self.allocations.is_doubtful(new_len.saturating_sub(old_len)) {
             self.allocate(tid).await
+        } else {
+            self.allow(tid)
+        }
+    }
+
+    /// A process has guard regions if its home does, wherever it is.
+    pub async fn on_guard(&mut self, tid: Pid, [address, len, ..]: [u64; 6]) -> anyhow::Result<()> {
+        const MADVISE: u64 = libc::SYS_madvise as u64;
+        if self.allocations.limits.is_some_and(|home| !home.has_guard_regions) {
+            self.answer_here(tid, -i64::from(libc::EINVAL)).await
+        } else if self.is_roams(address, len) || self.maps_files(pages(address, len)) {
+            self.refuse(tid, MADVISE, "is about guard regions in a mapped file")
+        } else if !maps::has_guard_regions() {
+            self.refuse_here(tid, MADVISE, "is about guard regions, and its host's kernel has none")
         } else {
             self.allow(tid)
         }

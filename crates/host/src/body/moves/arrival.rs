@@ -6,8 +6,9 @@ use std::rc::{Rc, Weak};
 use anyhow::{Context, ensure};
 use roam_faults::point;
 use roam_image::script::Script;
-use roam_image::{family, memory, precopy, process, thread};
+use roam_image::{family, guard_regions, memory, precopy, process, thread};
 use roam_net::pages;
+use roam_os::maps;
 use roam_protocol::Epoch;
 use roam_protocol::image::{Backing, FileId, Image, Limits};
 use roam_protocol::link::{News, Plan, Step};
@@ -64,6 +65,7 @@ fn make_way(session: &Session, image: &Image) -> anyhow::Result<()> {
     ensure!(!session.sandbox.is_full(), "the job has as many PIDs there as a host allows");
     let fit = image.threads.iter().all(|thread| roam_image::vectors::fit(&thread.vector_state));
     ensure!(fit, "it uses registers that this CPU lacks");
+    ensure!(image.guard_regions.is_empty() || maps::has_guard_regions(), "it has guard regions, which take Linux 6.13");
     image.threads.iter().for_each(|thread| session.templates.give_up_pid(&session.fetcher, thread.tid));
     Ok(())
 }
@@ -179,6 +181,7 @@ impl Body {
         self.arguments_end = process::ArgumentsEnd::take_from(&mut state);
         self.cpu_timers = Timers::new(std::mem::take(&mut state.cpu_timers));
         process::restore(&mut script, &state);
+        guard_regions::restore(&mut script, image);
         self.allocations = Allocations::watch(&mut script, &limits, &image.state);
         for captured in &image.threads {
             if captured.tid != self.pid {

@@ -8,7 +8,7 @@ use anyhow::Context;
 use roam_faults::point;
 use roam_image::precopy::{self, Precopy};
 use roam_image::script::Script;
-use roam_image::{family, memory, process, thread};
+use roam_image::{family, guard_regions, memory, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::Region;
 use roam_protocol::image::{Backing, Image, Mapping, ProcessState, ThreadImage};
@@ -207,6 +207,7 @@ impl Body {
         let image = Image {
             pid: self.pid,
             mappings,
+            guard_regions: guard_regions::of(&leader)?,
             inheritance: None,
             revision: None,
             vdso: self.vdso.clone(),

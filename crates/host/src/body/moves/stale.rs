@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use roam_abi::filter;
 use roam_image::memory::{overlaps, span};
 use roam_image::script::{Script, is_error};
-use roam_os::maps;
+use roam_os::maps::{self, MADV_GUARD_INSTALL, MADV_GUARD_REMOVE};
 use roam_protocol::Pid;
 use roam_protocol::image::{Image, ThreadImage};
 use roam_protocol::ranges::{self, Ranges};
@@ -18,8 +18,6 @@ use roam_stub::layout::CODE;
 
 use crate::body::Body;
 
-const MADV_GUARD_INSTALL: u64 = 102;
-const MADV_GUARD_REMOVE: u64 = 103;
 pub const REASON: &str = "it maps a file that has changed";
 /// For all of a runner's bodies together. The data of a library is mostly a few pages.
 const MOST_SAVED_BYTES: u64 = 8 << 20;
