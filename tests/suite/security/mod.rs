@@ -2,6 +2,7 @@
 
 mod cache;
 mod confinement;
+mod containers;
 mod daemon;
 mod guests;
 mod keepers;

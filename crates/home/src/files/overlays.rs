@@ -17,7 +17,8 @@ pub async fn shows_file(file: &Mapped, thread: &Tracee, part: Range<u64>, offset
     let (task, start, len) = (thread.task()?, part.start, part.end - part.start);
     let (memory, own) = (task.memory()?, maps::own_pages(&task.pagemap()?, part.clone(), false)?);
     let comparing = file.with_open(move |opened| {
-        let end = opened.metadata()?.len();
+        // Not `metadata`, which asks for the time of birth too. Some builds of libfuse never answer that.
+        let end = rustix::fs::fstat(&opened)?.st_size as u64;
         for range in ranges::subtract(&[part], &own) {
             for address in range.step_by(PAGE as usize) {
                 let (at, [mut seen, mut stored]) = (offset + (address - start), [[0; PAGE as usize]; 2]);

@@ -24,7 +24,7 @@ const MOST_KINDS_OF_RIGHTS: usize = 256;
 #[derive(Clone, PartialEq)]
 pub struct Rights {
     files: FileCredentials,
-    /// Its other IDs, capabilities and security label.
+    /// Its other IDs, capabilities, security label and user namespace.
     rest: String,
     root: Inode,
 }
@@ -149,6 +149,8 @@ fn rights_of(tid: Pid, root: Inode) -> anyhow::Result<Rights> {
     let status = Fields::of(tid.0, "status")?;
     let mut rest: Vec<_> = ["Gid", "CapPrm"].iter().flat_map(|key| status.words(key)).collect();
     let label = procfs::read(tid.0, "attr/current").unwrap_or_default();
-    rest.push(&label);
+    // The owners in an answer are named as in that namespace.
+    let namespace = Task::of(tid.0)?.read_link("ns/user")?.display().to_string();
+    rest.extend([label.as_str(), &namespace]);
     Ok(Rights { files: FileCredentials::of(tid.0)?, rest: rest.join(" "), root })
 }

@@ -1,6 +1,7 @@
 //! What has to be known of a traced thread or process, and done to it, that needs no knowledge of its job.
 
 pub mod call_tracing;
+pub mod containers;
 pub mod control;
 pub mod details;
 pub mod disposition;

@@ -1,7 +1,5 @@
 //! What keeps a process at home: state that a body could not have exactly. Each error completes "it stays because".
 
-use std::fs;
-
 use anyhow::{bail, ensure};
 use roam_image::memory::overlaps;
 use roam_os::maps::{self, Region};
@@ -11,8 +9,11 @@ use roam_protocol::Pid;
 use roam_protocol::local::KeeperSpec;
 use roam_stub::layout::ZONE;
 
+use super::containers;
 use super::views::ProcFile;
 
+const NAMESPACES: [(&str, &str); 4] =
+    [("pid", "PIDs"), ("pid_for_children", "PIDs"), ("time", "clocks"), ("ipc", "System V objects")];
 const MAPPING_FLAGS: [(&str, &str); 6] = [
     ("io", "it maps a device"),
     ("pf", "it maps a device"),
@@ -30,12 +31,12 @@ pub fn at_a_glance(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<()> {
         ZONE_TAKEN
     );
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
-    // A confined job has the last two from its start.
-    let kinds = ["pid", "pid_for_children", "time", "ipc", "user"];
-    for kind in &kinds[..if job.options.is_confined() { 3 } else { 5 }] {
-        let (its, own) = (task.read_link(&format!("ns/{kind}")), fs::read_link(format!("/proc/self/ns/{kind}")));
-        ensure!(its.ok() == own.ok(), "it is in a namespace of its own");
+    for (kind, name) in NAMESPACES {
+        // A confined job has that one from its start.
+        let is_jobs = kind == "ipc" && job.options.is_confined();
+        ensure!(is_jobs || !containers::has_own_namespace(&task, kind), "it is in a namespace of its own for {name}");
     }
+    containers::check(&task, job.options.is_confined())?;
     let timers = Fields::of(pid, "timers")?;
     ensure!(
         !timers.all("ClockID").any(|id| id.starts_with('-') || id == "2" || id == "3"),

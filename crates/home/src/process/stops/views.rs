@@ -21,6 +21,7 @@ use super::cpus::{CALLS_TO_READ, short_path};
 use crate::process::Process;
 use crate::process::serving::mapped_files::maps_for_stores;
 use crate::record::{Legacy, Mail, MoveOrder, Record};
+use crate::trace::containers;
 use crate::trace::views::{self, ProcFile, Read, Unread};
 use crate::trace::{control, signalfd};
 
@@ -301,7 +302,9 @@ impl Process {
             is_reading: file.tid == reader,
             is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
         };
-        let text = view.compose(file.read_for(reader, view)?, sample.as_ref(), &amendment, &ZONE);
+        let text = file.read_for(reader, view)?;
+        let text = if matches!(view, View::Status) { containers::status_as_seen_by(reader, text)? } else { text };
+        let text = view.compose(text, sample.as_ref(), &amendment, &ZONE);
         Ok(match &self.job.cpus {
             Some(cpus) if view == View::Status => cpus.amend_status(file.tid, &text),
             _ => text,
