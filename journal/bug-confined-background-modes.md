@@ -1,5 +1,7 @@
 # A background command of a confined shell is not stopped for setting the modes
 
+**Since mended:** see [cause-relayed-terminal](cause-relayed-terminal.md).
+
 **Open.**
 
 ## How it shows

@@ -1,5 +1,7 @@
 # A confined job's characters with the byte 0x9a are shown as `?`
 
+**Since mended:** see [cause-relayed-terminal](cause-relayed-terminal.md).
+
 **Open.**
 
 ## How it shows

@@ -1,5 +1,7 @@
 # A confined job can ask the terminal emulator a question through a pipe
 
+**Looked at again:** see [cause-relayed-terminal](cause-relayed-terminal.md).
+
 **Open.**
 
 ## How it shows

@@ -1,5 +1,7 @@
 # A link that a confined job has left leads its user's shell outside
 
+**Since mended:** see [cause-planted-links](cause-planted-links.md).
+
 ## How it showed
 A job made `log` a link to `../.profile`. The next `roam run --confine . ./job >log`, as the documents advised, wrote the job's output there. `<input` gave it a key in the same way.
 

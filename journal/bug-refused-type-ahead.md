@@ -1,5 +1,7 @@
 # Lines typed ahead during a confined job are lost where the kernel refuses `TIOCSTI`
 
+**Looked at again:** see [cause-relayed-terminal](cause-relayed-terminal.md).
+
 **Open.** It is what [confined-type-ahead](bug-confined-type-ahead.md) has left.
 
 ## How it shows

@@ -1,5 +1,7 @@
 # The writer of a pipe that a confined job shares cannot open it again
 
+**Looked at again:** see [cause-relayed-terminal](cause-relayed-terminal.md).
+
 ## How it showed
 See [confined-input-pipe](bug-confined-input-pipe.md), whose fix has this cost.
 

@@ -22,7 +22,7 @@ def job(other):
 if len(sys.argv) > 1:
     job(sys.argv[1])
 master, slave = os.openpty()
-status = subprocess.run(["roam", "run", "--confine", ".", "python3", __file__, os.ttyname(slave)]).returncode
+status = subprocess.run(["roam", "run", "--confine", ".", "--any-links", "python3", __file__, os.ttyname(slave)]).returncode
 os.write(slave, b"\0")
 with open(master, "rb", 0) as terminal:
     sys.stdout.buffer.write(b"".join(iter(lambda: terminal.read(1), b"\0")))

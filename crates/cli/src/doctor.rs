@@ -35,5 +35,5 @@ pub fn run(config: Option<PathBuf>, json: bool) -> Result<ExitCode> {
 pub fn try_confinement() -> Result<()> {
     rustix::process::setsid()?;
     let (_keepers_end, ties) = roam_os::confine::ties()?;
-    Ok(roam_os::confine::confine(&[], ties)?)
+    Ok(roam_os::confine::confine(&Default::default(), ties)?)
 }

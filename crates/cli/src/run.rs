@@ -9,6 +9,7 @@ use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
 use roam_daemon::Size;
+use roam_os::confine::Confinement;
 use roam_protocol::NodeId;
 use roam_protocol::local::{COMMAND_LIMIT_CHARS, MOST_CPUS, Reply, Request, RunOptions};
 
@@ -41,6 +42,12 @@ pub struct Run {
     /// Let the job write only in this folder, and read only there and in the system's. Repeatable [default: $ROAM_CONFINE, a list like $PATH]
     #[arg(long, value_name = "FOLDER", conflicts_with = "no_confine")]
     confine: Vec<PathBuf>,
+    /// Let a confined job read this folder too. Repeatable
+    #[arg(long, value_name = "FOLDER", conflicts_with = "no_confine")]
+    read_only: Vec<PathBuf>,
+    /// Let a confined job make links that lead anywhere, though your own commands may then follow them
+    #[arg(long)]
+    any_links: bool,
     /// Do not confine it, whatever your default or this site's is
     #[arg(long)]
     no_confine: bool,
@@ -97,6 +104,7 @@ impl Run {
             relays_pipe: Some(relays_pipe.as_raw_fd()),
             recover,
             confine: self.confinement()?,
+            any_links: self.any_links,
             hosts: self.hosts()?,
             on: self.on.clone().map(NodeId),
             shuffle_ms: self.shuffle,
@@ -115,12 +123,12 @@ impl Run {
             reply = ask_to_run(&command, &mut options)?;
         }
         match reply {
-            Reply::Seized { shows_baseline } => {
-                let confine = options.confine.unwrap_or_default();
+            Reply::Seized { read_only, shows_baseline } => {
+                let confine = self.confinement_to(options.confine.unwrap_or_default(), read_only)?;
                 for (name, at_start) in self.wanted_defaults() {
                     program.envs(env::var_os(name).map(|value| (at_start, value)));
                 }
-                let what = if confine.is_empty() { "entering the job" } else { "confining the job" };
+                let what = if confine.writable.is_empty() { "entering the job" } else { "confining the job" };
                 roam_home::enter_job(shows_baseline, cpus.is_some(), &confine, ties).context(what)
             }
             // Under `hidepid` only the daemon can tell.
@@ -129,10 +137,18 @@ impl Run {
         }
     }
 
+    fn confinement_to(&self, writable: Vec<PathBuf>, mut read_only: Vec<PathBuf>) -> Result<Confinement> {
+        ensure!(!writable.is_empty() || self.read_only.is_empty(), "--read-only is for a job with --confine");
+        read_only.retain(|folder| !writable.is_empty() && expand(folder).exists());
+        read_only.extend_from_slice(&self.read_only);
+        read_only.iter().try_for_each(|given| refuse_links(&expand(given), &writable))?;
+        Ok(Confinement { read_only: resolve(&read_only)?, writable, any_links: self.any_links })
+    }
+
     /// A command inside a job has that job's confinement and hosts, so it must not ask for others.
     fn stay_in_job(&self) -> Result<()> {
         ensure!(
-            self.confine.is_empty() && self.hosts.is_empty(),
+            self.confine.is_empty() && self.read_only.is_empty() && self.hosts.is_empty(),
             "inside a job, --confine and --hosts cannot be changed"
         );
         for (name, at_start) in self.wanted_defaults() {
@@ -179,8 +195,7 @@ fn ask_to_run(command: &str, options: &mut RunOptions) -> Result<Reply> {
 /// Canonical paths, each before those below it.
 fn resolve(folders: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let resolve = |folder: &PathBuf| {
-        let at_home = folder.strip_prefix("~").ok().zip(env::home_dir()).map(|(rest, home)| home.join(rest));
-        let given = at_home.unwrap_or_else(|| folder.clone());
+        let given = expand(folder);
         let path = given.canonicalize();
         let path = path.with_context(|| format!("cannot confine the job to {}", folder.display()))?;
         ensure!(
@@ -194,6 +209,11 @@ fn resolve(folders: &[PathBuf]) -> Result<Vec<PathBuf>> {
     folders.sort();
     given.iter().try_for_each(|given| refuse_links(given, &folders))?;
     Ok(folders)
+}
+
+fn expand(folder: &Path) -> PathBuf {
+    let at_home = folder.strip_prefix("~").ok().zip(env::home_dir()).map(|(rest, home)| home.join(rest));
+    at_home.unwrap_or_else(|| folder.into())
 }
 
 /// An earlier job may have put a link in the place of a folder within its own, to be given more the next time.

@@ -159,9 +159,10 @@ impl Daemon {
             Some(node) => drop(self.find_member(node).await?),
             None => {}
         }
-        self.start_job(caller, claim, command, options, hosts)
-            .await
-            .map(|()| Reply::Seized { shows_baseline: self.spec.shown.faults })
+        self.start_job(caller, claim, command, options, hosts).await.map(|()| Reply::Seized {
+            read_only: self.settings.read_only.clone(),
+            shows_baseline: self.spec.shown.faults,
+        })
     }
 
     /// `None` stands for all. A name that the user gives must be known, but the settings may name a node that is yet to come.

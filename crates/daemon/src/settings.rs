@@ -86,6 +86,9 @@ pub struct Settings {
     /// Confine this home's jobs to these folders, unless they say otherwise. `.` is a job's own, and `~` its user's home
     #[arg(long, value_name = "FOLDER")]
     pub confine: Vec<PathBuf>,
+    /// A folder that all confined jobs may read, if it exists, like /cvmfs. Repeatable
+    #[arg(long, value_name = "FOLDER")]
+    pub read_only: Vec<PathBuf>,
     /// The nodes or groups that this home's jobs use, unless they say otherwise [default: all]
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     pub hosts: Vec<String>,
@@ -156,6 +159,7 @@ impl Settings {
             recover: self.recover || file.recover,
             image_seconds: self.image_seconds.or(file.image_seconds),
             confine: if self.confine.is_empty() { file.confine } else { self.confine },
+            read_only: if self.read_only.is_empty() { file.read_only } else { self.read_only },
             hosts: if self.hosts.is_empty() { file.hosts } else { self.hosts },
             groups: if self.groups.is_empty() { file.groups } else { self.groups },
             root_jobs: self.root_jobs.or(file.root_jobs),
@@ -190,11 +194,12 @@ impl Settings {
 
     /// Whether jobs can be held to `confine`, `hosts` and `groups`. A folder or a node may be yet to come.
     fn check_trust(&self) -> Result<()> {
-        for folder in &self.confine {
+        let confine = self.confine.iter().map(|folder| ("confine", folder));
+        for (key, folder) in confine.chain(self.read_only.iter().map(|folder| ("read_only", folder))) {
             let found = folder.canonicalize().ok().filter(|_| folder.is_absolute());
             let is_folder = found.is_none_or(|path| path.is_dir() && path.parent().is_some());
             let is_named = folder.to_str().is_some_and(|name| !name.is_empty());
-            ensure!(is_named && is_folder, "`confine` needs folders other than /, not {folder:?}");
+            ensure!(is_named && is_folder, "`{key}` needs folders other than /, not {folder:?}");
         }
         let is_name = |name: &str| !name.is_empty() && !name.contains([',', ' ']);
         for host in &self.hosts {

@@ -71,6 +71,8 @@ pub struct Job {
     pub store: OnceCell<Arc<Store>>,
     /// Set if it is confined, once it has been seized.
     pub descriptor_relays: OnceCell<Relays>,
+    /// Whether the keeper makes its links, as it does for a confined job.
+    pub makes_links: Cell<bool>,
     pub balancer: Balancer,
     pub reports: Reports,
     pub broadcast: Broadcast,
@@ -107,6 +109,7 @@ impl Job {
             has_spread: Cell::new(false),
             shares_descriptors: Cell::new(false),
             servers: Servers::default(),
+            makes_links: Cell::new(spec.options.is_confined() && !spec.options.any_links),
             cpus: spec.options.cpus.map(ShownCpus::new),
             mailboxes: Mailboxes::default(),
             duplicates: Duplicates::default(),

@@ -44,12 +44,12 @@ mod process;
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
 use roam_net::local::{Line, keeper_line};
+use roam_os::confine::Confinement;
 use roam_protocol::local::{FromKeeper, KeeperSpec};
 
 use crate::job::Job;
@@ -125,12 +125,12 @@ async fn tell_of_seen_losses(job: Rc<Job>) {
 }
 
 /// To be called by `roam run` once it is seized: shows the keeper the few calls that it has to know of.
-pub fn enter_job(shows_baseline: bool, shows_cpus: bool, confined_to: &[PathBuf], ties: OwnedFd) -> io::Result<()> {
+pub fn enter_job(shows_baseline: bool, shows_cpus: bool, confinement: &Confinement, ties: OwnedFd) -> io::Result<()> {
     if shows_cpus {
         roam_os::seccomp::wear(&roam_abi::filter::cpu_count())?;
     }
-    if !confined_to.is_empty() {
-        roam_os::confine::confine(confined_to, ties)?;
+    if !confinement.writable.is_empty() {
+        roam_os::confine::confine(confinement, ties)?;
         roam_os::seccomp::wear(&roam_abi::filter::confined())?;
     }
     if trace::fuse::is_mounted_writable(std::process::id() as i32) {

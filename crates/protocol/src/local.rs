@@ -33,6 +33,8 @@ pub struct RunOptions {
     pub recover: Option<bool>,
     /// The folders to which it is confined, if there are any. `None` leaves it to the site.
     pub confine: Option<Vec<PathBuf>>,
+    /// A confined job may make links that lead anywhere.
+    pub any_links: bool,
     /// Names of nodes and groups, or `all`. With none, it is left to the site.
     pub hosts: Vec<String>,
     /// The caller's descriptor for a socket whose other end the relays of a confined job hold open until they have caught up with its end.
@@ -172,6 +174,8 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Seized {
+        /// The folders that the site lets every confined job read.
+        read_only: Vec<PathBuf>,
         shows_baseline: bool,
     },
     /// The site confines jobs to these folders by default. The sender of `Run` is to prepare for that, and ask again.

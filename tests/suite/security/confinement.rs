@@ -163,7 +163,7 @@ fn a_link_that_a_job_has_left_gives_the_next_job_no_file() {
     let home = lab.node(0);
     let _outsider = set_up(home);
     let links = "ln -s ../.profile log && ln -s /dev/stdout own && mkdir in && ln -s ../../.ssh/key in/put";
-    as_ada(home, &format!("roam run --confine . sh -c '{links}'")).ok();
+    as_ada(home, &format!("roam run --confine . --any-links sh -c '{links}'")).ok();
     for (command, complaint) in [
         ("roam run --confine . echo evil >log", "work/log"),
         ("roam run --confine . cat <in/put", "work/in/put"),
@@ -175,7 +175,11 @@ fn a_link_that_a_job_has_left_gives_the_next_job_no_file() {
     let outside = "chmod 700 in; roam run --confine . echo fine >../log; cat ../log ../.profile";
     assert_eq!(as_ada(home, outside).ok(), "fine");
 
-    as_ada(home, "roam run --confine . sh -c 'rm in/put; ln -s ../.ssh data; ln -s in inner' && ln -s work ../w").ok();
+    as_ada(
+        home,
+        "roam run --confine . --any-links sh -c 'rm in/put; ln -s ../.ssh data; ln -s in inner' && ln -s work ../w",
+    )
+    .ok();
     for command in [
         "roam run --confine . echo evil >data/config",
         "roam run --confine . cat <data/key",
@@ -187,6 +191,70 @@ fn a_link_that_a_job_has_left_gives_the_next_job_no_file() {
     let above = as_ada(home, "ln -s .. up; roam run --confine up cat ../.ssh/key; s=$?; rm up; exit $s");
     assert!(above.code == 125 && above.stderr.contains("work/up"), "{above:?}");
     as_ada(home, "cd ../w && roam run --confine ~/w --confine inner true >../log").ok();
+}
+
+#[test]
+fn a_confined_job_makes_only_links_that_cannot_lead_its_user_astray() {
+    const HARMLESS: &str = r#"
+        python3 -m venv --without-pip env && env/bin/python -c 'import sys; print(sys.prefix)'
+        mkdir lib other && echo one >lib/a.so.1 && echo two >lib/a.so.2
+        ln -s a.so.1 lib/a.so && ln -sf a.so.2 lib/a.so && mv lib/a.so lib/../lib/b.so
+        tar cf lib.tar lib && tar xf lib.tar -C other && cat other/lib/b.so
+        mv lib/b.so lib/a.so.2 other && cat other/b.so
+        ln -s ../etc/passwd /tmp/own && mv /tmp/own /tmp/renamed && test -s /tmp/renamed
+        ln -s a.so.1 other/b.so 2>&1 || find . -type l -printf '%p %l\n' | sort"#;
+    const HARMFUL: &str = r#"
+        for target in ../.profile /home/ada/.profile $PWD/data data ./data/ data/key . /usr /etc/roam/../../home/ada/.ssh/key \
+            /usr/..$PWD/escape.py /proc/self/environ /dev/stdout /proc/self/cwd/escape.py /home/hidden; do
+            ln -s $target log || ln -s $target /tmp/own && mv /tmp/own log
+            test -L log && echo made $target
+            rm -f log /tmp/own
+        done
+        mv data log || ln -P data log || ln -s x /usr/log || ln -s x ../log || ln -s x /proc/self/root/home/ada/log || echo refused"#;
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    home.write("ada/harmless", HARMLESS);
+    home.write("ada/harmful", HARMFUL);
+    home.write("hidden", "no confined job can read this");
+    let make = |launcher: &str| as_ada(home, &format!("rm -rf env lib* other; {launcher} sh -e <../harmless")).ok();
+    let native = make("");
+    assert!(native.contains("two\ntwo") && native.contains("./env/lib64 lib"), "{native}");
+    as_ada(home, "ln -s ../.ssh data").ok();
+    for job in ["roam run --confine .", "roam run --confine . --on n1"] {
+        assert_eq!(make(job).replace("./data ../.ssh\n", ""), native);
+        assert_eq!(as_ada(home, &format!("{job} sh <../harmful")).ok(), "refused");
+    }
+    assert!(home.last_travel().calls_forwarded > 0);
+    let told = as_ada(home, "ROAM_QUIET=0 script -qec 'roam run --confine . ln -s .. up' /dev/null; test ! -L up").ok();
+    assert!(told.contains("add --any-links"), "{told}");
+    let in_tmp = "mkdir /tmp/work && cd /tmp/work && roam run --confine . sh -c 'ln -s a b; ln -s ../a c'; ls";
+    assert_eq!(as_ada(home, in_tmp).ok(), "b");
+}
+
+#[test]
+fn a_confined_job_can_be_given_folders_to_read() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    as_ada(home, "mkdir ../software inputs && cp /bin/cat ../software && echo data >inputs/one && ln -s ../.ssh up")
+        .ok();
+    let script = "sh -c '../software/cat inputs/one; touch ../software/new || chmod 700 ../software || rm inputs/one || touch out'";
+    let flags = "--read-only ../software --read-only inputs";
+    assert_eq!(as_ada(home, &format!("roam run --confine . {flags} --on n1 {script} && rm out")).ok(), "data");
+    assert!(home.last_travel().calls_forwarded > 0);
+    assert_eq!(as_ada(home, "roam run --confine . ../software/cat inputs/one").code, 127);
+    for (options, complaint) in [
+        ("--read-only inputs", "for a job with --confine"),
+        ("--confine . --read-only missing", "missing"),
+        ("--confine . --read-only up", "work/up"),
+    ] {
+        let outcome = as_ada(home, &format!("roam run {options} true"));
+        assert!(outcome.code == 125 && outcome.stderr.contains(complaint), "{outcome:?}");
+    }
+    set(home, r#"read_only = ["/home/ada/software", "/missing"]"#);
+    assert_eq!(as_ada(home, &format!("roam run --confine . --read-only inputs {script} && rm out")).ok(), "data");
+    as_ada(home, "roam run touch ../software/a && roam run --confine . --confine ../software touch ../software/b").ok();
 }
 
 #[test]

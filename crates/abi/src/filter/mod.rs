@@ -219,7 +219,8 @@ pub fn confined() -> Vec<Instruction> {
     // In a namespace of its own it could mount its cgroup, and freeze or kill what else of its user's is there.
     let unless_cgroups = Decision::when(has!(0: CLONE_NEWCGROUP), refuse.clone(), ALLOW);
     // The keeper answers these for the job's terminal.
-    let foreground = Decision::when(is!(1: libc::TIOCGPGRP, libc::TIOCSPGRP), TRACE, ALLOW);
+    let modes = Decision::when(transfers::SETS_MODES, TRACE, ALLOW);
+    let foreground = Decision::when(is!(1: libc::TIOCGPGRP, libc::TIOCSPGRP), TRACE, modes);
     compile(refuse.clone(), |nr| match nr {
         _ if nr == __NR_ioctl => {
             Decision::when(is!(1: libc::TIOCSTI, libc::TIOCLINUX), refuse.clone(), foreground.clone())
@@ -229,6 +230,8 @@ pub fn confined() -> Vec<Instruction> {
         }
         _ if nr == __NR_clone => Decision::when(has!(0: CLONE_UNTRACED), untraced.clone(), unless_cgroups.clone()),
         _ if nr == __NR_unshare => unless_cgroups.clone(),
+        // The keeper makes and renames those links that are harmless.
+        _ if [__NR_symlink, __NR_symlinkat, __NR_rename, __NR_renameat, __NR_renameat2].contains(&nr) => TRACE,
         // A filter cannot read its flags. Libraries fall back to `clone`.
         _ if nr == __NR_clone3 => Decision::Verdict(libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32),
         _ if [__NR_add_key, __NR_keyctl, __NR_request_key].contains(&nr) => refuse.clone(),

@@ -27,7 +27,7 @@ pub enum Transfers {
     All,
 }
 
-const SETS_MODES: Test =
+pub(super) const SETS_MODES: Test =
     is!(1: libc::TCSETS, libc::TCSETSW, libc::TCSETSF, libc::TCSETS2, libc::TCSETSW2, libc::TCSETSF2);
 /// `getrandom` looks out for signals only in longer requests.
 const WHOLE_RANDOM_BYTES: u64 = 256;

@@ -50,7 +50,7 @@ pub struct Files {
     pub watches: Watches,
     pub sources: Sources,
     pub stores: Stores,
-    servers: FileServers,
+    pub servers: FileServers,
     known: RefCell<HashMap<Version, Rc<Known>>>,
     invented: RefCell<HashMap<FileId, Arc<Blob>>>,
     /// What is in memory: the invented files, and the snapshots, which their families keep.

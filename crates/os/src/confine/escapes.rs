@@ -18,6 +18,8 @@ pub const TERMINATOR: &[u8] = b"\x1b\\";
 const INTRODUCERS: [u8; 6] = [0x90, 0x98, 0x9b, 0x9d, 0x9e, 0x9f];
 /// And this one is a whole question.
 const IDENTIFY: u8 = 0x9a;
+/// It has an emulator take the bytes of a character together, if it does not already.
+const SELECT_UTF8: &[u8] = b"\x1b%G";
 /// Enough for two colours and every attribute.
 const LONGEST_SEQUENCE_BYTES: usize = 256;
 /// The last bytes of the control sequences that move the cursor, erase, insert, scroll, and set tabs, colours and margins.
@@ -30,19 +32,10 @@ const OTHER_SCREEN: u16 = 1049;
 const INPUT_MODES: [u16; 7] = [1, KEYPAD, 1000, 1002, 1003, 1006, 2004];
 const KEYPAD: u16 = 66;
 
-/// Whether the emulator takes the bytes of a character together. If not, some of them are controls.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Encoding {
-    #[default]
-    Utf8,
-    /// The locale says so, but the terminal does not. Or it is Linux's console, which a change of fonts takes out of UTF-8.
-    Doubtful,
-    Bytes,
-}
-
 #[derive(Default)]
 pub struct Escapes {
-    encoding: Encoding,
+    /// The emulator may take each byte for a character, and so some bytes of UTF-8 for controls.
+    may_take_bytes: bool,
     /// The start of a sequence or of a character.
     pending: Vec<u8>,
     /// Within a title, a link, a picture or the like, none of which is passed on.
@@ -63,26 +56,10 @@ pub struct Filtered {
     pub answers: Vec<u8>,
 }
 
-impl Encoding {
-    /// `is_utf8` is what the terminal's modes say. The rest is in the user's environment.
-    pub fn of_user(is_utf8: bool) -> Self {
-        let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-        let locale = ["LC_ALL", "LC_CTYPE", "LANG"].into_iter().find_map(variable).unwrap_or_default();
-        Self::of(is_utf8, &variable("TERM").unwrap_or_default(), &locale)
-    }
-
-    fn of(is_utf8: bool, kind: &str, locale: &str) -> Self {
-        match is_utf8 {
-            true if !kind.starts_with("linux") => Self::Utf8,
-            false if !locale.to_lowercase().replace('-', "").contains("utf8") => Self::Bytes,
-            _ => Self::Doubtful,
-        }
-    }
-}
-
 impl Escapes {
-    pub fn new(encoding: Encoding) -> Self {
-        Self { encoding, ..Self::default() }
+    /// `is_utf8` is what the terminal's modes say, and `kind` is `$TERM`. A change of fonts takes Linux's console out of UTF-8.
+    pub fn new(is_utf8: bool, kind: &str) -> Self {
+        Self { may_take_bytes: !is_utf8 || kind.starts_with("linux"), ..Self::default() }
     }
 
     pub fn filter(&mut self, output: &[u8], size: Winsize, is_in_front: bool) -> Filtered {
@@ -132,12 +109,12 @@ impl Escapes {
             Ok(character) => {
                 character.chars().for_each(|character| self.cursor.print(character));
                 let bytes = std::mem::take(&mut self.pending);
-                if self.encoding == Encoding::Bytes && bytes.contains(&IDENTIFY) {
-                    return self.filtered.text.push(b'?');
+                if self.may_take_bytes && bytes.contains(&IDENTIFY) {
+                    self.filtered.text.extend(SELECT_UTF8);
                 }
                 self.filtered.text.extend(&bytes);
                 // No later byte of a character can complete a sequence.
-                if self.encoding != Encoding::Utf8 && bytes.iter().any(|byte| INTRODUCERS.contains(byte)) {
+                if self.may_take_bytes && bytes.iter().any(|byte| INTRODUCERS.contains(byte)) {
                     self.filtered.text.extend(TERMINATOR);
                 }
             }
@@ -299,14 +276,14 @@ mod tests {
 
     #[test]
     fn no_character_starts_a_sequence_on_the_linux_console() {
-        let text = Escapes::new(Encoding::of(true, "linux", "C.UTF-8")).filter("\x0eÛ6n".as_bytes(), SIZE, true).text;
+        let text = Escapes::new(true, "linux").filter("\x0eÛ6n".as_bytes(), SIZE, true).text;
         assert_eq!(text, "\x0eÛ\x1b\\6n".as_bytes());
     }
 
     #[test]
     fn no_character_asks_an_emulator_that_takes_bytes() {
-        let text = Escapes::new(Encoding::of(false, "xterm", "C")).filter("é⛔cÐ$qÚ".as_bytes(), SIZE, true).text;
-        assert_eq!(text, "é⛔\x1b\\cÐ\x1b\\$q?".as_bytes());
+        let text = Escapes::new(false, "xterm").filter("é⛔cÐ$qÚ".as_bytes(), SIZE, true).text;
+        assert_eq!(text, "é⛔\x1b\\cÐ\x1b\\$q\x1b%GÚ".as_bytes());
     }
 
     #[test]

@@ -20,6 +20,16 @@ use crate::procfs::{self, Fields, Stat};
 
 const F_GETOWN_EX: i32 = 16;
 
+/// What becomes of a call that only the foreground may make.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Turn {
+    Allowed,
+    /// Its group has been sent SIGTTOU.
+    Signalled,
+    /// No shell could continue its group.
+    Refused,
+}
+
 pub struct Foreground {
     /// Its owner is the group in which the job began. Unlike a number, that never comes to mean a later group.
     first_group: UnixDatagram,
@@ -75,6 +85,20 @@ impl Foreground {
         })
     }
 
+    /// As the kernel would on the controlling terminal, for a member of `group` that neither blocks nor ignores SIGTTOU.
+    pub fn turn_of(&self, terminal: BorrowedFd, group: i32) -> Turn {
+        // In a pipeline, a shell is refused the foreground for the commands that should have it.
+        if group <= 1 || tcgetpgrp(terminal).is_ok_and(|front| front.as_raw_pid() == group) || self.is_shared() {
+            return Turn::Allowed;
+        }
+        let is_jobs = Pid::from_raw(group) == self.first_group() || self.is_jobs_own(group);
+        if !is_jobs || is_orphaned(group) {
+            return Turn::Refused;
+        }
+        send_signal(-group, libc::SIGTTOU);
+        Turn::Signalled
+    }
+
     /// After a stop, the user's shell gives the terminal to the group that it knows.
     pub fn follow(&self, terminal: BorrowedFd) {
         if self.has_chosen
@@ -125,6 +149,13 @@ impl Foreground {
 
 fn own_stat() -> io::Result<Stat> {
     Stat::of_thread(std::process::id() as i32)
+}
+
+fn is_orphaned(group: i32) -> bool {
+    let has_shell = |member: &Stat| {
+        Stat::of_thread(member.parent()).is_ok_and(|it| it.group() != group && it.session() == member.session())
+    };
+    !processes().any(|(pid, it)| it.group() == group && is_alive(pid) && has_shell(&it))
 }
 
 fn is_alive(pid: i32) -> bool {

@@ -9,6 +9,7 @@ mod descriptors;
 mod escapes;
 mod foreground;
 mod landlock;
+pub mod links;
 mod pipe;
 mod relay;
 mod screen;
@@ -31,6 +32,7 @@ use rustix::mount::{
 use rustix::process::{getegid, geteuid, pivot_root};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, UnshareFlags};
 
+pub use self::foreground::Turn;
 pub use self::pipe::{seal as seal_pipe, shared_inputs as shared_input_pipes};
 pub use self::relay::{Relays, ties};
 
@@ -50,6 +52,15 @@ const LINKS: [(&str, &str); 5] = [
 const STAGE: &str = "/tmp";
 const NO_WORKING_FOLDER: &str = "the working folder is not within the confinement";
 
+/// What a job is given besides the system's folders. All paths are canonical.
+#[derive(Default)]
+pub struct Confinement {
+    pub writable: Vec<PathBuf>,
+    pub read_only: Vec<PathBuf>,
+    /// It may make even those links that could lead its user astray: see [`links`].
+    pub any_links: bool,
+}
+
 /// A copy of a part of the present tree, and the path that it is to have in the new one.
 struct Part {
     path: PathBuf,
@@ -57,19 +68,21 @@ struct Part {
     is_folder: bool,
 }
 
-/// For a process with one thread. `folders` are canonical paths, to which it may go on writing. The keeper has the other
-/// end of `ties`, as [`Relays`], and has sealed the [`shared_input_pipes`].
-pub fn confine(folders: &[PathBuf], ties: OwnedFd) -> io::Result<()> {
+/// For a process with one thread. The keeper has the other end of `ties`, as [`Relays`], and has sealed the
+/// [`shared_input_pipes`].
+pub fn confine(Confinement { writable, read_only, any_links }: &Confinement, ties: OwnedFd) -> io::Result<()> {
+    // Each comes after those above it. One that is in both lists is writable.
+    let folders = &Vec::from_iter(writable.iter().chain(read_only).cloned().collect::<BTreeSet<_>>());
     let inherited = descriptors::list()?;
     let named_pipes = pipe::named_inputs(&inherited);
-    let rules = landlock::Rules::new(!named_pipes.is_empty());
+    let rules = landlock::Rules::new(!named_pipes.is_empty(), !any_links);
     let rules = rules.map_err(step("it needs Landlock's scopes, which came with Linux 6.12"))?;
     let (working_folder, resolver) = (std::env::current_dir()?, fs::canonicalize("/etc/resolv.conf").ok());
     if is_in_own_folder(&working_folder, folders) {
         return Err(io::Error::other(NO_WORKING_FOLDER));
     }
     let secrets = if geteuid().is_root() { closed_to_others(Path::new("/etc"))? } else { Vec::new() };
-    descriptors::refuse_links(&inherited, folders)?;
+    descriptors::refuse_links(&inherited, writable)?;
     let terminals = descriptors::relay_terminals(&inherited, &ties).map_err(step("making a terminal of its own"))?;
     enter_namespaces().map_err(step("making a user namespace"))?;
     descriptors::protect_inputs(&inherited, |path| crate::task::reopen(Part::copy(path, false)?.tree, OFlags::RDONLY))?;
@@ -88,7 +101,9 @@ pub fn confine(folders: &[PathBuf], ties: OwnedFd) -> io::Result<()> {
         let cover = if path.is_dir() { Part::empty_folder() } else { Part::copy("/dev/null", false) };
         parts.push(Part { path, ..cover? });
     }
-    parts.extend(folders.iter().map(|folder| Part::copy(folder, true)).collect::<io::Result<Vec<_>>>()?);
+    for folder in folders {
+        parts.push(Part::copy(folder, writable.contains(folder))?);
+    }
     // The real `/dev/tty` would open the user's terminal. Under the second name, `ttyname` finds the job's own.
     let controlling = terminals.controlling.unwrap_or("/dev/tty".into());
     for (path, terminal) in [("/dev/tty", Some(controlling)), ("/dev/console", terminals.input)] {
@@ -98,6 +113,7 @@ pub fn confine(folders: &[PathBuf], ties: OwnedFd) -> io::Result<()> {
     }
     build_root(&parts, &links, folders).map_err(step("making a root of its own"))?;
     std::env::set_current_dir(&working_folder).map_err(step(NO_WORKING_FOLDER))?;
+    links::private_folders(writable).into_iter().try_for_each(|own| rules.allow_links(own))?;
 
     let no_root = CapabilitiesSecureBits::NO_ROOT | CapabilitiesSecureBits::NO_ROOT_LOCKED;
     thread::set_capabilities_secure_bits(no_root)?;

@@ -16,6 +16,7 @@ use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Mutex;
 
+use super::foreground::{Foreground, Turn};
 use crate::inherit::{HeldSignals, OneThread};
 use crate::procfs::Stat;
 use crate::task::{borrow_descriptor, cached_status};
@@ -42,6 +43,10 @@ pub struct Relays {
 
 type Message = [u64; 3];
 
+/// What the keeper asks about a process group.
+const CHOOSE_FOREGROUND: u64 = 0;
+const TURN_OF: u64 = 1;
+
 /// The keeper's end, and that of the relays.
 pub fn ties() -> io::Result<(OwnedFd, OwnedFd)> {
     Ok(net::socketpair(net::AddressFamily::UNIX, net::SocketType::SEQPACKET, net::SocketFlags::CLOEXEC, None)?)
@@ -66,11 +71,13 @@ fn receive(line: impl AsFd) -> rustix::io::Result<Message> {
 
 impl Tie {
     /// Answers a request of the keeper's, if there is one.
-    pub(super) fn answer(&self, choose_foreground: impl FnOnce(i32) -> rustix::io::Result<()>) {
-        if let Ok([number, group, _]) = receive(&self.line) {
-            let errno = choose_foreground(group as i32).map_or_else(Errno::raw_os_error, |()| 0);
-            let _ = send(&self.line, [number, errno as u64, 0]);
-        }
+    pub(super) fn answer(&self, foreground: &mut Foreground, terminal: BorrowedFd) {
+        let Ok([number, group, request]) = receive(&self.line) else { return };
+        let answer = match request {
+            TURN_OF => foreground.turn_of(terminal, group as i32) as i32,
+            _ => foreground.choose(terminal, group as i32).map_or_else(Errno::raw_os_error, |()| 0),
+        };
+        let _ = send(&self.line, [number, answer as u64, 0]);
     }
 }
 
@@ -95,10 +102,20 @@ impl Relays {
 
     /// Has the relay call `tcsetpgrp`. Returns 0 or an error's number.
     pub async fn choose_foreground(&self, group: i32) -> i32 {
+        self.ask(CHOOSE_FOREGROUND, group).await.map_or(libc::EIO, i32::from)
+    }
+
+    /// Has the relay judge a call of that group's. Once it has gone or stopped answering, no modes reach the user's terminal.
+    pub async fn turn_of(&self, group: i32) -> Turn {
+        let answer = self.ask(TURN_OF, group).await;
+        [Turn::Signalled, Turn::Refused].into_iter().find(|turn| answer == Some(*turn as u8)).unwrap_or(Turn::Allowed)
+    }
+
+    async fn ask(&self, request: u64, group: i32) -> Option<u8> {
         let exchange = async {
             let mut asked = self.asked.lock().await;
             *asked += 1;
-            send(&self.line, [*asked, group as u64, 0])?;
+            send(&self.line, [*asked, group as u64, request])?;
             loop {
                 let reply = self.line.async_io(tokio::io::Interest::READABLE, |line| Ok(receive(line)?)).await?;
                 if reply[0] == *asked {
@@ -106,7 +123,7 @@ impl Relays {
                 }
             }
         };
-        tokio::time::timeout(PATIENCE, exchange).await.ok().and_then(Result::ok).map_or(libc::EIO, i32::from)
+        tokio::time::timeout(PATIENCE, exchange).await.ok()?.ok()
     }
 
     pub fn wait(&self) -> io::Result<()> {

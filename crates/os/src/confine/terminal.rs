@@ -15,7 +15,7 @@ use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_lock};
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::termios::{QueueSelector, Winsize, tcflush, tcgetwinsize, tcsetwinsize};
 
-use super::escapes::{Encoding, Escapes, Filtered};
+use super::escapes::{Escapes, Filtered};
 use super::foreground::{self, Foreground};
 use super::relay::{self, Alarm, Tie, wait};
 use super::screen::Screen;
@@ -119,7 +119,7 @@ pub fn relay(terminal: BorrowedFd, numbers: &[i32], ties: &OwnedFd) -> io::Resul
         modes_lock,
         foreground,
         readers_seen: Instant::now(),
-        escapes: Escapes::new(Encoding::of_user(modes.is_utf8())),
+        escapes: Escapes::new(modes.is_utf8(), &std::env::var("TERM").unwrap_or_default()),
         screen: Screen::default(),
         size,
         input_since: None,
@@ -187,7 +187,7 @@ impl Relay<'_> {
             } else if events.iter().all(PollFlags::is_empty) {
                 self.restore_extproc()?;
             } else if is_asked {
-                tie.answer(|group| self.foreground.choose(self.outer.as_fd(), group));
+                tie.answer(&mut self.foreground, self.outer.as_fd());
                 is_asked = !events[5].contains(PollFlags::HUP);
             }
             self.pass_input()?;

@@ -148,6 +148,12 @@ impl CatchUp {
         }
     }
 
+    /// For a thread that is entering a call, and has a signal to take. `result` may ask the kernel to make the call again.
+    pub fn skip(&mut self, thread: &Tracee, registers: Registers, result: i64) -> io::Result<()> {
+        self.skipped = Some(Box::new((Pid(thread.tid()), Registers { rax: result as u64, ..registers })));
+        thread.set_registers(registers.outside_call())
+    }
+
     /// For a thread that is leaving a call.
     pub fn finish_skipped(&mut self, thread: &Tracee) -> io::Result<()> {
         self.skipped.take_if(|call| call.0.0 == thread.tid()).map_or(Ok(()), |call| thread.set_registers(call.1))
@@ -359,8 +365,7 @@ impl Process {
         // A call is skipped only for a signal that the thread will take, and is not made while more are to come.
         let is_due = self.send_next_signal()?;
         if let Some(result) = result.or(self.catch_up.is_under_way().then_some(-ERESTARTNOINTR)).filter(|_| is_due) {
-            tracee.set_registers(registers.outside_call())?;
-            self.catch_up.skipped = Some(Box::new((tid, Registers { rax: result as u64, ..registers })));
+            self.catch_up.skip(&tracee, registers, result)?;
         }
         Ok(())
     }

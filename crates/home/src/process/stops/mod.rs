@@ -10,6 +10,7 @@ mod cpus;
 pub mod filters;
 mod foreground;
 mod leak_checks;
+mod links;
 mod parking;
 pub mod reaping;
 pub mod recipients;
@@ -258,6 +259,7 @@ impl Process {
             self.note_for_filters(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
             self.answer_for_terminal(tid, registers).await?;
+            Box::pin(self.answer_for_link(tid, registers)).await?;
             self.watch_open(tid, nr, &args).await?;
             self.before_timing(nr, &args).await;
             self.translate_deadline(tid, registers).await?;

@@ -1,0 +1,176 @@
+//! A link in a job's folders is followed by its user's shell, with all of his rights: `>log` would empty whatever it leads to.
+//! So Landlock lets the job neither make nor rename one there, and its keeper does that for it where no harm can come of it.
+//!
+//! Two kinds of link are harmless, and stay so whatever the job renames later:
+//! - One to a name in the same folder, unless that is a harmful link. It gives nothing that renaming its target would not.
+//! - One to a file that the job can read anyway, and that its user can neither change nor replace, such as `/usr/bin/python3`.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
+use rustix::fs::{self, Access, AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, ResolveFlags};
+use rustix::io::Errno;
+
+use crate::credentials::is_jobs_user;
+use crate::task::{Task, cached_status};
+
+/// The kernel follows no more links than this.
+const LONGEST_CHAIN: usize = 40;
+
+/// Those of the job's own folders in which it makes links itself, since nobody else sees them. But Landlock's rule for one would
+/// hold for a folder of the user's below it too.
+pub fn private_folders(writable: &[PathBuf]) -> Vec<&'static str> {
+    let is_private = |own: &&str| !writable.iter().any(|it| it.starts_with(own) || Path::new(own).starts_with(it));
+    super::OWN_FOLDERS.into_iter().filter(is_private).collect()
+}
+
+/// A path as one of the job's threads means it. It is followed only below that thread's root.
+pub struct Name {
+    root: File,
+    /// The folder from which a relative path starts, and where that should be.
+    start: Option<(File, PathBuf)>,
+    path: PathBuf,
+}
+
+/// A name in an open folder.
+pub struct Entry {
+    folder: OwnedFd,
+    name: OsString,
+}
+
+/// What the keeper does about a call.
+pub enum Verdict {
+    Make {
+        target: PathBuf,
+        link: Entry,
+    },
+    Rename {
+        from: Entry,
+        to: Entry,
+    },
+    /// In another folder its target would be another. Programs then make the link anew, as between file systems.
+    OtherFolder,
+    Harmful,
+}
+
+impl Name {
+    /// `folder` is a descriptor of the thread's, or `AT_FDCWD`. This waits for no file server.
+    pub fn new(task: &Task, folder: i32, path: PathBuf) -> io::Result<Self> {
+        let link = if folder == libc::AT_FDCWD { "cwd".to_owned() } else { format!("fd/{folder}") };
+        let start = if path.is_relative() { Some((task.follow(&link)?, task.read_link(&link)?)) } else { None };
+        Ok(Self { root: task.follow("root")?, start, path })
+    }
+
+    /// That of the file system on which the path starts.
+    pub fn device(&self) -> io::Result<u64> {
+        Ok(identity(self.start.as_ref().map_or(&self.root, |(folder, _)| folder))?.0)
+    }
+
+    /// Judges a link of this name. An error leaves the call to the kernel.
+    pub fn judge_link(self, target: PathBuf, private: &[&str]) -> io::Result<Verdict> {
+        let link = self.find(private)?;
+        if fs::statat(&link.folder, &link.name, AtFlags::SYMLINK_NOFOLLOW).err() != Some(Errno::NOENT) {
+            return Err(Errno::EXIST.into());
+        }
+        Ok(if self.is_harmless(&link, target.clone()) { Verdict::Make { target, link } } else { Verdict::Harmful })
+    }
+
+    /// Fails unless this names a link.
+    pub fn judge_rename(self, to: Self, private: &[&str]) -> io::Result<Verdict> {
+        let from = self.find(private)?;
+        let (target, to) = (read_link(&from.folder, &from.name)?, to.find(&[])?);
+        Ok(match self.is_harmless(&from, target) {
+            true if identity(&from.folder)? == identity(&to.folder)? => Verdict::Rename { from, to },
+            true => Verdict::OtherFolder,
+            false => Verdict::Harmful,
+        })
+    }
+
+    /// Fails within the `private` folders.
+    fn find(&self, private: &[&str]) -> io::Result<Entry> {
+        let name = self.path.as_os_str().as_bytes().rsplit(|byte| *byte == b'/').next().map(OsStr::from_bytes);
+        let name = name.filter(|name| self.path.file_name() == Some(name)).ok_or(Errno::INVAL)?;
+        let mut folder = self.path.parent().ok_or(Errno::INVAL)?.to_owned();
+        if let Some((start, path)) = &self.start {
+            if identity(self.open(path)?)? != identity(start)? {
+                return Err(Errno::STALE.into());
+            }
+            folder = path.join(folder);
+        }
+        let (folder, device) =
+            (self.open(&folder)?, |folder: &OwnedFd| identity(folder).ok().map(|(device, _)| device));
+        if private.iter().any(|own| self.open(own.as_ref()).is_ok_and(|own| device(&own) == device(&folder))) {
+            return Err(Errno::XDEV.into());
+        }
+        Ok(Entry { folder, name: name.into() })
+    }
+
+    fn open(&self, path: &Path) -> io::Result<OwnedFd> {
+        open(&self.root, path, ResolveFlags::IN_ROOT)
+    }
+
+    fn is_harmless(&self, link: &Entry, mut target: PathBuf) -> bool {
+        for _ in 0..LONGEST_CHAIN {
+            let steps: Vec<_> = target.components().filter(|step| *step != Component::CurDir).collect();
+            target = match steps[..] {
+                [Component::Normal(neighbour)] => match read_link(&link.folder, neighbour) {
+                    Ok(next) => next,
+                    Err(error) => return error == Errno::INVAL || error == Errno::NOENT,
+                },
+                [Component::RootDir, ..] => return self.is_fixed_file(&target).unwrap_or(false),
+                _ => return false,
+            };
+        }
+        false
+    }
+
+    /// The user's shell follows the path from the machine's root, as the keeper does here.
+    fn is_fixed_file(&self, path: &Path) -> io::Result<bool> {
+        let file = open(CWD, path, ResolveFlags::empty())?;
+        let is_plain = FileType::from_raw_mode(fs::fstat(&file)?.st_mode) == FileType::RegularFile
+            && fs::fstatfs(&file)?.f_type != fs::PROC_SUPER_MAGIC;
+        let is_fixed = |step: &Path| {
+            fs::stat(step).is_ok_and(|status| !is_jobs_user(status.st_uid))
+                && matches!(
+                    fs::accessat(CWD, step, Access::WRITE_OK, AtFlags::EACCESS),
+                    Err(Errno::ACCESS | Errno::ROFS)
+                )
+        };
+        Ok(is_plain && identity(&file)? == identity(self.open(path)?)? && path.ancestors().all(is_fixed))
+    }
+}
+
+impl Verdict {
+    /// `flags` are those of a rename. An exchange would move a link that has not been judged.
+    pub fn carry_out(&self, flags: u32) -> io::Result<()> {
+        Ok(match self {
+            Self::Make { target, link } => fs::symlinkat(target, &link.folder, &link.name),
+            Self::Rename { from, to } if flags & !libc::RENAME_NOREPLACE == 0 => {
+                fs::renameat_with(&from.folder, &from.name, &to.folder, &to.name, RenameFlags::from_bits_retain(flags))
+            }
+            Self::OtherFolder => Err(Errno::XDEV),
+            _ => Err(Errno::ACCESS),
+        }?)
+    }
+}
+
+/// A link under `/proc` would lead to something of the keeper's.
+fn open(from: impl AsFd, path: &Path, how: ResolveFlags) -> io::Result<OwnedFd> {
+    let open =
+        || fs::openat2(&from, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty(), how | ResolveFlags::NO_MAGICLINKS);
+    // The kernel gives up at `..` if anything on the machine is renamed meanwhile.
+    let mut tries = std::iter::repeat_with(open).take(LONGEST_CHAIN);
+    Ok(tries.find(|outcome| !matches!(outcome, Err(Errno::AGAIN))).unwrap_or(Err(Errno::AGAIN))?)
+}
+
+fn read_link(folder: impl AsFd, name: &OsStr) -> rustix::io::Result<PathBuf> {
+    Ok(OsStr::from_bytes(fs::readlinkat(folder, name, Vec::new())?.as_bytes()).into())
+}
+
+fn identity(file: impl AsFd) -> io::Result<(u64, u64)> {
+    cached_status(file, "").map(|status| (fs::makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
+}

@@ -1,0 +1,31 @@
+# A confined job's links are followed with its user's rights
+
+## The problem
+A confined job made `log` a link to `../.profile`, and the user's next `>log` emptied that file before `roam run` started. No check at the start can come in time, so the link must never exist. [Earlier attempts](bug-planted-link.md) found no rule that held.
+
+## The options
+| way | verdict |
+|---|---|
+| refuse all links by Landlock's `MAKE_SYM`, with a flag to allow them | sound, and it also refuses renaming the user's own links. But `venv`, and every build of a shared library, would need the flag, and so would lose the protection |
+| allow targets without `..` | not sound. If the user has a link `data` to `~/results`, the job makes `log` lead to `data/table`. Checking the target as the link is made does not help, since folders can be renamed into its way later |
+| the same, after a search of the folders for the user's links | a search at each start is slow on NFS, and a later one can be dodged by renaming |
+| `MAKE_SYM`, and the keeper makes two kinds of link for the job | **chosen** |
+
+**A link to a name in the same folder** gives nothing that a rename would not. Under `MAKE_SYM` no link can enter or leave a folder, so that name can only become a file, a real folder, or another link that the keeper has judged.
+**A link to a fixed file**, such as `/usr/bin/python3`, must be one that the job can already read, and the user must be able to change nothing on its path. Root can change everything, so root's `venv` needs the flag.
+
+The keeper makes the link from its own copy of the arguments, in a folder that it has opened below the job's root. So a second thread, a filter of the job's own or `io_uring` gains nothing: whatever the keeper does not answer meets Landlock.
+
+`ln -sf` makes a link under another name and renames it, so the keeper also renames harmless links within a folder. Between folders the source could be swapped after the look, so that gives EXDEV, and `mv` makes the link anew.
+
+## Tests
+`tests/cases/planted-link`; `a_confined_job_makes_only_links...` in `security::confinement`, which compares `venv`, `ln -sf`, `mv` and `tar` with their native results, and tries fourteen harmful targets, at home and away.
+`a_link_that_a_job_has_left...` and the case `steered-notice` need a job that plants a harmful link. They now pass `--any-links`, and check what they did before.
+
+## Cost beside 6ea925e
+- Links such as `../lib/a` or `sub/a` need `--any-links`. So do `npm`, and a `venv` of a Python that the user owns.
+- Each `symlink` and `rename` of a confined job stops for the keeper.
+- Landlock lets a process with rules for files mount nothing. Containers could not start in a confined job before either, as its `/proc` is read-only.
+
+## What is left
+A job can rename a folder in which its user has left a link that leads outside. The link keeps its own name. And if the user later makes such a link under a name to which a link of the job's leads, that one leads outside too.
