@@ -61,7 +61,7 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         Reply::Events(events) => events.iter().try_for_each(|event| line(out, event)),
         Reply::Seized { .. }
         | Reply::Confine(_)
-        | Reply::InJob
+        | Reply::InJob(_)
         | Reply::Done
         | Reply::Overview(_)
         | Reply::Timeline(_) => Ok(()),
@@ -89,7 +89,7 @@ fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         }
         Reply::Seized { .. }
         | Reply::Confine(_)
-        | Reply::InJob
+        | Reply::InJob(_)
         | Reply::Done
         | Reply::Overview(_)
         | Reply::Timeline(_) => Ok(()),

@@ -85,8 +85,11 @@ impl Run {
 
     fn enter_job(&self, program: &mut Command) -> Result<()> {
         // The daemon would say the same, but a job must go on while there is none.
-        if roam_daemon::is_in_job(std::process::id() as i32) {
-            return self.stay_in_job();
+        if roam_daemon::keeper_of(std::process::id() as i32).is_some() {
+            return self.stay_in_job(|| match ask_to_run("", &mut RunOptions::default())? {
+                Reply::InJob(options) => Ok(options),
+                _ => Ok(None),
+            });
         }
         let cpus = match self.cpus {
             Some(Cpus::All) => Some(listings::slots()?.clamp(1, MOST_CPUS)),
@@ -132,7 +135,7 @@ impl Run {
                 roam_home::enter_job(shows_baseline, cpus.is_some(), &confine, ties).context(what)
             }
             // Under `hidepid` only the daemon can tell.
-            Reply::InJob => self.stay_in_job(),
+            Reply::InJob(options) => self.stay_in_job(|| Ok(options)),
             _ => bail!("the daemon did not start a job"),
         }
     }
@@ -145,8 +148,8 @@ impl Run {
         Ok(Confinement { read_only: resolve(&read_only)?, writable, any_links: self.any_links })
     }
 
-    /// A command inside a job has that job's confinement and hosts, so it must not ask for others.
-    fn stay_in_job(&self) -> Result<()> {
+    /// A command inside a job has that job's options, so it must not ask for others.
+    fn stay_in_job(&self, ask_daemon: impl FnOnce() -> Result<Option<Box<RunOptions>>>) -> Result<()> {
         ensure!(
             self.confine.is_empty() && self.read_only.is_empty() && self.hosts.is_empty(),
             "inside a job, --confine and --hosts cannot be changed"
@@ -158,7 +161,30 @@ impl Run {
                 "inside a job, ${name} cannot be changed; set it for the outer `roam run`, or unset it here"
             );
         }
-        Ok(())
+        let Some(flag) = self.unmet_by(&RunOptions::default()) else { return Ok(()) };
+        let job = ask_daemon().and_then(|options| options.context("the daemon does not know the job"));
+        let job = job.with_context(|| format!("cannot tell whether the enclosing job has {flag}"))?;
+        self.unmet_by(&job).map_or(Ok(()), |flag| {
+            bail!("inside a job, {flag} cannot be changed; give it to the outer `roam run`, or leave it out here")
+        })
+    }
+
+    /// A flag whose promise a job with these options would not keep.
+    fn unmet_by(&self, job: &RunOptions) -> Option<&str> {
+        let has_cpus = match self.cpus {
+            Some(Cpus::Count(count)) => job.cpus == Some(count),
+            Some(Cpus::All) => job.cpus.is_some(),
+            None => true,
+        };
+        let flags = [
+            ("--recover", !self.recover || job.recover == Some(true)),
+            ("--max-cores", self.max_cores.is_none_or(|most| job.max_cores.is_some_and(|cores| cores <= most))),
+            ("--memory", self.memory <= job.memory_bytes),
+            ("--cpus", has_cpus),
+            ("--on", self.on.is_none() || self.on.clone().map(NodeId) == job.on),
+            ("--shuffle", self.shuffle.is_none() || self.shuffle == job.shuffle_ms),
+        ];
+        flags.into_iter().find_map(|(flag, is_kept)| (!is_kept).then_some(flag))
     }
 
     /// The user's defaults that the flags do not turn off.

@@ -141,8 +141,8 @@ impl Daemon {
         if caller.pid == 0 {
             return Err("the daemon cannot see this process; run it in the daemon's PID namespace".into());
         }
-        if spawn::is_in_job(caller.pid) {
-            return Ok(Reply::InJob);
+        if let Some(keeper) = spawn::keeper_of(caller.pid) {
+            return Ok(Reply::InJob(self.keepers.borrow().options_of(keeper).map(Box::new)));
         }
         if caller.uid == 0 && self.settings.root_jobs == Some(false) {
             return Err("a job of root's would give root here to each of its hosts. Run it as a user, or set `root_jobs = true`".into());

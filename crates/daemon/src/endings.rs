@@ -54,7 +54,7 @@ impl Daemon {
         if let Err(unknown) = self.find_job(job) {
             return send_reply(writer, Err(unknown)).await;
         }
-        let is_inside = spawn::is_in_job(caller.pid)
+        let is_inside = spawn::keeper_of(caller.pid).is_some()
             && matches!(self.ask_job(job, Question::Why(Pid(caller.pid))).await, Some(Answer::Why(_)));
         if is_inside {
             return send_reply(writer, Err(format!("this command is part of job {job}, so it would wait for ever")))

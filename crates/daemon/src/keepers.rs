@@ -42,6 +42,7 @@ struct Start {
 }
 
 struct Keeper {
+    pid: i32,
     spec: Rc<KeeperSpec>,
     outbox: mpsc::Sender<ToKeeper>,
     questions: HashMap<u64, oneshot::Sender<Answer>>,
@@ -64,6 +65,12 @@ impl Keepers {
 
     pub fn specs(&self) -> Vec<Rc<KeeperSpec>> {
         self.connected.values().map(|keeper| keeper.spec.clone()).collect()
+    }
+
+    /// Those of the job whose keeper has this PID, with the site's choice of recovery.
+    pub fn options_of(&self, pid: i32) -> Option<RunOptions> {
+        let spec = &self.connected.values().find(|keeper| keeper.pid == pid)?.spec;
+        Some(RunOptions { recover: Some(spec.recovery.is_some()), ..spec.options.clone() })
     }
 
     /// Notes that a listing waits for this keeper, and says since when any has in vain.
@@ -162,6 +169,7 @@ impl Daemon {
     pub async fn serve_keeper(
         self: Rc<Self>,
         spec: KeeperSpec,
+        pid: i32,
         mut reader: Reader,
         mut writer: Writer,
     ) -> io::Result<()> {
@@ -172,7 +180,8 @@ impl Daemon {
         let _claim = inherited.unwrap_or_else(|| Rc::new(self.quotas.charge(spec.key.uid(), Resource::Job)));
         let (outbox, mut unsent) = mpsc::channel(OUTBOX_LIMIT);
         let (row, questions) = (JobRow { processes: 1, ..spec.first_row() }, HashMap::new());
-        let keeper = Keeper { spec: spec.clone(), outbox: outbox.clone(), questions, silent_since: None, row, counted };
+        let keeper =
+            Keeper { pid, spec: spec.clone(), outbox: outbox.clone(), questions, silent_since: None, row, counted };
         self.history.borrow_mut().hear_from(spec.job);
         self.keepers.borrow_mut().connected.insert(spec.key, keeper);
 

@@ -60,7 +60,7 @@ use roam_net::version::Protocol;
 use roam_protocol::NodeId;
 use roam_protocol::local::NodeSpec;
 pub use settings::{DEFAULT_SOCKET, Settings};
-pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, is_in_job};
+pub use spawn::{KEEPER_NAME, RUNNER_NAME, SPEC_VARIABLE, keeper_of};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{LocalSet, spawn_local};
 pub use trouble::{BadSetting, explain};
@@ -150,6 +150,7 @@ async fn serve(settings: Settings, inherited: Vec<OwnedFd>) -> Result<()> {
     let daemon = Rc::new(Daemon {
         spec: NodeSpec {
             node: node.clone(),
+            life: u64::from_le_bytes(roam_net::random_bytes()),
             daemon_socket: settings.socket(),
             identity: settings.identity(),
             cpu,

@@ -123,7 +123,7 @@ impl Daemon {
                 self.serve_command(caller, request, claim, reader, writer).await
             }
             _ if caller.uid != 0 => Err(io::ErrorKind::PermissionDenied.into()),
-            Hello::Keeper(spec) => self.serve_keeper(*spec, reader, writer).await,
+            Hello::Keeper(spec) => self.serve_keeper(*spec, caller.pid, reader, writer).await,
             Hello::Runner(spec) => self.serve_runner(spec, caller.pid, reader, writer).await,
         }
     }

@@ -33,11 +33,9 @@ pub fn start(subcommand: &str, spec: &impl Serialize, input: Option<File>) -> Re
         .with_context(|| format!("starting a {subcommand}"))
 }
 
-/// Whether a keeper traces the process.
-pub fn is_in_job(pid: i32) -> bool {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let tracer = status.lines().find_map(|line| line.strip_prefix("TracerPid:")).map(str::trim);
-    let name =
-        tracer.filter(|&tracer| tracer != "0").and_then(|id| fs::read_to_string(format!("/proc/{id}/comm")).ok());
-    name.is_some_and(|name| name.trim_end() == KEEPER_NAME)
+/// The keeper that traces the process, if one does.
+pub fn keeper_of(pid: i32) -> Option<i32> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let tracer = status.lines().find_map(|line| line.strip_prefix("TracerPid:"))?.trim().parse().ok()?;
+    (fs::read_to_string(format!("/proc/{tracer}/comm")).ok()?.trim_end() == KEEPER_NAME).then_some(tracer)
 }

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::fscache;
 use crate::job::Job;
-use crate::link::{BACKLOG_LIMIT, Host, Incoming, Link, RemoteBody, ReservedHost};
+use crate::link::{BACKLOG_LIMIT, Holder, Host, Incoming, Link, RemoteBody, ReservedHost, Verdict};
 use crate::record::{Mail, Record};
 
 /// In the place of a reservation's number, for room that is part of the job's grant.
@@ -30,6 +30,7 @@ const IDLE: Duration = Duration::from_secs(20);
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A listing waits this long for a host, and then shows its last report.
 const USAGE_PATIENCE: Duration = Duration::from_millis(25);
+const SEEKING_PAUSE: Duration = Duration::from_secs(1);
 const MOST_RELAYS: usize = 4096;
 const MOST_FILES_AT_ONCE: usize = 32;
 
@@ -85,6 +86,9 @@ impl Listener {
     fn start(job: &Rc<Job>, peer: Peer) -> std::io::Result<Arc<Host>> {
         let (host, link) = job.links.open(peer, job.next_number())?;
         job.hosts.borrow_mut().insert(host.peer.node.clone(), host.clone());
+        if job.spec.recovery.is_some() {
+            host.holder.link(&host.outbox);
+        }
         let listener =
             Self { job: job.clone(), host: host.clone(), fetches: RefCell::default(), fetched: Notify::new() };
         tokio::task::spawn_local(async move {
@@ -96,6 +100,8 @@ impl Listener {
             };
             let reason = format!("{error:#}");
             listener.host.set_ended(reason.clone());
+            let Host { holder, silence, .. } = &*listener.host;
+            holder.unlink((!listener.host.has_lease()).then(|| silence.get_or_init(Verdict::default)));
             // The link has ended, but the host may not know that. Its bodies are not lost until they have surely stopped.
             tokio::select! {
                 biased;
@@ -103,8 +109,22 @@ impl Listener {
                 Ok(()) = listener.link_anew() => {}
             }
             listener.lose(reason);
+            tokio::task::spawn_local(Self::seek(listener.job, listener.host.peer.node.clone(), holder.clone()));
         });
         Ok(host)
+    }
+
+    /// Links to the node again as soon as that can be done, for as long as recovery has a question for it.
+    async fn seek(job: Rc<Job>, node: NodeId, holder: Arc<Holder>) {
+        // A link that fails starts a search of its own.
+        while holder.needs_link() {
+            tokio::time::sleep(SEEKING_PAUSE).await;
+            if let Ok(Reservation { host, number }) =
+                job.reserve(Wish { node: Some(node.clone()), ..Wish::default() }).await
+            {
+                return drop(connect(&job, host, number).await);
+            }
+        }
     }
 
     async fn listen(&self, mut link: Link) -> anyhow::Error {
@@ -184,7 +204,8 @@ impl Listener {
             }
             ToHome::Holding(file, holding) => self.on_holding(file, holding),
             ToHome::Seen { id, sample } => self.host.seen(id, sample),
-            ToHome::ImageKept(image, answer) => self.host.on_image_kept(image, answer),
+            ToHome::ImageKept(image, answer) => self.host.holder.on_image_kept(image, answer),
+            ToHome::Life(life) => self.host.holder.on_life(life),
             ToHome::Renew { .. } | ToHome::Log { .. } | ToHome::WantsRoom(_) => {
                 unreachable!("the link's own thread takes these")
             }

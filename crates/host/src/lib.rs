@@ -33,13 +33,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use roam_net::local::{Incoming, Line, runner_line};
+use roam_protocol::lease::IMAGES_KEPT_NS;
 use roam_protocol::local::{RunnerSpec, ToRunner};
 use tokio::time::Instant;
 
 use crate::link::Links;
 use crate::runner::Runner;
 
-/// A runner that has had no link for this long exits.
+/// A runner that has had no link for this long exits, unless it keeps images for a home that has fallen silent.
 const LINGER: Duration = Duration::from_secs(30);
 
 /// Serves the job's keeper, and returns some time after it has gone.
@@ -54,7 +55,9 @@ pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
         let _ = runner.make_cgroups();
         let serve = async {
             let mut needed = Instant::now();
-            while needed.elapsed() < LINGER {
+            let linger =
+                || if links.images.are_awaiting_home() { Duration::from_nanos(IMAGES_KEPT_NS) } else { LINGER };
+            while needed.elapsed() < linger() {
                 let incoming = tokio::time::timeout(LINGER / 10, receiver.recv()).await;
                 let session = links.session();
                 // An owner who comes and goes must not keep it alive, and with it the daemon from its upgrade.

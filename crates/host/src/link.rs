@@ -5,15 +5,16 @@ use std::os::fd::OwnedFd;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use roam_net::channel::{self, Recipient};
 use roam_net::frame;
 use roam_net::link::{self, Stream};
 use roam_protocol::cpu::Cpu;
-use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHost};
+use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHome, ToHost};
 
 use crate::runner::Runner;
 use crate::session::{Arrival, BodyHandle, Session};
+use crate::transfer::Images;
 use crate::{body, growth};
 
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
@@ -22,13 +23,14 @@ const GREETING_LIMIT_BYTES: usize = 32 << 10;
 /// Home may link again and again. Only the newest link has a session.
 pub struct Links {
     runner: Rc<Runner>,
+    pub images: Rc<Images>,
     session: RefCell<Weak<Session>>,
     newest: Cell<u64>,
 }
 
 impl Links {
     pub fn new(runner: Rc<Runner>) -> Self {
-        Self { runner, session: RefCell::default(), newest: Cell::new(0) }
+        Self { images: Rc::new(Images::new(runner.clone())), runner, session: RefCell::default(), newest: Cell::new(0) }
     }
 
     pub fn session(&self) -> Option<Rc<Session>> {
@@ -70,7 +72,7 @@ impl Links {
         check_newest()?;
         // Home links anew only after it has declared everything on the old link lost.
         self.session.take().upgrade().inspect(|old| old.replace());
-        let session = runner.watchdog.hurry(Session::open(runner, cpu, is_logged)).await;
+        let session = runner.watchdog.hurry(Session::open(runner, self.images.clone(), cpu, is_logged)).await;
         let answer = session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}"));
         frame::write(&mut stream, &answer).await?;
         let session = session?;
@@ -117,6 +119,11 @@ impl Recipient for LinkReader {
             }
             ToHost::Room => session.outbox.open_gate(),
             ToHost::AskUsages => session.tell_usages(),
+            ToHost::ClaimImages(wanted) => {
+                let lacking = session.images.claim(wanted);
+                lacking.into_iter().for_each(|image| session.tell_image_kept(image, Err(anyhow!("it is gone"))));
+                session.outbox.send(ToHome::Life(session.runner.spec.node.life));
+            }
             ToHost::ForgetImage(image) => session.images.forget(image),
             ToHost::Order(epoch, Order::Build(plan)) if plan.image.revision.is_none() => {
                 let handle = BodyHandle::open(session, epoch);

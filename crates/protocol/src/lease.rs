@@ -20,6 +20,8 @@ pub const DOUBTED_AFTER_NS: u64 = 2 * SECOND_NS;
 const PROBED_AFTER_NS: u64 = SECOND_NS;
 /// How long frozen bodies keep their memory for a home that may only be paused.
 pub const ABANDON_AFTER_NS: u64 = 600 * SECOND_NS;
+/// How long after that a host keeps the later images of a home that has fallen silent. They take only its disk.
+pub const IMAGES_KEPT_NS: u64 = 3600 * SECOND_NS;
 
 /// The runner's side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

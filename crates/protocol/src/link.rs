@@ -27,7 +27,7 @@ const REASON_LIMIT_BYTES: usize = 8 << 10;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Purpose {
     /// With the CPU that the job is shown. Answered by a `Result<Class, String>`, which is the host's.
-    /// Whatever an earlier link left on the host is destroyed.
+    /// The bodies that an earlier link left on the host are destroyed.
     Link {
         /// Rises from link to link, so that a greeting which was held up cannot replace a newer one.
         number: u64,
@@ -65,6 +65,9 @@ pub enum ToHost {
         from: Peer,
     },
     ForgetImage(Epoch),
+    /// The first message on a link that keeps logs: the images of earlier links that are still wanted. Answered by a failed
+    /// `ImageKept` for each that the host lacks, and by `Life`.
+    ClaimImages(Vec<Epoch>),
     /// Answers `WantsRoom`.
     Room,
     /// Answered by `Usages`.
@@ -96,6 +99,8 @@ pub enum ToHome {
         positions: Vec<(i32, u64)>,
     },
     ImageKept(Epoch, #[serde(deserialize_with = "outcome")] Result<FileId, String>),
+    /// See `NodeSpec::life`.
+    Life(u64),
     /// The next message is a call that carries this many bytes. It and all that follows are sent after `Room` has come.
     WantsRoom(u64),
     /// What each body has used by now. Unlike a report it is no sample for placement, which needs even intervals.

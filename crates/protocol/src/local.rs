@@ -61,6 +61,8 @@ pub struct RecoverySpec {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeSpec {
     pub node: NodeId,
+    /// Drawn by each daemon as it starts. A node that still gives the same number has not been down.
+    pub life: u64,
     pub daemon_socket: PathBuf,
     /// The folder with the node's certificate and key.
     pub identity: PathBuf,
@@ -180,8 +182,8 @@ pub enum Reply {
     },
     /// The site confines jobs to these folders by default. The sender of `Run` is to prepare for that, and ask again.
     Confine(Vec<PathBuf>),
-    /// The sender of `Run` is part of a job already.
-    InJob,
+    /// The sender of `Run` is part of a job already, which has these options if its keeper is known.
+    InJob(Option<Box<RunOptions>>),
     Processes(Vec<ProcessRow>),
     Jobs(Vec<JobRow>),
     Moved(MoveRow),

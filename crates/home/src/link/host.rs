@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -16,7 +16,7 @@ use roam_protocol::views::{ProcSample, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid, migrate};
 use tokio::sync::{Notify, oneshot, watch};
 
-use super::images::Answer;
+use super::holder::{Holder, Verdict};
 use crate::calls::budget::Budget;
 use crate::calls::direct::DirectCalls;
 use crate::files::watches::Changes;
@@ -43,10 +43,11 @@ pub struct Host {
     pub(super) is_behind: AtomicBool,
     /// Those who wait for a sample of a body, by the number of their question.
     lookers: Mutex<HashMap<u64, (Epoch, oneshot::Sender<ProcSample>)>>,
-    /// The later images that it keeps, and who waits to hear that it has one.
-    pub(super) images: Mutex<HashMap<Epoch, Option<oneshot::Sender<Answer>>>>,
-    /// Each reservation, body and image holds a reference.
-    pub(super) users: Arc<()>,
+    pub holder: Arc<Holder>,
+    /// Set if the link has ended in silence.
+    pub silence: OnceLock<Verdict>,
+    /// Each reservation and body holds a reference.
+    users: Arc<()>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -77,11 +78,16 @@ pub struct RemoteBody {
 }
 
 impl Host {
-    pub(super) fn new(peer: Peer, changes: Arc<Changes>, [call_budget, reply_budget]: [Budget; 2]) -> Self {
+    pub(super) fn new(
+        peer: Peer,
+        holder: Arc<Holder>,
+        changes: Arc<Changes>,
+        [call_budget, reply_budget]: [Budget; 2],
+    ) -> Self {
         let outbox = Outbox::default();
         let (cache, direct) =
             (CacheClient::new(outbox.clone()).into(), DirectCalls::new(outbox.clone(), changes).into());
-        let (is_weaker, is_behind, stopped_by_ns, lookers, images, users) = Default::default();
+        let (is_weaker, is_behind, stopped_by_ns, lookers, silence, users) = Default::default();
         Self {
             peer,
             outbox,
@@ -95,7 +101,8 @@ impl Host {
             stopped_by_ns,
             is_behind,
             lookers,
-            images,
+            holder,
+            silence,
             users,
         }
     }
@@ -148,7 +155,7 @@ impl Host {
     }
 
     pub fn is_in_use(&self) -> bool {
-        Arc::strong_count(&self.users) > 1
+        Arc::strong_count(&self.users) > 1 || self.holder.image_count() > 0
     }
 
     /// Waits until the link is up. One that has ended takes no new body, which would only be lost with the old ones.

@@ -10,20 +10,19 @@ use roam_protocol::replay::{ImageKey, SealedPages};
 use roam_protocol::{Epoch, NodeId};
 use tokio::sync::oneshot;
 
+use super::holder::Answer;
 use super::{Host, RemoteBody};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Well below a copy's part of a link that ten of them share.
 const SLOWEST_BYTES_PER_S: u64 = 2 << 20;
 
-pub(super) type Answer = Result<FileId, String>;
-
-/// The host keeps the file, and the link stays open, for as long as this lasts.
+/// The host keeps the file, and the job a link to it, for as long as this lasts.
 pub struct ImageCopy {
+    /// As it was linked when the copy was made.
     host: Arc<Host>,
     image: Epoch,
     answer: oneshot::Receiver<Answer>,
-    _user: Arc<()>,
 }
 
 pub struct StoredPages {
@@ -61,16 +60,13 @@ impl ImageCopy {
     }
 
     fn expect(host: &Arc<Host>, image: Epoch) -> Self {
-        let (sender, answer) = oneshot::channel();
-        host.images.lock().insert(image, Some(sender));
-        Self { host: host.clone(), image, answer, _user: host.users.clone() }
+        Self { host: host.clone(), image, answer: host.holder.expect(image) }
     }
 }
 
 impl Drop for ImageCopy {
     fn drop(&mut self) {
-        self.host.images.lock().remove(&self.image);
-        self.host.outbox.send(ToHost::ForgetImage(self.image));
+        self.host.holder.forget(self.image);
     }
 }
 
@@ -79,8 +75,14 @@ impl StoredPages {
         Self { file, key, copies }
     }
 
+    /// For good, or for now.
     pub fn has_lost_a_copy(&self) -> bool {
-        self.left().count() < self.copies.len()
+        self.in_reach().count() < self.copies.len()
+    }
+
+    /// Whether there may be a copy, but none can be fetched now.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.left().next().is_some() && self.in_reach().next().is_none()
     }
 
     pub fn nodes(&self) -> Vec<&NodeId> {
@@ -89,23 +91,16 @@ impl StoredPages {
 
     /// What a host needs to restore them.
     pub fn sealed(&self) -> anyhow::Result<SealedPages> {
-        let holders: Vec<_> = self.left().map(|copy| copy.host.peer.clone()).collect();
+        let holders: Vec<_> = self.in_reach().map(|copy| copy.host.peer.clone()).collect();
         anyhow::ensure!(!holders.is_empty(), "both copies of its image are lost too");
         Ok(SealedPages { file: self.file, key: self.key, holders })
     }
 
     fn left(&self) -> impl Iterator<Item = &ImageCopy> {
-        self.copies.iter().filter(|copy| copy.host.why_lost().is_none())
-    }
-}
-
-impl Host {
-    /// The host's answer to `ImageCopy::save` or `copy_to`.
-    pub fn on_image_kept(&self, image: Epoch, answer: Answer) {
-        self.images.lock().get_mut(&image).and_then(Option::take).map(|asker| asker.send(answer));
+        self.copies.iter().filter(|copy| copy.host.holder.has(copy.image))
     }
 
-    pub fn image_count(&self) -> usize {
-        self.images.lock().len()
+    fn in_reach(&self) -> impl Iterator<Item = &ImageCopy> {
+        self.left().filter(|copy| copy.host.holder.is_in_reach())
     }
 }

@@ -4,21 +4,24 @@
 //! `calls::direct`). All other messages go to the tracing thread, in the order in which they came.
 
 mod connection;
+mod holder;
 mod host;
 mod images;
 mod stamp;
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use roam_protocol::Peer;
 use roam_protocol::clock::Stamp;
+use roam_protocol::{NodeId, Peer};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 pub use self::connection::{BACKLOG_LIMIT, Incoming, Shared};
+pub use self::holder::{Holder, Verdict};
 pub use self::host::{Host, RemoteBody, ReservedHost};
 pub use self::images::{ImageCopy, StoredPages};
 pub use self::stamp::Stamper;
@@ -31,6 +34,7 @@ pub struct Links {
     /// For large calls on their way home, and for large replies.
     budgets: [Budget; 2],
     pub overflow: Arc<Overflow>,
+    holders: RefCell<HashMap<NodeId, Arc<Holder>>>,
     /// Each link holds a reference to its thread's handle.
     threads: RefCell<Vec<Arc<Handle>>>,
 }
@@ -44,9 +48,9 @@ pub struct Link {
 
 impl Links {
     pub fn new(shared: Shared) -> Self {
-        let (overflow, threads): (Arc<Overflow>, _) = Default::default();
+        let (overflow, holders, threads): (Arc<Overflow>, _, _) = Default::default();
         let budgets = std::array::from_fn(|_| Budget::new(overflow.clone()));
-        Self { shared: Arc::new(shared), budgets, overflow, threads }
+        Self { shared: Arc::new(shared), budgets, overflow, holders, threads }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -56,8 +60,9 @@ impl Links {
     /// `number` must rise from link to link.
     pub fn open(&self, peer: Peer, number: u64) -> io::Result<(Arc<Host>, Link)> {
         let budgets = self.budgets.each_ref().map(Budget::for_another_host);
+        let holder = self.holders.borrow_mut().entry(peer.node.clone()).or_default().clone();
         let (host, thread) =
-            (Arc::new(Host::new(peer, self.shared.changes.clone(), budgets)), self.least_used_thread()?);
+            (Arc::new(Host::new(peer, holder, self.shared.changes.clone(), budgets)), self.least_used_thread()?);
         let ((sender, incoming), mut connection) = (mpsc::channel(BACKLOG_LIMIT), JoinSet::new());
         connection.spawn_on(connection::run(self.shared.clone(), host.clone(), number, sender), &thread);
         Ok((host, Link { incoming, connection, _thread: thread }))

@@ -3,6 +3,7 @@
 //! The scheduler is the truth about who is held. A process is only told that there is news, and then looks it up.
 
 pub mod evacuation;
+pub mod outage;
 pub mod process;
 pub mod replay;
 

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::hosts;
 use crate::job::Job;
 use crate::link::ReservedHost;
+use crate::record::Record;
 
 /// After so many nodes have failed one replay, home is asked before the rest.
 const MOST_HOSTS: u32 = 3;
@@ -24,6 +25,8 @@ const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::
 /// When no node that is up could ever take the replay, the user is warned after this long. If the lost one could not take it
 /// either, the process ends then.
 const HOPELESS_WAIT: Duration = Duration::from_secs(20);
+/// A replay that keeps less than the first part of its speed cannot go on where it is. With the second, it has no reason to leave.
+const SPEEDS: (f32, f32) = (0.1, 0.8);
 /// The node that is wanted may have yet to free the memory of the last try.
 const WANTED_TRIES: u32 = 4;
 
@@ -59,6 +62,35 @@ impl Search {
 
     pub fn has_tried_enough_hosts(&self) -> bool {
         self.failures >= MOST_HOSTS
+    }
+
+    /// For a replay at home, where it is a guest and gets only what the job's other processes leave. Placement takes it for one of
+    /// those, and so does not move it. Returns when it had better begin again on this host.
+    pub async fn leave_home(
+        mut self,
+        job: &Rc<Job>,
+        record: &Record,
+        logged_ns: u64,
+        memory_bytes: u64,
+    ) -> ReservedHost {
+        self.avoid.retain(|node| *node != self.lost || self.troubles.contains_key(node));
+        let used_ns = || record.live().map_or(0, |body| body.used(None).cpu_ns) as f32;
+        loop {
+            let (before_ns, began) = (used_ns(), Instant::now());
+            sleep(LONGEST_PAUSES.0).await;
+            let speed = (used_ns() - before_ns) / began.elapsed().as_nanos() as f32;
+            let wish = Wish { node: None, avoid: self.avoid.clone(), memory_bytes, yields_to_owner: true };
+            if self.is_worth_beginning_again(speed, used_ns() / logged_ns as f32)
+                && let Ok(to) = hosts::reserve_as(job, wish).await
+            {
+                return to;
+            }
+        }
+    }
+
+    /// For a replay that runs at this part of its full speed, and has done that part of its work.
+    pub fn is_worth_beginning_again(&self, speed: f32, done: f32) -> bool {
+        speed < SPEEDS.0 || speed < SPEEDS.1.min(1.0 - done) && !self.has_tried_enough_hosts()
     }
 
     /// Waits like a process that is held for memory: it has lost nothing, and its user is told and can end it.

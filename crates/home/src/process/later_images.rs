@@ -93,7 +93,7 @@ impl Process {
         let computed = Duration::from_nanos(report.usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns));
         let is_urgent = start.log.has_gap()
             || start.log.bytes() >= LONG_LOG_BYTES.max(report.resident_bytes)
-            || start.stored.as_ref().is_some_and(StoredPages::has_lost_a_copy);
+            || start.stored.as_ref().is_some_and(|stored| stored.has_lost_a_copy());
         let needs_relief = start.files.burden.is_some();
         let is_time = computed >= period && waited >= start.schedule.pause();
         let is_due = needs_relief || is_time || is_urgent && waited >= period / 20;
@@ -146,7 +146,7 @@ impl Process {
                 tracing::debug!(pid = %self.pid, holders = ?stored.nodes(), "a later image is stored");
                 start.files.cut();
                 (start.schedule.is_relief_tried, start.schedule.retry, start.peak_bytes) = (false, None, 0);
-                (start.image, start.limits, start.snapshot, start.stored) = (image, limits, None, Some(stored));
+                (start.image, start.limits, start.snapshot, start.stored) = (image, limits, None, Some(stored.into()));
             }
             Ok(_) => {}
             Err(error) => tracing::info!(pid = %self.pid, "a later image could not be stored: {error:#}"),
@@ -159,7 +159,7 @@ async fn store(job: &Rc<Job>, mut original: ImageCopy, key: ImageKey, bytes: u64
     let file = original.confirmed(bytes).await?;
     let is_other = |host: &&Arc<Host>| ![original.node(), job.home()].contains(&&host.peer.node);
     let mut others: Vec<_> = job.hosts.borrow().values().filter(is_other).cloned().collect();
-    others.sort_by_key(|host| host.image_count());
+    others.sort_by_key(|host| host.holder.image_count());
     others.truncate(if others.len() < COPIES { 0 } else { MOST_ASKED });
     let mut copies = Vec::new();
     for host in others {

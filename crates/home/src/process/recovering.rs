@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use roam_faults::{Bug, point};
 use roam_net::pages::Memory;
 use roam_protocol::image::{Image, Limits};
@@ -26,14 +26,11 @@ use crate::files::sources::Source;
 use crate::hosts;
 use crate::link::{RemoteBody, ReservedHost, StoredPages};
 use crate::memory::Snapshot;
+use crate::placement::outage::{self, Strikes};
 use crate::placement::replay::Search;
-use crate::record::Mail;
+use crate::record::{Mail, Record};
 use crate::recovery::{Log, Reader};
 
-/// A process that has lost this many hosts may be what brings them down.
-const MOST_LOSSES: u32 = 3;
-/// A replay that keeps less than the first part of its speed cannot go on where it is. With the second, it has no reason to leave.
-const SPEEDS: (f32, f32) = (0.1, 0.8);
 /// A replay may take twice the CPU time that is in the log, and this much more.
 const CPU_SLACK: Duration = Duration::from_secs(10);
 
@@ -41,7 +38,7 @@ const CPU_SLACK: Duration = Duration::from_secs(10);
 pub struct Recovery {
     /// Set while the process is away, if its job is to be recovered.
     pub(super) start: Option<Start>,
-    losses: u32,
+    strikes: Strikes,
     attempt: Option<Attempt>,
     /// Threads and vfork children that the deputy has, and that no body has yet said that it has too.
     unconfirmed: Vec<Pid>,
@@ -58,7 +55,7 @@ pub(super) struct Start {
     /// The one that the image inherits from.
     pub snapshot: Option<Rc<Snapshot>>,
     /// Where the pages of a later image are. Those of the first are with the log.
-    pub stored: Option<StoredPages>,
+    pub stored: Option<Rc<StoredPages>>,
     pub log: Arc<Log>,
     pub files: PinnedFiles,
     pub schedule: Schedule,
@@ -74,7 +71,11 @@ struct Attempt {
     logged_ns: u64,
     /// The node that is asked first.
     wanted: Option<NodeId>,
+    /// Or the room that has been found for it already.
+    found: Option<ReservedHost>,
     stage: Stage,
+    /// Looks for a host: for the next replay, or for one that is at home.
+    seeking: JoinSet<()>,
 }
 
 #[derive(Default)]
@@ -82,11 +83,15 @@ enum Stage {
     /// The last body has been told to end. No other is built before it has, so that two never run at once.
     #[default]
     Ending,
-    /// The search ends when this is dropped.
-    Searching {
-        _task: JoinSet<()>,
-    },
-    Replaying(Reader),
+    Searching,
+    Replaying(Box<Reader>),
+}
+
+impl Start {
+    /// A replay needs the most memory that the process has had since its image.
+    fn replay_bytes(&self, record: &Record) -> u64 {
+        self.peak_bytes.max(record.peak_bytes.get()).max(record.resident_bytes())
+    }
 }
 
 impl Recovery {
@@ -183,42 +188,51 @@ impl Process {
     pub fn on_loss(&mut self, reason: String) {
         match self.recovery.attempt.as_ref().map(|attempt| &attempt.stage) {
             // The end of a link may follow that of its body, and is no further loss.
-            Some(Stage::Searching { .. }) => return,
+            Some(Stage::Searching) => return,
             Some(Stage::Ending) => return self.look_for_host(),
             Some(Stage::Replaying(_)) | None => {}
         }
-        let (Some(start), Some(lost)) = (&mut self.recovery.start, self.record.host()) else {
+        let (Some(start), Some(body)) = (&mut self.recovery.start, self.record.live()) else {
             return self.lose(reason);
         };
         start.schedule.cancel();
-        let used_ns = self.record.live().map_or(0, |body| body.report.get().usage.cpu_ns);
-        let logged_ns = used_ns.saturating_sub(start.image.usage.cpu_ns);
-        self.recovery.losses += u32::from(!Bug::FrequentLosses.is_planted());
+        let (lost, logged_ns) =
+            (body.node().clone(), body.report.get().usage.cpu_ns.saturating_sub(start.image.usage.cpu_ns));
+        if !Bug::FrequentLosses.is_planted() {
+            self.recovery.strikes.add(body.host.silence.get());
+        }
         self.record.facts.borrow_mut().recovering = Some(reason.clone());
-        let is_possible = start.log.read().and_then(|_| {
-            ensure!(self.recovery.losses < MOST_LOSSES, "it has been lost {MOST_LOSSES} times");
-            Ok(())
-        });
-        if let Err(why) = is_possible {
+        if let Err(why) = start.log.read().and(self.recovery.strikes.check()) {
             return self.fail_recovery(&why);
         }
         self.job.announce(EventKind::Recovering, self.pid, Some(lost.clone()), None, reason);
-        let (search, manner) = (Search::after_loss_of(lost.clone()), Manner::FIRST);
-        self.recovery.attempt = Some(Attempt { lost, search, manner, logged_ns, wanted: None, stage: Stage::Ending });
+        let (search, manner, seeking) = (Search::after_loss_of(lost.clone()), Manner::FIRST, JoinSet::new());
+        self.recovery.attempt =
+            Some(Attempt { lost, search, manner, logged_ns, wanted: None, found: None, stage: Stage::Ending, seeking });
         self.look_for_host();
     }
 
-    /// The last body is gone. A replay needs the most memory that the process has had since its image.
+    /// The last body is gone.
     fn look_for_host(&mut self) {
-        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return };
-        let (job, record) = (self.job.clone(), self.record.clone());
-        let bytes = start.peak_bytes.max(record.peak_bytes.get()).max(record.resident_bytes());
-        let (search, wanted, mut task) = (attempt.search.clone(), attempt.wanted.take(), JoinSet::new());
-        task.spawn_local(async move {
+        let Recovery { start: Some(start), attempt: Some(attempt), strikes, .. } = &mut self.recovery else { return };
+        let (job, record, bytes) = (self.job.clone(), self.record.clone(), start.replay_bytes(&self.record));
+        let (search, wanted, found) = (attempt.search.clone(), attempt.wanted.take(), attempt.found.take());
+        let (strikes, stored) = (strikes.clone(), start.stored.clone());
+        (attempt.stage, attempt.seeking) = (Stage::Searching, JoinSet::new());
+        attempt.seeking.spawn_local(async move {
             point("recovering", record.pid).await;
-            record.post(Mail::Replay(search.run(&job, record.pid, wanted, bytes).await));
+            let to = async {
+                strikes.settle(&job).await?;
+                if let Some(stored) = stored {
+                    outage::await_image(&job, record.pid, &stored).await?;
+                }
+                match found {
+                    Some(to) => Ok(to),
+                    None => search.run(&job, record.pid, wanted, bytes).await,
+                }
+            };
+            record.post(Mail::Replay(to.await));
         });
-        attempt.stage = Stage::Searching { _task: task };
     }
 
     /// The replay has failed for something that its host lacks, and its body is gone.
@@ -242,23 +256,34 @@ impl Process {
 
     /// The process should be on this node. A replay cannot be moved, so it begins again there if it would be over sooner.
     pub fn consider_new_replay(&mut self, to: NodeId) {
-        let (Some(attempt), Some(body)) = (&mut self.recovery.attempt, self.record.live()) else { return };
+        let (Some(attempt), Some(body)) = (&self.recovery.attempt, self.record.live()) else { return };
         let (speed, done) = (self.placing.speed_in_place(), body.used(None).cpu_ns as f32 / attempt.logged_ns as f32);
-        let is_sooner = speed < SPEEDS.1.min(1.0 - done) && !attempt.search.has_tried_enough_hosts();
-        if matches!(attempt.stage, Stage::Replaying(_)) && to != *body.node() && (speed < SPEEDS.0 || is_sooner) {
+        if attempt.search.is_worth_beginning_again(speed, done) {
+            self.replay_again_on(to, None);
+        }
+    }
+
+    fn replay_again_on(&mut self, to: NodeId, found: Option<ReservedHost>) {
+        let (Some(attempt), Some(body)) = (&mut self.recovery.attempt, self.record.live()) else { return };
+        if matches!(attempt.stage, Stage::Replaying(_)) && to != *body.node() {
             body.order(Order::End(self.pid));
             attempt.search.avoid(body.node().clone());
-            (attempt.wanted, attempt.stage) = (Some(to), Stage::Ending);
+            (attempt.wanted, attempt.found, attempt.stage) = (Some(to), found, Stage::Ending);
         }
     }
 
     pub async fn begin_replay(&mut self, to: anyhow::Result<ReservedHost>) -> anyhow::Result<()> {
-        if !matches!(self.recovery.attempt, Some(Attempt { stage: Stage::Searching { .. }, .. })) {
-            return Ok(());
-        }
-        match to.and_then(|to| self.build_again(&to)) {
-            Ok(()) => self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?,
-            Err(why) => self.fail_recovery(&why),
+        let Recovery { start: Some(start), attempt: Some(attempt), .. } = &self.recovery else { return Ok(()) };
+        match to {
+            Ok(to) if self.recovery.is_replaying() && self.job.node_of(&self.record) == *self.job.home() => {
+                self.replay_again_on(to.host.peer.node.clone(), Some(to))
+            }
+            _ if !matches!(attempt.stage, Stage::Searching) => {}
+            Ok(_) if start.stored.as_ref().is_some_and(|stored| stored.is_out_of_reach()) => self.look_for_host(),
+            to => match to.and_then(|to| self.build_again(&to)) {
+                Ok(()) => self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?,
+                Err(why) => self.fail_recovery(&why),
+            },
         }
         Ok(())
     }
@@ -266,13 +291,13 @@ impl Process {
     fn build_again(&mut self, to: &ReservedHost) -> anyhow::Result<()> {
         let old = self.record.live().context("no body")?;
         let Recovery { start: Some(start), attempt: Some(attempt), .. } = &mut self.recovery else { return Ok(()) };
-        attempt.stage = Stage::Replaying(start.log.read()?);
+        attempt.stage = Stage::Replaying(start.log.read()?.into());
         // A lower pace is right only for the host that has needed it.
         if to.host.peer.node != *old.node() && attempt.manner != attempt.manner.at_full_pace() {
             attempt.manner = attempt.manner.at_full_pace();
             attempt.search.avoid(old.node().clone());
         }
-        let pages = start.stored.as_ref().map(StoredPages::sealed).transpose()?;
+        let pages = start.stored.as_ref().map(|stored| stored.sealed()).transpose()?;
         // The time that is lost stays counted, since others may have seen it.
         let (report, new) = (old.report.get(), hosts::new_body(&to.host, &self.record, self.job.next_epoch()));
         self.record.add_used_away(old.used(None));
@@ -292,6 +317,13 @@ impl Process {
                 pages,
             }),
         })));
+        if to.host.peer.node == *self.job.home() && !attempt.search.has_tried_enough_hosts() {
+            let (job, record, search) = (self.job.clone(), self.record.clone(), attempt.search.clone());
+            let (logged_ns, bytes) = (attempt.logged_ns, start.replay_bytes(&record));
+            attempt.seeking.spawn_local(async move {
+                record.post(Mail::Replay(Ok(search.leave_home(&job, &record, logged_ns, bytes).await)));
+            });
+        }
         self.record.copies.borrow_mut().replace_lost(new);
         self.record.facts.borrow_mut().why = Some(format!("it was recovered there after the loss of {}", attempt.lost));
         self.threads.slots().for_each(|slot| slot.told_stopped = false);

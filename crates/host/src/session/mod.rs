@@ -42,7 +42,7 @@ pub struct Session {
     pub sandbox: Sandbox,
     pub fetcher: Fetcher,
     pub files: Rc<MappedFiles>,
-    pub images: Images,
+    pub images: Rc<Images>,
     pub templates: Templates,
     pub clock: Clock,
     pub alarms: Alarms,
@@ -73,7 +73,7 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn open(runner: &Rc<Runner>, cpu: Cpu, is_logged: bool) -> anyhow::Result<Rc<Self>> {
+    pub async fn open(runner: &Rc<Runner>, images: Rc<Images>, cpu: Cpu, is_logged: bool) -> anyhow::Result<Rc<Self>> {
         let node = &runner.spec.node.node;
         cpu.class().fits(&runner.spec.node.cpu.class()).map_err(|misfit| anyhow!("{node} cannot take it: {misfit}"))?;
         let (clock, clocks) = Clock::new(!is_logged)?;
@@ -86,7 +86,7 @@ impl Session {
         let (outbox, files) = (Outbox::default(), Rc::new(MappedFiles::new(&runner.spec)));
         Ok(Rc::new(Self {
             fetcher: Fetcher::new(runner.clone(), outbox.clone()),
-            images: Images::new(runner.clone(), files.clone()),
+            images,
             files,
             templates: Templates::default(),
             runner: runner.clone(),
@@ -131,6 +131,9 @@ impl Session {
 
     /// Destroys every body.
     pub fn end(&self) {
+        if !self.lease.get().holds(lease_now_ns()) {
+            self.images.await_home();
+        }
         self.sandbox.destroy();
         self.fetcher.abandon();
         self.runner.daemon.send(FromRunner::Cached { bytes: 0 });

@@ -1,8 +1,9 @@
 //! The sealed pages of later images, which a host keeps on its disk so that processes can be replayed from them.
 //!
-//! The files have no names, and go when home says so or with the link.
+//! The files have no names, and go when home says so or with the runner. They outlast a link, since a home that loses all its
+//! links at once needs them most.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub struct Images {
     files: Rc<MappedFiles>,
     /// An image has an entry from when it is asked for, so that home can forget one that is still coming.
     kept: RefCell<HashMap<Epoch, Option<Kept>>>,
+    is_owed: Cell<bool>,
 }
 
 struct Kept {
@@ -39,8 +41,26 @@ struct Share {
 }
 
 impl Images {
-    pub fn new(runner: Rc<Runner>, files: Rc<MappedFiles>) -> Self {
-        Self { runner, files, kept: RefCell::default() }
+    pub fn new(runner: Rc<Runner>) -> Self {
+        Self { files: Rc::new(MappedFiles::new(&runner.spec)), runner, kept: RefCell::default(), is_owed: false.into() }
+    }
+
+    /// A link has ended in silence, so home may be cut off.
+    pub fn await_home(&self) {
+        self.is_owed.set(true);
+    }
+
+    pub fn are_awaiting_home(&self) -> bool {
+        self.is_owed.get() && !self.kept.borrow().is_empty()
+    }
+
+    /// Home is back, and wants these. Forgets the rest, and returns those that are not here.
+    pub fn claim(&self, mut wanted: Vec<Epoch>) -> Vec<Epoch> {
+        self.is_owed.set(false);
+        let mut kept = self.kept.borrow_mut();
+        let mut all = std::mem::take(&mut *kept);
+        wanted.retain(|image| all.remove(image).flatten().map(|whole| kept.insert(*image, Some(whole))).is_none());
+        wanted
     }
 
     /// To be called for each `save` and `copy`, in the order of home's messages.
