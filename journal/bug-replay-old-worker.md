@@ -1,6 +1,6 @@
 # A worker that waits long before its race has a replay slowed from its birth on
 
-**Open.**
+**Mended**: see [cause-unseen-wake](cause-unseen-wake.md).
 
 ## How it shows
 As [replay-hidden-race](bug-replay-hidden-race.md), but the worker is born before the sampling and waits for a semaphore meanwhile. The replay gets 45% of its samples.

@@ -124,6 +124,8 @@ pub struct Progress {
     pub entries: u64,
     /// The entry since which some thread had run without meeting the log. No thread's lead is older than that.
     pub unchecked_since: u64,
+    /// The entry at which a thread last began to compute after a wait.
+    pub woken_at: Option<u64>,
     /// The entry at which its youngest thread was born. Older ones may only have waited since they last met the log.
     pub born_at: Option<u64>,
     /// The entry at which the process last got a second thread. A lead that was seen and only later shown is no older.
@@ -134,11 +136,11 @@ pub struct Progress {
 
 impl Progress {
     pub const NONE: Self =
-        Self { entries: 0, unchecked_since: 0, born_at: None, threaded_since: None, was_ahead: false };
+        Self { entries: 0, unchecked_since: 0, woken_at: None, born_at: None, threaded_since: None, was_ahead: false };
 
     /// Where the lead that made the difference may have begun, the latest first.
-    fn origins(&self) -> [Option<u64>; 3] {
-        let mut origins = [Some(self.unchecked_since), self.born_at, self.threaded_since];
+    fn origins(&self) -> [Option<u64>; 4] {
+        let mut origins = [Some(self.unchecked_since), self.woken_at, self.born_at, self.threaded_since];
         origins.sort_by_key(|origin| std::cmp::Reverse(*origin));
         origins
     }

@@ -7,6 +7,7 @@ mod computing;
 mod polling;
 mod replay;
 mod rest;
+mod wakes;
 
 use std::fmt::Display;
 

@@ -23,6 +23,7 @@ use roam_protocol::link::{Call, News, Order, Request};
 use roam_protocol::replay::{self, Digest, Entry, Progress, Value};
 use roam_protocol::sequence::SequenceCounter;
 
+use super::wakes::Wakes;
 use super::{Kept, Log, Pacer, key_of};
 use crate::body::thread::State;
 use crate::body::{Body, Phase};
@@ -54,6 +55,7 @@ pub struct Replay {
     /// The last such entry that one more thread has followed, and the last that a second has.
     born_at: Option<u64>,
     threaded_since: Option<u64>,
+    wakes: Wakes,
     /// Threads that wait for their turn.
     waiting: HashMap<Pid, Asking>,
     /// The requests that would have gone home. One counts for as long as its thread has a call.
@@ -110,6 +112,7 @@ impl Replay {
             threads: (1, 0),
             born_at: None,
             threaded_since: None,
+            wakes: Wakes::default(),
             has_timer_expired: Cell::new(false),
             trouble: None,
             waiting,
@@ -139,7 +142,8 @@ impl Replay {
         let entries = self.taken();
         let unchecked_since = self.unchecked.values().copied().min().unwrap_or(entries);
         let Self { born_at, threaded_since, .. } = *self;
-        Progress { entries, unchecked_since, born_at, threaded_since, was_ahead: self.pacer.is_ahead() }
+        let (woken_at, was_ahead) = (self.wakes.latest, self.pacer.is_ahead());
+        Progress { entries, unchecked_since, woken_at, born_at, threaded_since, was_ahead }
     }
 
     fn count_threads(&mut self, count: usize) {
@@ -372,12 +376,14 @@ impl Body {
             }
         }
         let Log::Replayed(replay) = &mut self.log else { return Ok(false) };
+        let taken = replay.taken();
+        replay.wakes.look(self.threads.values().map(|thread| thread.tracee().tid()), taken);
         let is_runnable = || self.handle.meter.borrow().as_ref().is_some_and(Meter::is_runnable);
         let Some(&Entry::Computed(ns)) = replay.entries.front() else {
             replay.unchecked.clear();
             return Ok(replay.pacer.has_rested(&free));
         };
-        let (taken, unheld) = (replay.taken(), self.threads.iter().filter(|(_, thread)| !thread.is_held()));
+        let unheld = self.threads.iter().filter(|(_, thread)| !thread.is_held());
         replay.unchecked = unheld.map(|(tid, _)| (*tid, *replay.unchecked.get(tid).unwrap_or(&taken))).collect();
         let paced_ns = ns.saturating_mul(replay.pacer.manner.pace_percent_at(replay.position())) / 100;
         Ok(replay.pacer.has_computed(paced_ns, free.len() as u64, is_any_asking, is_runnable))
