@@ -1,5 +1,7 @@
 # A signal stack of all zeros is refused after a move
 
+The options are weighed in [cause-stored-stack-flags](cause-stored-stack-flags.md).
+
 ## How it showed
 In [a sweep of all calls with odd arguments](outside-check.md#at-a224000), `sigaltstack` with an address, a size and flags of 0 succeeded natively, and gave ENOMEM away.
 

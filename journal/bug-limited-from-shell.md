@@ -1,5 +1,7 @@
 # A guest whose limit was lowered from outside its job could not come home (**partly open**)
 
+Why there is no cure without the capability is in [cause-limits-of-two-kernels](cause-limits-of-two-kernels.md).
+
 ## How it showed
 After `prlimit --pid` from a shell had lowered its limit on memory to about its size, a guest ended by SIGPWR at the first call that needed home.
 

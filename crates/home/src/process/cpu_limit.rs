@@ -1,4 +1,4 @@
-//! Enforces `RLIMIT_CPU` for a process whose time the home kernel has not all seen.
+//! Enforces `RLIMIT_CPU` for a process whose time the home kernel has not all seen, and notices limits that are set from outside the job.
 
 use std::io;
 use std::time::Duration;
@@ -7,17 +7,21 @@ use roam_os::procfs;
 use roam_os::tracee::Tracee;
 use tokio::time::Instant;
 
-use crate::record::Record;
+use crate::record::{Mail, Record};
 
 const NS_PER_S: u64 = 1_000_000_000;
 /// As often as hosts report.
 const CPU_CHECK: Duration = Duration::from_millis(250);
+/// Nothing tells of a `prlimit` from outside. With 2,000 guests, looking this often takes a few percent of a core.
+const OUTSIDE_CHECK: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct CpuWatch {
     due: Option<Instant>,
     /// The whole seconds at which it last got SIGXCPU.
     warned_s: Option<u64>,
+    /// The soft limits on memory, as they were at the last look.
+    on_memory: Option<[u64; 3]>,
 }
 
 impl CpuWatch {
@@ -35,10 +39,15 @@ impl CpuWatch {
         if self.due.take_if(|due| *due <= Instant::now()).is_none() {
             return Ok(());
         }
-        let Ok([limit]) = procfs::limits(thread.live_tid()?, [libc::RLIMIT_CPU]) else { return Ok(()) };
-        // At home it could set a limit unseen, so there the watch never ends.
-        if limit.soft != u64::MAX || !record.is_away() {
-            self.due = Some(Instant::now() + CPU_CHECK);
+        let resources = [libc::RLIMIT_CPU, libc::RLIMIT_AS, libc::RLIMIT_DATA, libc::RLIMIT_STACK];
+        let Ok([limit, on_memory @ ..]) = procfs::limits(thread.live_tid()?, resources) else { return Ok(()) };
+        // At home it could set a limit itself, unseen.
+        let pause = if limit.soft != u64::MAX || !record.is_away() { CPU_CHECK } else { OUTSIDE_CHECK };
+        self.due = Some(Instant::now() + pause);
+        // In a move they may have been read already, for a body that is not the live one yet.
+        let now = on_memory.map(|limit| limit.soft);
+        if !record.is_moving() && self.on_memory.replace(now).is_some_and(|before| before != now) && record.is_away() {
+            record.post(Mail::Limited);
         }
         let used_s = record.cpu_ns() / NS_PER_S;
         if used_s >= limit.hard {
