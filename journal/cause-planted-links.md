@@ -24,7 +24,7 @@ The keeper makes the link from its own copy of the arguments, in a folder that i
 
 ## Cost beside 6ea925e
 - Links such as `../lib/a` or `sub/a` need `--any-links`. So do `npm`, and a `venv` of a Python that the user owns.
-- Each `symlink` and `rename` of a confined job stops for the keeper.
+- Each `symlink` and `rename` of a confined job stops for the keeper. On a busy machine a rename took 284 to 318 µs instead of 8 or 9 (three runs of 2,000 each). `--any-links` keeps the stop, but not the look at the file.
 - Landlock lets a process with rules for files mount nothing. Containers could not start in a confined job before either, as its `/proc` is read-only.
 
 ## What is left

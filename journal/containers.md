@@ -26,6 +26,8 @@ In a lab of two nodes, a script computed for 0.5 s and ran `id`, `grep` of its `
 | Apptainer 1.4.5, a folder | 0.51 of 0.73 | 0.31 of 0.82 | 1.08 of 2.46, 3,345 moves | native |
 | Apptainer 1.4.5, a SIF file | 0.54 of 0.87 | 0.34 of 0.86 | 1.12 of 2.73, 3,387 moves | native |
 
+With automatic placement on four nodes of one core, eight `apptainer exec` of the SIF file had 24.3 of 27.9 CPU seconds away, and gave the results that the program gives without roam or a container.
+
 ## A wrong guess
 A SIF image first hung, with the keeper waiting for `squashfuse`. That server is a process of the job, so a deadlock was suspected. But it was idle: libfuse 3.18.2, as conda-forge builds it, never answers a `statx` that asks for the time of birth,
 and Rust's `metadata` asks for it. The keeper no longer calls that on a mapped file.
