@@ -3,7 +3,7 @@
 use roam_tests::{Lab, PATIENCE, program, wait_until};
 
 /// Each prints the number of CPUs. The shell forks, so that programs are counted after a fork and an exec away too.
-const COUNTERS: [&str; 10] = [
+const COUNTERS: [&str; 13] = [
     "nproc",
     "getconf _NPROCESSORS_ONLN",
     "python3 -c 'import os; print(os.cpu_count())'",
@@ -12,6 +12,10 @@ const COUNTERS: [&str; 10] = [
     "Rscript -e 'writeLines(format(parallel::detectCores()))'",
     "parallel --number-of-threads",
     "grep -c ^processor </proc/cpuinfo",
+    "ln -s /proc/cpuinfo /tmp/link && grep -c ^processor /tmp/link",
+    "awk -F- '{ print $2 + 1 }' /sys/devices/system/cpu/../cpu/online",
+    // By `openat2`.
+    r#"perl -e 'my ($path, $how) = ("/proc/cpuinfo", "\0" x 24); open F, "<&=", syscall 437, -100, $path, $how, 24; print scalar(grep /^processor/, <F>), "\n"'"#,
     "awk -F- '/^Cpus_allowed_list/ { print $2 + 1 }' /proc/self/status",
     "taskset -cp $$ | awk -F- '{ print $2 + 1 }'",
 ];

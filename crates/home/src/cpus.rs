@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::rc::Rc;
 
 use roam_os::cgroup::format_cores;
@@ -14,7 +14,8 @@ use roam_protocol::Pid;
 use roam_protocol::local::MOST_CPUS;
 
 const SYSFS: &str = "/sys/devices/system/cpu";
-const LIST_NAMES: [&str; 5] = ["cpuinfo", "online", "present", "possible", "kernel_max"];
+const CPUINFO: &str = "/proc/cpuinfo";
+const LIST_NAMES: [&str; 4] = ["online", "present", "possible", "kernel_max"];
 /// Of the C library's `cpu_set_t`.
 const FIXED_SET_BYTES: usize = 128;
 
@@ -71,23 +72,20 @@ impl ShownCpus {
         self.affinities.borrow_mut().remove(&tid);
     }
 
-    /// Where the file of this name that lists CPUs is, if there is one.
-    pub fn path_of(path: &Path) -> Option<PathBuf> {
-        let name = LIST_NAMES.iter().find(|name| path.ends_with(name))?;
-        Some(Path::new(if *name == "cpuinfo" { "/proc" } else { SYSFS }).join(name))
+    pub fn is_list(path: &Path) -> bool {
+        path == Path::new(CPUINFO) || LIST_NAMES.iter().any(|name| Path::new(SYSFS).join(name) == path)
     }
 
     /// What the job is to find in the file, if that is not what home has there.
     pub fn list(&self, path: &Path) -> Option<String> {
         let (last, range) = (self.count - 1, || format_cores(&Vec::from_iter(0..self.count)) + "\n");
-        if path == Path::new("/proc/cpuinfo") {
-            return Some(self.cpuinfo(&fs::read_to_string("/proc/cpuinfo").ok()?));
+        let own = Self::is_list(path).then(|| fs::read_to_string(path).ok())??;
+        if path == Path::new(CPUINFO) {
+            return Some(self.cpuinfo(&own));
         }
-        let name = LIST_NAMES[1..].iter().find(|name| Path::new(SYSFS).join(name) == path)?;
         // Programs size arrays by the others and index them by `getcpu`, so those never shrink.
-        let own = fs::read_to_string(Path::new(SYSFS).join(name)).ok()?;
         let is_too_low = own.trim().rsplit(['-', ',']).next()?.parse::<usize>().ok()? < last;
-        match *name {
+        match path.file_name()?.to_str()? {
             "online" => Some(range()),
             "kernel_max" => is_too_low.then(|| format!("{last}\n")),
             _ => is_too_low.then(range),

@@ -73,8 +73,6 @@ pub struct Thread {
     pub terminal_read: Option<TerminalRead>,
     /// Its last `sched_getaffinity` had too little room, so it is one that tries again with more.
     pub grows_cpu_set: bool,
-    /// The open that its call stands in for, and the text of that file.
-    pub opens_cpu_list: Option<Box<(Registers, String)>>,
     /// The kernel has been handed another call than the one that it made.
     pub substitution: Option<Box<Substitution>>,
     /// The child that it is making has asked for this exit signal, and gets none.
@@ -203,7 +201,6 @@ impl Thread {
             needs_exit_stop: false,
             terminal_read: None,
             grows_cpu_set: false,
-            opens_cpu_list: None,
             substitution: None,
             withheld_exit_signal: None,
             tracing: CallTracing::default(),

@@ -1,7 +1,7 @@
 //! Answers the calls by which a job with `--cpus` counts them. A filter shows those of native threads and deputies alike.
 //!
-//! The keeper answers the affinity calls itself. An open of a file that lists CPUs becomes a `memfd_create`, and the keeper
-//! fills that file. A call for the status of its descriptor is turned to the real file. `/proc/PID/status` has to stay current, so it is amended as it is read, like the other views.
+//! The keeper answers the affinity calls itself. If an open turns out to be of a file that lists CPUs, the thread closes that and makes
+//! a memfd, which the keeper fills. A call for the status of its descriptor is turned to the real file. `/proc/PID/status` has to stay current, so it is amended as it is read, like the other views.
 
 use std::ffi::{CStr, OsStr};
 use std::fs::{File, Permissions};
@@ -39,8 +39,8 @@ impl Process {
             libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => {
                 self.answer_affinity(cpus, tid, registers).await
             }
-            libc::SYS_open => self.replace_list(cpus, tid, registers, [libc::AT_FDCWD as u64, args[0], args[1]]).await,
-            libc::SYS_openat => self.replace_list(cpus, tid, registers, [args[0], args[1], args[2]]).await,
+            libc::SYS_open => self.follow_open(tid, args[0]).await,
+            libc::SYS_openat | libc::SYS_openat2 => self.follow_open(tid, args[1]).await,
             libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => self.show_real_status(tid, registers).await,
             _ => Ok(()),
         }
@@ -68,56 +68,49 @@ impl Process {
         thread.tracee.set_registers(Registers { rax, ..registers.outside_call() })
     }
 
-    async fn replace_list(
-        &mut self,
-        cpus: &ShownCpus,
-        tid: Pid,
-        open: Registers,
-        [folder, address, flags]: [u64; 3],
-    ) -> io::Result<()> {
-        let tracee = self.thread(tid)?.tracee.clone();
-        let Some(path) = short_path(&tracee, address).await else { return Ok(()) };
-        if path.starts_with("/proc") && path.ends_with("status") {
+    /// Only its result tells which file a path leads to.
+    async fn follow_open(&mut self, tid: Pid, address: u64) -> io::Result<()> {
+        let path = short_path(&self.thread(tid)?.tracee, address).await;
+        if path.is_some_and(|path| path.starts_with("/proc") && path.ends_with("status")) {
             self.views.calls_to_follow = CALLS_TO_READ;
         }
-        let text = ShownCpus::path_of(&path).and_then(|_| cpus.list(&absolute(&tracee, folder as i32, path)?));
-        let may_hold =
-            |text: &String| procfs::limits(tid.0, [libc::RLIMIT_FSIZE]).is_ok_and(|[it]| it.soft >= text.len() as u64);
-        let Some(text) = text.filter(may_hold) else { return Ok(()) };
-        let flags = if flags as i32 & libc::O_CLOEXEC == 0 { 0 } else { libc::MFD_CLOEXEC.into() };
-        tracee.set_registers(Registers {
-            orig_rax: libc::SYS_memfd_create as u64,
-            rdi: address,
-            rsi: flags,
-            ..open
-        })?;
-        let thread = self.thread(tid)?;
-        (thread.opens_cpu_list, thread.needs_exit_stop) = (Some(Box::new((open, text))), true);
+        self.thread(tid)?.needs_exit_stop = true;
         Ok(())
     }
 
     /// For a thread that is leaving a call.
     pub async fn fill_cpu_list(&mut self, tid: Pid) -> io::Result<()> {
-        let thread = self.thread(tid)?;
-        let Some((open, text)) = thread.opens_cpu_list.take().map(|list| *list) else { return Ok(()) };
-        let (tracee, result) = (&thread.tracee, thread.tracee.registers()?.result());
-        tracee.set_registers(Registers { rax: result as u64, ..open })?;
-        if result < 0 {
-            return Ok(());
-        }
-        // The memory is charged to whoever allocates it, which must not be the keeper.
-        let site = open.before_call(0).rip;
-        let filled = call_at(tracee, site, libc::SYS_fallocate, [result as u64, 0, 0, text.len() as u64, 0, 0]).await;
-        let file =
-            || borrow_descriptor(tid.0, result as i32).or_else(|_| borrow_descriptor(thread.group.0, result as i32));
-        let fill = |file: File| {
-            file.write_all_at(text.as_bytes(), 0)?;
-            file.set_permissions(Permissions::from_mode(LIST_MODE.into()))
+        let job = self.job.clone();
+        let (Some(cpus), thread) = (&job.cpus, self.thread(tid)?) else { return Ok(()) };
+        let (tracee, open) = (&thread.tracee, thread.tracee.registers()?);
+        let Some((path, flags)) = opened_to_read(tracee, &open) else { return Ok(()) };
+        let may_hold =
+            |text: &String| procfs::limits(tid.0, [libc::RLIMIT_FSIZE]).is_ok_and(|[it]| it.soft >= text.len() as u64);
+        let Some(text) = cpus.list(&path).filter(may_hold) else { return Ok(()) };
+        let name = [path.as_os_str().as_bytes(), b"\0"].concat();
+        let Some(borrowed) = Substitution::make(tracee, &name, |_| open)? else { return Ok(()) };
+        let call = async |nr, [first, second, fourth]: [u64; 3]| {
+            call_at(tracee, open.before_call(0).rip, nr, [first, second, 0, fourth, 0, 0]).await
         };
-        if filled.and_then(|_| fill(file()?.into())).is_err() {
-            call_at(tracee, site, libc::SYS_close, [result as u64, 0, 0, 0, 0, 0]).await?;
-            tracee.set_registers(Registers { rax: -i64::from(libc::ENOMEM) as u64, ..open })?;
+        let flags = if flags & libc::O_CLOEXEC == 0 { 0 } else { libc::MFD_CLOEXEC.into() };
+        call(libc::SYS_close, [open.rax, 0, 0]).await?;
+        let mut made = call(libc::SYS_memfd_create, [open.spare_stack(name.len() as u64), flags, 0]).await.ok();
+        borrowed.undo(tracee)?;
+        if let Some(number) = made {
+            // The memory is charged to whoever allocates it, which must not be the keeper.
+            let filled = call(libc::SYS_fallocate, [number, 0, text.len() as u64]).await;
+            let file = || {
+                borrow_descriptor(tid.0, number as i32).or_else(|_| borrow_descriptor(thread.group.0, number as i32))
+            };
+            let fill = |file: File| {
+                file.write_all_at(text.as_bytes(), 0)?;
+                file.set_permissions(Permissions::from_mode(LIST_MODE.into()))
+            };
+            if filled.and_then(|_| fill(file()?.into())).is_err() {
+                made = call(libc::SYS_close, [number, 0, 0]).await.map(|_| None)?;
+            }
         }
+        tracee.set_registers(Registers { rax: made.unwrap_or(-i64::from(libc::ENOMEM) as u64), ..open })?;
         // The calls have used up any trap that was due.
         tracee.interrupt()
     }
@@ -167,15 +160,23 @@ pub async fn short_path(thread: &Tracee, address: u64) -> Option<PathBuf> {
     Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes()).into())
 }
 
-/// The file that a descriptor stands in for. Its name is the path by which that was opened.
+/// The file that a descriptor stands in for. Its name is that file's path.
 fn list_behind(thread: &Tracee, descriptor: i32) -> Option<PathBuf> {
     let task = thread.task().ok()?;
     let link = task.read_link(&format!("fd/{descriptor}")).ok()?;
-    let path = ShownCpus::path_of(Path::new(link.to_str()?.strip_prefix("/memfd:")?.strip_suffix(" (deleted)")?))?;
-    (task.descriptor_status(descriptor).ok()?.stx_mode & 0o777 == LIST_MODE).then_some(path)
+    let path = PathBuf::from(link.to_str()?.strip_prefix("/memfd:")?.strip_suffix(" (deleted)")?);
+    (ShownCpus::is_list(&path) && task.descriptor_status(descriptor).ok()?.stx_mode & 0o777 == LIST_MODE)
+        .then_some(path)
 }
 
-fn absolute(thread: &Tracee, folder: i32, path: PathBuf) -> Option<PathBuf> {
-    let link = if folder == libc::AT_FDCWD { "cwd".to_owned() } else { format!("fd/{folder}") };
-    Some(if path.is_absolute() { path } else { thread.task().ok()?.read_link(&link).ok()?.join(path) })
+/// The file that a finished call has opened only to read it, and the call's flags.
+fn opened_to_read(thread: &Tracee, call: &Registers) -> Option<(PathBuf, i32)> {
+    let flags = match call.call().filter(|_| call.is_64_bit() && call.result() >= 0)? as i64 {
+        libc::SYS_open => call.rsi,
+        libc::SYS_openat => call.rdx,
+        libc::SYS_openat2 => thread.read_words::<1>(call.rdx).ok()?[0],
+        _ => return None,
+    } as i32;
+    (flags & (libc::O_ACCMODE | libc::O_PATH) == 0).then_some(())?;
+    Some((thread.task().ok()?.read_link(&format!("fd/{}", call.rax)).ok()?, flags))
 }
