@@ -1,5 +1,7 @@
 # A program that reads code of the C library finds a patch there
 
+**Mended: see [cause-readable-patches](cause-readable-patches.md).** What follows is from before that.
+
 ## How it showed
 Away, after a thousand calls of `getuid`, two bytes of that function differed. A copy that is made then, as a library for hooking makes one, jumps to nowhere.
 
@@ -15,4 +17,4 @@ Frequent calls are [answered inside the process](in-process.md) by patching thei
   The [other ways to answer a call](in-process.md#getting-control-without-a-trip) all stop the thread, or change code too. So the patches were kept.
 
 ## Test
-`tests/cases/copied-library`, which is expected to fail.
+`tests/cases/copied-library`.

@@ -45,9 +45,9 @@ fn calls(home: Node) {
         };
         names.map(|name| (name.to_owned(), of(name))).collect()
     };
-    let (native, away) = (costs(""), costs("roam run --on n1 --"));
-    for ((name, native), (_, away)) in native.iter().zip(&away) {
-        println!("  {name:12}{away:8.2} away,{native:7.2} natively");
+    let [native, away, patched] = ["", "roam run --on n1 --", "roam run --on n1 --patch-libc --"].map(costs);
+    for (((name, native), (_, away)), (_, patched)) in native.iter().zip(&away).zip(&patched) {
+        println!("  {name:12}{away:8.2} away,{patched:7.2} with --patch-libc,{native:7.2} natively");
     }
     println!("  a clock reading away takes {:.2} times a native getppid", away[0].1 / native[1].1);
 }

@@ -5,6 +5,7 @@
 mod answers;
 mod breakdown;
 mod costs;
+mod cpu_time;
 mod demo;
 mod efficiency;
 mod fanout;
@@ -71,6 +72,8 @@ enum Part {
     NoSlower,
     /// Calls that a host answers, and programs that read files
     Answers,
+    /// A program that reads its CPU time 20,000 times a second
+    CpuTime,
     /// Moves of 1 MB and 800 MB, beside a bare copy
     Move,
     /// An 800 MB parent's children reaching every host, beside one bare copy
@@ -194,6 +197,7 @@ fn main() -> Result<()> {
             Part::NoGain => no_gain::measure(&size)?,
             Part::NoSlower => no_slower::measure(&size)?,
             Part::Answers => answers::measure()?,
+            Part::CpuTime => cpu_time::measure(size.runs)?,
             Part::Move => moves::measure(&size.link, size.runs),
             Part::FanOut => fanout::measure(&size)?,
             Part::Peers => peers::compare(&size)?,

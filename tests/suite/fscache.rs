@@ -11,7 +11,7 @@ fn no_change_made_outside_the_job_is_missed() {
     let home = lab.node(0);
     home.install(&program("changing_answers"));
     for change in home.exec(&["changing_answers", "list"]).ok().lines() {
-        let words = ["changing_answers", change, "roam", "run", "--on", "n1", "--", "changing_answers"];
+        let words = ["changing_answers", change, "roam", "run", "--on", "n1", "--patch-libc", "changing_answers"];
         let outcome = if change == "mount_over" { home.exec(&words) } else { home.command_as(USER, &words).finish() };
         assert_eq!(outcome.ok(), "passed");
         let travel = home.last_travel();
@@ -137,18 +137,34 @@ fn the_keeper_closes_no_file_of_a_fuse_daemons() {
 }
 
 #[test]
-fn frequent_calls_are_answered_inside_the_process_unless_they_have_to_be_logged() {
-    for is_on in [true, false] {
-        let lab = Lab::with_nodes(2);
-        let home = lab.node(0);
-        home.install(&program("count_trips"));
-        home.write("input", "x".repeat(120_000));
-        let report =
-            home.run(if is_on { "--on n1" } else { "--on n1 --recover" }, "bash -c './count_trips; true'").wait().ok();
+fn frequent_calls_are_answered_inside_the_process_on_request_unless_they_have_to_be_logged() {
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    home.install(&program("count_trips"));
+    home.write("input", "x".repeat(120_000));
+    for options in ["", "--patch-libc", "--patch-libc --recover"] {
+        let report = home.run(&format!("--on n1 {options}"), "bash -c './count_trips; true'").wait().ok();
         assert_eq!(report.lines().count(), 12);
         for (call, trips) in report.lines().filter_map(|line| line.split_once(' ')) {
-            assert_eq!(trips.parse::<u32>().unwrap() < 200, is_on, "{call}: {report}");
+            // The clocks are read by way of the stub, whose code is not the program's.
+            let is_inside = options == "--patch-libc" || options.is_empty() && call.ends_with("clock");
+            assert_eq!(trips.parse::<u32>().unwrap() < 200, is_inside, "{call} under `{options}`: {report}");
         }
         assert!(home.last_travel().calls_local > 12_000);
+    }
+}
+
+#[test]
+fn answers_from_inside_the_process_are_the_native_ones() {
+    let lab = Lab::builder(3).cpus(2).up();
+    let home = lab.node(0);
+    for name in ["hot_calls", "changing_answers", "positions"] {
+        home.install(&program(name));
+        let path = format!("/home/{name}");
+        let native = home.exec(&[&path]).ok();
+        for place in ["--on n1", "--shuffle 10"] {
+            assert_eq!(home.run(&format!("{place} --patch-libc"), &path).wait().ok(), native, "{name} under {place}");
+            home.last_travel().assert_was_away(&[]);
+        }
     }
 }

@@ -28,6 +28,12 @@ pub fn print(request: Request, json: bool) -> Result<()> {
                 names.join(", ")
             );
         }
+        if let Reply::Processes { silent, .. } = &reply
+            && !silent.is_empty()
+        {
+            let jobs: Vec<_> = silent.iter().map(u64::to_string).collect();
+            eprintln!("roam: no processes are listed of these jobs, whose keepers did not answer: {}", jobs.join(", "));
+        }
         if json { print_json(out, reply) } else { print_text(out, reply) }?;
         out.flush()?;
         if !endless {
@@ -52,7 +58,7 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
         writeln!(out, "{}", serde_json::to_string(value)?)
     }
     match reply {
-        Reply::Processes(rows) => line(out, &rows),
+        Reply::Processes { rows, .. } => line(out, &rows),
         Reply::Jobs(rows) | Reply::ClusterJobs { jobs: rows, .. } => line(out, &rows),
         Reply::Guests(rows) => line(out, &rows),
         Reply::Nodes(rows) => line(out, &rows),
@@ -70,7 +76,7 @@ fn print_json(out: &mut impl Write, reply: Reply) -> io::Result<()> {
 
 fn print_text(out: &mut impl Write, reply: Reply) -> io::Result<()> {
     match reply {
-        Reply::Processes(rows) => processes(out, rows),
+        Reply::Processes { rows, .. } => processes(out, rows),
         Reply::Jobs(rows) => jobs(out, rows, false),
         Reply::ClusterJobs { jobs: rows, .. } => jobs(out, rows, true),
         Reply::Guests(rows) => guests(out, rows),

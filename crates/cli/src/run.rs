@@ -63,6 +63,9 @@ pub struct Run {
     /// The most cores that the job takes
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), conflicts_with_all = ["on", "shuffle"])]
     max_cores: Option<u32>,
+    /// Speed up very frequent calls away, such as getrusage, by patching the C library. A program that reads that code sees the patches
+    #[arg(long)]
+    patch_libc: bool,
     /// Say nothing on the terminal when a process is lost, or when the job ends
     #[arg(long, short, env = "ROAM_QUIET", value_parser = clap::builder::FalseyValueParser::new())]
     quiet: bool,
@@ -115,6 +118,7 @@ impl Run {
             cpus,
             memory_bytes: self.memory,
             max_cores: self.max_cores,
+            patches_libc: self.patch_libc,
         };
         // The keeper insists on it. A user namespace's root, to whom / does not belong, is an ordinary user.
         if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {
@@ -181,6 +185,7 @@ impl Run {
             ("--max-cores", self.max_cores.is_none_or(|most| job.max_cores.is_some_and(|cores| cores <= most))),
             ("--memory", self.memory <= job.memory_bytes),
             ("--cpus", has_cpus),
+            ("--patch-libc", self.patch_libc <= job.patches_libc),
             ("--on", self.on.is_none() || self.on.clone().map(NodeId) == job.on),
             ("--shuffle", self.shuffle.is_none() || self.shuffle == job.shuffle_ms),
         ];

@@ -184,6 +184,7 @@ impl Daemon {
     }
 
     async fn processes(&self, caller: Caller) -> Reply {
+        let mut unanswered: BTreeSet<_> = self.keepers.borrow().specs().iter().map(|spec| spec.job).collect();
         let answers = self
             .ask_all(Question::Processes, |job| job.uid == caller.uid)
             .collect::<Vec<_>>()
@@ -192,13 +193,16 @@ impl Daemon {
             .flatten();
         let lists = answers.filter_map(|(job, answer)| {
             let Answer::Processes(mut rows) = answer else { return None };
+            unanswered.remove(&job.job);
             rows.iter_mut().filter(|_| !caller.may_see(job.uid)).for_each(|row| row.command = HIDDEN.to_owned());
             Some(rows)
         });
         let mut rows: Vec<_> = lists.flatten().collect();
         rows.sort_by_key(|row| (row.job, row.pid));
         ProcessRow::shorten_commands(&mut rows);
-        Reply::Processes(rows)
+        // The others have ended meanwhile.
+        let running: BTreeSet<_> = self.keepers.borrow().specs().iter().map(|spec| spec.job).collect();
+        Reply::Processes { rows, silent: unanswered.intersection(&running).copied().collect() }
     }
 
     /// Each with its user's ID. Only the keepers of the user who asks are waited for long.

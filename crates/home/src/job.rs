@@ -95,6 +95,7 @@ impl Job {
             shown: spec.node.shown.clone(),
             own: spec.node.cpu.class(),
             is_logged: spec.recovery.is_some(),
+            patches_libc: spec.options.patches_libc,
             stamper: Stamper::new().into(),
             cache: cache.clone(),
             changes: files.watches.changes().clone(),

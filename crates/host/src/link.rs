@@ -49,12 +49,12 @@ impl Links {
                     let blob = runner.registry.get(id).context("a host asked for what is not here")?;
                     runner.transport.feed(stream, blob, offset)
                 }
-                Purpose::Link { number, cpu, is_logged } => {
+                Purpose::Link { number, cpu, is_logged, patches_libc } => {
                     ensure!(peer == runner.spec.home, "{peer} is not the job's home");
                     runner.transport.serve_home_at(stream.get_ref().0.tcp.peer_addr()?.ip());
                     link::narrow(&stream)?;
                     roam_faults::job_point("greeted").await;
-                    self.serve(stream, number, cpu, is_logged).await?;
+                    self.serve(stream, number, cpu, is_logged, patches_libc).await?;
                 }
             }
             Ok(())
@@ -65,14 +65,22 @@ impl Links {
     }
 
     /// Returns when the link is over, and with it every body.
-    async fn serve(&self, mut stream: Stream, number: u64, cpu: Cpu, is_logged: bool) -> anyhow::Result<()> {
+    async fn serve(
+        &self,
+        mut stream: Stream,
+        number: u64,
+        cpu: Cpu,
+        is_logged: bool,
+        patches_libc: bool,
+    ) -> anyhow::Result<()> {
         let runner = &self.runner;
         self.newest.update(|newest| newest.max(number));
         let check_newest = || (self.newest.get() == number).then_some(()).context("home has given this link up");
         check_newest()?;
         // Home links anew only after it has declared everything on the old link lost.
         self.session.take().upgrade().inspect(|old| old.replace());
-        let session = runner.watchdog.hurry(Session::open(runner, self.images.clone(), cpu, is_logged)).await;
+        let session =
+            runner.watchdog.hurry(Session::open(runner, self.images.clone(), cpu, is_logged, patches_libc)).await;
         let answer = session.as_ref().map(|_| runner.spec.node.cpu.class()).map_err(|error| format!("{error:#}"));
         frame::write(&mut stream, &answer).await?;
         let session = session?;

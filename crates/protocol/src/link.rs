@@ -34,6 +34,7 @@ pub enum Purpose {
         cpu: Cpu,
         /// Whether its bodies keep a log for replay.
         is_logged: bool,
+        patches_libc: bool,
     },
     Pages,
     /// Asks for a file or a template, from this offset on.

@@ -29,6 +29,7 @@ pub struct RunOptions {
     /// What one of its processes will grow to.
     pub memory_bytes: Option<u64>,
     pub max_cores: Option<u32>,
+    pub patches_libc: bool,
     /// `None` leaves it to the site.
     pub recover: Option<bool>,
     /// The folders to which it is confined, if there are any. `None` leaves it to the site.
@@ -184,7 +185,11 @@ pub enum Reply {
     Confine(Vec<PathBuf>),
     /// The sender of `Run` is part of a job already, which has these options if its keeper is known.
     InJob(Option<Box<RunOptions>>),
-    Processes(Vec<ProcessRow>),
+    Processes {
+        rows: Vec<ProcessRow>,
+        /// The jobs whose processes are missing.
+        silent: Vec<u64>,
+    },
     Jobs(Vec<JobRow>),
     Moved(MoveRow),
     Why(String),

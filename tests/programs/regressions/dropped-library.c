@@ -1,6 +1,7 @@
 // A program may drop clean pages of the C library, also after a call there has become frequent and has been patched.
 //
 // $ roam run --on n1
+// $ roam run --on n1 --patch-libc
 //
 // Makes a call of the C library often, and then drops that library's pages one by one with madvise, as a program that
 // wants to look small may. The kernel reads each from the file again, and the call goes on working.

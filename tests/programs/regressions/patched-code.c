@@ -3,6 +3,7 @@
 //
 // $ roam run
 // $ roam run --on n1
+// $ roam run --on n1 --patch-libc
 //
 // Calls getuid often from one instruction of its own, and then does something lawful with that code: "copy" runs a copy
 // of it at another address, and "discard" drops its page with madvise, so that the kernel reads it from the file again.

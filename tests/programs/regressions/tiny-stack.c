@@ -1,6 +1,7 @@
 // A system call uses none of its caller's stack. Away, one that was answered inside the process overwrote what lies below a very small stack.
 //
 // $ roam run --on n1
+// $ roam run --on n1 --patch-libc
 //
 // Calls getuid many times on a stack of 256 bytes, and then looks at what lies below that.
 #include <stdio.h>

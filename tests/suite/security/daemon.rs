@@ -35,6 +35,20 @@ fn start_job(node: Node, uid: u32) -> (Job, i32) {
 }
 
 #[test]
+fn a_list_of_processes_names_the_jobs_that_it_leaves_out() {
+    let lab = Lab::with_nodes(1);
+    let node = lab.node(0);
+    let (_stuck, keeper) = start_job_with_stopped_keeper(node);
+    let (_job, pid) = start_job(node, ALICE);
+    let list = || node.command_as(ALICE, &["roam", "ps"]).finish();
+    let listing = list();
+    assert!(listing.ok().contains(&pid.to_string()), "{listing:?}");
+    assert!(listing.stderr.trim().ends_with("whose keepers did not answer: 1"), "{listing:?}");
+    node.shell(&format!("kill -CONT {keeper}")).ok();
+    wait_until("a whole list", PATIENCE, || list().stderr.is_empty());
+}
+
+#[test]
 fn floods_of_followers_and_waiting_commands_are_refused() {
     let lab = Lab::with_nodes(1);
     let node = lab.node(0);

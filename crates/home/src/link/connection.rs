@@ -44,6 +44,7 @@ pub struct Shared {
     pub shown: Cpu,
     pub own: Class,
     pub is_logged: bool,
+    pub patches_libc: bool,
     pub stamper: Mutex<Stamper>,
     pub cache: Arc<CacheServer>,
     pub changes: Arc<Changes>,
@@ -106,8 +107,16 @@ async fn dial(shared: &Shared, host: &Host, number: u64) -> anyhow::Result<Strea
     let greet = async {
         let mut stream = link::dial(&shared.identity, &host.peer, Door::Runner(shared.key)).await?;
         link::narrow(&stream)?;
-        frame::write(&mut stream, &Purpose::Link { number, cpu: shared.shown.clone(), is_logged: shared.is_logged })
-            .await?;
+        frame::write(
+            &mut stream,
+            &Purpose::Link {
+                number,
+                cpu: shared.shown.clone(),
+                is_logged: shared.is_logged,
+                patches_libc: shared.patches_libc,
+            },
+        )
+        .await?;
         let welcome = frame::read::<Result<Class, String>>(&mut stream, WELCOME_LIMIT_BYTES).await?;
         note_lease(host);
         host.set_up(!welcome.map_err(|reason| anyhow!(reason))?.features.includes(shared.own.features));

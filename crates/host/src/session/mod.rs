@@ -50,6 +50,8 @@ pub struct Session {
     /// Whether its bodies keep a log for replay. Their stubs then answer nothing: every clock reading, CPU time and cached
     /// read comes to the runner as a call.
     pub is_logged: bool,
+    /// See `body::in_process`.
+    pub patches_libc: bool,
     /// The one that the job is shown.
     pub cpu: Cpu,
     pub slots: RefCell<HashMap<Epoch, Rc<Slot>>>,
@@ -73,7 +75,13 @@ pub struct Session {
 }
 
 impl Session {
-    pub async fn open(runner: &Rc<Runner>, images: Rc<Images>, cpu: Cpu, is_logged: bool) -> anyhow::Result<Rc<Self>> {
+    pub async fn open(
+        runner: &Rc<Runner>,
+        images: Rc<Images>,
+        cpu: Cpu,
+        is_logged: bool,
+        patches_libc: bool,
+    ) -> anyhow::Result<Rc<Self>> {
         let node = &runner.spec.node.node;
         cpu.class().fits(&runner.spec.node.cpu.class()).map_err(|misfit| anyhow!("{node} cannot take it: {misfit}"))?;
         let (clock, clocks) = Clock::new(!is_logged)?;
@@ -96,6 +104,7 @@ impl Session {
             alarms: Alarms::new()?,
             cache: RefCell::new(cache),
             is_logged,
+            patches_libc,
             cpu,
             slots: RefCell::default(),
             backlog: Backlog::default(),

@@ -4,6 +4,11 @@
 //! it then answers a call from there, it also publishes the answer in a table, where the stub finds it the next time.
 //! What the stub does not find goes to the runner as before, so the patches can be taken out at any moment.
 //!
+//! By default only the stub's own instructions are patched, which serves the CPU clocks. Those of the C library take
+//! `roam run --patch-libc`, since a program that reads that code would find the patches, and nothing tells the runner of a read.
+//! It makes such a call about a hundred times as fast, so it suits programs that make thousands a second: see
+//! journal/cause-readable-patches.md.
+//!
 //! A thread is taken out of all this code as it is parked. So no signal frame, image or child points into it.
 
 mod patches;
@@ -93,7 +98,8 @@ impl InProcess {
 impl Body {
     pub(super) async fn patch(&mut self, site: u64) -> anyhow::Result<()> {
         // A pre-copy would carry the patched pages off.
-        if self.session.is_logged || self.departure.is_some() || !matches!(self.phase, Phase::Running) {
+        let is_allowed = !self.session.is_logged && (self.session.patches_libc || ZONE.contains(&site));
+        if !is_allowed || self.departure.is_some() || !matches!(self.phase, Phase::Running) {
             return Ok(());
         }
         self.park_all().await?;
