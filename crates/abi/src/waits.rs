@@ -134,20 +134,6 @@ pub fn is_watched(nr: u64, args: &[u64; 6]) -> bool {
         || timeout(nr, args).is_some_and(|it| matches!(it.form, Form::Millis | Form::Timespec))
 }
 
-/// Whether the call may wait for a System V semaphore to become zero. That can last for a moment only, and wakes just
-/// those who are in the kernel's queue at the time. `read` gives so many bytes at an address of the caller's.
-pub fn is_for_zero(nr: u64, args: &[u64; 6], read: impl FnOnce(u64, usize) -> Option<Vec<u8>>) -> bool {
-    /// Far more than the kernel allows by default.
-    const MOST_OPERATIONS: u32 = 1 << 16;
-    const LEN: usize = size_of::<libc::sembuf>();
-    let waits = |&[_, _, change @ .., low, high]: &[u8; LEN]| {
-        change == [0, 0] && i32::from(u16::from_le_bytes([low, high])) & libc::IPC_NOWAIT == 0
-    };
-    [__NR_semop, __NR_semtimedop].contains(&(nr as u32))
-        && read(args[1], LEN * (args[2] as u32).min(MOST_OPERATIONS) as usize)
-            .is_some_and(|operations| operations.as_chunks().0.iter().any(waits))
-}
-
 /// The argument that leads to the signal mask under which the call waits, if it has one of its own.
 pub fn mask_argument(nr: u64, args: &[u64; 6]) -> Option<usize> {
     const MASKS: [(u32, usize); 6] = [

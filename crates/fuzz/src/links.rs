@@ -17,7 +17,7 @@ use roam_protocol::link::{News, Order, Outcome, Preface, Purpose, Request, Step,
 use roam_protocol::marshal::{self, Outputs, Packet};
 use roam_protocol::sequence::SequenceCheck;
 use roam_protocol::usage::Usage;
-use roam_protocol::views::{Amendment, Counts, ProcSample, View};
+use roam_protocol::views::{Amendment, Counts, ProcSample, State, View};
 use roam_stub::layout::{SCRATCH, ZONE};
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::de::DeserializeOwned;
@@ -199,9 +199,10 @@ pub fn pages(input: &[u8]) -> Option<()> {
 pub fn views(mut input: &[u8]) -> Option<()> {
     const HOME: &[u8] = b"1000-4000 r--p 00002000 08:01 77 /lib/a\n9000-a000 rw-s 00000000 00:01 5 /b\n\
         State:\tt (tracing stop)\nVmSize:\t 8 kB\nVmHWM:\t 4 kB\nVmPeak:\t 9 kB\n7 (a) t 1 7 7 0 -1 0 1 2 0 0 3 1 5 0 20 0 1 0 9 4096 1\n";
-    let (view, is_reading, sample): (View, bool, ProcSample) = take(&mut input)?;
+    let (view, is_in_call, sample): (View, bool, ProcSample) = take(&mut input)?;
     let (own, thread) = (Counts::Told(sample.process), Counts::Added { away: sample.thread, at_least: sample.process });
-    let amendment = Amendment { own, thread, children_away: sample.thread, is_reading, ..Amendment::default() };
+    let state = if is_in_call { State::InCall } else { State::Running };
+    let amendment = Amendment { own, thread, children_away: sample.thread, state, ..Amendment::default() };
     for sample in [Some(&sample), Some(&ProcSample { text: input.to_vec(), ..sample }), None] {
         view.compose(HOME.to_vec(), sample, &amendment, &ZONE);
         view.compose([input, b"\n", HOME].concat(), sample, &amendment, &ZONE);

@@ -160,6 +160,7 @@ impl Process {
         tokio::task::spawn_local(Box::pin(async move {
             while !self.threads.is_empty() || self.transit.is_some() {
                 self.job.reports.update_timeline(&self.record);
+                self.publish_states();
                 if let Err(error) = self.turn().await {
                     self.fail(&error);
                 }

@@ -135,6 +135,10 @@ pub struct Facts {
     pub vfork_children: BTreeSet<Pid>,
     /// Its threads have been listed since its last exec, so it must have no spare one.
     pub lists_threads: bool,
+    /// The threads that have been taken out of a wait, and are to go back into it.
+    pub sleepers: Vec<Pid>,
+    /// Those that the keeper has put to sleep.
+    pub held: Vec<Pid>,
     /// The descriptors that its last body shared with no other process.
     pub unshared: Vec<i32>,
     /// Its action for SIGCHLD has `SA_NOCLDWAIT`, which /proc does not show.

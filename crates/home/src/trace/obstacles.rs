@@ -3,7 +3,7 @@
 use anyhow::{bail, ensure};
 use roam_image::memory::overlaps;
 use roam_os::maps::{self, Region};
-use roam_os::procfs::{Fields, Stat};
+use roam_os::procfs::{self, Fields, Stat};
 use roam_os::task::Task;
 use roam_protocol::Pid;
 use roam_protocol::local::KeeperSpec;
@@ -56,6 +56,12 @@ pub fn descriptor(pid: Pid, task: &Task, number: i32) -> anyhow::Result<()> {
     let kind = target.to_str().and_then(|target| target.strip_prefix("anon_inode:"));
     if let Some(kind @ ("[io_uring]" | "[userfaultfd]" | "[perf_event]" | "kvm-vm")) = kind {
         bail!("it has a descriptor for {}", kind.trim_matches(['[', ']']));
+    } else if kind == Some("[eventpoll]") {
+        let info = procfs::read(task.tid(), &format!("fdinfo/{number}"))?;
+        let events =
+            |line: &str| u32::from_str_radix(line.split_once("events:")?.1.split_whitespace().next()?, 16).ok();
+        let is_exclusive = info.lines().filter_map(events).any(|events| events & libc::EPOLLEXCLUSIVE as u32 != 0);
+        ensure!(!is_exclusive, "it is an exclusive waiter, whose events would wake another during a move");
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
-use roam_abi::cpu::words_of;
+use roam_abi::cpu::{PAGE, words_of};
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs::{self, Fields};
 use roam_os::task::{Task, borrow_descriptor, cached_status, path_of};
@@ -70,6 +70,25 @@ impl ProcFile {
         let (tid, view, is_of_thread) = (Pid(tid.parse().ok()?), View::named(name), parts.len() > 2);
         let is_known = view.is_some() || ONLY_AT_HOME.contains(&name);
         Some(Self { pid: is_known.then(|| process_of(tid))??, tid, is_of_thread, view, path })
+    }
+}
+
+/// A call that a thread sleeps in.
+pub struct BlockedCall {
+    pub nr: i64,
+    pub first_argument: u64,
+    /// The address of the instruction that follows.
+    pub returns_to: u64,
+}
+
+impl BlockedCall {
+    /// Also for a thread that is stopped in one.
+    pub fn of(tid: Pid) -> Option<Self> {
+        let text = Task::of(tid.0).ok()?.read_as_itself("syscall", PAGE).ok()?;
+        let words: Vec<_> = str::from_utf8(&text).ok()?.split_ascii_whitespace().collect();
+        let [nr, first_argument, _, _, _, _, _, _, returns_to] = words[..] else { return None };
+        let number = |word: &str| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok();
+        Some(Self { nr: nr.parse().ok()?, first_argument: number(first_argument)?, returns_to: number(returns_to)? })
     }
 }
 

@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::io::Read;
 
+use roam_os::procfs;
 use roam_protocol::Pid;
 use roam_protocol::views::{LIMIT_BYTES, ProcSample, Stub, View};
 use roam_stub::layout::ZONE;
 
 use super::Body;
+use super::thread::{State, Thread};
 use crate::session::Meter;
 
 impl Body {
@@ -30,7 +32,7 @@ impl Body {
             .read_to_end(&mut text)
             .ok()
             .filter(|len| *len < LIMIT_BYTES as usize)?;
-        let thread = thread.usage();
+        let (is_asleep, thread) = (is_asleep(thread), thread.usage());
         let mut stub = Stub::default();
         for region in self.regions.overlapping(ZONE) {
             let bytes = region.range.end - region.range.start;
@@ -41,6 +43,16 @@ impl Body {
                 stub.code_bytes += bytes;
             }
         }
-        Some(ProcSample { text, process: self.meter(Meter::all), thread, stub })
+        Some(ProcSample { text, process: self.meter(Meter::all), thread, stub, is_asleep })
+    }
+}
+
+/// The kernel's state of the thread does not tell: it also sleeps or stops whenever it waits for the runner.
+fn is_asleep(thread: &Thread) -> bool {
+    let is_futex = |call: String| call.split(' ').next().and_then(|nr| nr.parse().ok()) == Some(libc::SYS_futex);
+    match thread.state {
+        State::Running => procfs::read(thread.tracee().tid(), "syscall").is_ok_and(is_futex),
+        State::InFutex(_) => true,
+        _ => thread.wait().is_some() || thread.sleep().is_some() || thread.vfork_child.is_some(),
     }
 }

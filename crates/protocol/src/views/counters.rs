@@ -23,9 +23,18 @@ pub struct Amendment {
     pub children_away: Usage,
     /// Those of a deputy that are not the program's.
     pub spare_threads: u64,
-    /// The thread is the one that reads the file.
-    pub is_reading: bool,
-    pub is_job_stopped: bool,
+    pub state: State,
+}
+
+/// What the thread would be doing natively. A deputy sleeps while its body runs, and a traced thread's stops all look alike.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum State {
+    #[default]
+    Running,
+    Asleep,
+    Stopped,
+    /// It waits at home in a call of the program's, and the kernel says how.
+    InCall,
 }
 
 /// How to get from the home kernel's counters to those of a native run.
@@ -62,7 +71,7 @@ impl Amendment {
         let mut amend = |field: usize, amended: &dyn Fn(&str) -> String| {
             fields.get_mut(field - STATE).into_iter().for_each(|word| *word = amended(word));
         };
-        amend(STATE, &|word| self.state(word, sample.map(|_| of_body(STATE))).unwrap_or(word)[..1].to_owned());
+        amend(STATE, &|word| self.state(word).unwrap_or(word)[..1].to_owned());
 
         amend(THREADS, &|word| number(word).saturating_sub(self.spare_threads).to_string());
         let children = Counts::Added { away: self.children_away, at_least: Usage::default() };
@@ -98,7 +107,7 @@ impl Amendment {
             let (key, value) = str::from_utf8(line).ok()?.split_once(":\t")?;
             let kib = |kib: u64| format!("{kib:8} kB");
             let value = match key {
-                "State" => self.state(value, of_body(key))?.to_owned(),
+                "State" => self.state(value)?.to_owned(),
                 "Threads" => number(value).saturating_sub(self.spare_threads).to_string(),
                 "TracerPid" => "0".to_owned(),
                 "voluntary_ctxt_switches" => self.thread.amend(number(value), |usage| usage.waits).to_string(),
@@ -138,14 +147,14 @@ impl Amendment {
         String::from_utf8_lossy(home).lines().map(amended).collect::<String>().into_bytes()
     }
 
-    /// A deputy sleeps while its body runs, and a traced thread's stops all look alike.
-    fn state(&self, home: &str, body: Option<&str>) -> Option<&'static str> {
-        match (home.starts_with('t'), body.map(|body| body.starts_with('R'))) {
-            _ if self.is_reading => Some("R (running)"),
-            _ if self.is_job_stopped => Some("T (stopped)"),
-            (_, Some(true)) | (true, None) => Some("R (running)"),
-            (true, Some(false)) => Some("S (sleeping)"),
-            (false, _) => None,
+    /// `None` if the home kernel is right.
+    fn state(&self, home: &str) -> Option<&'static str> {
+        match self.state {
+            _ if home.starts_with(['Z', 'X']) => None,
+            State::Running => Some("R (running)"),
+            State::Stopped => Some("T (stopped)"),
+            State::InCall if !home.starts_with('t') => None,
+            State::Asleep | State::InCall => Some("S (sleeping)"),
         }
     }
 }
@@ -189,9 +198,10 @@ mod tests {
     #[test]
     fn a_hosts_nonsense_changes_only_what_is_the_hosts_to_say() {
         let (text, usage) = (b"\xff) \xc3 1".to_vec(), ticks(8));
-        let sample =
-            ProcSample { text, process: usage, thread: usage, stub: Stub { bytes: u64::MAX, ..Stub::default() } };
-        let amended = Amendment { own: Counts::Told(usage), ..Amendment::default() }.stat(HOME, Some(&sample));
+        let stub = Stub { bytes: u64::MAX, ..Stub::default() };
+        let sample = ProcSample { text, process: usage, thread: usage, stub, is_asleep: true };
+        let amended = Amendment { own: Counts::Told(usage), state: State::Asleep, ..Amendment::default() }
+            .stat(HOME, Some(&sample));
         assert_eq!(amended, b"7 (a) \xff) S 1 7 7 0 -1 0 0 20 0 0 8 0 5 0 20 0 1 0 99 0 0 0\n");
     }
 }

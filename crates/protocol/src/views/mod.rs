@@ -10,7 +10,7 @@ use crate::usage::Usage;
 mod counters;
 mod maps;
 
-pub use self::counters::{Amendment, Counts};
+pub use self::counters::{Amendment, Counts, State};
 
 /// A longer text is read at home.
 pub const LIMIT_BYTES: u64 = 16 << 20;
@@ -50,6 +50,8 @@ pub struct ProcSample {
     pub process: Usage,
     pub thread: Usage,
     pub stub: Stub,
+    /// The thread is in a wait of the program's that home has no part in.
+    pub is_asleep: bool,
 }
 
 /// What roam has mapped in a body, which a native run would not count.

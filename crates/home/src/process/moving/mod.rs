@@ -6,6 +6,7 @@
 pub mod deputy;
 mod lowered_limits;
 mod precopy;
+mod queues;
 mod retries;
 mod steps;
 mod transit;

@@ -18,7 +18,6 @@ use roam_stub::layout::ZONE;
 use crate::process::Process;
 use crate::process::moving::deputy;
 use crate::process::thread::{TerminalRead, Thread};
-use crate::record::Mail;
 use crate::trace::kept_file::KeptFile;
 use crate::trace::terminal::RawRead;
 use crate::trace::transfer::{AtRisk, Transfer};
@@ -142,9 +141,7 @@ impl Process {
     pub fn note_departure(&self) {
         // A deputy is not followed.
         self.record.facts.borrow_mut().shows_waits = self.filters.shows_waits;
-        if !self.job.has_spread.replace(true) {
-            self.job.processes.all().iter().for_each(|record| record.post(Mail::Spread));
-        }
+        self.watch_views();
     }
 
     /// A wait that cannot be taken up again exactly is left alone. The filter is then added at the next stop.

@@ -251,7 +251,7 @@ impl Process {
         if is_native && nr == libc::SYS_ptrace as u64 && Box::pin(self.answer_ptrace(tid, registers)).await? {
             return Ok(());
         } else if is_native {
-            self.stay_for_zero(tid, nr, &args).await?;
+            self.stay_for_semaphore(tid, nr, &args).await?;
             self.before_wait(nr);
             self.before_fork(tid, nr)?;
             self.before_close(tid, nr, &args).await;
@@ -290,13 +290,13 @@ impl Process {
     }
 
     /// Keeps the process at home until the end of a wait that no move may interrupt.
-    async fn stay_for_zero(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
+    async fn stay_for_semaphore(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
         let thread = self.thread(tid)?;
         if thread.slot.is_some() || ![libc::SYS_semop, libc::SYS_semtimedop].contains(&(nr as i64)) {
             return Ok(());
         }
         thread.tracee.fault_in(args[1], size_of::<libc::sembuf>() as u64).await;
-        if waits::is_for_zero(nr, args, |address, len| thread.tracee.peek(address, len).ok()) {
+        if roam_abi::queues::may_await_semaphore(nr, args, |address, len| thread.tracee.peek(address, len).ok()) {
             (thread.has_native_call, thread.needs_exit_stop) = (true, true);
             self.stop_precopy();
         }

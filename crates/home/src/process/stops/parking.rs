@@ -68,8 +68,10 @@ impl Process {
     /// Halts, with no thread left between a signal's arrival and its handler. A body would run on without the signal,
     /// and `raise` would return too soon.
     pub async fn halt_for_move(&mut self) -> anyhow::Result<()> {
+        self.await_queues().await?;
         self.begin_halt();
         self.await_halt(true, HALT_SPELLS).await?;
+        self.publish_states();
         let mut turns = BTreeMap::new();
         while let Some((tid, ignored)) = self.next_signalled(&turns) {
             let thread = self.thread(tid)?;
@@ -153,6 +155,7 @@ impl Process {
                 return Ok(());
             };
             self.thread(tid)?.hold(site, is_alone)?;
+            self.show_as_held(tid).await;
         }
         self.resume(tid, 0)
     }

@@ -10,19 +10,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::Registers;
 use roam_os::credentials::FileCredentials;
-use roam_os::procfs::{Fields, TICK_NS};
+use roam_os::procfs::{Fields, Stat, TICK_NS};
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
-use roam_protocol::views::{Amendment, Counts, ProcSample, View};
+use roam_protocol::views::{Amendment, Counts, ProcSample, State, View};
+use roam_stub::code;
 use roam_stub::layout::{MAX_THREADS, ZONE, deputy_bytes};
 use tokio::sync::oneshot;
 
 use super::cpus::{CALLS_TO_READ, short_path};
 use crate::process::Process;
 use crate::process::serving::mapped_files::maps_for_stores;
+use crate::process::thread::Thread;
 use crate::record::{Legacy, Mail, MoveOrder, Record};
 use crate::trace::containers;
-use crate::trace::views::{self, ProcFile, Read, Unread};
+use crate::trace::views::{self, BlockedCall, ProcFile, Read, Unread};
 use crate::trace::{control, signalfd};
 
 /// A followed call costs about 70 µs, so this keeps following below 2% of the process's life.
@@ -56,6 +58,12 @@ fn view_of_zombie(reader: Pid, file: &ProcFile, view: View, legacy: Legacy) -> a
     // It is no tracee any more, so there is no handle on it.
     let text = FileCredentials::of(reader.0)?.exercise(|| std::fs::read(&file.path))??;
     Ok(view.compose(text, None, &amendment, &ZONE))
+}
+
+/// Whether the thread sleeps at home, and not for the keeper's sake or in the stub's wait for the next call.
+fn waits_in_own_call(tid: Pid) -> bool {
+    BlockedCall::of(tid).is_some_and(|call| call.returns_to == code::served() || !ZONE.contains(&call.returns_to))
+        && Stat::of_thread(tid.0).is_ok_and(|stat| stat.state != 't')
 }
 
 impl Process {
@@ -294,21 +302,59 @@ impl Process {
         let [process, thread] = self.counts(subject, file.tid, view, sample.as_ref());
         let is_vfork_child = file.pid != subject.pid;
         let has_children = !(is_vfork_child || file.is_of_thread && view == View::Io);
+        let home = file.read_for(reader, view)?;
         let amendment = Amendment {
             own: if file.is_of_thread || is_vfork_child { thread } else { process },
             thread,
             children_away: if has_children { self.children_away(subject) } else { Usage::default() },
             spare_threads: u64::from(!is_vfork_child && has_spare),
-            is_reading: file.tid == reader,
-            is_job_stopped: self.job.tracer.is_job_stopped(file.tid.0),
+            state: if file.tid == reader { State::Running } else { self.state_of(subject, file.tid, sample.as_ref()) },
         };
-        let text = file.read_for(reader, view)?;
-        let text = if matches!(view, View::Status) { containers::status_as_seen_by(reader, text)? } else { text };
+        let text = if matches!(view, View::Status) { containers::status_as_seen_by(reader, home)? } else { home };
         let text = view.compose(text, sample.as_ref(), &amendment, &ZONE);
         Ok(match &self.job.cpus {
             Some(cpus) if view == View::Status => cpus.amend_status(file.tid, &text),
             _ => text,
         })
+    }
+
+    /// A thread is asleep only in a wait of the program's, wherever that is kept. Whatever else keeps it is like a wait for a core.
+    fn state_of(&self, subject: &Record, tid: Pid, sample: Option<&ProcSample>) -> State {
+        let was_idle = || subject.live().is_some_and(|body| body.report.get().runnable == 0) && !subject.is_moving();
+        let facts = subject.facts.borrow();
+        if self.job.tracer.is_job_stopped(tid.0) {
+            State::Stopped
+        } else if facts.sleepers.contains(&tid) || sample.map_or_else(was_idle, |sample| sample.is_asleep) {
+            State::Asleep
+        } else if !facts.held.contains(&tid) && waits_in_own_call(tid) {
+            State::InCall
+        } else {
+            State::Running
+        }
+    }
+
+    /// Tells other processes' tasks which of its threads are not doing what the kernel shows.
+    pub fn publish_states(&self) {
+        let those = |is_so: fn(&Thread) -> bool| self.threads.iter().filter(move |it| is_so(it.1)).map(|it| *it.0);
+        let mut facts = self.record.facts.borrow_mut();
+        (facts.sleepers, facts.held) = (those(Thread::is_in_call).collect(), those(Thread::is_held).collect());
+    }
+
+    /// For a thread that is about to sleep because it is held. The first in a job lets the others be stopped for their filter.
+    pub async fn show_as_held(&self, tid: Pid) {
+        self.record.facts.borrow_mut().held.push(tid);
+        if self.watch_views() {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// From now on the kernel's text may be wrong for some process, so all of them have to show their opens.
+    pub fn watch_views(&self) -> bool {
+        let is_news = !self.job.has_spread.replace(true);
+        if is_news {
+            self.job.processes.all().iter().for_each(|record| record.post(Mail::Spread));
+        }
+        is_news
     }
 
     /// Those of the process and of the thread. Neither is less than has been shown before.

@@ -18,7 +18,7 @@ use std::ops::Range;
 
 use anyhow::bail;
 use roam_abi::table::{self, Duty, Route};
-use roam_abi::waits;
+use roam_abi::{queues, waits};
 use roam_faults::{Bug, point};
 use roam_image::window::Window;
 use roam_os::clock::monotonic_ns;
@@ -121,8 +121,8 @@ impl Body {
             return self.end_waking().await;
         }
         let tracee = self.tracee(tid)?;
-        if waits::is_for_zero(nr, &args, |address, len| tracee.read(address, len).ok()) {
-            return self.refuse(tid, nr, "waits for a zero that it could miss during a move");
+        if let Some(which) = queues::reason_for_home(nr, &args, |address, len| tracee.read(address, len).ok()) {
+            return self.refuse(tid, nr, which);
         }
         if self.needs_covered(nr, &args) {
             return self.go_home(tid, stale::REASON.to_owned(), true);
