@@ -1,5 +1,7 @@
 # A starved runner that copies a large call is taken for dead
 
+What follows is the earlier state: see [cause-large-calls-copied-whole](cause-large-calls-copied-whole.md).
+
 **Open.** It is what the fix of [flooded-link](bug-flooded-link.md#what-remains) has left, and that file has the details.
 
 ## How it shows

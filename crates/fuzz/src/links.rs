@@ -34,7 +34,7 @@ struct Reader<P, M> {
     has_read: Cell<bool>,
 }
 
-impl<P: DeserializeOwned, M: DeserializeOwned> Recipient for Reader<P, M> {
+impl<P: DeserializeOwned, M: channel::Message> Recipient for Reader<P, M> {
     type Preface = P;
     type Message = M;
 
@@ -49,7 +49,7 @@ impl<P: DeserializeOwned, M: DeserializeOwned> Recipient for Reader<P, M> {
 }
 
 /// Takes the input first as all that comes over a link, and then as the contents of one batch.
-fn read<P: DeserializeOwned, M: DeserializeOwned>(input: &[u8], preface: fn(P), message: fn(M)) -> Option<()> {
+fn read<P: DeserializeOwned, M: channel::Message>(input: &[u8], preface: fn(P), message: fn(M)) -> Option<()> {
     const LAST: u32 = 1 << 30;
     let reader = Reader { preface, message, has_read: Cell::new(false) };
     block_on(channel::read(input, &reader));

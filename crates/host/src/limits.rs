@@ -36,6 +36,8 @@ pub fn usual_tasks() -> u64 {
 #[derive(Default)]
 pub struct Backlog {
     bytes: Cell<u64>,
+    /// The calls that are being copied. Each counts as filling it, or there would be room for any number of them.
+    pub copying: Cell<u32>,
     pub filled: Notify,
 }
 
@@ -48,7 +50,7 @@ impl Backlog {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes.get() >= BACKLOG_LIMIT_BYTES
+        self.bytes.get() >= BACKLOG_LIMIT_BYTES || self.copying.get() > 0
     }
 
     pub fn clear(&self) {

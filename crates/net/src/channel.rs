@@ -1,7 +1,8 @@
 //! The messages of a keeper-runner link, in batches and in two lanes.
 //!
 //! Whatever is queued goes out as one batch behind a preface. Batches travel in short fragments, so that the lease's
-//! lane overtakes a large write instead of waiting behind it.
+//! lane overtakes a large write instead of waiting behind it. The data of a large call or reply is neither encoded nor
+//! decoded, which would copy it in one go: it travels as it is, ahead of the batch that its message ends.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roam_protocol::link::{Call, News, Order, Outcome, Request, ToHome, ToHost};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -19,6 +21,7 @@ const FRAGMENT_BYTES: usize = 32 << 10;
 const BATCH_LIMIT_BYTES: usize = 257 << 20;
 const URGENT: u32 = 1 << 31;
 const LAST: u32 = 1 << 30;
+const BULK: u32 = 1 << 29;
 /// A batch waits for promised messages until it has this many times as many, or for this long.
 const WORTHWHILE_MAJORITY: usize = 3;
 const LINGER: Duration = Duration::from_millis(1);
@@ -40,6 +43,25 @@ impl Turn {
             self.bytes = 0;
             tokio::task::yield_now().await;
         }
+    }
+}
+
+pub trait Message: Serialize + DeserializeOwned {
+    /// The part of it that can be large.
+    fn bulk(&mut self) -> Option<&mut Vec<u8>>;
+}
+
+impl Message for ToHome {
+    fn bulk(&mut self) -> Option<&mut Vec<u8>> {
+        let Self::News(_, News::Call(Call { request: Request::Packet(packet), .. })) = self else { return None };
+        Some(packet.inputs_mut())
+    }
+}
+
+impl Message for ToHost {
+    fn bulk(&mut self) -> Option<&mut Vec<u8>> {
+        let Self::Order(_, Order::Reply { outcome: Outcome::Done { outputs, .. }, .. }) = self else { return None };
+        Some(outputs.bytes_mut())
     }
 }
 
@@ -101,7 +123,7 @@ impl<T> Clone for Outbox<T> {
     }
 }
 
-impl<T: Serialize + DeserializeOwned> Outbox<T> {
+impl<T: Message> Outbox<T> {
     pub fn send(&self, message: T) {
         let mut lanes = self.0.lanes.lock();
         let was_empty = lanes.ordinary.is_empty();
@@ -202,21 +224,25 @@ impl<T: Serialize + DeserializeOwned> Outbox<T> {
         turn: &mut Turn,
     ) -> io::Result<()> {
         let mut batch = Vec::with_capacity(FRAGMENT_BYTES.min(64 * self.len()));
-        while batch.len() < FRAGMENT_BYTES {
-            let Some(message) = self.0.lanes.lock().take() else { break };
+        let mut bulk = Vec::new();
+        while batch.len() < FRAGMENT_BYTES && bulk.is_empty() {
+            let Some(mut message) = self.0.lanes.lock().take() else { break };
+            bulk = message.bulk().filter(|bulk| bulk.len() > FRAGMENT_BYTES).map(std::mem::take).unwrap_or_default();
             batch = append(batch, &message)?;
         }
         if !batch.is_empty() {
             batch.splice(..0, append(Vec::new(), &preface())?);
         }
-        let mut fragments = batch.chunks(FRAGMENT_BYTES).peekable();
+        let (mut bulk, mut fragments) = (bulk.chunks(FRAGMENT_BYTES), batch.chunks(FRAGMENT_BYTES).peekable());
         loop {
             let mut wire = Vec::new();
             let urgent = self.0.lanes.lock().urgent.take();
             if let Some(message) = urgent {
                 fragment(&mut wire, URGENT | LAST, &append(append(Vec::new(), &preface())?, &message)?);
             }
-            if let Some(bytes) = fragments.next() {
+            if let Some(bytes) = bulk.next() {
+                fragment(&mut wire, BULK, bytes);
+            } else if let Some(bytes) = fragments.next() {
                 fragment(&mut wire, if fragments.peek().is_none() { LAST } else { 0 }, bytes);
             }
             if wire.is_empty() {
@@ -240,7 +266,7 @@ fn fragment(wire: &mut Vec<u8>, flags: u32, bytes: &[u8]) {
 /// Where the other end's messages go.
 pub trait Recipient {
     type Preface: DeserializeOwned;
-    type Message: DeserializeOwned;
+    type Message: Message;
 
     /// Some bytes have come, if not yet a whole message.
     fn heard(&self) {}
@@ -255,7 +281,7 @@ pub trait Recipient {
 
 /// Reads for ever.
 pub async fn read(mut from: impl AsyncRead + Unpin, recipient: &impl Recipient) -> io::Error {
-    let (mut lanes, mut turn) = ([Vec::new(), Vec::new()], Turn::default());
+    let (mut lanes, mut turn) = (Default::default(), Turn::default());
     loop {
         match read_fragment(&mut from, &mut lanes, recipient).await {
             Ok(len) => turn.spend(len).await,
@@ -265,17 +291,22 @@ pub async fn read(mut from: impl AsyncRead + Unpin, recipient: &impl Recipient) 
 }
 
 /// Returns its length.
-async fn read_fragment(
+async fn read_fragment<R: Recipient>(
     from: &mut (impl AsyncRead + Unpin),
-    lanes: &mut [Vec<u8>; 2],
-    recipient: &impl Recipient,
+    [ordinary, urgent, bulk]: &mut [Vec<u8>; 3],
+    recipient: &R,
 ) -> io::Result<usize> {
     let header = from.read_u32_le().await?;
-    let (batch, len) = (&mut lanes[usize::from(header & URGENT != 0)], (header & !(URGENT | LAST)) as usize);
-    let start = batch.len();
-    if len > FRAGMENT_BYTES || start + len > BATCH_LIMIT_BYTES {
+    let len = (header & !(URGENT | LAST | BULK)) as usize;
+    if len > FRAGMENT_BYTES || ordinary.len() + urgent.len() + bulk.len() + len > BATCH_LIMIT_BYTES {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "a message is over the limit"));
     }
+    let (batch, mut bulk) = match header & (URGENT | BULK) {
+        0 => (ordinary, Some(bulk)),
+        BULK => (bulk, None),
+        _ => (urgent, None),
+    };
+    let start = batch.len();
     batch.resize(start + len, 0);
     from.read_exact(&mut batch[start..]).await?;
     recipient.heard();
@@ -284,8 +315,12 @@ async fn read_fragment(
         let (preface, mut rest) = postcard::take_from_bytes(&batch).map_err(io::Error::other)?;
         recipient.preface(preface);
         while !rest.is_empty() {
-            let message;
+            let mut message: R::Message;
             (message, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+            if let Some(bulk) = bulk.take_if(|bulk| rest.is_empty() && !bulk.is_empty()) {
+                bulk.shrink_to_fit();
+                *message.bulk().ok_or(io::ErrorKind::InvalidData)? = std::mem::take(bulk);
+            }
             recipient.message(message);
         }
         recipient.batch_ended()?;
@@ -298,6 +333,12 @@ mod tests {
     use std::cell::RefCell;
 
     use super::*;
+
+    impl Message for String {
+        fn bulk(&mut self) -> Option<&mut Vec<u8>> {
+            None
+        }
+    }
 
     struct Lengths {
         outbox: Outbox<String>,

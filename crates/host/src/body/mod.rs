@@ -35,6 +35,7 @@ use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use roam_protocol::image::Vdso;
 use roam_protocol::link::{News, Order, Step, ToHome};
+use roam_protocol::marshal::Packet;
 use roam_protocol::usage::Usage;
 use tokio::task::JoinSet;
 
@@ -67,6 +68,8 @@ struct Body {
     accessed_at_ns: u64,
     /// Home has said so, and is not asked again before each large call.
     is_too_large_for_home: bool,
+    /// The calls whose data has yet to be copied out of it.
+    uncopied: Vec<(Pid, Packet)>,
     allocations: Allocations,
     arguments_end: ArgumentsEnd,
     cpu_timers: Timers,
@@ -123,6 +126,7 @@ impl Body {
             watched: Vec::new(),
             accessed_at_ns: 0,
             is_too_large_for_home: false,
+            uncopied: Vec::new(),
             allocations: Allocations::default(),
             arguments_end: ArgumentsEnd::default(),
             cpu_timers: Timers::default(),
@@ -169,7 +173,9 @@ impl Body {
 
     async fn turn(&mut self) -> anyhow::Result<()> {
         self.collect_counts();
-        if self.is_suspended != self.must_suspend() {
+        if let Some((tid, packet)) = self.uncopied.pop() {
+            Box::pin(self.copy_inputs(tid, packet)).await
+        } else if self.is_suspended != self.must_suspend() {
             self.follow_suspension().await
         } else if self
             .execing

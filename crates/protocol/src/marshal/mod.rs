@@ -21,6 +21,8 @@ pub use receipt::{Outputs, Receipt};
 
 /// The most scratch memory that one call may need.
 pub const MAX_SIZE: u64 = 255 << 20;
+/// A runner copies the data of a call in pieces of this size, since it has a lease to keep between them.
+pub const PIECE_BYTES: usize = 2 << 20;
 
 const PAGE: u64 = 4096;
 

@@ -7,7 +7,7 @@ use super::packet::Watch;
 use super::pieces::Span;
 use super::receipt::Target;
 use super::strings::Window;
-use super::{MAX_SIZE, Memory, PAGE, Packet, Receipt};
+use super::{MAX_SIZE, Memory, PAGE, PIECE_BYTES, Packet, Receipt};
 
 /// Why a call must be made at home. It completes "it called NAME, which".
 pub(super) type Reason = &'static str;
@@ -32,10 +32,12 @@ const ALWAYS_CARRIED: u64 = 16 << 20;
 
 /// Packs a call. The error is a reason to make it at home instead, and completes "it called NAME, which".
 pub fn pack(nr: u64, args: &[u64; 6], shape: &[Arg], memory: &impl Memory) -> Result<(Packet, Receipt), &'static str> {
-    pack_within(nr, args, shape, memory, &|_| true)
+    let (mut packet, receipt) = pack_within(nr, args, shape, memory, &|_| true)?;
+    packet.read_rest(memory).map(|()| (packet, receipt))
 }
 
 /// The same on a host that may be short of memory. `has_room` is asked before a large call is copied, with its size.
+/// Large inputs are left for [`Packet::read_more`].
 pub fn pack_within(
     nr: u64,
     args: &[u64; 6],
@@ -142,7 +144,7 @@ impl<'a, M: Memory> Packer<'a, M> {
             Arg::Path => self.string(address, PATH_MAX)?,
             Arg::Text(limit) => self.string(address, limit)?,
             Arg::Strings => self.strings(address)?,
-            Arg::In(len) => self.measured(len, record, |this, len| Ok(this.input(address, len)?.map(|it| it.span)))?,
+            Arg::In(len) => self.measured(len, record, |this, len| this.pure_input(address, len))?,
             Arg::Out(len, filled) => self.measured(len, record, |this, len| this.output(address, len, filled))?,
             Arg::Update(len) => self.measured(len, record, |this, len| this.update(address, len))?,
             Arg::Overwrite(len, written) => {
@@ -173,6 +175,21 @@ impl<'a, M: Memory> Packer<'a, M> {
         };
         self.may_fault |= span.is_none();
         Ok(span)
+    }
+
+    /// Packing has no need of these bytes, so they can be copied later.
+    fn pure_input(&mut self, address: u64, len: u64) -> Carried {
+        if !self.packet.lacks_inputs() && self.packet.input_bytes().saturating_add(len) <= PIECE_BYTES as u64 {
+            return Ok(self.input(address, len)?.map(|input| input.span));
+        }
+        let span = Span { offset: self.place(address, len)?, len: len as u32 };
+        if self.memory.read(address, &mut [0]) == 0 {
+            return Ok(None);
+        }
+        self.packet.size = span.end() as u32;
+        self.packet.inputs.spans.push(span);
+        self.packet.unread.push_back(address..address + len);
+        Ok(Some(span))
     }
 
     fn input(&mut self, address: u64, len: u64) -> Result<Option<Input>, Reason> {
@@ -296,6 +313,7 @@ impl<'a, M: Memory> Packer<'a, M> {
         offset: u32,
         fill: impl FnOnce(&mut Self) -> Result<(), Reason>,
     ) -> Result<Option<Input>, Reason> {
+        self.packet.read_rest(self.memory)?;
         let inputs = &mut self.packet.inputs;
         let before = inputs.bytes.len();
         // A few bytes of padding are cheaper than another piece.

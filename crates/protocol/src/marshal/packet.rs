@@ -4,14 +4,16 @@
 //! packet's own stretch of scratch, or allocates more than a small multiple of that.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use roam_abi::shape::Filled;
 use serde::{Deserialize, Serialize};
 
 use super::leftovers::Leftovers;
+use super::pack::PARTLY_BAD;
 use super::pieces::{Pieces, Span, split};
-use super::{MAX_SIZE, Memory, Outputs};
+use super::{MAX_SIZE, Memory, Outputs, PIECE_BYTES};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Packet {
@@ -24,6 +26,9 @@ pub struct Packet {
     /// Where in `inputs.bytes` there are more such offsets.
     pub(super) relative_words: Vec<u32>,
     pub(super) watches: Vec<Watch>,
+    /// Where in the caller's memory the end of `inputs.bytes` still is: see [`Packet::read_more`].
+    #[serde(skip)]
+    pub(super) unread: VecDeque<Range<u64>>,
 }
 
 /// Scratch memory that the kernel may write, and how to tell afterwards what it wrote.
@@ -44,8 +49,8 @@ pub(super) enum Watch {
 impl Packet {
     /// A call without buffers.
     pub fn plain(nr: u64, args: [u64; 6]) -> Packet {
-        let inputs = Pieces::default();
-        Packet { nr, args, relative_args: 0, size: 0, inputs, relative_words: Vec::new(), watches: Vec::new() }
+        let (inputs, relative_words, watches, unread) = Default::default();
+        Packet { nr, args, relative_args: 0, size: 0, inputs, relative_words, watches, unread }
     }
 
     /// A call in which `args[arg]` points at these bytes.
@@ -68,7 +73,7 @@ impl Packet {
 
     /// All of it but the registers that the call does not use, and the leftovers in its output buffers. Both hold whatever the program left there.
     pub fn essence(&self) -> impl Serialize {
-        let Self { nr, args, relative_args, size, inputs, relative_words, watches } = self;
+        let Self { nr, args, relative_args, size, inputs, relative_words, watches, unread: _ } = self;
         let used = &args[..roam_abi::table::shape(*nr, args).map_or(args.len(), <[_]>::len)];
         let mut inputs = Cow::Borrowed(inputs);
         for watch in watches {
@@ -103,6 +108,39 @@ impl Packet {
     /// Its buffers, one after the other.
     pub fn inputs(&self) -> &[u8] {
         &self.inputs.bytes
+    }
+
+    /// For the link, which carries them apart.
+    pub fn inputs_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.inputs.bytes
+    }
+
+    /// Whether it has to be given more by [`Packet::read_more`] before it leaves.
+    pub fn lacks_inputs(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Copies up to [`PIECE_BYTES`] of what it lacks. The error is a reason to make the call at home.
+    pub fn read_more(&mut self, memory: &impl Memory) -> Result<(), &'static str> {
+        let (bytes, mut room) = (&mut self.inputs.bytes, PIECE_BYTES as u64);
+        bytes.reserve_exact(self.unread.iter().map(|range| (range.end - range.start) as usize).sum());
+        while let Some(range) = self.unread.front_mut().filter(|_| room > 0) {
+            let (at, len) = (bytes.len(), room.min(range.end - range.start));
+            bytes.resize(at + len as usize, 0);
+            if memory.read(range.start, &mut bytes[at..]) as u64 != len {
+                return Err(PARTLY_BAD);
+            }
+            (range.start, room) = (range.start + len, room - len);
+            self.unread.pop_front_if(|range| range.is_empty());
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_rest(&mut self, memory: &impl Memory) -> Result<(), &'static str> {
+        while self.lacks_inputs() {
+            self.read_more(memory)?;
+        }
+        Ok(())
     }
 
     /// The bytes that it carries.

@@ -14,6 +14,11 @@ impl Outputs {
     pub fn size(&self) -> usize {
         self.0.bytes.len()
     }
+
+    /// For the link, which carries them apart.
+    pub fn bytes_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.0.bytes
+    }
 }
 
 /// Where in the caller's memory each output belongs.
@@ -43,11 +48,14 @@ impl Receipt {
         match spans[..] {
             [] => true,
             [span] => self.address(span).is_some_and(|address| memory.write(address, bytes) == bytes.len()),
-            _ => split(spans, bytes)
-                .map(|(span, bytes)| Some((self.address(span)?, bytes)))
-                .collect::<Option<Vec<_>>>()
-                .is_some_and(|pieces| memory.write_all(&pieces)),
+            _ => self.pieces(outputs).is_some_and(|pieces| memory.write_all(&pieces)),
         }
+    }
+
+    /// What `unpack` would write, and where.
+    pub fn pieces<'a>(&self, Outputs(outputs): &'a Outputs) -> Option<Vec<(u64, &'a [u8])>> {
+        outputs.is_whole().then_some(())?;
+        split(&outputs.spans, &outputs.bytes).map(|(span, bytes)| Some((self.address(span)?, bytes))).collect()
     }
 
     /// The address and length of each piece that `unpack` would write.

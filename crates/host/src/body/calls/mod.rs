@@ -4,6 +4,7 @@ pub(super) mod allocations;
 mod births;
 pub(super) mod descriptors;
 pub(super) mod futex;
+mod large;
 mod limits;
 mod mappings;
 mod populating;
@@ -289,8 +290,15 @@ impl Body {
         // It gets its number when it is sent.
         thread.unfinished =
             Some(Unfinished::AtHome(Outstanding { sequence: 0, then, effect, table_changes, left_ns, goes_home }));
-        let Log::Replayed(replay) = &mut self.log else { return self.send_call(tid, request) };
-        replay.keep_call(tid, request);
+        self.submit(tid, request)
+    }
+
+    fn submit(&mut self, tid: Pid, request: Request) -> anyhow::Result<()> {
+        match (request, &mut self.log) {
+            (Request::Packet(packet), _) if packet.lacks_inputs() => self.uncopied.push((tid, packet)),
+            (request, Log::Replayed(replay)) => replay.keep_call(tid, request),
+            (request, _) => self.send_call(tid, request)?,
+        }
         Ok(())
     }
 
@@ -380,7 +388,7 @@ impl Body {
                 Some(if is_unpacked { result } else { EFAULT })
             }
             (Then::Unpack(receipt), Outcome::Done { result, outputs }) => {
-                Some(if receipt.unpack(&outputs, &memory) { result } else { EFAULT })
+                Some(if large::unpack(&receipt, &outputs, &memory).await { result } else { EFAULT })
             }
             (Then::Times(receipt, address, usage), Outcome::Done { result, outputs }) => {
                 receipt.unpack(&outputs, &memory);
