@@ -1,5 +1,7 @@
 # On a host, a periodic CPU timer loses signals among many threads
 
+What follows is the earlier state: see [cause-late-timer-signals](cause-late-timer-signals.md).
+
 **Open.**
 
 ## How it shows

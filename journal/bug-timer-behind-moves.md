@@ -1,5 +1,7 @@
 # A CPU timer does not count the time that moves take
 
+What follows is the earlier state: see [cause-late-timer-signals](cause-late-timer-signals.md).
+
 **Open.**
 
 ## How it shows

@@ -3,23 +3,31 @@
 //! The kernel's own charge a whole tick to whoever runs at one. A guest that waits for home between two ticks, as it does for each
 //! signal, would be charged for that too, and one that moves between them for nothing. So they give no signal. They are kept
 //! close to the runner's, to wake it and to answer `getitimer`, which a program may call in its tightest loop.
+//!
+//! A signal takes a round trip and several turns on a core, and two that meet at home merge. So one is raised at a time. Threads that
+//! use up periods faster than that are kept parked until each period has had its signal.
+
+use std::collections::VecDeque;
 
 use roam_image::cpu_timers::{self, SIGNALS, Setting, from_setting, tick_ns, to_setting};
 use roam_image::script::Script;
 use roam_os::clock::{Cpu, process_cpu_ns};
+use roam_os::procfs::Stat;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::image::{CpuTimer, CpuTimers};
 use roam_protocol::link::News;
 
 use super::Body;
+use super::calls::Outstanding;
 use super::log::Log;
+use super::thread::{State, Thread};
 
 const US_PER_S: u64 = 1_000_000;
 /// A timer of the kernel's that has just been set needs so many to expire.
 const LEAST_TICKS: i64 = 2;
 /// A timer that is overdue by so many has been missed by the threads that run, as it is if they move between ticks.
-/// No more than that is caught up with.
+/// No more than that for each thread is caught up with.
 const OVERDUE_TICKS: i64 = 4;
 
 #[derive(Default)]
@@ -29,6 +37,14 @@ pub struct Timers {
     clocks_ns: Option<[i64; 2]>,
     /// The kernel's timers have to be set before the body goes on.
     needs_alarm: bool,
+    /// A signal is due that could not be raised yet.
+    is_behind: bool,
+    /// The threads that compute have to be parked for that.
+    must_park: bool,
+    /// Each stays parked until it has had a signal, or none is due.
+    kept: VecDeque<Pid>,
+    /// The last to have had one, until it has gone on to its handler.
+    served: Option<Pid>,
 }
 
 fn read_clocks(leader: &Tracee) -> Option<[i64; 2]> {
@@ -52,7 +68,19 @@ fn is_rapid(timer: CpuTimer) -> bool {
 
 impl Timers {
     pub fn new(timers: CpuTimers) -> Self {
-        Self { timers, clocks_ns: None, needs_alarm: timers != CpuTimers::default() }
+        Self { timers, needs_alarm: timers != CpuTimers::default(), ..Self::default() }
+    }
+
+    /// For a thread that is about to go on. Returns true if it may not yet.
+    pub fn keep(&mut self, tid: Pid) -> bool {
+        if self.served.take_if(|served| *served == tid).is_none() && self.is_behind && !self.kept.contains(&tid) {
+            self.kept.push_back(tid);
+        }
+        self.kept.contains(&tid)
+    }
+
+    fn is_any_due(&self, grace_ns: i64) -> bool {
+        self.timers.iter().any(|timer| timer.left_ns.is_some_and(|ns| ns <= -grace_ns))
     }
 
     fn is_any_on(&self) -> bool {
@@ -88,17 +116,13 @@ impl Timers {
     }
 
     /// Gives the signals of those that have been due for `grace_ns`, and begins their next periods.
-    fn expire(&mut self, leader: &Tracee, grace_ns: i64) -> Vec<i32> {
-        if !self.is_any_on() || self.clocks_ns.is_none() {
-            return Vec::new();
-        }
-        self.count_down(leader);
+    fn expire(&mut self, grace_ns: i64, threads: i64) -> Vec<i32> {
         let mut signals = Vec::new();
         for (timer, signal) in self.timers.iter_mut().zip(SIGNALS) {
             if let Some(left_ns) = timer.left_ns.filter(|ns| *ns <= -grace_ns) {
                 // Linux gives no more than one signal for each tick either.
                 let period_ns = timer.interval_ns.max(tick_ns());
-                let next_ns = left_ns.saturating_add(period_ns).max(-OVERDUE_TICKS * tick_ns());
+                let next_ns = left_ns.saturating_add(period_ns).max(-OVERDUE_TICKS * tick_ns() * threads);
                 timer.left_ns = (timer.interval_ns > 0).then_some(next_ns);
                 self.needs_alarm |= !is_rapid(*timer);
                 signals.push(signal);
@@ -143,13 +167,56 @@ impl Body {
     /// It waits for what home makes of the signal. Otherwise it could cancel the timer, and get the signal afterwards.
     fn raise_due_timers(&mut self, tid: Pid, grace_ns: i64) {
         let Some(leader) = self.threads.get(&self.pid).filter(|_| self.is_own_thread(tid)) else { return };
-        for signal in self.cpu_timers.expire(leader.tracee(), grace_ns) {
+        if !self.cpu_timers.is_any_on() || self.cpu_timers.clocks_ns.is_none() {
+            self.cpu_timers.is_behind = false;
+            return;
+        }
+        self.cpu_timers.count_down(leader.tracee());
+        let (threads, may_raise) = (self.threads.len() as i64, !self.has_timer_signal_under_way());
+        for signal in if may_raise { self.cpu_timers.expire(grace_ns, threads) } else { Vec::new() } {
             if let Log::Replayed(replay) = &self.log {
                 return replay.has_timer_expired.set(true);
             }
             self.handle.tell(News::Raise { tid, signal });
             self.threads.entry(tid).and_modify(|thread| thread.awaits_timer_signal = true);
         }
+        self.cpu_timers.is_behind = threads > 1 && self.cpu_timers.is_any_due(grace_ns.max(0));
+        self.cpu_timers.must_park = self.cpu_timers.is_behind;
+    }
+
+    fn has_timer_signal_under_way(&self) -> bool {
+        let is_fetching = |thread: &Thread| thread.call().map_or(!thread.is_held(), Outstanding::takes_signals);
+        self.threads.values().any(|thread| thread.awaits_timer_signal && is_fetching(thread))
+    }
+
+    pub(super) fn must_catch_up_with_timers(&self) -> bool {
+        self.cpu_timers.must_park || !self.cpu_timers.kept.is_empty() && !self.has_timer_signal_under_way()
+    }
+
+    /// Takes one step: parks the threads that compute, or lets the next of them go, with a signal if one is due.
+    pub(super) async fn catch_up_with_timers(&mut self) -> anyhow::Result<()> {
+        if std::mem::take(&mut self.cpu_timers.must_park) {
+            return self.park_computing_threads().await;
+        }
+        let Some(tid) = self.cpu_timers.kept.pop_front().filter(|tid| self.threads.contains_key(tid)) else {
+            return Ok(());
+        };
+        self.raise_due_timers(tid, 0);
+        (self.cpu_timers.served, self.cpu_timers.must_park) = (Some(tid), false);
+        self.release(tid).await
+    }
+
+    async fn park_computing_threads(&mut self) -> anyhow::Result<()> {
+        let computes = |thread: &Thread| {
+            matches!(thread.state, State::Running)
+                && Stat::of_thread(thread.tracee().tid()).is_ok_and(|stat| stat.state == 'R')
+        };
+        let mut tids = self.tids();
+        tids.retain(|tid| self.is_own_thread(*tid) && computes(&self.threads[tid]));
+        self.park_each(&tids).await?;
+        // They may have met alarms on their way.
+        self.cpu_timers.must_park = false;
+        self.release_all().await
     }
 
     /// One of the kernel's timers has expired while this thread ran. That may be too early.

@@ -185,6 +185,8 @@ impl Body {
             self.release_all().await
         } else if let Some(tid) = self.next_for_stop_timer() {
             self.put_off_stop_timer(tid).await
+        } else if self.must_catch_up_with_timers() {
+            Box::pin(self.catch_up_with_timers()).await
         } else if let Some((order, child)) = self.handle.next_order() {
             self.take_order(order, child).await
         } else if self.log.is_due_home() {

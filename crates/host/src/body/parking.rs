@@ -77,8 +77,12 @@ impl Body {
     }
 
     pub(super) async fn park_all(&mut self) -> anyhow::Result<()> {
-        self.tids().into_iter().try_for_each(|tid| self.ask_to_park(tid))?;
-        for tid in self.tids() {
+        self.park_each(&self.tids()).await
+    }
+
+    pub(super) async fn park_each(&mut self, tids: &[Pid]) -> anyhow::Result<()> {
+        tids.iter().try_for_each(|tid| self.ask_to_park(*tid))?;
+        for &tid in tids {
             self.await_parking(tid).await?;
         }
         Ok(())
@@ -242,7 +246,7 @@ impl Body {
             return self.ask(tid, Request::TakeSignals, Then::TakeSignals);
         }
         thread.awaits_timer_signal = false;
-        if self.waits_on_covered(tid)? {
+        if thread.unfinished.is_none() && self.cpu_timers.keep(tid) || self.waits_on_covered(tid)? {
             return Ok(());
         }
         self.set_stop_timer(tid).await?;

@@ -57,6 +57,10 @@ pub(super) struct Outstanding {
 }
 
 impl Outstanding {
+    pub fn takes_signals(&self) -> bool {
+        matches!(self.then, Then::TakeSignals)
+    }
+
     /// Whether its answer may change the body's mappings, or copy them for a child.
     pub fn changes_mappings(&self) -> bool {
         match self.then {
