@@ -1,5 +1,7 @@
 # A Ctrl-C can be overtaken by a store, in a process that uses named semaphores
 
+What follows is the earlier state: see [cause-delayed-interrupts](cause-delayed-interrupts.md).
+
 **Open.** It is what the fix of [ctrl-c-behind-store](bug-ctrl-c-behind-store.md#what-is-left) has left, and that file has the details.
 
 ## How it shows

@@ -1,5 +1,7 @@
 # Ctrl-C finds a worker at a lock that it uses without a pause
 
+What follows is the earlier state: see [cause-delayed-interrupts](cause-delayed-interrupts.md).
+
 **Open.**
 
 ## How it shows

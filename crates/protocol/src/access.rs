@@ -3,6 +3,7 @@
 //! Only the memory operation travels. The deputy thread carries it out on the real page, as it would a call, and the
 //! body does the rest of the instruction on a copy of what was there.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -40,4 +41,26 @@ pub struct Change {
     pub add: u64,
     /// Nothing changes unless the chosen bits are these.
     pub expected: Option<u64>,
+}
+
+/// What the words that a thread has used last held after that. An access that finds the same again tells it nothing new.
+#[derive(Default)]
+pub struct KnownWords(VecDeque<(u64, u64)>);
+
+impl KnownWords {
+    /// A pool's worker uses three or four.
+    const MOST: usize = 16;
+
+    /// For an access that has found this word.
+    pub fn note(&mut self, Change { address, bits, keep, flip, add, expected }: Change, word: u64) {
+        let is_made = expected.is_none_or(|expected| (word ^ expected) & bits == 0);
+        let changed = if is_made { ((word & keep ^ flip).wrapping_add(add) ^ word) & bits } else { 0 };
+        self.0.retain(|(known, _)| *known != address);
+        self.0.push_front((address, word ^ changed));
+        self.0.truncate(Self::MOST);
+    }
+
+    pub fn holds(&self, address: u64, word: u64) -> bool {
+        self.0.contains(&(address, word))
+    }
 }

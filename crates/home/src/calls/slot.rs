@@ -10,6 +10,7 @@ use roam_image::script::Script;
 use roam_image::window::Window;
 use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Tracee;
+use roam_protocol::access::KnownWords;
 use roam_protocol::link::Call;
 use roam_protocol::marshal::{Outputs, Packet};
 use roam_protocol::sequence::SequenceCheck;
@@ -49,6 +50,7 @@ pub struct Slot {
     pub saved_call: Option<SavedCall>,
     pub repeat: Repeat,
     pub written: WrittenDescriptors,
+    pub known_words: KnownWords,
     pub told_stopped: bool,
     /// Signal deliveries in a row that left the program no further on.
     pub stuck: u32,
@@ -125,6 +127,7 @@ impl Slot {
             saved_call: None,
             repeat: Repeat::None,
             written: WrittenDescriptors::default(),
+            known_words: KnownWords::default(),
             told_stopped: false,
             stuck: 0,
             usage_on_arrival: Usage::default(),
@@ -217,7 +220,10 @@ impl Slot {
     }
 
     /// What the kernel wrote in a call that was posted here.
-    pub fn gather(&self, packet: &Packet, result: i64, thread: Option<&Tracee>) -> Outputs {
+    pub fn gather(&mut self, packet: &Packet, result: i64, thread: Option<&Tracee>) -> Outputs {
+        if let Some(change) = packet.as_change() {
+            self.known_words.note(change, result as u64);
+        }
         match (self.mailbox.buffer_for(packet.size()), thread) {
             (Some(buffer), _) => packet.gather(buffer, result, &self.mailbox),
             (None, Some(thread)) => packet.gather(self.buffers(), result, &Window { thread, regions: None }),

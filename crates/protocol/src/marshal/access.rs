@@ -46,6 +46,13 @@ impl Packet {
             }
         }
     }
+
+    /// If it is the packet of an [`Access::Word`].
+    pub fn as_change(&self) -> Option<Change> {
+        let [address, bits, keep, flip, add, expected] = self.args;
+        let expected = (self.nr == EXCHANGE_CALL).then_some(expected);
+        [CHANGE_CALL, EXCHANGE_CALL].contains(&self.nr).then_some(Change { address, bits, keep, flip, add, expected })
+    }
 }
 
 impl Outputs {

@@ -3,8 +3,9 @@
 //! Python dies with a lock that it takes while a signal is pending. Natively that moment lasts microseconds. But a body waits a
 //! round trip at each access to the lock, and a signal that is on its way would find it there. So the keeper waits until the
 //! accesses pause, stops the body, and sends the signal if that has computed since and no access has crossed the order.
-//! Nothing in the job knows when a key was pressed, but a sender can go on to write to the job. So the delay ends before any
-//! result that may tell of that. No access ends it: Python would notice the signal only on its way out of the lock's block.
+//!
+//! Nothing in the job knows when a key was pressed, but the sender of a `kill` does. That signal comes with the first result that
+//! could tell of anything later. Only a pool's worker is still let through a whole use of its queue, which its siblings keep changing.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,21 +17,22 @@ use roam_os::procfs::Fields;
 use roam_os::task;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::access::{CHANGE_CALL, EXCHANGE_CALL};
+use roam_protocol::access::KnownWords;
 use roam_protocol::link::{News, Order};
+use roam_stub::layout::ZONE;
 use rustix::fs::{FileType, Statx};
 use tokio::time::Instant;
 
-use crate::calls::slot::{PostedCall, Progress};
+use crate::calls::slot::{PostedCall, Progress, Slot};
 use crate::process::Process;
 use crate::process::stops::recipients;
 use crate::record::Mail;
 use crate::trace::disposition::Action;
 
-/// Longer than the few calls that a pool's worker makes under its lock, on a busy host.
-const PAUSE: Duration = Duration::from_millis(30);
-/// Longer than an order's round trip while home's one core deals with forty signals, which was up to 40 ms.
-const STOPPING: Duration = Duration::from_millis(120);
+/// The pause after which the runner is asked. It wants the body to have computed for 2 ms.
+const SHORT_PAUSE: Duration = Duration::from_millis(3);
+/// For a body that cannot be asked. Longer than the few calls that a pool's worker makes under its lock, on a busy host.
+const LONG_PAUSE: Duration = Duration::from_millis(30);
 const LONGEST_DELAY: Duration = Duration::from_millis(1000);
 /// A pool's queues are older than the two descriptors that a worker has for each elder sibling.
 const MOST_DESCRIPTORS: usize = 64;
@@ -51,31 +53,33 @@ struct Delayed {
     info: SignalInfo,
     deadline: Instant,
     stage: Stage,
-    /// By descriptor, the bytes that its pipes held when the signal came, less those that it has read since.
-    older_bytes: BTreeMap<i32, u64>,
+    /// Only after a key, or in a pool: by descriptor, the bytes that its pipes held then, less those that it has read since.
+    older_bytes: Option<BTreeMap<i32, u64>>,
 }
 
 impl Delayed {
-    /// Whether a call may be part of using a lock, or its result is known to tell of nothing that happened after the signal.
-    /// That lets a pool's worker read a whole message from its queue, rather than leave half of one to the next.
-    fn admits(&mut self, call: &PostedCall, result: i64) -> bool {
+    /// Whether the result of the call in hand may go before the signal. After a key or in a pool, that is any part of using a lock, and a
+    /// whole message from a queue, half of which would otherwise be left to the next worker.
+    fn admits(&mut self, call: &PostedCall, known: &KnownWords, result: i64) -> bool {
+        let Some(older_bytes) = &mut self.older_bytes else {
+            return call.packet.as_change().is_some_and(|change| known.holds(change.address, result as u64));
+        };
         match call.packet.nr() as i64 {
             libc::SYS_futex | libc::SYS_process_vm_readv | libc::SYS_process_vm_writev => true,
             libc::SYS_write => result > 0,
             libc::SYS_read if result > 0 => {
-                let older = self.older_bytes.get_mut(&(call.args[0] as i32));
+                let older = older_bytes.get_mut(&(call.args[0] as i32));
                 older.filter(|bytes| **bytes >= result as u64).map(|bytes| *bytes -= result as u64).is_some()
             }
-            nr => [CHANGE_CALL, EXCHANGE_CALL].contains(&(nr as u64)),
+            _ => call.packet.as_change().is_some(),
         }
     }
 }
 
 #[derive(Clone, Copy)]
 enum Stage {
-    AwaitingPause,
+    AwaitingPause(Duration),
     Stopping {
-        until: Instant,
         /// Until the runner has answered this, an access may be on its way.
         ping: Option<u64>,
     },
@@ -92,7 +96,7 @@ impl CtrlC {
         for delayed in self.delayed.iter_mut().filter(|delayed| now < delayed.deadline) {
             match &mut delayed.stage {
                 Stage::Sent { is_crossed, .. } => *is_crossed = true,
-                stage => *stage = Stage::AwaitingPause,
+                stage => *stage = Stage::AwaitingPause(SHORT_PAUSE),
             }
         }
     }
@@ -103,7 +107,7 @@ impl CtrlC {
     }
 
     pub fn note_pong(&mut self, id: u64, is_near_access: bool) {
-        if let Some(Stage::Stopping { ping, .. }) = self.delayed.as_mut().map(|delayed| &mut delayed.stage)
+        if let Some(Stage::Stopping { ping }) = self.delayed.as_mut().map(|delayed| &mut delayed.stage)
             && ping.take_if(|ping| *ping == id).is_some()
             && is_near_access
         {
@@ -114,11 +118,11 @@ impl CtrlC {
     /// For a SIGINT that has yet to be delivered. Only if that is cancelled may another be sent, or there would be two.
     fn take_back(&mut self) -> bool {
         let crossed = self.delayed.as_mut().filter(|it| matches!(it.stage, Stage::Sent { is_crossed: true, .. }));
-        crossed.map(|delayed| delayed.stage = Stage::AwaitingPause).is_some()
+        crossed.map(|delayed| delayed.stage = Stage::AwaitingPause(SHORT_PAUSE)).is_some()
     }
 
     pub fn stops_body(&self) -> bool {
-        self.delayed.as_ref().is_some_and(|delayed| !matches!(delayed.stage, Stage::AwaitingPause))
+        self.delayed.as_ref().is_some_and(|delayed| !matches!(delayed.stage, Stage::AwaitingPause(_)))
     }
 
     pub fn is_delayed(&self) -> bool {
@@ -136,10 +140,11 @@ impl CtrlC {
     fn next_stage(&self) -> Option<Instant> {
         let delayed = self.delayed.as_ref()?;
         Some(match delayed.stage {
-            Stage::AwaitingPause => delayed.deadline.min(self.last_access? + PAUSE),
-            Stage::Stopping { until, ping: Some(_) } => until.max(delayed.deadline),
+            Stage::AwaitingPause(pause) => delayed.deadline.min(self.last_access? + pause),
+            Stage::Stopping { ping: Some(_) } => delayed.deadline,
+            Stage::Stopping { ping: None } => self.last_access?,
             Stage::Sent { until, .. } if self.is_on_its_way => until.max(delayed.deadline),
-            Stage::Stopping { until, .. } | Stage::Sent { until, .. } => until,
+            Stage::Sent { until, .. } => until,
         })
     }
 }
@@ -186,8 +191,10 @@ impl Process {
             // It is about to take a lock.
             self.ctrl_c.note_access();
         }
-        let (deadline, older_bytes) = (Instant::now() + LONGEST_DELAY, bytes_in_pipes(&tracee, self.pid));
-        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage: Stage::AwaitingPause, older_bytes }));
+        let (deadline, stage) = (Instant::now() + LONGEST_DELAY, Stage::AwaitingPause(SHORT_PAUSE));
+        let older_bytes =
+            (info.code() == libc::SI_KERNEL || self.is_in_pool(tid)?).then(|| bytes_in_pipes(&tracee, self.pid));
+        self.ctrl_c.delayed = Some(Box::new(Delayed { info, deadline, stage, older_bytes }));
         // It may have been held at a lock.
         if self.record.is_held_away() {
             self.end_hold();
@@ -195,11 +202,26 @@ impl Process {
         Ok(true)
     }
 
+    /// Whether all its shared memory is such as a pool has: semaphores or nameless files, which others in the job map too.
+    fn is_in_pool(&self, tid: Pid) -> io::Result<bool> {
+        let mut own = maps::list(tid.0)?;
+        own.retain(|region| {
+            region.shared && region.protection & libc::PROT_WRITE != 0 && !ZONE.contains(&region.range.start)
+        });
+        let mut others = self.job.processes.all().into_iter().filter(|other| other.pid != self.pid);
+        Ok(own.iter().all(|region| is_semaphore(region) || region.name.ends_with("(deleted)"))
+            && others.any(|other| {
+                let theirs = maps::list(other.pid.0).unwrap_or_default();
+                own.retain(|region| !theirs.iter().any(|it| it.shared && it.inode == region.inode));
+                own.is_empty()
+            }))
+    }
+
     /// For a call that has this result. Returns true if that has to wait, so as to travel with the signal.
     pub fn sends_ctrl_c_first(&mut self, tid: Pid, result: i64) -> io::Result<bool> {
         let Some(delayed) = self.ctrl_c.delayed.as_mut() else { return Ok(false) };
-        let Some(call) = self.threads.slot(tid)?.posted.as_ref() else { return Ok(false) };
-        if delayed.admits(call, result) {
+        let Slot { posted: Some(call), known_words, .. } = self.threads.slot(tid)? else { return Ok(false) };
+        if delayed.admits(call, known_words, result) {
             // It may be in the middle of a message or of taking a lock, however long its calls have taken.
             if call.packet.nr() != libc::SYS_write as u64 {
                 self.ctrl_c.note_access();
@@ -227,12 +249,15 @@ impl Process {
         let mut ping = None;
         if let Some(delayed) = self.ctrl_c.delayed.as_mut().filter(|_| due <= now || !self.record.is_away()) {
             match delayed.stage {
-                Stage::AwaitingPause if can_stop && now < delayed.deadline => {
+                Stage::AwaitingPause(_) if can_stop && now < delayed.deadline => {
                     ping = Some(self.job.next_number());
-                    delayed.stage = Stage::Stopping { until: now + STOPPING, ping }
+                    delayed.stage = Stage::Stopping { ping }
                 }
                 Stage::Sent { .. } => self.ctrl_c.delayed = None,
                 _ if is_busy && now < delayed.deadline => self.ctrl_c.note_access(),
+                Stage::AwaitingPause(SHORT_PAUSE) if self.record.is_away() => {
+                    delayed.stage = Stage::AwaitingPause(LONG_PAUSE)
+                }
                 _ => self.send_delayed_ctrl_c()?,
             }
         }
@@ -254,7 +279,7 @@ impl Process {
     pub fn send_delayed_ctrl_c(&mut self) -> io::Result<()> {
         let delayed = self.ctrl_c.delayed.as_mut().filter(|delayed| !matches!(delayed.stage, Stage::Sent { .. }));
         let Some(delayed) = delayed else { return Ok(()) };
-        delayed.stage = Stage::Sent { until: Instant::now() + PAUSE, is_crossed: false };
+        delayed.stage = Stage::Sent { until: Instant::now() + SHORT_PAUSE, is_crossed: false };
         let info = recipients::marked(delayed.info);
         self.ctrl_c.is_on_its_way = true;
         self.any_thread()?.queue_signal(self.pid.0, &info, false)

@@ -1,0 +1,41 @@
+# A delayed SIGINT was overtaken through shared memory
+
+A SIGINT from outside the job [is delayed](bug-ctrl-c-hangs-pool.md) for a body that uses named semaphores, so that Python does not die with a lock. At 6ea925e the body meanwhile saw
+posts and stores that were made after `kill` had returned (`ctrl-c-behind-semaphore`, `ctrl-c-beside-lock`). And one that never left its lock alone for 30 ms got the signal there after all (`ctrl-c-busy-lock`).
+
+## Options
+| option | verdict |
+|---|---|
+| delay only a typed Ctrl-C | exact, and the least code. But a `kill` then finds a body at its lock as often as it is there, which away is much of the time. `ctrl-c-under-lock` and `ctrl-c-on-slow-host` send theirs by `kill` |
+| copy the shared words when the signal comes, and go on while they are the same | a store just after the `kill` is in the copy |
+| **go on only while each access finds what the thread itself last left there** | chosen |
+
+Such an access tells the thread nothing that it did not know before the signal. Any other result brings the signal with it. So a lock without contention is got through, and nothing later is seen first.
+Each deputy thread remembers its last sixteen words for that (`KnownWords`).
+
+That alone would send the signal with the first changed word, under the lock. So the search for a good moment was made quick. The keeper had waited for a pause of 30 ms, and then stopped the body for 120 ms.
+Both date from before the runner said whether the body had computed for 2 ms since its last access, which is the real test. It is now asked after 3 ms, and the signal follows its answer at once.
+The long pause stays for a body with a sleeping thread, which cannot be stopped.
+
+## Keys and pools keep the whole delay
+The terminal handles a key on a kernel thread, so whoever wrote it does not know when the signal was sent, and the members of a group get theirs one after the other.
+
+The guess that known words would also do for a pool was wrong. Its workers contend for the queue's lock, so the word is seldom as they left it. `ctrl-c-hangs-pool` sends its signal by `killpg`, as a notebook's interrupt does:
+
+| version | rounds that hung |
+|---|---|
+| known words for every `kill`, two labs on four cores | 2 of 17 |
+| the whole delay for a pool's worker, three labs on four cores | 0 of 27 |
+| without roam, in those same runs | at least 6 |
+
+Having that case type its Ctrl-C would have hidden the first row. So a process keeps the whole delay if all that it can write in shared memory is semaphores or nameless files, and others in its job map each of them too.
+
+## What is left
+**This is a cure for every process but those.** A pool's worker can still be overtaken, if the sender goes on to have one of those semaphores posted or that memory changed, or writes to a pipe that has other readers. So can any process with semaphores, by
+a program that types the key, waits for its echo and then stores. Home cannot tell such a change from a sibling's use of the lock. The delay now mostly ends after a few milliseconds, and still after a second at most.
+
+## Tests
+The three cases above pass unchanged, as do all the older ones. `ctrl-c-amid-accesses` has no good moment at all, and fails at 6ea925e.
+
+## Cost
+A process that is in no pool, and contends for a lock, takes a `kill`'s SIGINT at that lock more often than before. Each deputy thread keeps up to 256 bytes more.
