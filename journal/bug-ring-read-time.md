@@ -1,5 +1,7 @@
 # A read through an io_uring lacks the CPU time used away
 
+What follows is the earlier state: see [cause-time-that-home-lacks](cause-time-that-home-lacks.md).
+
 **Open.**
 
 ## How it shows

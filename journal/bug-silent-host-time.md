@@ -1,5 +1,7 @@
 # A process that is killed while its host is silent lacks its last CPU time (**partly open**)
 
+What follows is the earlier state: see [cause-time-that-home-lacks](cause-time-that-home-lacks.md).
+
 ## How it shows
 A child's host is cut off, and the child is killed 3 s later. Its parent's `wait4` lacks what it has used since the cut. It also lacked up to a quarter of a second from before the cut, and so could be less than a reading that the child had itself sent.
 
