@@ -50,7 +50,7 @@ pub struct Job {
     pub has_own_subreaper: Cell<bool>,
     pub zombies: RefCell<Zombies>,
     pub losses: Losses,
-    /// One of its processes has left home, or been held there, at some time.
+    /// One of its processes has left home at some time.
     pub has_spread: Cell<bool>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
     pub shares_descriptors: Cell<bool>,

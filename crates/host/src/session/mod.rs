@@ -249,7 +249,7 @@ impl Session {
         }
     }
 
-    pub fn wake_bodies(&self) {
+    fn wake_bodies(&self) {
         self.slots.borrow().values().for_each(|slot| slot.wakeup.notify_one());
     }
 

@@ -18,7 +18,7 @@ impl Body {
             outcome = packet.read_more(&Window { thread: &tracee, regions: None });
         }
         self.session.backlog.copying.update(|calls| calls - 1);
-        self.session.wake_bodies();
+        self.session.slots.borrow().values().for_each(|slot| slot.wakeup.notify_one());
         anyhow::ensure!(!tracee.has_final_status(), "it has died");
         match outcome {
             Ok(()) => self.submit(tid, Request::Packet(packet)),
