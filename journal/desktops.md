@@ -47,3 +47,9 @@ A repeated `join` asks nobody, so that a playbook does not use the token up. It 
 ## AppArmor
 The profile is shipped but not turned on. A job inherits it, so it gives every user the user namespaces that the distribution had taken away. That is the administrator's choice.
 It needs AppArmor 4, which Debian 12 lacks, and has not been loaded anywhere.
+
+## A daemon that could not be restarted
+`make check-package` had not been run since each user's keepers got a cgroup below the unit's. It now failed at the first restart under a job, with `219/CGROUP`, again and again:
+on cgroup v2 a cgroup that hands down controllers can hold no process, and systemd starts the daemon in just that one. So a crashed daemon stayed down for as long as any job of its home ran.
+No lab shows this, having no systemd. `DelegateSubgroup=` is made for it, but came after Debian 12's systemd. The unit now takes the controllers back when a daemon has ended.
+The next keeper hands them down again; until then the older keepers share the CPU by threads and not by users.
