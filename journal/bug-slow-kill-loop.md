@@ -1,5 +1,7 @@
 # Held processes that were signalled one by one died before they had a handler
 
+Mended: see [cause-debt-by-the-clock.md](cause-debt-by-the-clock.md). What follows is from before that.
+
 ## How it showed
 Of sixty scripts that handle SIGTERM, up to 38 were killed by it.
 

@@ -69,16 +69,11 @@ enum Debt {
     #[default]
     None,
     HeldSince(Instant),
-    /// It has been let go, but may not have had the CPU yet.
+    /// It has been let go, at home or away, but may not have had the CPU yet. `cpu_ns` is what it had used in both places.
     Released {
         at: Instant,
         owed: Duration,
         cpu_ns: u64,
-    },
-    /// It has only just left home.
-    Away {
-        at: Instant,
-        owed: Duration,
     },
     /// It has had a signal since, and comes back to catch up.
     Recalled(Duration),
@@ -197,10 +192,10 @@ impl Process {
         // A listing that has not filled its buffer looks as if it was cut short, but has waited for nothing.
         let is_asleep = is_asleep && tracee.registers()?.call() != Some(libc::SYS_getdents64 as u64);
         let is_napping =
-            is_fatal(action) && is_nap(&tracee, &tracee.registers()?, self.time_owed().unwrap_or_default());
+            is_fatal(action) && is_nap(&tracee, &tracee.registers()?, self.time_owed(action).unwrap_or_default());
         let has_waited = !is_napping && (is_asleep || !is_key && has_listened(&tracee)?);
         let is_due = !is_behind || is_full || has_waited || !can_wait(info, action, group);
-        if is_due || group != self.pid || !self.begin_catching_up(tid) {
+        if is_due || group != self.pid || !self.begin_catching_up_for(tid, action) {
             self.catch_up.debt = Debt::None;
             return self.end_catching_up().map(|()| false);
         }
@@ -232,12 +227,13 @@ impl Process {
     /// A deputy thread has stopped for a signal. Returns true if the process has to come home and catch up first.
     pub fn must_catch_up_at_home(&mut self, tid: Pid, action: Action) -> io::Result<bool> {
         let owed = match self.catch_up.debt {
-            Debt::Away { at, owed } if at.elapsed() < owed.min(STARTED_AWAY) => owed,
-            Debt::Away { at, owed } if at.elapsed() < owed && is_fatal(action) && self.is_young_body() => owed,
+            Debt::Released { at, owed, .. } if at.elapsed() < owed.min(STARTED_AWAY) => self.time_owed(action),
+            Debt::Released { .. } if is_fatal(action) && self.is_young_body() => self.time_owed(action),
             // The halt for its return lets it stop for the signal once more.
-            Debt::Recalled(owed) if self.halting => owed,
-            _ => return Ok(false),
+            Debt::Recalled(owed) if self.halting => Some(owed),
+            _ => None,
         };
+        let Some(owed) = owed else { return Ok(false) };
         let thread = self.threads.at(tid)?;
         let call = thread.slot.as_ref().and_then(|slot| slot.posted.as_ref());
         let has_listened = call.is_some_and(|call| listening(&thread.tracee, call.packet.nr(), call.args).is_some());
@@ -247,11 +243,15 @@ impl Process {
     }
 
     fn is_young_body(&self) -> bool {
-        self.record.away().cpu_ns < UNREADY_NS && self.record.resident_bytes() < SMALL_BYTES
+        self.is_behind_for(Action::Terminate) && self.record.resident_bytes() < SMALL_BYTES
     }
 
     /// Returns false if it is not behind.
     pub fn begin_catching_up(&mut self, tid: Pid) -> bool {
+        self.begin_catching_up_for(tid, Action::Handle)
+    }
+
+    fn begin_catching_up_for(&mut self, tid: Pid, action: Action) -> bool {
         // Other threads that are running may have heard of something since the signal was sent.
         let is_still = |thread: &Thread| thread.is_parked() || thread.is_held() || thread.resumed.is_some();
         let is_held = self.record.is_held_here();
@@ -259,7 +259,7 @@ impl Process {
             return self.catch_up.is_under_way();
         }
         self.threads.interrupt(|thread| thread.tracee.tid() != tid.0 && thread.resumed.is_some());
-        if let (None, Some(owed)) = (&self.catch_up.under_way, self.time_owed()) {
+        if let (None, Some(owed)) = (&self.catch_up.under_way, self.time_owed(action)) {
             let ticket = self.job.turns.join(&self.record);
             let stage = Stage::Waiting { impatient_at: Some(Instant::now() + PATIENCE) };
             let signals = VecDeque::new();
@@ -268,30 +268,44 @@ impl Process {
         self.catch_up.is_under_way()
     }
 
-    fn time_owed(&self) -> Option<Duration> {
-        match self.catch_up.debt {
-            Debt::None | Debt::Away { .. } | Debt::Forfeited => None,
-            Debt::Recalled(owed) => Some(owed),
-            Debt::HeldSince(since) => Some(since.elapsed().min(LONGEST_TURN)),
-            Debt::Released { owed, .. } => Some(owed),
-        }
+    /// For a signal that would kill it, the time since its release counts too. It may have spent that waiting for a core or a link.
+    fn time_owed(&self, action: Action) -> Option<Duration> {
+        let owed = match self.catch_up.debt {
+            Debt::None | Debt::Forfeited => return None,
+            Debt::HeldSince(since) => since.elapsed(),
+            Debt::Released { at, owed, .. } if is_fatal(action) => owed + at.elapsed(),
+            Debt::Released { owed, .. } | Debt::Recalled(owed) => owed,
+        };
+        Some(owed.min(LONGEST_TURN))
     }
 
     fn is_behind_for(&self, action: Action) -> bool {
-        let Debt::Released { at, owed, cpu_ns: before } = self.catch_up.debt else { return self.time_owed().is_some() };
+        let Some(owed) = self.time_owed(action) else { return false };
+        let Debt::Released { at, cpu_ns: before, .. } = self.catch_up.debt else { return true };
         let (longest, most_ns) = if is_fatal(action) { (LONGEST_DELAY, UNREADY_NS) } else { (owed, STARTED_NS) };
-        at.elapsed() < longest && cpu_ns(self.pid).saturating_sub(before) < most_ns.min(owed.as_nanos() as u64)
+        at.elapsed() < longest && self.cpu_ns_everywhere().saturating_sub(before) < most_ns.min(owed.as_nanos() as u64)
+    }
+
+    fn cpu_ns_everywhere(&self) -> u64 {
+        cpu_ns(self.pid).saturating_add(self.record.away().cpu_ns)
+    }
+
+    fn released(&self, owed: Duration) -> Debt {
+        Debt::Released { at: Instant::now(), owed, cpu_ns: self.cpu_ns_everywhere() }
     }
 
     fn note_debt(&mut self) {
-        let owed = self.time_owed().unwrap_or_default();
+        let owed = self.time_owed(Action::Terminate).unwrap_or_default();
         self.catch_up.debt = match self.catch_up.debt {
             Debt::HeldSince(_) | Debt::Forfeited if self.record.is_held_here() => return,
-            _ if self.placing.is_held_as_newborn() => Debt::HeldSince(Instant::now()),
-            Debt::HeldSince(_) if self.record.is_away() => Debt::Away { at: Instant::now(), owed },
+            // A second hold, as at an exec, adds to what the first has cost.
+            _ if self.placing.is_held_as_newborn() => {
+                let earlier = if self.is_behind_for(Action::Terminate) { owed } else { Duration::ZERO };
+                Debt::HeldSince(Instant::now() - earlier)
+            }
             // Placement's turns are far less than it would have had natively.
-            Debt::HeldSince(_) if self.placing.has_turn() => return,
-            Debt::HeldSince(_) => Debt::Released { at: Instant::now(), owed, cpu_ns: cpu_ns(self.pid) },
+            Debt::HeldSince(_) if !self.record.is_away() && self.placing.has_turn() => return,
+            Debt::HeldSince(_) => self.released(owed),
             _ => return,
         };
     }
@@ -329,8 +343,11 @@ impl Process {
                     let has_time_left = Duration::from_nanos(cpu_ns.saturating_sub(*began_at_ns)) < owed;
                     !is_ready && has_time_left && now < *until + LONGEST_DELAY && is_in_state(tid, &["R", "t"])
                 };
+                // Once a sibling has shown that it pays, a pause between two loads is not taken for the end of its start.
+                let is_hopeful = !is_ready && self.job.turns.survived.get() & signals != 0;
+                let pause_ns = if is_hopeful { UNREADY_NS } else { STARTED_NS };
                 (now >= *until && !is_kept_from_cpu())
-                    || cpu_ns >= (*loaded_at_ns + STARTED_NS).min(unready_at_ns.saturating_add(READY_NS))
+                    || cpu_ns >= loaded_at_ns.saturating_add(pause_ns).min(unready_at_ns.saturating_add(READY_NS))
                     || (is_ready && is_stuck())
             }
         };
@@ -387,7 +404,7 @@ impl Process {
                     self.end_catching_up()?;
                     // Its handler is late too, and the next signal must not overtake that.
                     if is_due {
-                        self.catch_up.debt = Debt::Released { at: Instant::now(), owed, cpu_ns: cpu_ns(self.pid) };
+                        self.catch_up.debt = self.released(owed);
                     }
                 }
             }
@@ -543,5 +560,5 @@ fn step_of_read(thread: &Tracee, descriptor: i32) -> Option<Step> {
 
 /// A thread that is gone has had all the time that it needs.
 fn cpu_ns(tid: Pid) -> u64 {
-    CoreTimes::of(tid.0).map_or(u64::MAX - STARTED_NS, |times| times.running_ns)
+    CoreTimes::of(tid.0).map_or(u64::MAX, |times| times.running_ns)
 }
