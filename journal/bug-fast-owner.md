@@ -1,5 +1,7 @@
 # An owner who takes memory at the machine's speed kills a guest
 
+Why it cannot be cured: see [cause-owner-outruns-disk.md](cause-owner-outruns-disk.md). What follows is from before that.
+
 This is mended where the disk is fast enough, and otherwise still open.
 
 ## How it showed
