@@ -1,5 +1,7 @@
 # A guest that grew fast was killed
 
+A runner that is late no longer costs a life: see [cause-unbraked-growth.md](cause-unbraked-growth.md). What follows is from before that.
+
 ## How it showed
 Two processes grew to 1.5 GB, one of them on a host with 1 GB. In some rounds that one ended with status 158.
 

@@ -1,5 +1,7 @@
 # Growth at home that only samples see can get a worker killed
 
+Mended: see [cause-unbraked-growth.md](cause-unbraked-growth.md). What follows is from before that.
+
 **Open.**
 
 ## How it shows

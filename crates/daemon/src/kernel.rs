@@ -95,6 +95,14 @@ pub fn features() -> Vec<Feature> {
             "install a kernel with CONFIG_DEBUG_INFO_BTF, as distributions' kernels have, and boot without lockdown=confidentiality",
         ),
         feature(
+            "BPF and perf events",
+            Wanted,
+            setting("kernel/unprivileged_bpf_disabled").is_some()
+                && Path::new("/proc/sys/kernel/perf_event_paranoid").exists(),
+            "a process that grows while roam is kept from the CPU can be killed",
+            "install a kernel with CONFIG_BPF_EVENTS, as distributions' kernels have",
+        ),
+        feature(
             "a cap on TCP's pauses",
             Wanted,
             version() >= (6, 15),

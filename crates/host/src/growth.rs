@@ -1,7 +1,8 @@
 //! Keeps the job's bodies within the memory that the node has granted it, by pausing those that grow.
 //!
 //! A body that reached a cgroup's limit would be killed, or could not be stopped for a move. So the runner looks often
-//! enough to stop it well before. It then asks the daemon for more. If there is none, its home moves the body elsewhere.
+//! enough to stop it well before, and a brake makes bodies wait for a look that is late. The runner then asks the daemon for
+//! more. If there is none, its home moves the body elsewhere.
 //!
 //! If home cannot, bodies that grew side by side would all stay half grown for ever. So the smallest go to the disk, and the
 //! largest goes on first. It is the likeliest to finish in the memory that there is, and frees the most when it has.
@@ -76,6 +77,7 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
         let pause = guard.look(*terms.borrow_and_update());
         tokio::select! {
             () = guard.wait(pause) => {}
+            () = session.runner.tracer.brake.engaged() => {}
             _ = terms.changed() => {}
             () = session.guests_changed.notified() => {}
         }
@@ -160,6 +162,7 @@ impl Guard<'_> {
 
         let has_resumed = count_paused() < paused;
         let room_bytes = limit_bytes.saturating_add(terms.harmless_bytes).saturating_sub(used_bytes);
+        self.session.runner.tracer.brake.allow_half_of(room_bytes);
         match () {
             () if slots.is_empty() => PAUSES.1,
             () if awake > 0 || (is_growing && used_bytes > limit_bytes) => WHILE_GROWING,

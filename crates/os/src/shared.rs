@@ -44,7 +44,7 @@ impl SharedWords {
         Ok((Self::map(&file, len)?, reopen(&file, OFlags::RDONLY)?.into()))
     }
 
-    fn map(file: &File, len: usize) -> io::Result<Self> {
+    pub(crate) fn map(file: &File, len: usize) -> io::Result<Self> {
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: mapping at null replaces nothing.
         let start = unsafe { rustix::mm::mmap(std::ptr::null_mut(), len, protection, MapFlags::SHARED, file, 0) }?;

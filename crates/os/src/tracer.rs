@@ -10,6 +10,7 @@ use roam_abi::cpu::Registers;
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, sleep_until};
 
+use crate::brake::Brake;
 use crate::clock;
 use crate::exits::Exits;
 use crate::procfs::Fields;
@@ -42,6 +43,7 @@ pub struct Tracer {
     exits: RefCell<Exits>,
     has_ended: AsyncFd<OwnedFd>,
     stays_traced: OnceCell<Predicate>,
+    pub brake: Brake,
 }
 
 type Predicate = Box<dyn Fn(&Tracee) -> bool>;
@@ -60,7 +62,7 @@ impl Tracer {
         };
         let ((tracees, lively, stays_traced), (exits, has_ended)) = (Default::default(), Exits::new()?);
         let (sigchld, has_ended) = (crate::watch(signals)?, crate::watch(has_ended)?);
-        Ok(Self { tracees, lively, sigchld, exits: exits.into(), has_ended, stays_traced })
+        Ok(Self { tracees, lively, sigchld, exits: exits.into(), has_ended, stays_traced, brake: Brake::default() })
     }
 
     pub fn seize(&self, tid: i32, wakeup: &Wakeup) -> io::Result<Tracee> {
@@ -265,6 +267,7 @@ impl Tracer {
             born_of(&tracee, status).inspect(|(child, registers)| tracee.note_birth(&self.tracee(*child), *registers));
         }
         match status {
+            _ if self.brake.intercept(&tracee, status) => {}
             // If it has been killed meanwhile, its end is yet to be collected.
             Status::Exiting if !tracee.must_report_exit() => drop(self.let_exit(&tracee)),
             Status::Ended { .. } => {

@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Context;
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::listing::EventKind;
 use roam_protocol::local::{Destination, FromKeeper};
@@ -25,30 +26,51 @@ use crate::trace::obstacles;
 /// The scheduler looks at every process whenever it decides. It then lets news gather for this many times as long as that took.
 const PAUSE_PER_DECISION: u32 = 8;
 
+/// For the job's first process, while the keeper still has root's capabilities.
+pub fn fit_brake(job: &Job, root: &Tracee) {
+    if job.balancer.consult(|scheduler, _| scheduler.holds_for_memory())
+        && let Err(error) = job.tracer.brake.fit(root)
+    {
+        tracing::warn!(%error, "only samples keep this job from filling its home; `roam doctor` says more");
+    }
+}
+
 pub async fn balance(job: Rc<Job>) {
-    let (balancer, mut last_tick) = (&job.balancer, Instant::now());
+    let (balancer, brake, mut last_tick) = (&job.balancer, &job.tracer.brake, Instant::now());
+    let allow_growth =
+        || brake.allow_half_of(balancer.consult(|scheduler, _| scheduler.home_room_bytes()).unwrap_or(u64::MAX));
+    allow_growth();
     loop {
-        tokio::select! {
+        let is_tick = tokio::select! {
             biased;
-            () = sleep_until(last_tick + balancer.consult(|scheduler, _| scheduler.tick_period())) => {
-                let pids = balancer.consult(|scheduler, _| scheduler.to_sample());
-                pids.into_iter().filter_map(|pid| job.record(pid)).for_each(|record| job.sample(&record));
-                let cpu = Duration::from_nanos(roam_os::clock::now_ns(libc::CLOCK_PROCESS_CPUTIME_ID));
-                balancer.consult(|scheduler, now| scheduler.sampled_keeper(now, cpu));
-                job.links.overflow.set_free_bytes(balancer.part_of_spare_bytes());
-                last_tick = Instant::now();
-            }
-            () = balancer.news() => {}
+            () = sleep_until(last_tick + balancer.consult(|scheduler, _| scheduler.tick_period())) => true,
+            () = brake.engaged() => true,
+            () = balancer.news() => false,
+        };
+        if is_tick {
+            sample(&job);
+            last_tick = Instant::now();
         }
         let began = Instant::now();
         let orders = balancer.decide();
         let pause = began.elapsed().min(Duration::from_millis(2)) * PAUSE_PER_DECISION;
         orders.into_iter().for_each(|order| carry_out(&job, order));
+        if is_tick {
+            allow_growth();
+        }
         // No timer of the runtime's is finer than this.
         if pause >= Duration::from_millis(1) {
             sleep(pause).await;
         }
     }
+}
+
+fn sample(job: &Job) {
+    let pids = job.balancer.consult(|scheduler, _| scheduler.to_sample());
+    pids.into_iter().filter_map(|pid| job.record(pid)).for_each(|record| job.sample(&record));
+    let cpu = Duration::from_nanos(roam_os::clock::now_ns(libc::CLOCK_PROCESS_CPUTIME_ID));
+    job.balancer.consult(|scheduler, now| scheduler.sampled_keeper(now, cpu));
+    job.links.overflow.set_free_bytes(job.balancer.part_of_spare_bytes());
 }
 
 fn carry_out(job: &Rc<Job>, order: Order) {

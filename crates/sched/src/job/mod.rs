@@ -518,6 +518,16 @@ impl Scheduler {
         self.tick_period
     }
 
+    /// If not, its processes at home grow as they would without roam.
+    pub fn holds_for_memory(&self) -> bool {
+        self.mode.spreads()
+    }
+
+    /// What is left for the processes at home as of their last samples, unless the node has not said.
+    pub fn home_room_bytes(&self) -> Option<u64> {
+        self.sites[&Destination::Home].known_room_bytes()
+    }
+
     pub fn to_sample(&self) -> Vec<Pid> {
         let is_running = |process: &&Process| process.runs_at_home() || (process.is_home() && process.has_turn());
         self.table.processes.values().filter(is_running).map(|process| process.pid).collect()

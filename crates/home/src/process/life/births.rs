@@ -51,6 +51,7 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     let stays_traced = move |thread: &Tracee| is_confined && thread.tid() == pid.0 || fuse::may_close_on_exit(thread);
     let tracee = job.tracer.seize_until_exit(pid.0, &process.record.wakeup, stays_traced);
     let tracee = tracee.context("tracing the command; is a debugger attached?")?;
+    crate::placement::fit_brake(job, &tracee);
     FileCredentials::act_for(job.spec.uid, pid.0).context("taking on the user's credentials")?;
     // It may have changed between the look and the seizing.
     privileges::check_first(pid, job.spec.uid)?;

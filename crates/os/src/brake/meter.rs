@@ -1,0 +1,159 @@
+//! The kernel's part of the brake: two BPF programs that run before and after each page fault of a process's own instructions.
+//!
+//! They hang on perf events, which threads and children inherit. A fault does not say what it has added, but a huge page takes
+//! long to clear. So the first program notes the time, and the second charges a small or a huge page by how long it has been.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
+
+use roam_abi::cpu::PAGE;
+
+use crate::shared::SharedWords;
+
+const HUGE_PAGE: i32 = 2 << 20;
+/// To fill a huge page in this time takes 70 GB/s. A small one takes a microsecond or two.
+const SHORT_FAULT_NS: i32 = 30_000;
+
+/// The programs' memory has the allowance, and from here on the times at which faults began, by the low bits of the thread's ID.
+const TIMES: i16 = 64;
+const TIME_SLOTS: i32 = 1024;
+const MEMORY_BYTES: u32 = TIMES as u32 + 8 * TIME_SLOTS as u32;
+
+/// `PERF_COUNT_SW_PAGE_FAULTS` and `PERF_COUNT_SW_PAGE_FAULTS_MIN`. The second does not come for a fault that raises a signal.
+const FAULT_BEGINS: u64 = 2;
+const FAULT_IS_SERVED: u64 = 5;
+
+pub struct Meter {
+    memory: SharedWords,
+    _events: [OwnedFd; 2],
+}
+
+impl Meter {
+    /// For a thread and all that it will start. It takes root's capabilities. There is no limit at first.
+    pub fn attach(tid: i32) -> io::Result<Self> {
+        let array = File::from(new_array(MEMORY_BYTES)?);
+        let memory = SharedWords::map(&array, MEMORY_BYTES as usize)?;
+        memory.word(0).store(i64::MAX as u64, Relaxed);
+        let run = |event, rest: &[Instruction]| {
+            let program = load(&[&find_slot_and_time(&array), rest, &RETURN].concat())?;
+            run_at(event, tid, &program)
+        };
+        Ok(Self { _events: [run(FAULT_BEGINS, &NOTE_TIME)?, run(FAULT_IS_SERVED, &CHARGE)?], memory })
+    }
+
+    /// Once so much more has been taken, each fault sends SIGSTOP to its own thread.
+    pub fn allow(&self, bytes: u64) {
+        self.memory.word(0).store(bytes.min(i64::MAX as u64), Relaxed);
+    }
+}
+
+/// The kernel's `struct bpf_insn`: an operation, its destination and source registers, an offset and a constant.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Instruction(u8, u8, i16, i32);
+
+const fn op(code: u8, to: u8, from: u8, offset: i16, constant: i32) -> Instruction {
+    Instruction(code, from << 4 | to, offset, constant)
+}
+
+const SET: u8 = 0xb7;
+const COPY: u8 = 0xbf;
+const ADD_REGISTER: u8 = 0x0f;
+const SUBTRACT_REGISTER: u8 = 0x1f;
+const AND: u8 = 0x57;
+const MULTIPLY: u8 = 0x27;
+const LOAD: u8 = 0x79;
+const STORE: u8 = 0x7b;
+const ADD_ATOMICALLY: u8 = 0xdb;
+/// Takes two instructions. With this as its source, it gives the address of an array's memory.
+const SET_WIDE: u8 = 0x18;
+const ARRAYS_MEMORY: u8 = 2;
+const SKIP_IF_BELOW: u8 = 0xa5;
+const SKIP_IF_SIGNED_AT_LEAST: u8 = 0x75;
+const CALL: u8 = 0x85;
+const EXIT: u8 = 0x95;
+
+const KTIME_GET_NS: i32 = 5;
+const GET_CURRENT_PID_TGID: i32 = 14;
+const SEND_SIGNAL_THREAD: i32 = 117;
+
+/// Registers: the result of a call, its first argument, and two that calls leave alone.
+const RESULT: u8 = 0;
+const ARGUMENT: u8 = 1;
+const MEMORY: u8 = 6;
+const SLOT: u8 = 7;
+
+fn find_slot_and_time(array: &File) -> [Instruction; 8] {
+    [
+        op(SET_WIDE, MEMORY, ARRAYS_MEMORY, 0, array.as_raw_fd()),
+        op(0, 0, 0, 0, 0),
+        op(CALL, 0, 0, 0, GET_CURRENT_PID_TGID),
+        op(AND, RESULT, 0, 0, TIME_SLOTS - 1),
+        op(MULTIPLY, RESULT, 0, 0, 8),
+        op(COPY, SLOT, MEMORY, 0, 0),
+        op(ADD_REGISTER, SLOT, RESULT, 0, 0),
+        op(CALL, 0, 0, 0, KTIME_GET_NS),
+    ]
+}
+
+const NOTE_TIME: [Instruction; 1] = [op(STORE, SLOT, RESULT, TIMES, 0)];
+
+const CHARGE: [Instruction; 10] = [
+    op(LOAD, ARGUMENT, SLOT, TIMES, 0),
+    op(SUBTRACT_REGISTER, RESULT, ARGUMENT, 0, 0),
+    op(SET, ARGUMENT, 0, 0, -(PAGE as i32)),
+    op(SKIP_IF_BELOW, RESULT, 0, 1, SHORT_FAULT_NS),
+    op(SET, ARGUMENT, 0, 0, -HUGE_PAGE),
+    op(ADD_ATOMICALLY, MEMORY, ARGUMENT, 0, 0),
+    op(LOAD, ARGUMENT, MEMORY, 0, 0),
+    op(SKIP_IF_SIGNED_AT_LEAST, ARGUMENT, 0, 2, 0),
+    op(SET, ARGUMENT, 0, 0, libc::SIGSTOP),
+    op(CALL, 0, 0, 0, SEND_SIGNAL_THREAD),
+];
+
+/// A result of 0 tells perf to record nothing.
+const RETURN: [Instruction; 2] = [op(SET, RESULT, 0, 0, 0), op(EXIT, 0, 0, 0, 0)];
+
+/// One element of so many bytes, which can be mapped.
+fn new_array(bytes: u32) -> io::Result<OwnedFd> {
+    const MAP_CREATE: i32 = 0;
+    const ARRAY: u32 = 2;
+    const MAPPABLE: u32 = 1 << 10;
+    let attributes = [ARRAY, size_of::<u32>() as u32, bytes, 1, MAPPABLE];
+    // SAFETY: the kernel reads the attributes, which hold no pointer, and returns a new descriptor.
+    unsafe { adopt(libc::syscall(libc::SYS_bpf, MAP_CREATE, &attributes, size_of_val(&attributes))) }
+}
+
+fn load(program: &[Instruction]) -> io::Result<OwnedFd> {
+    const PROGRAM_LOAD: i32 = 5;
+    const FOR_PERF_EVENT: u64 = 7;
+    let licence = c"MIT";
+    let attributes = [(program.len() as u64) << 32 | FOR_PERF_EVENT, program.as_ptr() as u64, licence.as_ptr() as u64];
+    // SAFETY: the kernel reads the attributes, the program and the string, and returns a new descriptor.
+    unsafe { adopt(libc::syscall(libc::SYS_bpf, PROGRAM_LOAD, &attributes, size_of_val(&attributes))) }
+}
+
+/// The program runs at each such event for as long as the descriptor is open.
+fn run_at(event: u64, tid: i32, program: &OwnedFd) -> io::Result<OwnedFd> {
+    const SOFTWARE: u64 = 1;
+    const INHERIT: u64 = 1 << 1;
+    const EXCLUDE_KERNEL: u64 = 1 << 5;
+    const CLOSE_ON_EXEC: u64 = 8;
+    const SET_BPF: u64 = 0x4004_2408;
+    // The first version of `struct perf_event_attr`, which has 64 bytes. Its period is one event.
+    let attributes = [64 << 32 | SOFTWARE, event, 1, 0, 0, INHERIT | EXCLUDE_KERNEL, 0, 0];
+    // SAFETY: the kernel reads the attributes, and returns a new descriptor.
+    let event = unsafe { adopt(libc::syscall(libc::SYS_perf_event_open, &attributes, tid, -1, -1, CLOSE_ON_EXEC)) }?;
+    // SAFETY: the request takes a descriptor's number.
+    crate::check(unsafe { libc::ioctl(event.as_raw_fd(), SET_BPF, program.as_raw_fd()) }.into())?;
+    Ok(event)
+}
+
+/// # Safety
+/// Unless it is -1, the result must be a descriptor that nothing else owns.
+unsafe fn adopt(result: i64) -> io::Result<OwnedFd> {
+    // SAFETY: the caller vouches for it.
+    crate::check(result).map(|number| unsafe { OwnedFd::from_raw_fd(number as i32) })
+}

@@ -1,0 +1,161 @@
+//! Stops tracees that have taken their allowance of memory, until their tracer gives them another. A tracer that is late then
+//! costs them time, and not their lives (journal/cause-unbraked-growth.md).
+//!
+//! The kernel sends SIGSTOP, which no mask blocks, to the thread that has just had a page fault in its own code. So no call is
+//! woken. The tracer swallows the signal, and whoever looks after the thread sees only a `Trap` when it is let go.
+
+mod meter;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+
+use roam_abi::cpu::{SignalInfo, signal_bit};
+use tokio::sync::Notify;
+
+use self::meter::Meter;
+use crate::procfs::Fields;
+use crate::tracee::{Status, Tracee};
+
+/// Those that still run when there is no room are looked at after each huge page or so.
+const LEAST_ALLOWANCE_BYTES: u64 = 2 << 20;
+
+#[derive(Default)]
+pub struct Brake {
+    meter: RefCell<Option<Meter>>,
+    stopped: RefCell<Vec<Tracee>>,
+    has_stopped: Notify,
+    /// Those that have a SIGCONT pending. A SIGSTOP would discard that, so nothing is braked meanwhile.
+    continued: RefCell<BTreeMap<i32, Tracee>>,
+}
+
+impl Brake {
+    /// For the first tracee, before it has a thread or a child. It takes root's capabilities, and replaces an earlier fit.
+    pub fn fit(&self, first: &Tracee) -> io::Result<()> {
+        self.meter.replace(Some(Meter::attach(first.live_tid()?)?));
+        Ok(())
+    }
+
+    /// Returns when a thread waits for [`Brake::allow_half_of`].
+    pub async fn engaged(&self) {
+        while self.stopped.borrow().is_empty() {
+            self.has_stopped.notified().await;
+        }
+    }
+
+    /// Lets all tracees together take half of this room from now on, and each of their threads one page more. The other half is
+    /// for what others take meanwhile.
+    pub fn allow_half_of(&self, room_bytes: u64) {
+        let bytes = (room_bytes / 2).max(LEAST_ALLOWANCE_BYTES);
+        let Some(meter) = &*self.meter.borrow() else { return };
+        self.continued.borrow_mut().retain(|_, tracee| has_sigcont(tracee));
+        meter.allow(if self.continued.borrow().is_empty() { bytes } else { u64::MAX });
+        // One that has been killed meanwhile is in another stop.
+        for tracee in self.stopped.take().into_iter().filter(is_braked) {
+            let _ = tracee.resume_to_trap(0);
+        }
+    }
+
+    /// Sees each status first. Returns true if it is the brake's own.
+    pub(crate) fn intercept(&self, tracee: &Tracee, status: Status) -> bool {
+        let Some(meter) = &*self.meter.borrow() else { return false };
+        match status {
+            Status::Signal(libc::SIGSTOP) if is_braked(tracee) => {
+                self.stopped.borrow_mut().push(tracee.clone());
+                self.has_stopped.notify_one();
+                return true;
+            }
+            // SIGCONT makes each thread trap, even if it is blocked.
+            Status::Trap if has_any_signal(tracee) && has_sigcont(tracee) => {
+                self.continued.borrow_mut().insert(tracee.tid(), tracee.clone());
+                meter.allow(u64::MAX);
+            }
+            _ => {}
+        }
+        false
+    }
+}
+
+/// Nothing else sends SIGSTOP in the kernel's name.
+fn is_braked(tracee: &Tracee) -> bool {
+    tracee.signal_info().is_ok_and(|info| (info.signal(), info.code()) == (libc::SIGSTOP, libc::SI_KERNEL))
+}
+
+fn has_sigcont(tracee: &Tracee) -> bool {
+    let pending = |status: Fields| status.number("SigPnd", 16) | status.number("ShdPnd", 16);
+    let status = tracee.live_tid().and_then(|tid| Fields::of(tid, "status"));
+    status.is_ok_and(|status| pending(status) & signal_bit(libc::SIGCONT) != 0)
+}
+
+/// For a thread in a stop. This is far quicker than a look at /proc.
+fn has_any_signal(tracee: &Tracee) -> bool {
+    [0, libc::PTRACE_PEEKSIGINFO_SHARED].into_iter().any(|flags| {
+        let (first, mut info) = (libc::ptrace_peeksiginfo_args { off: 0, flags, nr: 1 }, SignalInfo::default());
+        // SAFETY: the kernel reads `first`, and writes one `siginfo_t`, whose 128 bytes `SignalInfo` has.
+        unsafe { libc::ptrace(libc::PTRACE_PEEKSIGINFO, tracee.tid(), &raw const first, &raw mut info) > 0 }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::{Child, Command, Stdio};
+
+    use super::*;
+    use crate::procfs::Stat;
+    use crate::tracee::Wakeup;
+    use crate::tracer::Tracer;
+
+    const MB: u64 = 1 << 20;
+    /// Blocks all signals, and when told to takes 100 MB. Its status says whether a SIGCONT is then pending.
+    const PROGRAM: &str = "import os, signal; signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals()); \
+        print(flush=True); input(); taken = b'x' * (100 << 20); os._exit(signal.SIGCONT in signal.sigpending())";
+
+    fn start(tracer: &Tracer) -> (Child, Tracee) {
+        let mut python = Command::new("python3");
+        let mut python = python.args(["-c", PROGRAM]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        BufReader::new(python.stdout.as_mut().unwrap()).lines().next();
+        let tracee = tracer.seize(python.id() as i32, &Wakeup::default()).unwrap();
+        tracer.brake.fit(&tracee).unwrap();
+        (python, tracee)
+    }
+
+    /// `None` if it is braked.
+    fn next_status(tracer: &Tracer, tracee: &Tracee) -> Option<Status> {
+        while !tracee.has_status() && tracer.brake.stopped.borrow().is_empty() {
+            std::thread::yield_now();
+            tracer.collect(tracee.tid());
+        }
+        tracee.take_status()
+    }
+
+    #[tokio::test]
+    async fn a_tracee_waits_when_it_has_taken_its_allowance() {
+        let tracer = Tracer::new().unwrap();
+        let (python, tracee) = start(&tracer);
+        let resident_bytes = || Stat::of_process(tracee.tid()).unwrap().resident_bytes();
+        let before = resident_bytes();
+        tracer.brake.allow_half_of(40 * MB);
+        python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        assert_eq!(next_status(&tracer, &tracee), None);
+        // The kernel's counts lag by some pages for each core.
+        assert!(resident_bytes() < before + 40 * MB);
+
+        tracer.brake.allow_half_of(u64::MAX);
+        assert_eq!(next_status(&tracer, &tracee), Some(Status::Trap));
+        tracee.resume(0).unwrap();
+        assert!(matches!(next_status(&tracer, &tracee), Some(Status::Ended { code: 0, .. })));
+    }
+
+    #[tokio::test]
+    async fn a_sigcont_that_is_blocked_stays_pending() {
+        let tracer = Tracer::new().unwrap();
+        let (python, tracee) = start(&tracer);
+        tracee.signal_process(libc::SIGCONT).unwrap();
+        assert_eq!(next_status(&tracer, &tracee), Some(Status::Trap));
+        tracer.brake.allow_half_of(40 * MB);
+        tracee.resume(0).unwrap();
+        python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        assert!(matches!(next_status(&tracer, &tracee), Some(Status::Ended { code: 1, .. })));
+    }
+}
