@@ -1,6 +1,6 @@
 # A resumed `recvmmsg` or `recvmsg` borrows bytes below the stack
 
-**Open.**
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
 
 ## How it shows
 While such a call waits again after an ignored signal, another thread finds 16 to 80 changed bytes below its red zone. That matters only at the very end of a coroutine's stack.

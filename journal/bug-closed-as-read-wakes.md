@@ -1,6 +1,6 @@
 # A read takes another file's bytes if its descriptor is replaced as it wakes
 
-**Open.**
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
 
 ## How it shows
 A thread is blocked in a read of a pipe. Another sends it an ignored signal and at once gives the descriptor's number to another pipe. At home, the read took that pipe's byte in 11 to 38 of 300 rounds, and at `a224000` in 171. Away it did in none of 200.

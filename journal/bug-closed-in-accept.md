@@ -1,6 +1,8 @@
 # A resumed `accept` or `recvmsg` looks its descriptor up again
 
-**Open.** It is what the fix of [closed-in-read](bug-closed-in-read.md#what-is-left) has left, and that file has the details.
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
+
+It is what the fix of [closed-in-read](bug-closed-in-read.md#what-is-left) has left, and that file has the details.
 
 ## How it shows
 One thread waits in such a call, and another closes or replaces its descriptor. After a move or an ignored signal the call fails, or goes on with the other file.

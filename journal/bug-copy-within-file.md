@@ -1,6 +1,6 @@
 # A copy within one file comes up short at an ignored signal or a move
 
-**Open.**
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
 
 ## How it shows
 A `copy_file_range` that appended a file of 64 MB to itself copied 7 MB. The count is true, so a program that loops gets all.

@@ -1,6 +1,6 @@
 # An ignored signal can reach a handler that is set just after it was sent
 
-**Open.**
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
 
 ## How it shows
 One thread sends another a SIGWINCH, which is ignored, and then sets a handler for it. That handler ran in 100 of 100 rounds, and natively in none.

@@ -1,6 +1,6 @@
 # An ignored signal makes a read of a FUSE file fail in a threaded process
 
-**Open.**
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
 
 ## How it shows
 The read fails with EINTR, if the server honours interruptions and another thread takes the signal. So can the other calls that could be made twice, such as `stat`.

@@ -1,6 +1,6 @@
 # The rest of a `recvmsg` with control messages does not always end as the whole call would
 
-**Open.**
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
 
 ## How it shows
 A `recvmsg` with `MSG_WAITALL` on a unix stream has been cut by an ignored signal or a move. No byte is lost, but:

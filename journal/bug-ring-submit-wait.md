@@ -1,6 +1,6 @@
 # An `io_uring_enter` that submits and waits returns early at an ignored signal
 
-**Open.**
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
 
 ## How it shows
 The call returns the number of requests that it has submitted, before any is done. A program that then takes a result without looking finds none.

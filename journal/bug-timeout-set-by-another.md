@@ -1,6 +1,6 @@
 # An ignored signal makes a read fail, if another process has given the socket its timeout
 
-**Open.**
+**Mended** by [removing its cause](cause-vain-wakes.md). What follows is from before that.
 
 ## How it shows
 In a threaded process at home, such a read failed with EINTR within a few rounds. By reading, a socket that comes in a message with its timeout set is exposed too.

@@ -1,5 +1,7 @@
 # How tracing leaked into threaded programs
 
+Most of these repairs have since been [replaced by masks](cause-vain-wakes.md).
+
 ## The problem
 Programs from outside found it, under plain `roam run` and with no move at all. In one, four threads each started a child and napped
 in `epoll_wait`: 11% of the waits failed with EINTR, though no signal had a handler. In another, `sigwait` failed with errno 514, a number

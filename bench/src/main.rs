@@ -3,6 +3,7 @@
 //! Build it without `--release`: a panic must unwind to take the lab down, and nothing here is timed.
 
 mod answers;
+mod at_home;
 mod breakdown;
 mod costs;
 mod cpu_time;
@@ -68,6 +69,8 @@ enum Part {
     Held,
     /// Jobs that cannot gain: 10,000 runs of `true`, and plain I/O
     NoGain,
+    /// Programs that stay at home and stop often for their keeper: printing among threads, shells, new threads
+    AtHome,
     /// SQLite writers, mpirun and joblib, against their time at home without roam
     NoSlower,
     /// Calls that a host answers, and programs that read files
@@ -195,6 +198,7 @@ fn main() -> Result<()> {
             Part::Budget => swamped::budget(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::NoGain => no_gain::measure(&size)?,
+            Part::AtHome => at_home::measure(&size)?,
             Part::NoSlower => no_slower::measure(&size)?,
             Part::Answers => answers::measure()?,
             Part::CpuTime => cpu_time::measure(size.runs)?,

@@ -67,9 +67,9 @@ programs! {
         polled_children, proc_reading ["copying /proc"], proc_self,
         rare_calls ["unknown system call", "called mlock", "called munlock", "io_"], resource_limits, small_state ["prctl", "personality"],
         spawning, static_binary, vforking, waiting;
-    threads: blocked_threads, condition_variables, ignored_wakeups, mutexes, robust_and_inheriting_locks,
+    threads: blocked_threads, condition_variables, hidden_masks, ignored_wakeups, mutexes, robust_and_inheriting_locks,
         killing_threads, overdue_signals, signal_recipients, thread_churn, thread_fates ["first thread"], thread_signals,
         thread_state;
     ipc: event_descriptors, internet_sockets, message_queues, shared_file_mappings, shared_futexes, shared_instructions,
-        segments, shared_memory, shared_oddities ["shared memory", "mremap", "madvise"], unfinished_messages, unix_sockets;
+        segments, shared_memory, shared_oddities ["shared memory", "mremap", "madvise"], unfinished_messages ["waits for all"], unix_sockets;
 }

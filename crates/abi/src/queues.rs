@@ -39,7 +39,9 @@ pub fn reason_for_home(nr: u64, args: &[u64; 6], read: impl Fn(u64, usize) -> Op
     let is_brief = |timeout: Vec<u8>| matches!(words_of(&timeout).collect::<Vec<_>>()[..], [0, ns] if Duration::from_nanos(ns) <= BRIEF);
     let is_exclusive =
         |events: Vec<u8>| events.first_chunk().is_some_and(|it| u32::from_le_bytes(*it) & EPOLLEXCLUSIVE != 0);
-    if may_await_semaphore(nr, args, &read) {
+    if crate::waits::is_for_all(nr, args) {
+        Some("waits for all that it has asked for")
+    } else if may_await_semaphore(nr, args, &read) {
         let ends_soon = nr as u32 == __NR_semtimedop && read(args[3], size_of::<timespec>()).is_some_and(is_brief);
         (!ends_soon).then_some("may wait in a queue that a move would take it out of")
     } else {

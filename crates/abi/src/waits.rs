@@ -25,13 +25,10 @@ pub enum Form {
     UpdatedTimespec,
     /// The same with a `timeval`.
     UpdatedTimeval,
-    /// A pointer to an `io_uring_getevents_arg`, whose last word is a `Timespec`, or null.
-    RingOptions,
 }
 
 // From linux/io_uring.h.
 const IORING_ENTER_EXT_ARG: u32 = 1 << 3;
-const IORING_ENTER_ABS_TIMER: u32 = 1 << 5;
 const IORING_ENTER_EXT_ARG_REG: u32 = 1 << 6;
 
 const NONE: Rule<Option<Timeout>> = Rule::Always(None);
@@ -55,14 +52,6 @@ macro_rules! pointer {
     };
 }
 
-/// One that submits something returns their number, however its wait ends.
-const RING_WAIT: Rule<Option<Timeout>> = cases! {
-    is!(2: 0) => NONE,
-    has!(3: IORING_ENTER_ABS_TIMER, IORING_ENTER_EXT_ARG_REG) => NONE,
-    is!(1: 0) => cases! { has!(3: IORING_ENTER_EXT_ARG) => pointer!(4, RingOptions), else NONE },
-    else NONE,
-};
-
 const WAITS: &[(u32, Rule<Option<Timeout>>)] = &[
     (__NR_poll, millis!(2)),
     (__NR_epoll_wait, millis!(3)),
@@ -78,8 +67,6 @@ const WAITS: &[(u32, Rule<Option<Timeout>>)] = &[
     (__NR_semtimedop, pointer!(3, Timespec)),
     (__NR_io_getevents, pointer!(4, Timespec)),
     (__NR_io_pgetevents, pointer!(4, Timespec)),
-    (__NR_recvmmsg, pointer!(4, Timespec)),
-    (__NR_io_uring_enter, RING_WAIT),
 ];
 
 pub(crate) fn rule(nr: u64) -> &'static Rule<Option<Timeout>> {
@@ -96,17 +83,9 @@ pub fn timeout(nr: u64, args: &[u64; 6]) -> Option<Timeout> {
     *rule(nr).decide(args)
 }
 
-/// Whether any wake-up spoils the call, even if no handler runs: it fails with EINTR, or forgets the room of its control buffer.
+/// Whether any wake-up has the call fail with EINTR, even if no handler runs.
 pub(crate) fn spoilt_rule(nr: u64) -> &'static Rule<bool> {
     const UNLESS_INSTANT: Rule<bool> = cases! { is!(3: 0) => Rule::Always(false), else Rule::Always(true) };
-    const IF_FOR_ALL: Rule<bool> =
-        cases! { has!(2: libc::MSG_WAITALL) => Rule::Always(true), else Rule::Always(false) };
-    // One that submits something returns their number, however its wait ends.
-    const IF_ONLY_WAITING: Rule<bool> = cases! {
-        is!(2: 0) => Rule::Always(false),
-        is!(1: 0) => Rule::Always(true),
-        else Rule::Always(false),
-    };
     // That is `tcdrain`. With a zero it sends a break, which must not be sent twice.
     const IF_DRAINING: Rule<bool> = cases! {
         null(2, "a break") => Rule::Always(false),
@@ -115,8 +94,6 @@ pub(crate) fn spoilt_rule(nr: u64) -> &'static Rule<bool> {
     };
     match nr as u32 {
         nr if nr == __NR_ioctl => &IF_DRAINING,
-        nr if nr == __NR_io_uring_enter => &IF_ONLY_WAITING,
-        nr if nr == __NR_recvmsg => &IF_FOR_ALL,
         nr if [__NR_epoll_wait, __NR_epoll_pwait].contains(&nr) => &UNLESS_INSTANT,
         nr if [__NR_epoll_pwait2, __NR_rt_sigtimedwait, __NR_semop, __NR_semtimedop, __NR_io_getevents]
             .contains(&nr) =>
@@ -134,23 +111,82 @@ pub fn is_watched(nr: u64, args: &[u64; 6]) -> bool {
         || timeout(nr, args).is_some_and(|it| matches!(it.form, Form::Millis | Form::Timespec))
 }
 
-/// The argument that leads to the signal mask under which the call waits, if it has one of its own.
-pub fn mask_argument(nr: u64, args: &[u64; 6]) -> Option<usize> {
-    const MASKS: [(u32, usize); 6] = [
-        (__NR_rt_sigsuspend, 0),
-        (__NR_ppoll, 3),
-        (__NR_epoll_pwait, 4),
-        (__NR_epoll_pwait2, 4),
-        (__NR_pselect6, 5),
-        (__NR_io_pgetevents, 5),
-    ];
-    MASKS.iter().find(|(call, arg)| u64::from(*call) == nr && args[*arg] != 0).map(|(_, arg)| *arg)
+/// Whether the call would return with a part of what it waits for if it were woken, and no other call could stand for the rest.
+pub fn is_for_all(nr: u64, args: &[u64; 6]) -> bool {
+    *whole_rule(nr as u32).decide(args)
 }
 
-/// Whether the call reads or replaces the thread's signal mask, or hands it to a new program.
-pub fn uses_mask(nr: u64, args: &[u64; 6]) -> bool {
-    let always = [__NR_rt_sigprocmask, __NR_rt_sigreturn, __NR_rt_sigpending, __NR_execve, __NR_execveat];
-    always.contains(&(nr as u32)) || mask_argument(nr, args).is_some()
+pub(crate) fn whole_rule(nr: u32) -> &'static Rule<bool> {
+    use libc::{MSG_DONTWAIT, MSG_WAITALL, MSG_WAITFORONE};
+    const YES: Rule<bool> = Rule::Always(true);
+    const NO: Rule<bool> = Rule::Always(false);
+    const MESSAGE: Rule<bool> = cases! { has!(2: MSG_DONTWAIT) => NO, has!(2: MSG_WAITALL) => YES, else NO };
+    const MESSAGES: Rule<bool> = cases! {
+        has!(3: MSG_DONTWAIT) => NO,
+        has!(3: MSG_WAITALL) => YES,
+        has!(3: MSG_WAITFORONE) => cases! { null(4, "for ever") => NO, else YES },
+        else YES,
+    };
+    const RING: Rule<bool> = cases! { is!(2: 0) => NO, else YES };
+    match nr {
+        _ if nr == __NR_recvmsg => &MESSAGE,
+        _ if nr == __NR_recvmmsg => &MESSAGES,
+        _ if nr == __NR_io_uring_enter => &RING,
+        _ if nr == __NR_io_getevents || nr == __NR_io_pgetevents => &YES,
+        _ => &NO,
+    }
+}
+
+/// Where a call that waits under a signal mask of its own finds that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MaskArgument {
+    pub arg: usize,
+    /// The words of the structure that the argument points to, of which the first is the mask's address and the second has its
+    /// size. Zero if it points to the mask itself.
+    pub words: usize,
+}
+
+pub(crate) fn mask_rule(nr: u32) -> &'static Rule<Option<MaskArgument>> {
+    type Masked = Rule<Option<MaskArgument>>;
+    macro_rules! mask {
+        ($arg:literal, $words:literal) => {
+            cases! {
+                null($arg, "its own") => Rule::Always(None),
+                else Rule::Always(Some(MaskArgument { arg: $arg, words: $words })),
+            }
+        };
+    }
+    const RING: Masked = cases! {
+        is!(2: 0) => Rule::Always(None),
+        has!(3: IORING_ENTER_EXT_ARG_REG) => Rule::Always(None),
+        has!(3: IORING_ENTER_EXT_ARG) => mask!(4, 3),
+        else mask!(4, 0),
+    };
+    const MASKS: &[(u32, Masked)] = &[
+        (__NR_rt_sigsuspend, mask!(0, 0)),
+        (__NR_ppoll, mask!(3, 0)),
+        (__NR_epoll_pwait, mask!(4, 0)),
+        (__NR_epoll_pwait2, mask!(4, 0)),
+        (__NR_pselect6, mask!(5, 2)),
+        (__NR_io_pgetevents, mask!(5, 2)),
+        (__NR_io_uring_enter, RING),
+    ];
+    MASKS.iter().find(|(call, _)| *call == nr).map_or(&Rule::Always(None), |(_, rule)| rule)
+}
+
+pub fn mask_argument(nr: u64, args: &[u64; 6]) -> Option<MaskArgument> {
+    *mask_rule(nr as u32).decide(args)
+}
+
+/// The descriptor whose file the call keeps while it waits, whatever becomes of that number.
+pub fn descriptor(nr: u64, args: &[u64; 6]) -> Option<i32> {
+    #[rustfmt::skip]
+    const CALLS: [u32; 17] = [
+        __NR_read, __NR_readv, __NR_recvfrom, __NR_recvmsg, __NR_recvmmsg, __NR_accept, __NR_accept4, __NR_connect,
+        __NR_write, __NR_writev, __NR_sendto, __NR_sendmsg, __NR_sendmmsg, __NR_sendfile,
+        __NR_epoll_wait, __NR_epoll_pwait, __NR_epoll_pwait2,
+    ];
+    CALLS.contains(&(nr as u32)).then_some(args[0] as i32)
 }
 
 /// A wait that was woken without a stop goes on as `restart_syscall`, which works only in the thread that began it.

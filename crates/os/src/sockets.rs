@@ -9,8 +9,6 @@ pub use roam_abi::filter::Instruction;
 
 /// Since Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
-/// Since Linux 6.5.
-const SO_PASSPIDFD: libc::c_int = 76;
 /// Since Linux 6.16.
 const SO_PASSRIGHTS: libc::c_int = 83;
 
@@ -39,13 +37,6 @@ pub fn refuse_descriptors(socket: BorrowedFd) -> io::Result<()> {
 /// Whether anyone can send a descriptor to this unix socket.
 pub fn accepts_descriptors(socket: BorrowedFd) -> bool {
     get(socket, SO_PASSRIGHTS) != Some(0)
-}
-
-/// Whether this is a unix socket that gets no control messages but those with descriptors.
-pub fn passes_only_descriptors(socket: BorrowedFd) -> bool {
-    let is_off = |option| get(socket, option).is_none_or(|value| value == 0);
-    get(socket, libc::SO_DOMAIN) == Some(libc::AF_UNIX)
-        && [libc::SO_PASSCRED, libc::SO_PASSSEC, SO_PASSPIDFD].into_iter().all(is_off)
 }
 
 /// Closes a unix socket that may have unread descriptors. One of them may be a socket with `SO_LINGER`, for which the

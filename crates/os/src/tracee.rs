@@ -2,6 +2,8 @@
 //!
 //! SIGKILL ignores stops, so any request can fail with `ESRCH`. The death then arrives as a status like any other.
 
+mod mask;
+
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
@@ -19,8 +21,6 @@ use crate::task::{self, Task};
 
 const NT_X86_XSTATE: usize = 0x202;
 const GET_RSEQ_CONFIGURATION: u32 = 0x420f;
-const GET_SIGNAL_MASK: u32 = 0x420a;
-const SET_SIGNAL_MASK: u32 = 0x420b;
 /// Larger than any CPU's XSAVE area.
 const XSAVE_LIMIT: usize = 16 << 10;
 /// How often a thread that is slow to stop is checked for having died without a word.
@@ -80,10 +80,9 @@ struct Shared {
     /// It has been interrupted since it was last resumed.
     interrupted: Cell<bool>,
     shielded: Cell<bool>,
-    mask_set_aside: Cell<Option<u64>>,
+    mask: mask::Mask,
     memory: OpenMemory,
     before_reaping: Cell<Option<Box<dyn FnOnce()>>>,
-    after_reaping: Cell<Option<Box<dyn FnOnce()>>>,
 }
 
 /// A thread's latest child, and the registers with which it made that.
@@ -182,17 +181,6 @@ impl Tracee {
 
     pub(crate) fn prepare_reaping(&self) {
         if let Some(hook) = self.0.before_reaping.take() {
-            hook();
-        }
-    }
-
-    /// Has `hook` called once its parent has been told, but before any other status is collected.
-    pub fn after_reaping(&self, hook: impl FnOnce() + 'static) {
-        self.0.after_reaping.set(Some(Box::new(hook)));
-    }
-
-    pub(crate) fn finish_reaping(&self) {
-        if let Some(hook) = self.0.after_reaping.take() {
             hook();
         }
     }
@@ -343,6 +331,10 @@ impl Tracee {
         self.0.shielded.set(is_shielded);
     }
 
+    pub fn is_shielded(&self) -> bool {
+        self.0.shielded.get()
+    }
+
     /// Passes on a signal that dumps core. An interrupt would cut the dump short, so the thread gets none from now on.
     /// If another thread has just changed the signal's action, it gives a `Trap` instead.
     pub fn resume_to_dump_core(&self, signal: i32) -> io::Result<()> {
@@ -445,25 +437,6 @@ impl Tracee {
     pub fn set_signal_info(&self, info: SignalInfo) -> io::Result<()> {
         // SAFETY: `SignalInfo` has the 128 bytes of a `siginfo_t`.
         unsafe { self.request(libc::PTRACE_SETSIGINFO, 0, &raw const info as usize) }
-    }
-
-    /// Inside `ppoll` and its kin, this is the mask to be restored and not the call's own.
-    pub fn mask(&self) -> io::Result<u64> {
-        // SAFETY: the kernel writes as many bytes as it is told: those of a `u64`.
-        unsafe { self.get(GET_SIGNAL_MASK, size_of::<u64>()) }
-    }
-
-    /// Its own mask, while the tracer has blocked everything instead.
-    pub fn mask_set_aside(&self) -> Option<u64> {
-        self.0.mask_set_aside.get()
-    }
-
-    pub fn set_mask(&self, mask: u64) -> io::Result<()> {
-        // No thread's own mask has SIGKILL.
-        let own = (mask == u64::MAX).then(|| self.mask_set_aside().map_or_else(|| self.mask(), Ok));
-        self.0.mask_set_aside.set(own.transpose()?);
-        // SAFETY: the kernel reads as many bytes as it is told: those of `mask`.
-        unsafe { self.request(SET_SIGNAL_MASK, size_of::<u64>(), &raw const mask as usize) }
     }
 
     /// False if the call that it is entering is a 32-bit one.

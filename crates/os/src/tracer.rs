@@ -180,6 +180,10 @@ impl Tracer {
         self.tracees.borrow().get(&tid).is_some_and(Tracee::is_job_stopped)
     }
 
+    pub fn added_signals(&self, tid: i32) -> u64 {
+        self.tracees.borrow().get(&tid).map_or(0, Tracee::added_signals)
+    }
+
     pub async fn run(&self) -> io::Result<()> {
         self.run_with(async || ()).await
     }
@@ -289,7 +293,6 @@ impl Tracer {
     }
 
     fn end(&self, tracee: &Tracee, status: Status) {
-        tracee.finish_reaping();
         if tracee.is_claimed() {
             self.forget(tracee.tid());
         }

@@ -5,7 +5,7 @@ mod compile;
 mod exposure;
 #[cfg(test)]
 mod tests;
-mod transfers;
+mod threaded;
 mod watch;
 
 use std::ops::Range;
@@ -19,13 +19,10 @@ use linux_raw_sys::prctl::{
 pub use self::compile::Instruction;
 use self::compile::{Decision, compile};
 pub use self::exposure::{Exposure, exposure};
-pub use self::transfers::{
-    Transfers, closed_descriptors, ends_threads, is_open, is_output, is_transfer, long_reads, sets_terminal_modes,
-    threaded, transfers_after,
-};
+pub use self::threaded::{closed_descriptors, ends_threads, is_output, masks, threaded};
 pub use self::watch::{advice, watch, watched_arguments};
 use crate::cpu::PAGE;
-use crate::rule::{Rule, null};
+use crate::rule::{Rule, Test, null};
 use crate::table::{self, Duty, Route};
 use crate::waits::{self, Form, Timeout};
 
@@ -115,12 +112,14 @@ pub fn body(sites: Sites, is_logged: bool) -> Vec<Instruction> {
 }
 
 /// The program of every process of a job at home, deputies included. It allows everything, but first stops the calls
-/// that pin, report others' CPU time or bear on its accounts and deadlines, may allocate or fill much, map a file for stores, truncate one, reach into or kill another process, queue a signal for one thread, may ask for an untraced child or for an exit signal that the keeper cannot ignore,
-/// or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`].
+/// that pin, report others' CPU time or bear on its accounts and deadlines, may allocate or fill much, map a file for stores, truncate or copy one, reach into or kill another process, queue a signal for one thread, may ask for an untraced child or for an exit signal that the keeper cannot ignore,
+/// or bear on the lending of files, and the waits that the kernel cannot restart exactly: see [`waits::is_watched`] and [`waits::is_for_all`].
 pub fn home(halt: u64) -> Vec<Instruction> {
     let stub = halt / PAGE * PAGE..halt / PAGE * PAGE + PAGE;
     compile(TRACE, |nr| {
         let exposing = Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW });
+        let exposing =
+            Decision::of(waits::whole_rule(nr), &|is_whole| if *is_whole { TRACE } else { exposing.clone() });
         let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
             Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => TRACE,
             _ => Decision::of(waits::spoilt_rule(nr.into()), &|fails| if *fails { TRACE } else { exposing.clone() }),
@@ -135,7 +134,7 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             }
             _ if [__NR_process_vm_readv, __NR_process_vm_writev, __NR_process_madvise].contains(&nr) => TRACE,
             _ if nr == __NR_rt_tgsigqueueinfo => TRACE,
-            _ if is_truncation(nr.into()) => TRACE,
+            _ if is_truncation(nr.into()) || nr == __NR_copy_file_range || nr == __NR_sendfile => TRACE,
             _ if nr == __NR_signalfd || nr == __NR_signalfd4 => TRACE,
             _ if nr == __NR_clone => {
                 let by_signal = Decision::when(is!(0 & CSIGNAL => SIGKILL), TRACE, by_row);
@@ -185,6 +184,15 @@ pub fn home(halt: u64) -> Vec<Instruction> {
     })
 }
 
+const SETS_MODES: Test =
+    is!(1: libc::TCSETS, libc::TCSETSW, libc::TCSETSF, libc::TCSETS2, libc::TCSETSW2, libc::TCSETSF2);
+
+/// Whether the call gives a terminal the modes that its third argument points to.
+pub fn sets_terminal_modes(nr: u64, args: &[u64; 6]) -> bool {
+    const IOCTL: Rule<bool> = cases! { SETS_MODES => Rule::Always(true), else Rule::Always(false) };
+    nr as u32 == __NR_ioctl && *IOCTL.decide(args)
+}
+
 /// Whether the call can cut a file to any length.
 pub fn is_truncation(nr: u64) -> bool {
     matches!(nr as i64, libc::SYS_truncate | libc::SYS_ftruncate)
@@ -219,7 +227,7 @@ pub fn confined() -> Vec<Instruction> {
     // In a namespace of its own it could mount its cgroup, and freeze or kill what else of its user's is there.
     let unless_cgroups = Decision::when(has!(0: CLONE_NEWCGROUP), refuse.clone(), ALLOW);
     // The keeper answers these for the job's terminal.
-    let modes = Decision::when(transfers::SETS_MODES, TRACE, ALLOW);
+    let modes = Decision::when(SETS_MODES, TRACE, ALLOW);
     let foreground = Decision::when(is!(1: libc::TIOCGPGRP, libc::TIOCSPGRP), TRACE, modes);
     compile(refuse.clone(), |nr| match nr {
         _ if nr == __NR_ioctl => {

@@ -146,8 +146,14 @@ fn home_stops_only_what_the_keeper_must_see() {
             _ if (call.nr as i32) < 0 => false,
             Some(epoll_wait | epoll_pwait) => call.args[3] as i32 != 0,
             Some(epoll_pwait2 | rt_sigtimedwait | semop | semtimedop | io_getevents) => true,
-            Some(recvmsg) => call.args[2] as i32 & libc::MSG_WAITALL != 0,
-            Some(io_uring_enter) => call.args[1] as u32 == 0 && call.args[2] as u32 != 0,
+            Some(recvmsg) => call.args[2] as i32 & (libc::MSG_WAITALL | libc::MSG_DONTWAIT) == libc::MSG_WAITALL,
+            Some(recvmmsg) => {
+                let flags = call.args[3] as i32;
+                let is_for_one = flags & (libc::MSG_WAITFORONE | libc::MSG_WAITALL) == libc::MSG_WAITFORONE;
+                flags & libc::MSG_DONTWAIT == 0 && !(is_for_one && call.args[4] == 0)
+            }
+            Some(io_uring_enter) => call.args[2] as u32 != 0,
+            Some(io_pgetevents | copy_file_range | sendfile) => true,
             Some(ioctl) if call.args[1] as u32 == libc::TCSBRK as u32 => call.args[2] != 0,
             Some(getppid) => call.ip == HALT,
             Some(getrusage) => !matches!(call.args[0] as i32, 0 | 1),

@@ -18,7 +18,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use roam_abi::table;
 use roam_faults::Bug;
-use roam_image::interrupted::EINTR;
 use roam_net::channel::Outbox;
 use roam_os::tracee::Wakeup;
 use roam_protocol::link::{Call, Order, Outcome, Request, ToHost};
@@ -34,7 +33,7 @@ use super::slot::{PostedCall, Slot};
 use super::tally::Tally;
 use crate::files::watches::Changes;
 use crate::recovery::Log;
-use crate::trace::{control, privileges, spare, transfer, views};
+use crate::trace::{control, privileges, spare, views};
 
 /// A doorbell costs more than all the rest of a call. So when a batch brings this many calls, their results are looked for
 /// a moment later instead. Calls that come singly are never delayed.
@@ -342,8 +341,8 @@ impl Loan {
             _ if self
                 .threads
                 .iter()
-                .filter_map(|it| it.slot.plain_transfer())
-                .any(|it| affected.covers(it.descriptor)) =>
+                .filter_map(|it| it.slot.waiting_call()?.descriptor)
+                .any(|it| affected.covers(it)) =>
             {
                 true
             }
@@ -354,9 +353,9 @@ impl Loan {
 
     /// Whether the task has nothing to do before the call is answered.
     fn is_ordinary_result(&self, slot: &Slot, PostedCall { packet, args, .. }: &PostedCall, result: i64) -> bool {
-        let (nr, is_threaded) = (packet.nr(), self.threads.len() > 1);
+        let nr = packet.nr();
         let is_special = match nr as i64 {
-            _ if result < 0 => result == EINTR,
+            _ if result < 0 => false,
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 | libc::SYS_pidfd_getfd => true,
             // They may have brought descriptors.
             libc::SYS_recvmsg => control::has_room(packet.inputs()),
@@ -364,7 +363,6 @@ impl Loan {
             _ if table::changes_mappings(nr) => true,
             _ if views::is_read(nr) && self.reads_views => true,
             _ if packet.as_write().is_some() && slot.written.wants_duplicate(args[0] as i32) => true,
-            _ if is_threaded && result > 0 && transfer::may_be_short(nr, args, result as u64) => true,
             _ => privileges::may_change(nr, args) || Affected::by(packet) == Affected::All,
         };
         !is_special && slot.is_small(packet) && !slot.is_oversized() && !Bug::RepeatedCall.is_planted()

@@ -23,8 +23,7 @@ use super::budget::Room;
 use super::duplicate::WrittenDescriptors;
 use super::kept_writes::KeptWrite;
 use super::mailbox::Mailbox;
-use crate::trace::interrupted::SavedCall;
-use crate::trace::transfer::PlainTransfer;
+use crate::trace::interrupted::{Interrupted, SavedCall};
 
 /// Scratch memory starts with two stacks, each with room for one signal frame: see `process::serving::signals`.
 const STACK_BYTES: u64 = 16 << 10;
@@ -64,7 +63,6 @@ pub struct PostedCall {
     pub packet: Packet,
     /// As the deputy has them.
     pub args: [u64; 6],
-    pub review: Review,
     pub began_ns: u64,
     /// Set for a large write that may wait for its reader.
     pub kept: Option<Arc<KeptWrite>>,
@@ -94,16 +92,6 @@ pub enum Repeat {
         since_ns: u64,
         next_look: Instant,
     },
-}
-
-/// Whether a result that looks cut short may still be taken back: see `process::ignored_signals`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Review {
-    Open,
-    /// The result is kept back until the thread has stopped.
-    Doubted,
-    /// The keeper has seen the call end by itself.
-    Closed,
 }
 
 /// How far a stopped thread had come with its call.
@@ -140,11 +128,11 @@ impl Slot {
         self.posted.is_none() && self.waiting.is_none() && self.saved_call.is_none()
     }
 
-    /// The one that is in hand, or that the body is to make again.
-    pub fn plain_transfer(&self) -> Option<PlainTransfer> {
+    /// The call that is in hand, or that the body is to make again.
+    pub fn waiting_call(&self) -> Option<Interrupted> {
         match &self.posted {
-            Some(call) => PlainTransfer::of(call.packet.nr(), &call.args),
-            None => self.saved_call.as_ref()?.plain(),
+            Some(call) => Some(Interrupted::at_start(call.packet.nr(), &call.args)),
+            None => Some(self.saved_call.as_ref()?.interrupted),
         }
     }
 
@@ -209,14 +197,13 @@ impl Slot {
         }
         let began_ns = monotonic_ns();
         self.mailbox.post(packet.nr(), args);
-        self.posted =
-            Some(PostedCall { sequence, packet, args, review: Review::Open, began_ns, kept: None, cut_to_bytes: None });
+        self.posted = Some(PostedCall { sequence, packet, args, began_ns, kept: None, cut_to_bytes: None });
         Some(args)
     }
 
-    /// The result of the call that was posted, once it is there and not in doubt.
+    /// The result of the call that was posted, once it is there.
     pub fn result(&self) -> Option<i64> {
-        self.posted.as_ref().filter(|call| call.review != Review::Doubted).and_then(|_| self.mailbox.result())
+        self.posted.as_ref().and_then(|_| self.mailbox.result())
     }
 
     /// What the kernel wrote in a call that was posted here.
@@ -299,15 +286,7 @@ impl Slot {
     /// Whether something waits for the thread to be parked.
     pub fn needs_trap(&self) -> bool {
         self.waiting.is_some() && !self.waits_for_budget()
-            || self.posted.as_ref().is_some_and(|call| call.review == Review::Doubted || call.cut_to_bytes.is_some())
-    }
-
-    pub fn is_open_to_review(&self) -> bool {
-        self.posted.as_ref().is_some_and(|call| call.review != Review::Closed)
-    }
-
-    pub fn review(&mut self, review: Review) {
-        self.posted.iter_mut().for_each(|call| call.review = review);
+            || self.posted.as_ref().is_some_and(|call| call.cut_to_bytes.is_some())
     }
 
     pub fn progress(&self, registers: &Registers) -> Progress {

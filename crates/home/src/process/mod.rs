@@ -10,9 +10,9 @@
 //! - `recovering` and `later_images`: replaying it when its host is lost.
 
 // Parts with state of their own, which know nothing of `Process`.
+mod child_ends;
 mod clock_lead;
 mod cpu_limit;
-mod ignored_signals;
 mod kills;
 mod thread;
 
@@ -36,8 +36,8 @@ use roam_protocol::ranges::Ranges;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::time::Instant;
 
+use self::child_ends::ChildEnds;
 use self::cpu_limit::CpuWatch;
-use self::ignored_signals::IgnoredSignals;
 pub use self::life::births::seize_root;
 use self::life::deaths::FatalSignal;
 pub use self::life::hangs::find_stuck_threads;
@@ -50,6 +50,7 @@ use self::serving::ctrl_c::CtrlC;
 use self::stops::baseline::Faulting;
 use self::stops::catching_up::CatchUp;
 use self::stops::filters::AddedFilters;
+use self::stops::masks::Masks;
 use self::stops::reaping::Reaping;
 use self::stops::recipients::Passing;
 use self::stops::views::TraceBudget;
@@ -101,7 +102,8 @@ struct Process {
     /// The end that it last asked for its heap to have, at home.
     last_brk: u64,
     cpu_watch: CpuWatch,
-    ignored: IgnoredSignals,
+    child_ends: Rc<ChildEnds>,
+    masks: Masks,
     catch_up: CatchUp,
     wakes: Wakes,
     reaping: Reaping,
@@ -144,7 +146,8 @@ impl Process {
             clock_at_exec_ns: 0,
             last_brk: 0,
             cpu_watch: CpuWatch::default(),
-            ignored: IgnoredSignals::default(),
+            child_ends: Rc::default(),
+            masks: Masks::default(),
             catch_up: CatchUp::default(),
             wakes: Wakes::default(),
             reaping: Reaping::default(),
@@ -181,6 +184,7 @@ impl Process {
         self.go_on_catching_up()?;
         self.review_brief_wake();
         self.go_on_with_ctrl_c()?;
+        self.look_at_masks();
         self.threads.drop_kept_files();
         if let Some((tid, status)) = self.threads.next_status() {
             self.on_status(tid, status).await
@@ -188,7 +192,7 @@ impl Process {
             self.end_by_signal(signal).await
         } else if let Some(tracee) = self.take_expired() {
             Ok(tracee.interrupt()?)
-        } else if let Some(tid) = self.next_attached() {
+        } else if let Some(tid) = self.next_attached().or_else(|| self.next_setter()) {
             self.release(tid).await
         } else if let Some((tid, result)) = self.threads.finished_call().filter(|_| !self.ctrl_c.keeps_results()) {
             self.on_result(tid, result).await
@@ -283,6 +287,7 @@ impl Process {
             self.next_image_check(),
             self.catch_up.next_look(),
             self.wakes.next_look(),
+            self.masks.next_look(),
             self.ctrl_c.due(),
         ]
         .into_iter()

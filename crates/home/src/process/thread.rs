@@ -6,24 +6,23 @@ use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
 use roam_abi::cpu::{Registers, signal_bit};
-use roam_abi::waits;
-use roam_image::interrupted::{EINTR, is_restart};
+use roam_image::interrupted::is_restart;
 use roam_image::vectors::ForeignFrame;
 use roam_os::clock::monotonic_ns;
-use roam_os::procfs::{Fields, Stat};
+use roam_os::procfs::Fields;
 use roam_os::tracee::{Status, Tracee, gone};
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 use roam_stub::code;
 
 use super::kills::Kill;
-use crate::calls::slot::{Progress, Review, Slot};
-use crate::trace::call_tracing::CallTracing;
+use crate::calls::slot::Slot;
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
 use crate::trace::kept_file::KeptFile;
+use crate::trace::leaving::Leaving;
 use crate::trace::servers;
 use crate::trace::substitution::Substitution;
-use crate::trace::transfer::{PlainTransfer, Transfer};
+use crate::trace::transfer::Transfer;
 
 /// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
 /// they must not wait until the child has a core.
@@ -67,17 +66,17 @@ pub struct Thread {
     pub asks_usage: bool,
     /// The flags that it gave to the `mmap` that it is in, if the keeper has changed them.
     pub given_flags: Option<u64>,
-    /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or a wake-up may cut it short.
+    /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or it is shielded.
     pub needs_exit_stop: bool,
-    /// Set while it is in a raw read of a terminal, and has rivals for its signals. A deputy's is noted only once that matters.
-    pub terminal_read: Option<TerminalRead>,
+    /// The call in which it was shielded, since another thread closed the descriptor that it waits on. No stop tells of its end.
+    pub orphaned_call: Option<(u64, [u64; 6])>,
     /// Its last `sched_getaffinity` had too little room, so it is one that tries again with more.
     pub grows_cpu_set: bool,
     /// The kernel has been handed another call than the one that it made.
     pub substitution: Option<Box<Substitution>>,
     /// The child that it is making has asked for this exit signal, and gets none.
     pub withheld_exit_signal: Option<i32>,
-    pub tracing: CallTracing,
+    pub leaving: Leaving,
     pub kill: Option<Kill>,
     /// It has been resumed with this signal, which ends its process.
     pub fatal_signal: Option<i32>,
@@ -140,6 +139,7 @@ impl Threads {
 
     pub fn interrupt(&self, which: impl Fn(&Thread) -> bool) {
         for thread in self.values().filter(|thread| which(thread)) {
+            thread.review_shield();
             // One that has just died has a status to say so.
             let _ = thread.tracee.interrupt();
         }
@@ -178,14 +178,6 @@ impl Threads {
     }
 }
 
-/// Such a read returns the same whether its timeout has ended or it has been woken.
-#[derive(Clone, Copy, PartialEq)]
-pub enum TerminalRead {
-    Undisturbed,
-    /// It was awake when another thread stopped for an ignored signal.
-    Woken,
-}
-
 impl Thread {
     pub fn new(tracee: Tracee, group: Pid) -> Self {
         Self {
@@ -199,11 +191,11 @@ impl Thread {
             asks_usage: false,
             given_flags: None,
             needs_exit_stop: false,
-            terminal_read: None,
+            orphaned_call: None,
             grows_cpu_set: false,
             substitution: None,
             withheld_exit_signal: None,
-            tracing: CallTracing::default(),
+            leaving: Leaving::default(),
             kill: None,
             fatal_signal: None,
             foreign_frame: None,
@@ -237,7 +229,7 @@ impl Thread {
 
     /// Takes a thread that has trapped out of whatever call it was in, and notes what that call owes it.
     pub fn park(&mut self) -> io::Result<()> {
-        let registers = waits::without_restart_call(self.tracee.registers()?);
+        let registers = self.entry.name_call(self.tracee.registers()?);
         if let Some(nr) = registers.call() {
             self.entry.note_bytes(&self.tracee, &registers);
             self.entry.began_ns.get_or_insert_with(monotonic_ns);
@@ -252,7 +244,7 @@ impl Thread {
         if self.interrupted.is_none() && self.slot.is_none() {
             (self.entry.began_ns, self.kept_file) = (None, None);
         }
-        (self.state, self.tracing.wider_mask) = (State::Parked, None);
+        (self.state, self.leaving.wider_mask) = (State::Parked, None);
         Ok(())
     }
 
@@ -264,14 +256,34 @@ impl Thread {
         }
     }
 
-    /// The one that it is in, or is to go back into.
-    pub fn plain_transfer(&self) -> Option<PlainTransfer> {
-        match (&self.slot, &self.resumed, &self.interrupted) {
-            (Some(slot), ..) => slot.plain_transfer(),
-            (None, Some(resumed), _) => resumed.plain(),
-            (None, None, Some(interrupted)) => interrupted.plain,
-            _ => servers::blocked_call_with_arguments(&self.tracee).and_then(|(nr, args)| PlainTransfer::of(nr, &args)),
+    /// The call that it is in, or is to go back into.
+    pub fn waiting_call(&self) -> Option<Interrupted> {
+        let call = match (&self.slot, &self.resumed) {
+            (Some(slot), _) => return slot.waiting_call(),
+            (None, Some(resumed)) => Some(resumed.call()),
+            (None, None) if self.interrupted.is_some() => return self.interrupted,
+            (None, None) => servers::blocked_call_with_arguments(&self.tracee),
+        };
+        call.map(|(nr, args)| Interrupted::at_start(nr, &args))
+    }
+
+    /// Ends the shield of an orphaned call that is over, and says whether the thread is still in one.
+    pub fn review_shield(&self) -> bool {
+        let Some(call) = self.orphaned_call.filter(|_| self.tracee.is_shielded()) else { return false };
+        self.tracee.set_shielded(servers::blocked_call_with_arguments(&self.tracee) == Some(call));
+        self.tracee.is_shielded()
+    }
+
+    /// For a thread that is entering a wait with a signal mask of its own.
+    pub fn widen_wait(&mut self) -> io::Result<()> {
+        match &self.resumed {
+            Some(resumed) if resumed.wider_mask.is_some() || resumed.call() != self.entered_call()? => Ok(()),
+            _ => self.enter_rest_of_call(Interrupted::default()),
         }
+    }
+
+    fn entered_call(&self) -> io::Result<(u64, [u64; 6])> {
+        self.tracee.registers().map(|registers| (registers.orig_rax, registers.args()))
     }
 
     /// A native thread has stopped in a call that it has begun afresh.
@@ -282,35 +294,20 @@ impl Thread {
     }
 
     /// For a thread that is entering again the call whose exit it was wound back from.
-    pub fn resume_call(&mut self, interrupted: Interrupted, flood: u64) -> io::Result<()> {
+    pub fn resume_call(&mut self, interrupted: Interrupted) -> io::Result<()> {
         let registers = self.tracee.registers()?;
         self.entry.unwrite(&self.tracee, registers.orig_rax, &registers.args());
-        self.enter_rest_of_call(interrupted, flood)
+        self.enter_rest_of_call(interrupted)
     }
 
     /// Changes the call that the thread is entering into what is left of it.
-    pub fn enter_rest_of_call(&mut self, interrupted: Interrupted, flood: u64) -> io::Result<()> {
+    pub fn enter_rest_of_call(&mut self, interrupted: Interrupted) -> io::Result<()> {
         let registers = self.tracee.registers()?;
         self.entry.note(&self.tracee, registers.orig_rax, &registers.args());
         self.entry.deadline_ns = interrupted.deadline_ns.or(self.entry.deadline_ns);
         self.kept_file.take_if(|file| !file.is_for(Transfer::new(&self.tracee, registers.orig_rax, registers.args())));
-        self.resumed = Some(interrupted.enter(&self.tracee, flood, self.kept_file.clone())?);
+        self.resumed = Some(interrupted.enter(&self.tracee, self.kept_file.clone())?);
         Ok(())
-    }
-
-    /// Whether it is in a raw read of a terminal that has ended or been woken, and has yet to be reviewed.
-    pub fn has_left_terminal_read(&self) -> bool {
-        let is_awake = || Stat::of_thread(self.tracee.tid()).is_ok_and(|stat| stat.state != 'S');
-        match &self.slot {
-            // With its result in the mailbox, it sleeps again.
-            Some(slot) => self.serves_terminal_read() && (is_awake() || slot.mailbox.result().is_some()),
-            None => self.terminal_read.is_some() && is_awake(),
-        }
-    }
-
-    pub fn serves_terminal_read(&self) -> bool {
-        let call = self.slot.as_ref().and_then(|slot| slot.posted.as_ref());
-        call.is_some_and(|call| Transfer::new(&self.tracee, call.packet.nr(), call.args).is_raw_read())
     }
 
     /// Whether its call is the stub's own rather than the program's.
@@ -329,15 +326,6 @@ impl Thread {
         let status = can_run.then(|| Fields::of(self.tracee.tid(), "status"))?.ok()?;
         let due = (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !status.number("SigBlk", 16);
         (due != 0).then_some((due, status))
-    }
-
-    /// A thread is entering a call afresh.
-    pub fn note_entry(&mut self, is_always_traced: bool) {
-        self.drop_kept_file();
-        // Unless the exit is seen too, this time would be taken for that of a later call.
-        if (is_always_traced || self.tracing.traces_calls()) && self.slot.is_none() {
-            self.entry.began_ns = Some(monotonic_ns());
-        }
     }
 
     /// Sets a stopped thread to sleep at `site`, which is a `syscall` instruction. Only one that is alone has its mask
@@ -368,42 +356,5 @@ impl Thread {
         let blocked = if let Status::Signal(signal) = status { mask & signal_bit(signal) } else { 0 };
         self.woken_by |= blocked;
         Ok(blocked != 0)
-    }
-
-    /// Says whether the deputy thread's result may be the work of a wake-up. If so, it is reopened at the thread's next stop.
-    pub fn doubts_result(&mut self, result: i64, has_rivals: bool) -> io::Result<bool> {
-        if self.is_parked() || self.exit_if_cut(Registers::default(), result, has_rivals).is_none() {
-            return Ok(false);
-        }
-        self.tracee.interrupt()?;
-        self.slot.iter_mut().for_each(|slot| slot.review(Review::Doubted));
-        Ok(true)
-    }
-
-    /// Puts a deputy thread that has trapped back at the exit of its call, if it left that early and unseen.
-    pub fn reopen_call(&mut self, has_rivals: bool) -> io::Result<()> {
-        let Some(slot) = self.slot.as_mut().filter(|slot| slot.is_open_to_review()) else { return Ok(()) };
-        slot.review(Review::Open);
-        let registers = self.tracee.registers()?;
-        let (Progress::Done(result), idle) = (slot.progress(&registers), slot.idle(registers)) else { return Ok(()) };
-        let Some(leaving) = self.exit_if_cut(idle, result, has_rivals) else { return Ok(()) };
-        // Unless this stop has caught it at the exit, the call has more likely ended by itself.
-        if registers.rip != code::served() {
-            self.entry.timed_bytes = result.max(0) as u64;
-        }
-        self.tracee.set_registers(leaving)?;
-        self.slot.iter().for_each(|slot| slot.mailbox.post(leaving.orig_rax, leaving.args()));
-        Ok(())
-    }
-
-    /// The registers with which a deputy thread left the call in hand, if that may have been cut short. Had a handler been the
-    /// cause, the call would have been answered at the signal's stop.
-    fn exit_if_cut(&self, idle: Registers, result: i64, has_rivals: bool) -> Option<Registers> {
-        let call = self.slot.as_ref().filter(|slot| slot.is_open_to_review())?.posted.as_ref()?;
-        (result == EINTR || result > 0 && has_rivals).then_some(())?;
-        let (orig_rax, rax, rcx) = (call.packet.nr(), result as u64, code::served());
-        let mut leaving = Registers { orig_rax, rax, rcx, ..idle.at(code::served()) };
-        leaving.set_args(call.args);
-        self.interruption(&leaving, self.entry).filter(|interrupted| interrupted.explains(&leaving)).map(|_| leaving)
     }
 }

@@ -39,6 +39,12 @@ pub fn ignored_signals(status: &Fields) -> u64 {
     (1..=64).filter(|signal| Action::of(status, *signal) == Action::Ignore).map(signal_bit).sum()
 }
 
+/// Those of them that can be kept blocked. A fault unblocks its signal by force, and wakes nobody else.
+pub fn hideable_signals(status: &Fields) -> u64 {
+    ignored_signals(status)
+        & ![SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP].into_iter().map(signal_bit).sum::<u64>()
+}
+
 #[derive(Clone, Copy)]
 pub struct Disposition {
     pub action: Action,

@@ -1,5 +1,5 @@
-//! What is left of a call that was cut short for a reason it must not notice: a move, or a signal that
-//! would have been ignored had nobody been tracing it.
+//! What is left of a call that was cut short for a reason it must not notice: a move, a hold, or in a process with one
+//! thread a signal that would have been ignored had nobody been tracing it.
 //!
 //! The thread is wound back to make the call again. Only on the way in and out are the arguments and the result changed,
 //! so that the timeout is the time that is left and a transfer goes on where it stopped.
@@ -9,13 +9,12 @@ use std::rc::Rc;
 
 use roam_abi::cpu::{CpuClock, Registers, words_of};
 use roam_abi::errno::ERESTARTNOINTR;
-use roam_abi::waits::{self, Form};
+use roam_abi::waits::{self, Form, MaskArgument};
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
 use roam_os::procfs::{CoreTimes, Fields};
 use roam_os::tracee::Tracee;
 
-use super::control::{Control, OUTCOME};
 use super::kept_file::{KeptFile, Relay};
 use super::spare_memory::Borrowed;
 use super::transfer::{PlainTransfer, Transfer};
@@ -25,9 +24,6 @@ const NS_PER_MS: u64 = 1_000_000;
 const NS_PER_US: u64 = 1_000;
 const TIMESPEC_LEN: usize = size_of::<libc::timespec>();
 
-/// An `io_uring_getevents_arg`: a signal mask, its size beside the microseconds to wait for a whole batch, and the timeout.
-type RingOptions = [u64; 3];
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Interrupted {
     pub deadline_ns: Option<u64>,
@@ -35,8 +31,8 @@ pub struct Interrupted {
     pub done: u64,
     /// When the timeout of the socket or the terminal that it waits on ends.
     pub expiry_ns: Option<u64>,
-    /// Of its control buffer.
-    pub control_used: u64,
+    /// The one that it waits on.
+    pub descriptor: Option<i32>,
     pub plain: Option<PlainTransfer>,
 }
 
@@ -51,34 +47,46 @@ pub struct Entry {
     pub timed_bytes: u64,
     /// What the latest sleep found where it is to put the time left.
     time_left: Option<[u8; TIMESPEC_LEN]>,
-    /// Of the control buffer of the latest watched call.
-    control_room: Option<u64>,
+    /// The latest watched call, with its arguments.
+    call: Option<(u64, [u64; 6])>,
 }
 
 impl Entry {
     /// Has the pages read in that `note` will look at. A constant lies in the program's file, whose server may hang.
     pub async fn fault_in(thread: &Tracee, nr: u64, registers: &Registers) {
-        const NEAR_STACK_BYTES: u64 = 16 << 10;
         let args = registers.args();
         let timeout = waits::timeout(nr, &args).filter(|timeout| timeout.form != Form::Millis);
         let addresses = timeout.map(|timeout| args[timeout.arg]).into_iter().chain(waits::time_left(nr, &args));
-        for address in addresses.filter(|address| address.wrapping_sub(registers.rsp) > NEAR_STACK_BYTES) {
-            thread.fault_in(address, TIMESPEC_LEN as u64).await;
+        for address in addresses {
+            Self::fault_in_far(thread, registers, address).await;
         }
-        if let Some(timeout) = timeout.filter(|timeout| timeout.form == Form::RingOptions) {
-            thread.fault_in(args[timeout.arg], size_of::<RingOptions>() as u64).await;
-            if let Some([.., address]) = ring_options(thread, args[timeout.arg]) {
-                thread.fault_in(address, TIMESPEC_LEN as u64).await;
-            }
+    }
+
+    /// The same for one small argument, unless it is on the stack.
+    pub async fn fault_in_far(thread: &Tracee, registers: &Registers, address: u64) {
+        const NEAR_STACK_BYTES: u64 = 16 << 10;
+        if address.wrapping_sub(registers.rsp) > NEAR_STACK_BYTES {
+            thread.fault_in(address, TIMESPEC_LEN as u64).await;
         }
     }
 
     /// For a thread that is entering a call.
     pub fn note(&mut self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
         self.deadline_ns = deadline_ns(thread, nr, args);
-        self.control_room = Control::of(thread, nr, args).map(|control| control.len);
+        self.call = Some((nr, *args));
         if let Some(address) = waits::time_left(nr, args) {
             self.time_left = thread.peek(address, TIMESPEC_LEN).ok().and_then(|bytes| bytes.try_into().ok());
+        }
+    }
+
+    /// Names the call that a stopped thread is in. A wait goes on as `restart_syscall` if another thread took the signal that woke it.
+    pub fn name_call(&self, stopped: Registers) -> Registers {
+        let is_restarted = |args| stopped.call() == Some(libc::SYS_restart_syscall as u64) && stopped.args() == args;
+        match self.call {
+            Some((orig_rax, args)) if is_restarted(args) && is_restart(stopped.result()) => {
+                Registers { orig_rax, ..stopped }
+            }
+            _ => waits::without_restart_call(stopped),
         }
     }
 
@@ -94,9 +102,6 @@ impl Entry {
     /// Takes back what the call wrote only because it was woken. A sleep that runs its course writes nothing, and programs that
     /// pass one structure twice rely on it.
     pub fn unwrite(&self, thread: &Tracee, nr: u64, args: &[u64; 6]) {
-        if let Some((control, room)) = Control::of(thread, nr, args).zip(self.control_room) {
-            control.set_len(room);
-        }
         if let Some((address, before)) = waits::time_left(nr, args).zip(self.time_left) {
             thread.write_some(address, &before);
         }
@@ -110,29 +115,18 @@ pub struct Resumed {
     pub done: u64,
     pub expiry_ns: Option<u64>,
     pub is_expired: bool,
-    output: Output,
+    /// Where the length of a message is, to which its result is to be added.
+    length: Option<u64>,
     borrowed: Borrowed,
     relay: Option<Relay>,
     pub wider_mask: Option<WiderMask>,
 }
 
-/// The mask under which a call was to wait, and the one that it has been given because of a flood.
+/// The mask under which a call was to wait, and the one with the hidden signals that it has been given.
 #[derive(Clone, Copy)]
 pub struct WiderMask {
     pub asked: u64,
     pub given: u64,
-}
-
-/// What the rest of a call puts elsewhere than the call itself would, if it transfers anything.
-enum Output {
-    None,
-    Copy {
-        from: u64,
-        to: u64,
-        len: usize,
-    },
-    /// Its result is to be added to the length of a message, which is here.
-    Length(u64),
 }
 
 /// A reading of the clock by which the call's timeout runs.
@@ -158,31 +152,14 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
     let span_ns = match (timeout.form, args[timeout.arg]) {
         (Form::Millis, ms) => u64::from(ms as u32) * NS_PER_MS,
         (form, address) => {
-            let address = if form == Form::RingOptions { ring_options(thread, address)?[2] } else { address };
             let bytes = thread.peek(address, TIMESPEC_LEN).ok()?;
             let mut words = words_of(&bytes);
             let (seconds, fraction) = words.next().zip(words.next())?;
             let unit_ns = if form == Form::UpdatedTimeval { NS_PER_US } else { 1 };
-            // Most calls refuse a negative part, but a ring adds the two up as they are.
-            let ns = |count: u64, unit_ns: u64| i128::from(count as i64) * i128::from(unit_ns);
-            (ns(seconds, NS_PER_S) + ns(fraction, unit_ns)).max(0).try_into().unwrap_or(u64::MAX)
+            seconds.saturating_mul(NS_PER_S).saturating_add(fraction.saturating_mul(unit_ns))
         }
     };
     Some(now_ns(thread, nr, args).saturating_add(span_ns))
-}
-
-/// `None` if they have no timeout.
-fn ring_options(thread: &Tracee, address: u64) -> Option<RingOptions> {
-    let words = Vec::from_iter(words_of(&thread.peek(address, size_of::<RingOptions>()).ok()?));
-    words.try_into().ok().filter(|[.., timeout]: &RingOptions| *timeout != 0)
-}
-
-/// Makes a copy of those options with the time that is left, and returns its address.
-fn shorten_ring_wait(thread: &Tracee, registers: &Registers, borrowed: &mut Borrowed, left_ns: u64) -> Option<u64> {
-    let [mask, size_and_batch, _] = ring_options(thread, registers.args()[4])?;
-    let batch_us = (size_and_batch >> 32).min(left_ns.div_ceil(NS_PER_US));
-    let timeout = borrowed.constant(thread, registers, |_| [left_ns / NS_PER_S, left_ns % NS_PER_S, 0])?;
-    borrowed.constant(thread, registers, |_| [mask, batch_us << 32 | u64::from(size_and_batch as u32), timeout])
 }
 
 fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
@@ -190,11 +167,17 @@ fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
 }
 
 impl Interrupted {
+    /// For a call that has transferred nothing, and has no timeout.
+    pub fn at_start(nr: u64, args: &[u64; 6]) -> Self {
+        Self { descriptor: waits::descriptor(nr, args), plain: PlainTransfer::of(nr, args), ..Self::default() }
+    }
+
     /// The call that a stopped thread has been taken out of, if any. `file` is the one that is kept for it.
     pub fn of(thread: &Tracee, registers: &Registers, entry: Entry, file: Option<&KeptFile>) -> Option<Self> {
         let (nr, args, result) = (registers.call()?, registers.args(), registers.result());
         let transfer = Transfer::new(thread, nr, args);
         let (file, plain) = (file.filter(|file| file.is_for(transfer)), transfer.plain());
+        let descriptor = waits::descriptor(nr, &args);
         let expiry_ns =
             |done| Some(entry.began_ns.filter(|_| file.is_none())?.saturating_add(transfer.timeout_ns(done)?));
         if result > 0 {
@@ -205,10 +188,10 @@ impl Interrupted {
             };
             // A 32-bit program's numbers mean other calls.
             return (registers.is_64_bit() && is_short()).then(|| Self {
-                deadline_ns: waits::timeout(nr, &args).and(entry.deadline_ns),
+                deadline_ns: None,
                 done,
                 expiry_ns: expiry_ns(done),
-                control_used: Control::of(thread, nr, &args).map_or(0, |control| control.len),
+                descriptor,
                 plain,
             });
         }
@@ -219,10 +202,10 @@ impl Interrupted {
             || result == -i64::from(libc::EFAULT) && is_sleep_cut();
         is_interrupted.then(|| {
             let deadline_ns = waits::timeout(nr, &args).and_then(|timeout| match timeout.form {
-                Form::Millis | Form::Timespec | Form::RingOptions => entry.deadline_ns,
+                Form::Millis | Form::Timespec => entry.deadline_ns,
                 Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
             });
-            Self { deadline_ns, expiry_ns: expiry_ns(0), plain, ..Self::default() }
+            Self { deadline_ns, done: 0, expiry_ns: expiry_ns(0), descriptor, plain }
         })
     }
 
@@ -235,51 +218,28 @@ impl Interrupted {
     pub fn expire(&self, thread: &Tracee, registers: &Registers) -> Option<i64> {
         let (nr, args) = (registers.rax, registers.args());
         (self.expiry_ns? <= monotonic_ns()).then_some(())?;
-        if self.done > 0 {
-            Control::of(thread, nr, &args).inspect(|control| control.set_len(self.control_used));
-        }
         let error = if nr == libc::SYS_connect as u64 { libc::EINPROGRESS } else { libc::EAGAIN };
         let is_count = self.done > 0 || Transfer::new(thread, nr, args).is_raw_read();
         Some(if is_count { self.done as i64 } else { -i64::from(error) })
     }
 
-    /// The call that transfers what is left.
-    fn rest(&self, whole: Transfer, registers: &Registers, borrowed: &mut Borrowed) -> Option<(u64, [u64; 6], Output)> {
-        let Transfer { thread, nr, args } = whole.rest(self.done)?.continuing(self.done);
-        if let Some(control) = Control::of(thread, whole.nr as u64, &whole.args) {
-            let header = borrowed.stack(thread, registers, size_of::<libc::msghdr>() + size_of::<libc::iovec>());
-            let copied = control.copy_header(header, args[1], args[2]);
-            control.set_len(self.control_used);
-            let (from, to, len) = (header + OUTCOME.start, whole.args[1] + OUTCOME.start, OUTCOME.count());
-            // If the stack has no room for the header, a call without a buffer can still get its bytes.
-            if copied.is_some() || control.start != 0 {
-                return copied.map(|()| {
-                    (whole.nr as u64, [args[0], header, whole.args[2], 0, 0, 0], Output::Copy { from, to, len })
-                });
-            }
-        }
-        let is_in_message = whole.nr == libc::SYS_sendmmsg && nr != whole.nr;
-        Some((
-            nr as u64,
-            args,
-            if is_in_message { Output::Length(whole.last_length(self.done)?) } else { Output::None },
-        ))
-    }
-
-    /// Changes the call that the thread is entering into what is left of it, which the signals in `flood` will not wake.
-    pub fn enter(self, thread: &Tracee, flood: u64, file: Option<Rc<KeptFile>>) -> io::Result<Resumed> {
+    /// Changes the call that the thread is entering into what is left of it, which no hidden signal will wake.
+    pub fn enter(self, thread: &Tracee, file: Option<Rc<KeptFile>>) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
         let (done, expiry_ns, borrowed) = (self.done, self.expiry_ns, Borrowed::default());
         let relay = file.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
-        let (output, wider_mask) = (Output::None, None);
-        let mut resumed = Resumed { nr, args, done, expiry_ns, is_expired: false, output, borrowed, relay, wider_mask };
+        let (length, wider_mask) = (None, None);
+        let mut resumed = Resumed { nr, args, done, expiry_ns, is_expired: false, length, borrowed, relay, wider_mask };
         if resumed.relay.is_some() {
             registers.orig_rax = libc::SYS_pause as u64;
         } else if self.done > 0 {
-            let rest = self.rest(Transfer::new(thread, nr, args), &registers, &mut resumed.borrowed);
-            (registers.orig_rax, args, resumed.output) =
-                rest.unwrap_or((libc::SYS_sched_yield as u64, args, Output::None));
+            let whole = Transfer::new(thread, nr, args);
+            let rest = whole.rest(done).map(|rest| rest.continuing(done));
+            (registers.orig_rax, args) =
+                rest.map_or((libc::SYS_sched_yield as u64, args), |it| (it.nr as u64, it.args));
+            let is_in_message = whole.nr == libc::SYS_sendmmsg && rest.is_some_and(|rest| rest.nr != whole.nr);
+            resumed.length = whole.last_length(done).filter(|_| is_in_message);
         }
         if let (Some(deadline_ns), Some(timeout)) = (self.deadline_ns, waits::timeout(nr, &args)) {
             let (left_ns, arg) = (deadline_ns.saturating_sub(now_ns(thread, nr, &args)), &mut args[timeout.arg]);
@@ -288,55 +248,44 @@ impl Interrupted {
             let put = |address, fraction| thread.write_words(address, &[seconds, fraction]).is_ok();
             match timeout.form {
                 Form::Millis => *arg = left_ns.div_ceil(NS_PER_MS),
-                // It tells the time that was left at its last message.
-                Form::Timespec if nr == libc::SYS_recvmmsg as u64 => {
-                    let copy = resumed.borrowed.stack(thread, &registers, TIMESPEC_LEN);
-                    if put(copy, ns) {
-                        resumed.output =
-                            Output::Copy { from: copy, to: std::mem::replace(arg, copy), len: TIMESPEC_LEN };
-                    }
-                }
                 Form::Timespec => {
-                    *arg = resumed.borrowed.constant(thread, &registers, |_| [seconds, ns, 0]).unwrap_or(*arg)
-                }
-                Form::RingOptions => {
-                    *arg = shorten_ring_wait(thread, &registers, &mut resumed.borrowed, left_ns).unwrap_or(*arg)
+                    *arg = resumed.borrowed.constant(thread, &registers, [seconds, ns, 0]).unwrap_or(*arg)
                 }
                 Form::UpdatedTimespec => drop(put(*arg, ns)),
                 Form::UpdatedTimeval => drop(put(*arg, ns.div_ceil(NS_PER_US))),
             }
         }
-        if flood != 0 {
-            resumed.wider_mask = block_in_call(thread, &registers, &mut args, &mut resumed.borrowed, flood);
-        }
+        resumed.wider_mask = hide_in_call(thread, &registers, &mut args, &mut resumed.borrowed);
         registers.set_args(args);
         thread.set_registers(registers)?;
         Ok(resumed)
     }
 }
 
-/// Points a call that has a signal mask of its own at a larger one.
-fn block_in_call(
+/// Points a call that has a signal mask of its own at one that blocks the hidden signals too.
+fn hide_in_call(
     thread: &Tracee,
     registers: &Registers,
     args: &mut [u64; 6],
     borrowed: &mut Borrowed,
-    signals: u64,
 ) -> Option<WiderMask> {
-    let arg = waits::mask_argument(registers.orig_rax, args)?;
-    // `pselect6` and its like pass the mask's address and size in a structure.
-    let is_indirect = arg == 5;
-    let [address, size] = if is_indirect { thread.read_words(args[arg]).ok()? } else { [args[arg], 0] };
-    let [mask] = if address == 0 { [thread.mask().ok()?] } else { thread.read_words(address).ok()? };
-    let room =
-        borrowed.constant(thread, registers, |room| [mask | signals, room, if address == 0 { 8 } else { size }])?;
-    args[arg] = if is_indirect { room + 8 } else { room };
-    Some(WiderMask { asked: mask, given: mask | signals })
+    let hidden = Some(thread.hidden_signals()).filter(|hidden| *hidden != 0)?;
+    let MaskArgument { arg, words } = waits::mask_argument(registers.orig_rax, args)?;
+    let mut outer = [args[arg], 0, 0];
+    if words > 0 {
+        outer.iter_mut().zip(words_of(&thread.read(args[arg], 8 * words).ok()?)).for_each(|(to, word)| *to = word);
+    }
+    let [asked] = thread.read_words(Some(outer[0]).filter(|address| *address != 0)?).ok()?;
+    // One that the program has blocked until now, and that is pending, has to be taken or left as it natively would.
+    let given = asked | hidden & !(thread.pending_signals().ok()? & thread.mask().ok()?);
+    outer[0] = borrowed.constant(thread, registers, [given, 0, 0])?;
+    args[arg] = if words > 0 { borrowed.constant(thread, registers, outer)? } else { outer[0] };
+    Some(WiderMask { asked, given })
 }
 
 impl Resumed {
-    pub fn plain(&self) -> Option<PlainTransfer> {
-        PlainTransfer::of(self.nr, &self.args)
+    pub fn call(&self) -> (u64, [u64; 6]) {
+        (self.nr, self.args)
     }
 
     /// For a thread that is leaving the call. If the keeper has made that in its place, this gives it the result.
@@ -354,38 +303,32 @@ impl Resumed {
     }
 
     /// Shows the thread that is leaving the call its own arguments, and the whole result.
-    /// Returns true if it was a transfer that has ended by itself, short or not.
-    pub fn leave(self, thread: &Tracee) -> io::Result<bool> {
+    pub fn leave(self, thread: &Tracee) -> io::Result<()> {
         let mut registers = thread.registers()?;
         let result = registers.result();
         if registers.call().is_none() || self.done == 0 && registers.orig_rax != self.nr {
-            return Ok(false);
+            return Ok(());
         }
         registers.orig_rax = self.nr;
         registers.set_args(self.args);
         if self.done > 0 {
             registers.rax = self.done + result.max(0) as u64;
         }
-        match self.output {
-            Output::Copy { from, to, len } if result > 0 => _ = thread.write_some(to, &thread.peek(from, len)?),
-            Output::Length(address) if result > 0 => {
-                let [sent] = thread.read_words(address).unwrap_or_default();
-                thread.write_some(address, &(sent as u32).wrapping_add(result as u32).to_ne_bytes());
-                registers.rax = self.done;
-            }
-            _ => {}
+        if let Some(address) = self.length.filter(|_| result > 0) {
+            let [sent] = thread.read_words(address).unwrap_or_default();
+            thread.write_some(address, &(sent as u32).wrapping_add(result as u32).to_ne_bytes());
+            registers.rax = self.done;
         }
         self.borrowed.give_back(thread);
         // Later stops must not take such a transfer up again.
         let has_ended = self.done > 0 && result <= 0 && !is_restart(result) && result != EINTR;
-        thread.set_registers(if has_ended { registers.outside_call() } else { registers })?;
-        Ok(has_ended)
+        thread.set_registers(if has_ended { registers.outside_call() } else { registers })
     }
 }
 
 /// An interrupted call on its way between a process and its deputy, who make the same call with different buffers.
 pub struct SavedCall {
-    interrupted: Interrupted,
+    pub interrupted: Interrupted,
     /// What the call has written so far.
     received: Vec<Vec<u8>>,
     /// It is no move that has interrupted it, but the end of what home had kept of a write.
@@ -405,10 +348,6 @@ impl SavedCall {
 
     pub fn of_cut_write(done: u64) -> Self {
         Self { interrupted: Interrupted { done, ..Interrupted::default() }, received: Vec::new(), is_cut_write: true }
-    }
-
-    pub fn plain(&self) -> Option<PlainTransfer> {
-        self.interrupted.plain
     }
 
     /// To a thread that is about to make the call.

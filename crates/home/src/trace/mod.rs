@@ -1,13 +1,14 @@
 //! What has to be known of a traced thread or process, and done to it, that needs no knowledge of its job.
 
-pub mod call_tracing;
 pub mod containers;
 pub mod control;
 pub mod details;
+pub mod discard;
 pub mod disposition;
 pub mod fuse;
 pub mod interrupted;
 pub mod kept_file;
+pub mod leaving;
 pub mod obstacles;
 pub mod privileges;
 pub mod servers;

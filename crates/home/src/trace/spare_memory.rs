@@ -23,8 +23,8 @@ pub struct Borrowed {
 }
 
 impl Borrowed {
-    /// Room below the thread's red zone, for what the kernel writes to.
-    pub fn stack(&mut self, thread: &Tracee, registers: &Registers, len: usize) -> u64 {
+    /// Room below the thread's red zone.
+    fn stack(&mut self, thread: &Tracee, registers: &Registers, len: usize) -> u64 {
         let address = registers.spare_stack((len + self.stack_bytes()) as u64);
         self.below_stack.push((address, thread.read(address, len).unwrap_or_default()));
         address
@@ -34,22 +34,17 @@ impl Borrowed {
         self.below_stack.iter().map(|(_, bytes)| bytes.len()).sum()
     }
 
-    /// Puts words where the kernel can read them, and returns their address. `words` is given that too.
-    pub fn constant(
-        &mut self,
-        thread: &Tracee,
-        registers: &Registers,
-        words: impl Fn(u64) -> [u64; CELL_WORDS - 1],
-    ) -> Option<u64> {
+    /// Puts words where the kernel can read them, and returns their address.
+    pub fn constant(&mut self, thread: &Tracee, registers: &Registers, words: [u64; CELL_WORDS - 1]) -> Option<u64> {
         // A deputy's stack is roam's own.
         if let Some(cell) = (!ZONE.contains(&registers.rsp)).then(|| free_cell(thread)).flatten()
-            && thread.poke(cell, &[bytes_of(&words(cell)), bytes_of(&[1])].concat()).is_ok()
+            && thread.poke(cell, &[bytes_of(&words), bytes_of(&[1])].concat()).is_ok()
         {
             self.cells.push(cell);
             return Some(cell);
         }
         let address = self.stack(thread, registers, CELL_BYTES);
-        thread.write_words(address, &words(address)).ok().map(|()| address)
+        thread.write_words(address, &words).ok().map(|()| address)
     }
 
     pub fn give_back(&self, thread: &Tracee) {

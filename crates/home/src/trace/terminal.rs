@@ -28,12 +28,6 @@ impl RawRead {
         Some(Self { least_bytes, tenths })
     }
 
-    /// Whether the kernel's `termios` that starts with these words has a read wait for several bytes.
-    pub fn is_of_records([_, modes, codes]: [u64; 3]) -> bool {
-        let (local_modes, least_bytes) = ((modes >> 32) as u32, codes.to_ne_bytes()[1 + libc::VMIN]);
-        local_modes & libc::ICANON == 0 && least_bytes > 1
-    }
-
     /// For how long a read that has `done` bytes waits for the next.
     pub fn timeout_ns(self, done: u64) -> Option<u64> {
         (self.tenths > 0 && (self.least_bytes == 0 || done > 0)).then_some(self.tenths * NS_PER_TENTH)

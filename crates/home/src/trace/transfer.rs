@@ -1,6 +1,6 @@
 //! Calls that return a short count when they are woken: which they are, and how to make the rest of one.
 //!
-//! `done` counts bytes, or messages for `sendmmsg` and `recvmmsg`.
+//! `done` counts bytes, or messages for `sendmmsg`.
 
 // The calls keep the names that the C library gives them.
 #![allow(non_upper_case_globals)]
@@ -12,9 +12,8 @@ use std::os::fd::OwnedFd;
 use libc::{SYS_copy_file_range, SYS_getdents64, SYS_getrandom, SYS_sendfile, SYS_splice};
 use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwritev2, SYS_read, SYS_readv, SYS_write, SYS_writev};
 use libc::{SYS_pwrite64, SYS_pwritev};
-use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr, msghdr};
+use libc::{SYS_recvfrom, SYS_recvmmsg, SYS_recvmsg, SYS_sendmmsg, SYS_sendmsg, SYS_sendto, mmsghdr};
 use roam_abi::cpu::{PAGE, words_of};
-use roam_abi::filter::Transfers;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::Tracee;
 use roam_protocol::marshal::MAX_SIZE;
@@ -23,14 +22,11 @@ use rustix::fs::{FileType, Statx};
 use rustix::net::SocketType;
 use rustix::net::sockopt::{self, Timeout};
 
-use super::control::Control;
 use super::fuse;
 use super::terminal::RawRead;
 
 /// The major number of /dev/zero and /dev/urandom, whose long reads look out for signals between pages.
 const MEMORY_DEVICES: u32 = 1;
-/// The minor number of /dev/null among those.
-const NULL_DEVICE: u32 = 3;
 /// The kernel's `MAX_RW_COUNT`.
 const MOST_BYTES: u64 = (1 << 31) - PAGE;
 const MOST_VECTORS: u64 = libc::UIO_MAXIOV as u64;
@@ -75,62 +71,6 @@ struct Output {
     filled: u64,
 }
 
-/// Whether a call that has returned `done` may have stopped short, as far as its arguments alone can tell.
-pub fn may_be_short(nr: u64, args: &[u64; 6], done: u64) -> bool {
-    match nr as i64 {
-        SYS_read | SYS_pread64 | SYS_write | SYS_pwrite64 | SYS_sendto | SYS_recvfrom | SYS_getdents64 => {
-            done < args[2]
-        }
-        SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_sendmsg | SYS_recvmsg => {
-            true
-        }
-        SYS_getrandom | SYS_sendfile | SYS_copy_file_range | SYS_splice | SYS_sendmmsg | SYS_recvmmsg => true,
-        _ => false,
-    }
-}
-
-/// Which of a threaded process's transfers a wake-up could cut short.
-#[derive(Clone, Copy, Default)]
-pub struct AtRisk {
-    pub transfers: Transfers,
-    pub long_reads: bool,
-}
-
-impl AtRisk {
-    /// Going by the descriptors that it has now.
-    pub fn of(thread: &Tracee) -> io::Result<Self> {
-        let least = Self { transfers: Transfers::Writes, long_reads: false };
-        Ok(thread.task()?.descriptors()?.fold(least, |at_risk, number| at_risk.with_descriptor(thread, number)))
-    }
-
-    pub fn with_descriptor(self, thread: &Tracee, number: i32) -> Self {
-        let write = Transfer::new(thread, SYS_write as u64, [number as u64, 0, 0, 0, 0, 0]);
-        let Ok(file) = write.file() else { return self };
-        let is_device = kind_of(file).is_char_device();
-        if is_device && file.stx_rdev_major == MEMORY_DEVICES {
-            return Self { long_reads: self.long_reads || file.stx_rdev_minor != NULL_DEVICE, ..self };
-        }
-        let is_of_records = || (Transfer { nr: SYS_read, ..write }).raw_read().is_some_and(|read| read.least_bytes > 1);
-        let needs_all =
-            is_device && is_of_records() || kind_of(file).is_socket() && write.socket().is_some_and(has_timeout);
-        if needs_all { self.with(Transfers::All) } else { self }
-    }
-
-    pub fn with(self, transfers: Transfers) -> Self {
-        Self { transfers: self.transfers.max(transfers), ..self }
-    }
-
-    pub fn exceeds(self, other: Self) -> bool {
-        self.transfers > other.transfers || self.long_reads && !other.long_reads
-    }
-}
-
-fn has_timeout(socket: OwnedFd) -> bool {
-    [Timeout::Recv, Timeout::Send]
-        .into_iter()
-        .any(|it| sockopt::socket_timeout(&socket, it).is_ok_and(|it| it.is_some()))
-}
-
 impl<'a> Transfer<'a> {
     pub fn new(thread: &'a Tracee, nr: u64, args: [u64; 6]) -> Self {
         Self { thread, nr: nr as i64, args }
@@ -139,19 +79,6 @@ impl<'a> Transfer<'a> {
     /// Whether the call, left alone, would have gone on.
     pub fn is_short(self, done: u64) -> bool {
         self.rest(done).is_some() && self.waits_for_all(done)
-    }
-
-    /// Whether it is a small write that no wake-up can cut short, so that its exit need not be seen. `has_fuse` says whether
-    /// a file may have a server that would be told of one. A write to a pipe may wait, and has to keep its file meanwhile.
-    pub fn is_whole(self, has_fuse: impl FnOnce() -> bool) -> bool {
-        let is_small = self.nr == SYS_write && self.args[2] <= libc::PIPE_BUF as u64;
-        match is_small.then(|| self.file()) {
-            Some(Ok(file)) if kind_of(file).is_file() => !has_fuse(),
-            Some(Ok(file)) if kind_of(file).is_char_device() => file.stx_rdev_major == MEMORY_DEVICES,
-            // One to an eventfd or its like, which has no type.
-            Some(Ok(file)) => kind_of(file) == FileType::Unknown,
-            _ => false,
-        }
     }
 
     /// A call that transfers the rest of the buffer in which byte `done` lies.
@@ -169,7 +96,7 @@ impl<'a> Transfer<'a> {
             SYS_splice => {
                 (args[4], args[5]) = (left(args[4], MOST_BYTES)?, args[5] | u64::from(libc::SPLICE_F_NONBLOCK))
             }
-            SYS_sendmmsg | SYS_recvmmsg => {
+            SYS_sendmmsg => {
                 args[2] = left(u64::from(args[2] as u32), MOST_VECTORS)?;
                 args[1] = args[1].wrapping_add(done * MESSAGE_LEN);
             }
@@ -219,7 +146,7 @@ impl<'a> Transfer<'a> {
         let nr = match self.nr {
             SYS_getrandom => return Self { args: [start, len, self.args[2], 0, 0, 0], ..self },
             SYS_getdents64 => SYS_getdents64,
-            SYS_recvfrom | SYS_recvmsg => SYS_recvfrom,
+            SYS_recvfrom => SYS_recvfrom,
             SYS_sendto | SYS_sendmsg => SYS_sendto,
             SYS_write | SYS_writev | SYS_pwritev2 => SYS_write,
             _ => SYS_read,
@@ -247,9 +174,9 @@ impl<'a> Transfer<'a> {
         self
     }
 
-    /// Whether its descriptor is of a pipe or a socket, and lets calls wait.
+    /// Whether its descriptor lets calls wait for others, as one of a pipe, a socket or a terminal may.
     pub fn may_block(self) -> bool {
-        self.file().map(kind_of).is_ok_and(|kind| kind.is_fifo() || kind.is_socket()) && self.is_blocking()
+        self.file().map(kind_of).is_ok_and(|kind| !kind.is_file() && !kind.is_dir()) && self.is_blocking()
     }
 
     fn is_blocking(self) -> bool {
@@ -366,7 +293,7 @@ impl<'a> Transfer<'a> {
             }
             SYS_readv | SYS_preadv | SYS_preadv2 | SYS_writev | SYS_pwritev => self.vectors(start, len),
             SYS_pwritev2 if flags as i32 == 0 => self.vectors(start, len),
-            SYS_sendmsg | SYS_recvmsg => {
+            SYS_sendmsg => {
                 let [_, _, vectors, count] = self.thread.read_words(start).ok()?;
                 self.vectors(vectors, count)
             }
@@ -387,23 +314,10 @@ impl<'a> Transfer<'a> {
             SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_sendto | SYS_sendmsg => Vec::new(),
             SYS_sendfile => vec![offset(2)],
             SYS_copy_file_range | SYS_splice => vec![offset(1), offset(3)],
-            SYS_sendmmsg | SYS_recvmmsg => {
-                let time_left =
-                    (self.nr == SYS_recvmmsg).then(|| Output::whole(self.args[4], size_of::<libc::timespec>() as u64));
-                (0..done)
-                    .flat_map(|index| self.outputs_of_message(self.args[1] + index * MESSAGE_LEN))
-                    .chain(time_left)
-                    .collect()
-            }
+            SYS_sendmmsg => (1..=done).filter_map(|sent| Some(Output::whole(self.last_length(sent)?, 4))).collect(),
             _ => {
                 let mut outputs = vec![Output { buffers: self.buffers().unwrap_or_default(), filled: done }];
-                if let Some(control) = self.control() {
-                    let control_len = if control.start == 0 { 0 } else { control.len.min(MOST_BYTES) };
-                    outputs.push(Output::whole(control.start, control_len));
-                    outputs.push(Output::whole(self.args[1] + offset_of!(msghdr, msg_flags) as u64, 4));
-                    let [name] = self.thread.read_words(self.args[1]).unwrap_or_default();
-                    outputs.extend(self.outputs_of_name(name, self.args[1] + offset_of!(msghdr, msg_namelen) as u64));
-                } else if self.nr == SYS_recvfrom {
+                if self.nr == SYS_recvfrom {
                     outputs.extend(self.outputs_of_name(self.args[4], self.args[5]));
                 }
                 outputs
@@ -420,32 +334,10 @@ impl<'a> Transfer<'a> {
         len.map_or(Vec::new(), |len| vec![Output::whole(length, 4), Output::whole(name, len)])
     }
 
-    fn outputs_of_message(self, header: u64) -> Vec<Output> {
-        let field = |offset: usize, len| Output::whole(header + offset as u64, len);
-        let mut outputs = vec![field(offset_of!(mmsghdr, msg_len), 4)];
-        if self.nr == SYS_recvmmsg {
-            let [name, name_len, vectors, count, control, control_len, _, len] =
-                self.thread.read_words(header).unwrap_or_default();
-            outputs.extend([
-                field(offset_of!(msghdr, msg_namelen), 4),
-                field(offset_of!(msghdr, msg_controllen), 8),
-                field(offset_of!(msghdr, msg_flags), 4),
-                Output::whole(name, u64::from(name_len as u32).min(size_of::<libc::sockaddr_storage>() as u64)),
-                Output::whole(control, control_len.min(MOST_BYTES)),
-                Output { buffers: self.vectors(vectors, count).unwrap_or_default(), filled: u64::from(len as u32) },
-            ]);
-        }
-        outputs
-    }
-
-    fn control(self) -> Option<Control<'a>> {
-        Control::of(self.thread, self.nr as u64, &self.args)
-    }
-
     fn flags(self) -> i32 {
         match self.nr {
-            SYS_sendto | SYS_recvfrom | SYS_sendmmsg | SYS_recvmmsg => self.args[3] as i32,
-            SYS_sendmsg | SYS_recvmsg => self.args[2] as i32,
+            SYS_sendto | SYS_recvfrom | SYS_sendmmsg => self.args[3] as i32,
+            SYS_sendmsg => self.args[2] as i32,
             _ => 0,
         }
     }
@@ -457,9 +349,7 @@ impl<'a> Transfer<'a> {
         let sound_socket = || self.socket().filter(|socket| blocks() && !has_error(socket));
         let is_stream = |socket| sockopt::socket_type(socket) == Ok(SocketType::STREAM);
         match self.nr {
-            // A copy that stopped at the end of its source may itself have moved that end.
-            SYS_copy_file_range if self.is_same_file(self.args[2]) => false,
-            SYS_sendfile if self.is_same_file(self.args[1]) => false,
+            _ if self.copies_within_file() => false,
             SYS_getrandom | SYS_getdents64 | SYS_copy_file_range => true,
             // Out of a pipe, it goes on until that is empty. Into one, it takes only what is at hand.
             SYS_splice => match self.as_write_to(self.args[2]) {
@@ -477,15 +367,9 @@ impl<'a> Transfer<'a> {
                 (!is_one_buffer || is_whole_pages)
                     && self.file().is_ok_and(|file| is_memory(file) || is_whole_pages && is_served(file))
             }
-            SYS_recvfrom | SYS_recvmsg => {
-                let has_ended = |socket: &OwnedFd| self.control().is_some_and(|control| control.has_ended_call(socket));
+            SYS_recvfrom => {
                 flags & (libc::MSG_WAITALL | libc::MSG_PEEK) == libc::MSG_WAITALL
-                    && sound_socket().is_some_and(|socket| !has_ended(&socket) && is_stream(socket))
-            }
-            // When it is woken it leaves ERESTARTSYS as the socket's error, which its rest has to use up.
-            SYS_recvmmsg => {
-                let has_timed_out = self.thread.read_words(self.args[4]).is_ok_and(|left| left == [0, 0]);
-                flags & libc::MSG_WAITFORONE == 0 && !has_timed_out && blocks()
+                    && sound_socket().is_some_and(is_stream)
             }
             SYS_sendmmsg => sound_socket().is_some(),
             _ => match self.file().map(kind_of) {
@@ -507,9 +391,11 @@ impl<'a> Transfer<'a> {
         })
     }
 
-    fn is_same_file(self, other: u64) -> bool {
+    /// Such a copy may itself move the end of its source, so no second call could tell where the first would have stopped.
+    pub fn copies_within_file(self) -> bool {
         let identity = |call: Self| call.file().ok().map(|file| (file.stx_dev_major, file.stx_dev_minor, file.stx_ino));
-        identity(self) == identity(self.as_write_to(other))
+        let is_same = |other| identity(self) == identity(self.as_write_to(other));
+        self.nr == SYS_copy_file_range && is_same(self.args[2]) || self.nr == SYS_sendfile && is_same(self.args[1])
     }
 
     /// For asking about a call's second descriptor.

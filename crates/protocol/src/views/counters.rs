@@ -13,6 +13,7 @@ const FAULTS_AND_TIMES: usize = 10;
 const THREADS: usize = 20;
 const VIRTUAL_SIZE: usize = 23;
 const RESIDENT: usize = 24;
+const PENDING_AND_BLOCKED: [usize; 2] = [31, 32];
 
 /// What the home kernel's text has wrong.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,6 +25,8 @@ pub struct Amendment {
     /// Those of a deputy that are not the program's.
     pub spare_threads: u64,
     pub state: State,
+    /// Signals that the keeper has blocked in the thread, and the program has not.
+    pub hidden_signals: u64,
 }
 
 /// What the thread would be doing natively. A deputy sleeps while its body runs, and a traced thread's stops all look alike.
@@ -74,6 +77,9 @@ impl Amendment {
         amend(STATE, &|word| self.state(word).unwrap_or(word)[..1].to_owned());
 
         amend(THREADS, &|word| number(word).saturating_sub(self.spare_threads).to_string());
+        for field in PENDING_AND_BLOCKED {
+            amend(field, &|word| (number(word) & !self.hidden_signals).to_string());
+        }
         let children = Counts::Added { away: self.children_away, at_least: Usage::default() };
         let [minor, major]: [Counter; 2] = [|usage| usage.minor_faults, |usage| usage.major_faults];
         let [user, system]: [Counter; 2] = [|usage| usage.user_ns / TICK_NS, |usage| usage.system_ns / TICK_NS];
@@ -110,6 +116,9 @@ impl Amendment {
                 "State" => self.state(value)?.to_owned(),
                 "Threads" => number(value).saturating_sub(self.spare_threads).to_string(),
                 "TracerPid" => "0".to_owned(),
+                "SigPnd" | "ShdPnd" | "SigBlk" => {
+                    format!("{:016x}", u64::from_str_radix(value.trim(), 16).ok()? & !self.hidden_signals)
+                }
                 "voluntary_ctxt_switches" => self.thread.amend(number(value), |usage| usage.waits).to_string(),
                 "nonvoluntary_ctxt_switches" => self.thread.amend(number(value), |usage| usage.preemptions).to_string(),
                 "VmPeak" => kib(number(value).max(body_kib(key)?)),

@@ -21,8 +21,8 @@ use roam_protocol::usage::Usage;
 
 use crate::job::Job;
 use crate::process::Process;
+use crate::process::child_ends::withhold_exit_signal;
 use crate::process::clock_lead::{CLOCK_PATIENCE, lead_over_home};
-use crate::process::ignored_signals::withhold_exit_signal;
 use crate::process::kills::overdue_signal;
 use crate::process::thread::State;
 use crate::process::thread::Thread;
@@ -92,11 +92,8 @@ impl Process {
             libc::SYS_vfork => VM,
             _ => 0,
         };
-        let tracing = self.thread(tid)?.tracing.for_child();
         let mut process = self.adopt(tid, child, flags)?;
-        let newborn = process.as_mut().unwrap_or(self).thread(child)?;
-        (newborn.state, newborn.tracing) = (State::Newborn, tracing);
-        self.ignored.note_birth(&mut self.threads, tid, flags & THREAD != 0);
+        process.as_mut().unwrap_or(self).thread(child)?.state = State::Newborn;
         if let Some(mut process) = process {
             process.placing.born();
             process.shared_files = self.share_descriptors(child, process.record.is_held_here());
@@ -127,12 +124,14 @@ impl Process {
         if flags & VM != 0 {
             let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
             pass_on(&tracee);
+            tracee.inherit_mask(&forker);
             if flags & THREAD == 0 {
                 self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
                 self.record.facts.borrow_mut().vfork_children.insert(child);
-                self.ignored.expect_death_of(&tracee, forker, withheld);
+                self.child_ends.expect_death_of(&tracee, forker, withheld);
             } else {
-                self.ignored.note_thread();
+                self.want_masks(parent)?;
+                tracee.hide(self.hidden_in(parent));
             }
             self.threads.insert(child, Thread::new(tracee, if flags & THREAD != 0 { group } else { child }));
             return Ok(None);
@@ -142,8 +141,9 @@ impl Process {
             Process::new(&self.job, child, if flags & PARENT != 0 { self.record.parent } else { Some(group) });
         process.threads.insert(child, Thread::new(self.job.tracer.claim(child.0, &process.record.wakeup), child));
         pass_on(&process.thread(child)?.tracee);
+        process.thread(child)?.tracee.inherit_mask(&forker);
         self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
-        self.ignored.expect_death_of(&process.thread(child)?.tracee, forker, withheld);
+        self.child_ends.expect_death_of(&process.thread(child)?.tracee, forker, withheld);
         (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
         process.inherit_filters(self.filters.inherited());
@@ -224,7 +224,7 @@ impl Process {
         };
         // A signal to the group must end the parent before the fork, or reach the child too. The kernel sees to that, unless it is blocked.
         if flags & THREAD == 0 {
-            script.expose_first_call(tracee.mask()? | self.ignored.flood());
+            script.expose_first_call(tracee.mask()?);
         }
         match script.run(tracee).await {
             // A child outlives a parent that is killed in its fork, and the parent's body can still give it its memory.
@@ -243,10 +243,12 @@ impl Process {
         if former != tid {
             self.job.tracer.forget(former.0);
         }
-        // The new program inherits the mask, in which the keeper may have blocked signals for the call.
+        // The new program inherits the mask, in which signals may be hidden.
         if let Ok(thread) = self.thread(former) {
-            thread.tracing.unblock(&tracee)?;
+            tracee.inherit_mask(&thread.tracee);
         }
+        tracee.hide(0);
+        tracee.settle_mask()?;
         if let Some(host) = self.record.host() {
             self.job.announce(EventKind::Moved, tid, Some(host), Some(self.job.home().clone()), "exec".to_owned());
         }
@@ -288,7 +290,8 @@ impl Process {
         self.record.spare.lock().await.take();
         self.stop_precopy();
         self.sharing = Default::default();
-        self.ignored.forget_program();
+        self.child_ends.forget_program();
+        self.masks = Default::default();
         self.passing.clear();
         self.filters = self.filters.inherited();
         self.family = Default::default();

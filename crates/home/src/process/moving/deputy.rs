@@ -191,7 +191,6 @@ impl Process {
             captured.rseq.inspect(|rseq| thread::unregister_rseq(&mut script, *rseq));
             start_serving(&thread.tracee, slot, script).await?;
         }
-        self.ignored.note_move(&mut self.threads, self.pid);
         self.deputy.as_mut().context("no deputy")?.cpu_timers = None;
         self.empty(image).await?;
         self.make_spare(&self.any_thread()?).await
@@ -300,7 +299,6 @@ impl Process {
         }
         self.detach().await?;
         self.filters = self.filters.inherited();
-        self.ignored.note_move(&mut self.threads, self.pid);
         Ok(())
     }
 

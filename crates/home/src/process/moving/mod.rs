@@ -55,8 +55,8 @@ impl Process {
     /// What ties the process to where it is, of the things that only the keeper knows.
     pub fn reason_to_stay(&self) -> Option<String> {
         let any = |is_bound: fn(&Thread) -> bool| self.threads.values().any(is_bound);
-        let has_native_call =
-            any(|thread| thread.has_native_call).then(|| "it is making a call that works only at home".to_owned());
+        let has_native_call = any(|thread| thread.has_native_call || thread.review_shield())
+            .then(|| "it is making a call that works only at home".to_owned());
         let lends = self.threads.has_vfork_child(self.pid).then(|| "it is in the middle of a vfork".to_owned());
         let is_ending = self.deputy.is_some() && !self.record.is_away();
         let is_lost = (is_ending || any(|thread| thread.tracee.is_dumping_core())).then(|| "it is ending".to_owned());

@@ -140,7 +140,7 @@ impl Process {
         let (dumps_core, mut all) = (may_dump_core(self.pid).unwrap_or(true), Pending::default());
         for (tid, thread) in self.threads.iter().filter(|(_, thread)| thread.group == self.pid) {
             let Ok(status) = Fields::of(tid.0, "status") else { continue };
-            let pending = status.number("SigPnd", 16) | status.number("ShdPnd", 16);
+            let pending = (status.number("SigPnd", 16) | status.number("ShdPnd", 16)) & !thread.tracee.added_signals();
             for signal in (1..=64).filter(|signal| pending & signal_bit(*signal) != 0) {
                 let (is_noticed, is_fatal) = match Action::of(&status, signal) {
                     _ if thread.tracee.is_job_stopped() => (signal == libc::SIGCONT, false),

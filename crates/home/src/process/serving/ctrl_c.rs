@@ -229,7 +229,7 @@ impl Process {
             return Ok(false);
         }
         self.end_ctrl_c_delay()?;
-        let is_awaited = self.ctrl_c.is_on_its_way && recipients::can_take(tid, libc::SIGINT);
+        let is_awaited = self.ctrl_c.is_on_its_way && recipients::can_take(&self.threads[&tid].tracee, libc::SIGINT);
         self.ctrl_c.awaited_until = is_awaited.then(|| Instant::now() + LONGEST_DELAY);
         Ok(is_awaited)
     }

@@ -33,7 +33,6 @@ use roam_stub::code;
 use crate::process::Process;
 use crate::process::moving::Recall;
 use crate::process::moving::deputy;
-use crate::process::thread::TerminalRead;
 use crate::trace::obstacles;
 use crate::trace::privileges;
 use crate::trace::spare;
@@ -89,8 +88,9 @@ impl Process {
             }
             Request::CannotShare(reason) => self.stop_sharing(reason),
             Request::Packet(packet) if is_free && slot.has_room_for(&packet) => {
-                self.before_close(tid, packet.nr(), packet.args()).await;
-                self.post(tid, call.sequence, packet)?
+                if self.may_close(tid, packet.nr(), packet.args()).await {
+                    self.post(tid, call.sequence, packet)?
+                }
             }
             _ => {
                 slot.waiting = Some(call);
@@ -138,11 +138,10 @@ impl Process {
             self.recall = Some(Recall { reason, native_call: Some(tid) });
             return Ok(());
         }
-        if precedes_repeat && self.await_repeat(tid, sequence, &packet)? {
+        if precedes_repeat && self.await_repeat(tid, sequence, &packet).await? {
             return Ok(());
         }
-        self.before_close(tid, packet.nr(), packet.args()).await;
-        self.post(tid, sequence, packet)
+        if self.may_close(tid, packet.nr(), packet.args()).await { self.post(tid, sequence, packet) } else { Ok(()) }
     }
 
     fn post(&mut self, tid: Pid, sequence: u64, packet: Packet) -> anyhow::Result<()> {
@@ -184,15 +183,6 @@ impl Process {
     }
 
     pub async fn on_result(&mut self, tid: Pid, result: i64) -> anyhow::Result<()> {
-        let has_rivals = self.threads.len() > 1;
-        let thread = self.threads.at(tid)?;
-        if thread.doubts_result(result, has_rivals)? {
-            if thread.serves_terminal_read() {
-                thread.terminal_read.get_or_insert(TerminalRead::Undisturbed);
-            }
-            return Ok(self.ignored.review_terminal_read(&mut self.threads, tid, result, &self.job.tracer)?);
-        }
-        thread.terminal_read = None;
         if self.sends_ctrl_c_first(tid, result)? {
             return Ok(());
         }

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::calls::slot::Repeat;
 use crate::process::Process;
+use crate::trace::discard::discard;
 use crate::trace::disposition::Action;
 
 /// Nothing tells the tracer of a signal for a parked thread, so it looks this often.
@@ -24,7 +25,7 @@ const PATIENCE_NS: u64 = 5_000_000_000;
 
 impl Process {
     /// The parked thread has asked for its old mask back. Returns true if that is answered, and it now awaits its call.
-    pub fn await_repeat(&mut self, tid: Pid, sequence: u64, packet: &Packet) -> anyhow::Result<bool> {
+    pub async fn await_repeat(&mut self, tid: Pid, sequence: u64, packet: &Packet) -> anyhow::Result<bool> {
         let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
         let (Some(mask), Some(body)) = (words_of(packet.inputs()).next(), self.record.live()) else { return Ok(false) };
         let status = Fields::of(tid.0, "status")?;
@@ -38,7 +39,9 @@ impl Process {
             }
             Repeat::Owed { .. } => {}
         }
+        let added = tracee.added_signals();
         tracee.set_mask(mask)?;
+        discard(&tracee, added ^ tracee.added_signals()).await?;
         slot.repeat = Repeat::Awaited { since_ns: body.report.get().at_ns, next_look: Instant::now() + SIGNAL_POLL };
         self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
         Ok(true)

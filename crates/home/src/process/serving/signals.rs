@@ -25,6 +25,7 @@ use crate::process::moving::Recall;
 use crate::process::stops;
 use crate::process::thread::State;
 use crate::record::Mail;
+use crate::trace::discard::discard;
 use crate::trace::disposition::{Action, Disposition};
 
 /// Handlers that are nested in one go. More simply come in the next.
@@ -48,7 +49,7 @@ impl Process {
         if self.must_catch_up_at_home(tid, disposition.action)? {
             return self.take_signal_home(tid, signal, "it got a signal before it had started").await;
         }
-        self.note_signal(tid, signal, disposition);
+        self.note_signal(tid, signal, disposition)?;
         let is_delayed = self.delay_ctrl_c(tid, signal, disposition.action)?;
         let is_withheld = is_delayed || Bug::LostSignal.strikes(3);
         let signal = if is_withheld { 0 } else { self.pass_to_recipient(tid, signal, disposition)? };
@@ -62,7 +63,7 @@ impl Process {
             return self.on_access_fault(tid);
         }
         let is_handled = signal != 0 && disposition.action == Action::Handle;
-        let mask_before_wait = if is_handled { self.thread(tid)?.tracing.narrow_mask(&tracee)? } else { None };
+        let mask_before_wait = if is_handled { self.thread(tid)?.leaving.narrow_mask(&tracee)? } else { None };
         let mut first = deliver(&tracee, self.threads.slot(tid)?, signal).await?;
         match (&mut first, mask_before_wait) {
             (Some(first), Some(mask)) => first.mask = mask,
@@ -86,6 +87,8 @@ impl Process {
             Progress::Done(result) => Some(result),
         };
         let signals = deliver_pending(&tracee, slot, vec![first]).await?;
+        self.review_actions(tid)?;
+        let slot = self.threads.slot(tid)?;
         let is_stuck = slot.waiting.as_ref().is_some_and(|call| !matches!(call.request, Request::TakeSignals))
             || slot
                 .posted
@@ -193,8 +196,11 @@ async fn deliver(thread: &Tracee, slot: &Slot, signal: i32) -> io::Result<Option
     // The thread poses as being in a restartable call, so that the frame shows whether the handler has SA_RESTART.
     let idle = slot.idle(thread.registers()?);
     thread.set_registers(Registers { orig_rax: 0, rax: -ERESTARTSYS as u64, ..idle })?;
+    // The frame has to get the program's own mask.
+    thread.lift_mask()?;
     thread.resume_to_trap(signal)?;
     thread.stop().await?;
+    discard(thread, thread.settle_mask()? & thread.hidden_signals()).await?;
     let entered = thread.registers()?;
     if entered.rsp == idle.rsp {
         thread.set_registers(idle)?;

@@ -1,15 +1,14 @@
 //! Gives a process the filters that only some need, since each costs stops for good, in its children too.
 //!
-//! One with threads has to show its transfers: any can be woken by an ignored signal that another thread then takes (see
-//! `process::ignored_signals`). One in a job with a subreaper has to show its waits. One in a job that has spread
+//! One with threads has to show the calls that must not overtake a fatal signal (see `kills`), and those that see its signal
+//! masks (see `masks`). One in a job with a subreaper has to show its waits. One in a job that has spread
 //! has to show its opens and the messages that it receives (see `views`), and those of its reads that tell of CPU time: from a signalfd, or from a file under
 //! /proc that it keeps open. One that has a filter of its own can be given none, and is followed instead.
 
 use std::io;
 
-use roam_abi::filter::{self, Instruction, Transfers};
+use roam_abi::filter::{self, Instruction};
 use roam_image::script::call_at;
-use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
@@ -17,10 +16,7 @@ use roam_stub::layout::ZONE;
 
 use crate::process::Process;
 use crate::process::moving::deputy;
-use crate::process::thread::{TerminalRead, Thread};
-use crate::trace::kept_file::KeptFile;
-use crate::trace::terminal::RawRead;
-use crate::trace::transfer::{AtRisk, Transfer};
+use crate::process::thread::Thread;
 use crate::trace::views::{is_read, shows_counters};
 use crate::trace::{details, signalfd};
 
@@ -30,9 +26,8 @@ const LOOKS: (usize, usize) = (1 << 16, 32);
 
 #[derive(Clone, Copy, Default)]
 pub struct AddedFilters {
-    shown: AtRisk,
-    /// `None` until its descriptors have been looked at.
-    at_risk: Option<AtRisk>,
+    shows_outputs: bool,
+    shows_masks: bool,
     shows_opens: bool,
     pub shows_waits: bool,
     shows_vectored_reads: bool,
@@ -46,8 +41,6 @@ pub struct AddedFilters {
     shown_reads: Option<[u64; 2]>,
     /// Set while those are known to be enough.
     shows_reads: bool,
-    /// It may wait for asynchronous I/O, and would return with too few results if it were woken.
-    has_ring: bool,
     /// It can be given no filter. One of its own might kill it for the attempt.
     is_barred: bool,
     /// One of its threads has asked for a filter, and not just for strict mode.
@@ -60,6 +53,11 @@ impl AddedFilters {
         !self.is_barred
     }
 
+    /// Whether it stops wherever it could see its signal masks: by a filter, or because it is followed.
+    pub fn sees_masks(self) -> bool {
+        self.shows_masks || self.has_own
+    }
+
     pub fn note_kept_view(&mut self) {
         (self.keeps_view, self.shows_reads) = (true, false);
     }
@@ -70,7 +68,7 @@ impl AddedFilters {
 
     /// For a child, a new program, or a process that has made calls away: filters stay, but descriptors may have changed.
     pub fn inherited(self) -> Self {
-        Self { at_risk: None, shows_reads: false, ..self }
+        Self { shows_reads: false, ..self }
     }
 }
 
@@ -78,15 +76,26 @@ impl Process {
     /// Whether this thread has to be parked for `add_filters` before it goes on.
     pub fn lacks_filter(&self, tid: Pid) -> bool {
         let filters = self.filters;
-        let hides_transfers =
-            filters.at_risk.is_none_or(|at_risk| at_risk.exceeds(filters.shown)) && self.is_threaded_here(tid);
-        let hides_others =
-            self.hides_waits() || self.hides_opens() || self.hides_reads() || self.hides_vectored_reads();
-        !filters.is_barred && (hides_transfers || hides_others && self.is_own_thread(tid))
+        let hides_others = self.hides_masks()
+            || self.hides_outputs()
+            || self.hides_waits()
+            || self.hides_opens()
+            || self.hides_reads()
+            || self.hides_vectored_reads();
+        !filters.is_barred && hides_others && self.is_own_thread(tid)
     }
 
     pub fn inherit_filters(&mut self, filters: AddedFilters) {
         (self.filters, self.record.facts.borrow_mut().shows_waits) = (filters, filters.shows_waits);
+    }
+
+    fn hides_masks(&self) -> bool {
+        self.masks.are_wanted && !self.filters.shows_masks
+    }
+
+    fn hides_outputs(&self) -> bool {
+        let is_threaded = || self.threads.values().filter(|thread| thread.group == self.pid).nth(1).is_some();
+        !self.filters.shows_outputs && self.deputy.is_none() && is_threaded()
     }
 
     fn hides_waits(&self) -> bool {
@@ -128,7 +137,7 @@ impl Process {
     }
 
     fn stop_others_for_following(&self, stopped: i32) {
-        if self.is_followed_for_filters() && !self.filters.has_ring {
+        if self.is_followed_for_filters() {
             self.threads.interrupt(|thread| thread.tracee.tid() != stopped && self.may_wake(thread));
         }
     }
@@ -144,51 +153,25 @@ impl Process {
         self.watch_views();
     }
 
-    /// A wait that cannot be taken up again exactly is left alone. The filter is then added at the next stop.
     pub fn stop_for_filters(&self) {
-        if (self.lacks_filter(self.pid) || self.is_followed_for_filters()) && !self.filters.has_ring {
+        if self.lacks_filter(self.pid) || self.is_followed_for_filters() {
             self.threads.interrupt(|thread| self.may_wake(thread));
         }
     }
 
     /// A vfork child has filters of its own.
-    fn is_own_thread(&self, tid: Pid) -> bool {
+    pub fn is_own_thread(&self, tid: Pid) -> bool {
         self.threads.get(&tid).is_some_and(|thread| thread.group == self.pid)
     }
 
-    fn is_threaded_here(&self, tid: Pid) -> bool {
-        self.deputy.is_none() && self.is_own_thread(tid) && self.threads.has_rivals(&self.threads[&tid])
-    }
-
-    /// Whether the thread has to stop at every call, for want of a filter that shows its transfers.
-    pub fn is_always_traced(&self, tid: Pid) -> bool {
-        self.filters.has_own && self.is_threaded_here(tid)
-    }
-
-    /// For a thread that is leaving a call.
-    pub fn note_opened(&mut self, tid: Pid) -> io::Result<()> {
-        let Some(at_risk) = self.filters.at_risk.filter(|_| self.is_threaded_here(tid)) else { return Ok(()) };
-        let tracee = &self.threads[&tid].tracee;
-        let registers = tracee.registers()?;
-        if registers.call().is_some_and(filter::is_open) && registers.result() >= 0 {
-            self.filters.at_risk = Some(at_risk.with_descriptor(tracee, registers.result() as i32));
-        }
-        Ok(())
+    /// Whether the thread has to stop at every call, for want of a filter that shows those that see its mask.
+    pub fn is_followed_for_masks(&self, tid: Pid) -> bool {
+        self.filters.has_own && self.hides_masks() && self.is_own_thread(tid)
     }
 
     /// For a thread that is entering a watched call.
     pub fn note_for_filters(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> io::Result<()> {
-        let (was_traced, is_threaded) = (self.is_always_traced(tid), self.is_threaded_here(tid));
-        let (filters, tracee) = (&mut self.filters, &self.threads.at(tid)?.tracee);
-        let needed = match filter::sets_terminal_modes(nr, args)
-            && tracee.read_words(args[2]).is_ok_and(RawRead::is_of_records)
-        {
-            true => Transfers::All,
-            false => filter::transfers_after(nr, args),
-        };
-        // What it opens between its spells with threads is not seen at the call's exit.
-        filters.at_risk = filters.at_risk.filter(|_| is_threaded || !filter::is_open(nr)).map(|it| it.with(needed));
-        filters.has_ring |= matches!(nr as i64, libc::SYS_io_setup | libc::SYS_io_uring_setup);
+        let filters = &mut self.filters;
         filters.is_barred |= match nr as i64 {
             libc::SYS_seccomp => args[0] as u32 <= libc::SECCOMP_SET_MODE_FILTER,
             libc::SYS_prctl => matches!(args[0] as i32, libc::PR_SET_SECCOMP | PR_SET_SYSCALL_USER_DISPATCH),
@@ -200,19 +183,6 @@ impl Process {
             _ => false,
         };
         self.thread(tid)?.needs_exit_stop |= self.note_for_reads(tid, nr, args)? && self.deputy.is_none();
-        if self.is_always_traced(tid) && !was_traced && !self.filters.has_ring {
-            self.threads.interrupt(|thread| thread.tracee.tid() != tid.0 && self.may_wake(thread));
-        }
-        let thread = self.threads.at(tid)?;
-        thread.needs_exit_stop |= is_threaded && filter::is_open(nr);
-        let mut is_whole = || Transfer::new(&thread.tracee, nr, *args).is_whole(|| self.fuse.is_mounted(tid.0));
-        if is_threaded && filter::is_transfer(nr) && thread.resumed.is_none() && !is_whole() {
-            (thread.needs_exit_stop, thread.entry.began_ns) = (true, Some(monotonic_ns()));
-            let write = Transfer::new(&thread.tracee, nr, *args).plain_write().filter(|_| !self.filters.is_barred);
-            thread.kept_file = write.and_then(|write| KeptFile::of(&thread.tracee, thread.group, write));
-        }
-        let is_raw_read = is_threaded && Transfer::new(&thread.tracee, nr, *args).is_raw_read();
-        thread.terminal_read = is_raw_read.then_some(TerminalRead::Undisturbed);
         Ok(())
     }
 
@@ -237,10 +207,10 @@ impl Process {
         Ok(adds_one)
     }
 
-    /// The thread is parked. A process that refuses a filter is left with the tracing that follows signs of ignored signals.
+    /// The thread is parked.
     pub async fn add_filters(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
-        match self.try_to_add_filters(tid, &tracee).await {
+        match self.try_to_add_filters(&tracee).await {
             Err(error) if !tracee.is_dying() => {
                 tracing::warn!(pid = %self.pid, "some of its calls cannot be watched: {error:#}");
                 self.filters.is_barred = true;
@@ -250,7 +220,7 @@ impl Process {
         }
     }
 
-    async fn try_to_add_filters(&mut self, tid: Pid, thread: &Tracee) -> anyhow::Result<()> {
+    async fn try_to_add_filters(&mut self, thread: &Tracee) -> anyhow::Result<()> {
         if self.hides_waits() {
             wear(thread, &filter::reapings()).await?;
             self.filters.shows_waits = true;
@@ -268,17 +238,13 @@ impl Process {
         if self.hides_reads() {
             self.show_reads(thread).await?;
         }
-        if self.is_threaded_here(tid) {
-            let at_risk = self.filters.at_risk.map_or_else(|| AtRisk::of(thread), Ok)?;
-            if at_risk.transfers > self.filters.shown.transfers {
-                wear(thread, &filter::threaded(at_risk.transfers, ZONE)).await?;
-                self.filters.shown.transfers = at_risk.transfers;
-            }
-            if at_risk.long_reads && !self.filters.shown.long_reads {
-                wear(thread, &filter::long_reads(ZONE)).await?;
-                self.filters.shown.long_reads = true;
-            }
-            self.filters.at_risk = Some(at_risk);
+        if self.hides_masks() {
+            wear(thread, &filter::masks()).await?;
+            self.filters.shows_masks = true;
+        }
+        if self.hides_outputs() {
+            wear(thread, &filter::threaded(ZONE)).await?;
+            self.filters.shows_outputs = true;
         }
         Ok(())
     }

@@ -30,13 +30,12 @@ impl Process {
             libc::PTRACE_ATTACH if thread.lent_to.is_none() && !thread.tracee.is_dying() => {
                 thread.lent_to = Some(tid);
                 if !thread.is_parked() {
+                    thread.tracee.set_shielded(false);
                     // One that has just died has a status to say so.
                     let _ = thread.tracee.interrupt();
                 }
                 let child = self.thread(tid)?;
                 (child.state, child.is_attaching, child.attached) = (State::Parked, true, Some(target));
-                // No filter shows the wait that comes next.
-                child.tracing.start();
                 return Ok(skip_call(&caller, registers, 0).map(|()| true)?);
             }
             _ if thread.lent_to != Some(tid) || !thread.is_parked() => return Ok(false),

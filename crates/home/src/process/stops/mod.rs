@@ -11,9 +11,11 @@ pub mod filters;
 mod foreground;
 mod leak_checks;
 mod links;
+pub mod masks;
 mod parking;
 pub mod reaping;
 pub mod recipients;
+mod shields;
 mod strict_mode;
 pub mod views;
 pub mod wakes;
@@ -29,20 +31,16 @@ use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 use roam_stub::code;
 
-use crate::calls::slot::Review;
 use crate::process::Process;
-use crate::process::ignored_signals::withhold_exit_signal;
+use crate::process::child_ends::withhold_exit_signal;
 use crate::process::kills::{Kill, has_untaken_signal, overdue_signal};
 use crate::process::life::deaths::FatalSignal;
 use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::{State, Thread};
 use crate::trace::details;
-use crate::trace::disposition::{Action, Disposition, ignored_signals};
-use crate::trace::fuse;
+use crate::trace::disposition::{Action, Disposition};
 use crate::trace::interrupted::Entry;
 use crate::trace::substitution::Substitution;
-
-const SYS_IO_PGETEVENTS: i64 = 333;
 
 impl Process {
     pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
@@ -55,29 +53,26 @@ impl Process {
         }
         // A stop comes before a death, a move, and all else that is out of the ordinary.
         self.close_duplicates(Affected::All);
-        self.ignored.note_stop(&mut self.threads, tid);
-        let (flood, has_rivals, thread) = (self.ignored.flood(), self.threads.len() > 1, self.threads.at(tid)?);
+        let (has_rivals, thread) = (self.threads.len() > 1, self.threads.at(tid)?);
         let before = std::mem::replace(&mut thread.state, State::Running);
         if !status.is_final() {
             thread.fatal_signal = None;
-            thread.tracing.note_stop(&thread.tracee, status)?;
-            thread.tracing.correct_frame(&thread.tracee)?;
-            thread.tracing.wider_mask.take_if(|_| matches!(status, Status::Syscall | Status::Seccomp));
-            if let Some(interrupted) = thread.tracing.take_rewound(&thread.tracee, status)? {
-                thread.resume_call(interrupted, flood)?;
+            thread.leaving.correct_frame(&thread.tracee)?;
+            thread.leaving.wider_mask.take_if(|_| matches!(status, Status::Syscall | Status::Seccomp));
+            if let Some(interrupted) = thread.leaving.take_rewound(&thread.tracee, status)? {
+                thread.resume_call(interrupted)?;
                 return self.proceed(tid, 0);
             }
+            self.end_lift(tid, status).await?;
         }
         if let State::Held(held) = &before
             && !status.is_final()
-            && thread.restore(held, status)?
+            && self.thread(tid)?.restore(held, status)?
             && !self.begin_catching_up(tid)
         {
             self.end_hold();
         }
-        if matches!(status, Status::Trap | Status::GroupStop | Status::Signal(_)) {
-            self.thread(tid)?.reopen_call(has_rivals)?;
-        } else if matches!(status, Status::Seccomp | Status::Birth) {
+        if matches!(status, Status::Seccomp | Status::Birth) {
             self.thread(tid)?.drop_kept_file();
         }
         let thread = &self.threads[&tid];
@@ -108,11 +103,14 @@ impl Process {
             Status::Syscall if thread.tracee.is_entering_call()? => {
                 self.trace_budget.spent_calls += u64::from(self.is_followed());
                 self.views.calls_to_follow = self.views.calls_to_follow.saturating_sub(1);
-                let is_always_traced = self.is_always_traced(tid);
-                self.thread(tid)?.note_entry(is_always_traced);
+                self.thread(tid)?.drop_kept_file();
                 self.catch_up_with_call(tid)?;
                 self.note_handlers_call(tid)?;
                 self.report_attached(tid)?;
+                if self.is_followed_for_masks(tid) {
+                    let registers = self.thread(tid)?.tracee.registers()?;
+                    self.show_own_mask(tid, registers.orig_rax, &registers.args())?;
+                }
                 self.proceed(tid, 0)
             }
             Status::Syscall => self.on_call_exit(tid).await,
@@ -124,18 +122,20 @@ impl Process {
     }
 
     /// A thread has stopped for this signal.
-    pub fn note_signal(&mut self, tid: Pid, signal: i32, disposition: Disposition) {
-        if disposition.action == Action::Handle {
-            self.hurry_for_handler(signal);
+    pub fn note_signal(&mut self, tid: Pid, signal: i32, disposition: Disposition) -> std::io::Result<()> {
+        match disposition.action {
+            Action::Handle => self.hurry_for_handler(signal),
+            Action::Ignore => self.note_ignored(tid, signal, disposition)?,
+            _ => {}
         }
-        self.ignored.note_signal(&mut self.threads, tid, signal, disposition);
+        Ok(())
     }
 
     fn has_signal_to_take(&self, tid: Pid) -> bool {
         let Ok(status) = Fields::of(tid.0, "status") else { return false };
         // Another thread might take one of the process's first, and this one would then not stop again.
         let shared = if self.threads.len() == 1 { status.number("ShdPnd", 16) } else { 0 };
-        (status.number("SigPnd", 16) | shared) & !status.number("SigBlk", 16) & !self.ignored.flood() != 0
+        (status.number("SigPnd", 16) | shared) & !status.number("SigBlk", 16) != 0
     }
 
     fn on_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
@@ -158,7 +158,7 @@ impl Process {
         if disposition.action == Action::DumpCore {
             return Ok(tracee.resume_to_dump_core(signal)?);
         }
-        self.note_signal(tid, signal, disposition);
+        self.note_signal(tid, signal, disposition)?;
         // If no handler runs, the call has to go on as if it had never been woken. The trap will tell.
         if is_asleep {
             tracee.interrupt()?;
@@ -169,7 +169,7 @@ impl Process {
         let signal = self.pass_to_recipient(tid, signal, disposition)?;
         recipients::restore_details(&tracee)?;
         if signal != 0 && disposition.action == Action::Handle {
-            self.thread(tid)?.tracing.narrow_mask_at_home(&tracee)?;
+            self.thread(tid)?.leaving.enter_handler(&tracee)?;
         }
         if signal == libc::SIGCHLD && disposition.action == Action::Handle {
             tracee.set_signal_info(self.with_time_away(tracee.signal_info()?))?;
@@ -188,7 +188,7 @@ impl Process {
 
     /// The thread is entering one of the few calls that the job's filter shows.
     async fn on_watched_call(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let (has_rivals, thread) = (self.threads.len() > 1, self.thread(tid)?);
+        let thread = self.thread(tid)?;
         let registers = thread.tracee.registers()?;
         let (nr, args) = (registers.call().unwrap_or(registers.orig_rax), registers.args());
         let is_native = thread.tracee.is_in_native_call()?;
@@ -197,18 +197,17 @@ impl Process {
             thread.state = State::Parked;
             return Ok(thread.tracee.set_registers(registers.before_call(nr))?);
         }
-        // The trap for a filter would cut this wait short, so the thread steps back and takes the trap first.
-        let awaits_events = is_native && matches!(nr as i64, libc::SYS_io_getevents | SYS_IO_PGETEVENTS);
-        let needs_filter = awaits_events && self.lacks_filter(tid) && self.thread(tid)?.resumed.is_none();
-        if needs_filter || is_native && self.is_held_before_read(tid, nr, args)? {
-            self.thread(tid)?.tracee.set_registers(registers.before_call(nr))?;
+        if is_native && (self.is_held_before_read(tid, nr, args)? || !self.may_close(tid, nr, &args).await) {
+            return self.step_back(tid, nr);
+        } else if is_native && self.answer_mask_call(tid, registers).await? {
             return self.proceed(tid, 0);
+        } else if is_native && Box::pin(self.discard_before_wait(tid, registers)).await? {
+            return Ok(());
         }
         let (is_reaping, thread) = (self.filters.shows_waits && accounting::is_wait(nr), self.thread(tid)?);
         if is_native && waits::is_watched(nr, &args) && thread.resumed.is_none() {
             Entry::fault_in(&thread.tracee, nr, &registers).await;
             thread.entry.note(&thread.tracee, nr, &args);
-            thread.needs_exit_stop = has_rivals;
         }
         if !is_native {
             self.pin("it makes 32-bit system calls".to_owned());
@@ -231,7 +230,7 @@ impl Process {
             thread.needs_exit_stop = true;
         } else if nr == libc::SYS_rt_sigtimedwait as u64 {
             let [signals] = thread.tracee.read_words(args[0]).unwrap_or_default();
-            thread.needs_exit_stop |= signals & !thread.tracee.mask()? != 0;
+            thread.needs_exit_stop |= signals & (!thread.tracee.mask()? | thread.tracee.hidden_signals()) != 0;
             thread.asks_usage = details::may_be_wrong(signals) && args[1] != 0;
             self.record.facts.borrow_mut().awaited_signals |= signals;
         } else if nr == libc::SYS_rt_sigaction as u64 && args[0] as i32 == libc::SIGCHLD {
@@ -251,10 +250,8 @@ impl Process {
         if is_native && nr == libc::SYS_ptrace as u64 && Box::pin(self.answer_ptrace(tid, registers)).await? {
             return Ok(());
         } else if is_native {
-            self.stay_for_semaphore(tid, nr, &args).await?;
             self.before_wait(nr);
             self.before_fork(tid, nr)?;
-            self.before_close(tid, nr, &args).await;
             self.note_aim(nr, &args);
             self.note_for_filters(tid, nr, &args)?;
             self.show_cpus(tid, registers).await?;
@@ -267,60 +264,20 @@ impl Process {
         self.note_for_baseline(tid, nr, &args);
         self.handle_exposure(nr, &args);
         self.before_reach(tid, nr, &args).await;
-        if is_native && self.may_be_given_up(tid, nr, &args) {
-            return self.shield_call(tid, registers);
+        if is_native && self.needs_shield(tid, nr, &args).await? {
+            return self.shield_call(tid, nr, &args);
+        } else if is_native && !self.is_followed_for_masks(tid) {
+            self.show_own_mask(tid, nr, &args)?;
         }
         self.proceed(tid, 0)
     }
 
-    /// Whether the call cannot be made twice, and may reach a server that would give it up at a wake-up.
-    fn may_be_given_up(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> bool {
-        match filter::stored_argument(nr) {
-            Some((arg, if_written)) => {
-                self.fuse.is_mounted(tid.0) && fuse::info_of(tid.0, args[arg] as i32, if_written).is_some()
-            }
-            None if filter::is_exec(nr) => {
-                self.fuse.is_mounted(tid.0) && fuse::may_close_on_exec(&self.threads[&tid].tracee)
-            }
-            // Only a walk of its path would tell whether such a call reaches a server, and that could wait for one.
-            None => {
-                (filter::changes_names(nr, args) || nr == libc::SYS_close_range as u64) && self.fuse.is_mounted(tid.0)
-            }
-        }
-    }
-
-    /// Keeps the process at home until the end of a wait that no move may interrupt.
-    async fn stay_for_semaphore(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
+    /// Has a thread that is entering a call take its signals and traps first, and then enter the call again.
+    fn step_back(&mut self, tid: Pid, nr: u64) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
-        if thread.slot.is_some() || ![libc::SYS_semop, libc::SYS_semtimedop].contains(&(nr as i64)) {
-            return Ok(());
-        }
-        thread.tracee.fault_in(args[1], size_of::<libc::sembuf>() as u64).await;
-        if roam_abi::queues::may_await_semaphore(nr, args, |address, len| thread.tracee.peek(address, len).ok()) {
-            (thread.has_native_call, thread.needs_exit_stop) = (true, true);
-            self.stop_precopy();
-        }
-        Ok(())
-    }
-
-    /// Lets a thread make the call that it is entering with nothing to wake it but what natively would. Whatever wants the
-    /// thread stopped either comes first, or waits for the call's exit.
-    fn shield_call(&mut self, tid: Pid, registers: Registers) -> anyhow::Result<()> {
-        let has_rivals = self.threads.get(&tid).is_some_and(|thread| self.threads.has_rivals(thread));
-        let (must_trap, thread) = (self.must_trap(tid), self.thread(tid)?);
-        if thread.resumed.is_none() && (must_trap || thread.tracee.may_be_interrupted()) {
-            thread.tracee.set_registers(registers.before_call(registers.orig_rax))?;
-            return self.proceed(tid, 0);
-        }
-        thread.tracing.block(&thread.tracee, ignored_signals(&Fields::of(tid.0, "status")?))?;
-        // A thread that blocks a pending signal wakes the others for it, even while they are stopped.
-        let is_exposed = has_rivals && thread.resumed.is_none();
-        if is_exposed && thread.tracing.reenter(&thread.tracee, registers)? {
-            return self.resume(tid, 0);
-        }
-        thread.tracee.set_shielded(true);
-        thread.needs_exit_stop = true;
-        self.resume(tid, 0)
+        thread.resumed.take().map_or(Ok(()), |resumed| resumed.leave(&thread.tracee))?;
+        thread.tracee.set_registers(thread.tracee.registers()?.before_call(nr))?;
+        self.proceed(tid, 0)
     }
 
     /// Whether the thread must not make this call, because it would overtake a fatal signal. The process is then dealt that.
@@ -349,11 +306,6 @@ impl Process {
         self.repeat_refused_fork(tid).await?;
         self.finish_foreign_return(tid)?;
         self.fill_cpu_list(tid).await?;
-        self.ignored.note_exit(&mut self.threads, tid)?;
-        if self.thread(tid)?.terminal_read.is_some() {
-            let result = self.thread(tid)?.tracee.registers()?.result();
-            self.ignored.review_terminal_read(&mut self.threads, tid, result, &self.job.tracer)?;
-        }
         let thread = self.thread(tid)?;
         (thread.has_native_call, thread.needs_exit_stop) = (false, false);
         if self.ask_for_rest_of_write(tid)? {
@@ -373,9 +325,7 @@ impl Process {
             if resumed.has_restarted_timeout(&thread.tracee)? {
                 thread.entry.began_ns = None;
             }
-            if resumed.leave(&thread.tracee)? {
-                thread.slot.iter_mut().for_each(|slot| slot.review(Review::Closed));
-            }
+            resumed.leave(&thread.tracee)?;
         }
         let tracee = thread.tracee.clone();
         if std::mem::take(&mut thread.asks_usage) {
@@ -383,9 +333,8 @@ impl Process {
         }
         self.note_followed_wait(tid)?;
         self.correct_status(tid)?;
-        self.ignored.drop_awaited(&self.threads, tid)?;
+        self.drop_awaited(tid)?;
         if self.deputy.is_none() {
-            self.note_opened(tid)?;
             self.amend_native_call(tid).await?;
         }
         let thread = self.thread(tid)?;
@@ -396,8 +345,12 @@ impl Process {
             thread.kill = Some(kill);
             return Ok(thread.park()?);
         }
-        let must_park = self.must_trap(tid) || was_native && self.record.is_held_here();
         let registers = tracee.registers()?;
+        if self.after_action(tid, registers.orig_rax).await? {
+            return Ok(());
+        }
+        self.leave_mask(tid, wider_mask, registers.result()).await?;
+        let must_park = self.must_trap(tid) || was_native && self.record.is_held_here();
         if registers.call().is_some_and(filter::is_truncation) {
             self.job.files.watches.note_lengths();
         }
@@ -405,12 +358,12 @@ impl Process {
         thread.entry.began_ns.get_or_insert_with(monotonic_ns);
         let interrupted = thread.interruption(&registers, thread.entry).filter(|_| !thread.is_idling(&registers));
         thread.entry.timed_bytes = interrupted.map_or(0, |_| done_before);
-        thread.tracing.wider_mask = interrupted.and(wider_mask);
+        thread.leaving.wider_mask = interrupted.and(wider_mask);
         match interrupted {
             None if thread.slot.is_none() => (thread.entry.began_ns, thread.kept_file) = (None, None),
             Some(interrupted) if !must_park => {
                 if interrupted.explains(&registers) {
-                    thread.tracing.rewind(&tracee, registers, interrupted)?;
+                    thread.leaving.rewind(&tracee, registers, interrupted)?;
                 }
                 // A trap would come before the signal that cut the call short, and the signal would never be taken.
                 return self.resume(tid, 0);
@@ -426,8 +379,9 @@ impl Process {
     /// Whether something waits for this thread to be parked.
     fn must_trap(&self, tid: Pid) -> bool {
         let is_recipient = self.passing.iter().any(|passing| passing.to == tid);
-        let is_lent = self.threads.get(&tid).is_some_and(|thread| thread.lent_to.is_some());
-        self.halting || self.lacks_filter(tid) || is_lent || is_recipient || self.catch_up.keeps_parked(tid)
+        let is_wanted = |thread: &Thread| thread.lent_to.is_some() || !thread.tracee.is_mask_settled();
+        let is_wanted = self.threads.get(&tid).is_some_and(is_wanted);
+        self.halting || self.lacks_filter(tid) || is_wanted || is_recipient || self.catch_up.keeps_parked(tid)
     }
 
     /// Lets a thread go on from a stop at which it cannot be parked.
@@ -447,20 +401,19 @@ impl Process {
             self.catch_up.follows(tid) || self.wakes.follows(tid) || self.record.children.borrow().awaits_doomed();
         let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();
         let is_followed = is_followed | (signal == 0 && !self.thread(tid)?.is_held() && self.lend_niceness(tid));
-        let (is_always_traced, flood, thread) = (self.is_always_traced(tid), self.ignored.flood(), self.thread(tid)?);
-        thread.tracing.end_reentry(&thread.tracee)?;
-        let signal = thread.tracing.block_flood(&thread.tracee, flood, signal)?;
+        let (is_followed_for_masks, thread) = (self.is_followed_for_masks(tid), self.thread(tid)?);
         let needs_finishing = thread.asks_usage
             || thread.needs_exit_stop
             || thread.foreign_frame.is_some()
-            || thread.substitution.is_some();
-        let is_traced = (is_always_traced || thread.tracing.traces_calls()) && !thread.is_held();
+            || thread.substitution.is_some()
+            || thread.tracee.is_mask_lifted();
+        // No filter shows the wait that follows the attaching of a leak check.
+        let is_traced =
+            (is_followed_for_masks || thread.leaving.is_rewound() || thread.attached.is_some()) && !thread.is_held();
         if thread.resumed.is_some() || thread.kill.is_some() || needs_finishing || is_followed || is_traced {
             return Ok(thread.tracee.resume_to_call(signal)?);
         }
-        thread.tracee.resume(signal)?;
-        self.ignored.note_untraced(&self.threads, tid);
-        Ok(())
+        Ok(thread.tracee.resume(signal)?)
     }
 }
 

@@ -13,7 +13,6 @@ use roam_protocol::link::{News, Order};
 use roam_protocol::{Pid, lease};
 use tokio::time::Instant;
 
-use crate::calls::slot::Review;
 use crate::process::Process;
 use crate::process::serving::signals::MOST_AT_ONCE;
 use crate::process::thread::{State, Thread};
@@ -73,10 +72,8 @@ impl Process {
         self.await_halt(true, HALT_SPELLS).await?;
         self.publish_states();
         let mut turns = BTreeMap::new();
-        while let Some((tid, ignored)) = self.next_signalled(&turns) {
+        while let Some(tid) = self.next_signalled(&turns) {
             let thread = self.thread(tid)?;
-            // A flood of these could come first for ever.
-            thread.tracing.block(&thread.tracee, ignored)?;
             // No other thread can take the signal, so this one stops for it before its next instruction.
             thread.state = State::Running;
             thread.tracee.resume(0)?;
@@ -87,13 +84,12 @@ impl Process {
         Ok(())
     }
 
-    /// A thread that has turns left and is due a signal that it does not ignore, and the signals that it does ignore.
-    fn next_signalled(&self, turns: &BTreeMap<Pid, usize>) -> Option<(Pid, u64)> {
+    /// A thread that has turns left and is due a signal that it does not ignore.
+    fn next_signalled(&self, turns: &BTreeMap<Pid, usize>) -> Option<Pid> {
         let has_turn = |tid: &Pid| turns.get(tid).is_none_or(|taken| *taken < MOST_AT_ONCE);
         self.threads.iter().filter(|(tid, _)| has_turn(tid)).find_map(|(tid, thread)| {
             let (due, status) = thread.due_signals()?;
-            let ignored = ignored_signals(&status);
-            (due & !ignored != 0).then_some((*tid, ignored))
+            (due & !ignored_signals(&status) != 0).then_some(*tid)
         })
     }
 
@@ -116,9 +112,10 @@ impl Process {
     pub async fn release(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.tell_job_control(tid)?;
         self.thread(tid)?.kill = None;
+        self.settle_mask(tid).await?;
         self.finish_passing(|passing| passing.to == tid)?;
-        let thread = self.thread(tid)?;
-        if thread.lent_to.is_some() || thread.is_attaching || self.halting || self.catch_up.keeps_parked(tid) {
+        let (is_kept, thread) = (self.catch_up.keeps_parked(tid) || self.masks.keeps_parked(tid), self.thread(tid)?);
+        if thread.lent_to.is_some() || thread.is_attaching || self.halting || is_kept {
             return Ok(());
         }
         self.review_room(tid)?;
@@ -127,6 +124,8 @@ impl Process {
         }
         if !self.thread(tid)?.tracee.is_job_stopped() && self.lacks_filter(tid) {
             Box::pin(self.add_filters(tid)).await?;
+            self.review_actions(tid)?;
+            self.settle_mask(tid).await?;
         }
         let (is_held, thread) = (self.record.is_held_here(), self.thread(tid)?);
         if thread.tracee.is_job_stopped() {
@@ -144,7 +143,6 @@ impl Process {
             let Some(result) = interrupted.expire(&thread.tracee, &registers) else { return self.reenter(tid).await };
             thread.tracee.set_registers(registers.after_call(result))?;
             (thread.interrupted, thread.entry.began_ns, thread.has_native_call) = (None, None, false);
-            thread.slot.iter_mut().for_each(|slot| slot.review(Review::Closed));
         }
         if is_held && thread.slot.is_none() {
             let (site, is_alone) = (deputy::call_site(&thread.tracee), self.threads.len() == 1);
@@ -249,7 +247,7 @@ impl Process {
     /// Puts a thread back inside the call that it was taken out of. Signals wait until it is in: one whose handler ran
     /// just before would leave a `pause` asleep for ever.
     async fn reenter(&mut self, tid: Pid) -> anyhow::Result<()> {
-        let (flood, thread) = (self.ignored.flood(), self.thread(tid)?);
+        let thread = self.thread(tid)?;
         let (tracee, mut signal) = (thread.tracee.clone(), 0);
         let registers = tracee.registers()?;
         Entry::fault_in(&tracee, registers.rax, &registers).await;
@@ -270,7 +268,7 @@ impl Process {
         }
         tracee.set_mask(mask)?;
         let interrupted = thread.interrupted.take().unwrap_or_default();
-        thread.enter_rest_of_call(interrupted, flood)?;
+        thread.enter_rest_of_call(interrupted)?;
         self.resume(tid, 0)
     }
 }

@@ -47,15 +47,14 @@ impl Process {
             _ => return Ok(signal),
         }
         let (group, info) = (self.thread(tid)?.group, self.thread(tid)?.tracee.signal_info()?);
-        if tells_of_end(&info) && self.ignored.was_end_ignored(Pid(info.sender())) {
-            return Ok(0);
-        }
         let is_rival = |to: &Pid| *to != tid && self.threads.get(to).is_some_and(|thread| thread.group == group);
-        let Some(to) = self.recipient(group, &info).filter(|to| is_rival(to) && can_take(*to, signal)) else {
+        let Some(to) =
+            self.recipient(group, &info).filter(|to| is_rival(to) && can_take(&self.threads[to].tracee, signal))
+        else {
             return Ok(signal);
         };
         let (info, recipient) = (marked(info), &self.threads[&to]);
-        if recipient.is_parked() {
+        if recipient.is_parked() || recipient.tracee.is_shielded() {
             return Ok(if recipient.tracee.queue_signal(group.0, &info, true).is_ok() { 0 } else { signal });
         }
         // One that has just died misses the deadline.
@@ -67,7 +66,7 @@ impl Process {
     /// Queues the signals that are due: for their recipients, or else for whichever thread can take them.
     pub fn finish_passing(&mut self, is_due: impl Fn(&Passing) -> bool) -> io::Result<()> {
         for Passing { to, info, .. } in self.passing.extract_if(.., |passing| is_due(passing)).collect::<Vec<_>>() {
-            let recipient = self.threads.get(&to).filter(|_| can_take(to, info.signal()));
+            let recipient = self.threads.get(&to).filter(|thread| can_take(&thread.tracee, info.signal()));
             if recipient.is_none_or(|thread| thread.tracee.queue_signal(self.pid.0, &info, true).is_err()) {
                 self.any_thread()?.queue_signal(self.pid.0, &info, false)?;
             }
@@ -89,7 +88,7 @@ impl Process {
     }
 
     /// `None` if the signal may have been sent to one thread, or is for whichever was running, or has been passed once already.
-    fn recipient(&self, group: Pid, info: &SignalInfo) -> Option<Pid> {
+    pub fn recipient(&self, group: Pid, info: &SignalInfo) -> Option<Pid> {
         let (signal, is_own) = (info.signal(), info.sender() == group.0);
         let is_aimed = self.record.facts.borrow().aimed_signals & signal_bit(signal) != 0;
         let is_for_process = match info.code() {
@@ -97,7 +96,7 @@ impl Process {
             // To queue it again would undo a later stop. It wakes all threads, so natively too any may take it.
             _ if signal == SIGCONT => false,
             _ if tells_of_end(info) => {
-                return self.ignored.forker_of(Pid(info.sender()));
+                return self.child_ends.forker_of(Pid(info.sender()));
             }
             libc::SI_USER | libc::SI_QUEUE if is_aimed => false,
             // A write raises these two as if its own process had sent them. Details that found no room name no sender.
@@ -141,9 +140,9 @@ fn tells_of_end(info: &SignalInfo) -> bool {
 }
 
 /// One that waits for a disk would keep the handler waiting too.
-pub fn can_take(tid: Pid, signal: i32) -> bool {
-    Fields::of(tid.0, "status").is_ok_and(|status| {
-        status.number("SigBlk", 16) & signal_bit(signal) == 0
+pub fn can_take(thread: &Tracee, signal: i32) -> bool {
+    Fields::of(thread.tid(), "status").is_ok_and(|status| {
+        status.number("SigBlk", 16) & !thread.added_signals() & signal_bit(signal) == 0
             && !matches!(status.all("State").next(), Some("D" | "Z" | "X"))
     })
 }

@@ -309,6 +309,7 @@ impl Process {
             children_away: if has_children { self.children_away(subject) } else { Usage::default() },
             spare_threads: u64::from(!is_vfork_child && has_spare),
             state: if file.tid == reader { State::Running } else { self.state_of(subject, file.tid, sample.as_ref()) },
+            hidden_signals: self.job.tracer.added_signals(file.tid.0),
         };
         let text = if matches!(view, View::Status) { containers::status_as_seen_by(reader, home)? } else { home };
         let text = view.compose(text, sample.as_ref(), &amendment, &ZONE);

@@ -1,3 +1,8 @@
+// As resized-window, for a socket that another process gives its timeout.
+//
+// $ roam run
+// $ roam run --on n1
+//
 // Each round has a new child, one thread of which reads a socket while another ticks. The parent sets the socket's timeout once the
 // child has both threads, and then sends one SIGWINCH.
 #include <pthread.h>

@@ -1,3 +1,9 @@
+// A copy from one part of a file to its end does not come up short for an ignored signal or a move.
+//
+// $ roam run
+// $ roam run --on n1
+// $ roam run --shuffle 20
+//
 // Appends a file to itself in one call, while ignored signals come.
 #include "rain.h"
 #include <stdio.h>

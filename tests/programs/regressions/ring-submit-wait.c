@@ -1,3 +1,8 @@
+// An io_uring_enter that submits a request and waits for it does not return early for an ignored signal.
+//
+// $ roam run
+// $ roam run --on n1
+//
 // Has a ring poll a timer, and waits for that in the same call, while ignored signals come.
 #include "rain.h"
 #include "ring.h"

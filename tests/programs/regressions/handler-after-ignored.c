@@ -1,3 +1,9 @@
+// A signal that was ignored when it was sent does not reach a handler that another thread sets just afterwards.
+//
+// $ roam run
+// $ roam run --on n1
+// $ roam run --shuffle 20
+//
 // One thread sends the sleeping first one a SIGWINCH, which is ignored, and then sets a handler for it.
 #include <pthread.h>
 #include <signal.h>

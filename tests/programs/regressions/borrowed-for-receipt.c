@@ -1,3 +1,8 @@
+// As borrowed-stack, for a recvmmsg with a timeout.
+//
+// $ roam run
+// $ roam run --on n1
+//
 // Waits for a message with the stack pointer at the end of a buffer. Another thread wakes it with an ignored signal, and then checks the buffer.
 #include <pthread.h>
 #include <signal.h>

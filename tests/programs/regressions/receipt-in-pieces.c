@@ -1,3 +1,9 @@
+// A recvmsg with MSG_WAITALL ends where it natively would, if bytes that come with a descriptor span two buffers. Neither an ignored
+// signal nor a move cuts it.
+//
+// $ roam run
+// $ roam run --on n1
+// $ roam run --shuffle 20
 #include <signal.h>
 #include <stdio.h>
 #include <sys/socket.h>

@@ -1,3 +1,10 @@
+// A blocked `accept` keeps its socket, even if another thread closes the descriptor. Neither an ignored signal nor a move may have it
+// look the number up again.
+//
+// $ roam run
+// $ roam run --on n1
+// $ roam run --shuffle 20
+//
 // One thread waits for a connection. Another closes the descriptor, wakes it in vain, and connects.
 #include <pthread.h>
 #include <signal.h>

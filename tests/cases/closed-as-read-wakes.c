@@ -1,5 +1,0 @@
-#include "closed-as-wakes.h"
-
-int main(void) {
-    return judge(SYS_read);
-}
