@@ -28,7 +28,7 @@ A node still has one address. Temporary IPv6 addresses are followed when they ex
 | a `sleep` lock that delays | logind waits 5 s by default, and a large guest takes longer |
 
 So `idle` is held always, `sleep` while no local session is in use, and a unit before `sleep.target` sends the guests away. NetworkManager takes the network down before
-that unit starts, so one of its hooks does the same first. The locks are held by `systemd-inhibit`, which spares the daemon a client of D-Bus. The cost is a `loginctl` every 2 s
+that unit starts, so one of its hooks does the same first. With that hook not running, an emulated machine lost its guest: its network was down 0.1 s before the unit began. The locks are held by `systemd-inhibit`, which spares the daemon a client of D-Bus. The cost is a `loginctl` every 2 s
 on a machine that has work and sessions. No real GNOME or KDE was tried.
 
 ## Whole cores
