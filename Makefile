@@ -12,14 +12,14 @@ TEST_THREADS ?= $(shell echo $$(($$(nproc) / 2 + 1)))
 ONLY ?=
 # Passed to the benchmark: `make bench BENCH="sweep --nodes 8 --runs 1"`. See `make bench BENCH=--help`.
 BENCH ?=
-# For `make check-promises`, `check-large` and `check-recovery`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
+# For `make check-promises`, `check-large`, `check-recovery` and `check-outside`: a storm for each seed, and how many runs go side by side. Each wants about six cores.
 SEEDS ?= 1 2 3 4
 JOBS ?= 1
 # For `make fuzz`: how long each target runs, JOBS at a time. ONLY names some of them. Also for `make check-random`.
 SECONDS ?= 600
 
 .NOTPARALLEL:
-.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
+.PHONY: build deb rpm check-package faulty test test-quick test-faults check-promises check-large check-recovery check-outside check-planted-bugs check-saturation check-stress check-random fuzz bench plots demo lint packages tools
 
 build:
 	@scripts/install-missing build
@@ -63,6 +63,12 @@ check-large: packages build
 # Storms with `--recover`. They want six cores, and take 4 minutes for each seed.
 check-recovery: packages build
 	scripts/check-recovery $(SEEDS)
+
+# The check that shares no code with roam. It wants six cores, and takes 3 minutes for each seed and 4 more. A whole round is eight seeds in a row.
+check-outside: build
+	@scripts/install-missing lab test outside
+	@failed=0; for seed in $(SEEDS); do for flag in '' --recover; do tests/outside/run --seed $$seed $$flag || failed=1; done; done; \
+		tests/outside/commands && exit $$failed
 
 check-planted-bugs: packages tools build faulty
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) --test planted_bugs
