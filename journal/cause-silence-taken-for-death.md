@@ -41,3 +41,8 @@ The work since the image is still done again, although the old bodies are there,
 
 ## Tests
 `tests/cases/home-outage-kills-recoverable`, `three-outages-kill` and `replays-stuck-at-home`. The first two also check the other side: a process ends if its holders come back empty, and at the third real loss.
+
+## What others see meanwhile
+While a host was silent or a replay went on, `stat` and `status` under `/proc` showed the job's other processes the deputy's memory: 0 MB for a process of 100.
+The replay's own sizes would be those of the past, and making the reader wait would hold up a parent that only watches. So they now show the sizes in the lost body's last report
+(`tests/cases/replay-shows-memory`). The report has only the total and the resident size, so the lines that divide those up are estimates.

@@ -378,6 +378,7 @@ pub struct Report {
     /// As the process would be told it, time from before its arrival included.
     pub usage: Usage,
     pub resident_bytes: u64,
+    pub mapped_bytes: u64,
     /// Its threads that are running, or waiting for a core.
     pub runnable: u32,
     /// Its page faults since its birth.

@@ -201,7 +201,9 @@ impl Process {
         if !Bug::FrequentLosses.is_planted() {
             self.recovery.strikes.add(body.host.silence.get());
         }
-        self.record.facts.borrow_mut().recovering = Some(reason.clone());
+        if self.record.facts.borrow_mut().recovering.replace(reason.clone()).is_none() {
+            self.record.facts.borrow_mut().report_at_loss = body.report.get();
+        }
         if let Err(why) = start.log.read().and(self.recovery.strikes.check()) {
             return self.fail_recovery(&why);
         }

@@ -16,7 +16,7 @@ use std::sync::mpsc;
 use roam_os::clock::{self, Cpu};
 use roam_os::procfs::{self, Stat};
 use roam_os::tracee::Wakeup;
-use roam_protocol::link::News;
+use roam_protocol::link::{News, Report};
 use roam_protocol::listing::MoveRow;
 use roam_protocol::migrate::{Copies, Place};
 use roam_protocol::timeline::Doing;
@@ -112,6 +112,8 @@ pub struct Facts {
     pub lost: Option<String>,
     /// Why it is being replayed.
     pub recovering: Option<String>,
+    /// The last of the body that was lost. Those of its replay are of the past.
+    pub report_at_loss: Report,
     /// A child was lost with its host, and this process's task has yet to hear of that.
     pub has_lost_child: bool,
     /// It has asked to adopt orphans.

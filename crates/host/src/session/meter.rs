@@ -117,6 +117,7 @@ impl Meter {
     }
 
     pub fn report(&mut self, per_call: CoreTimes) -> Report {
+        const VIRTUAL_SIZE: usize = 23;
         let (usage, stat) = (self.cpu(), self.leader.live_tid().and_then(Stat::of_process).ok());
         let runnable = stat.as_ref().map_or(0, |stat| procfs::threads_in(&['R'], self.leader.tid(), stat));
         self.reported_faults = stat.as_ref().map_or(self.reported_faults, Stat::minor_faults);
@@ -127,6 +128,7 @@ impl Meter {
         Report {
             at_ns: monotonic_ns(),
             usage,
+            mapped_bytes: stat.as_ref().map_or(0, |stat| stat.field(VIRTUAL_SIZE)),
             resident_bytes: stat.map_or(0, |stat| stat.resident_bytes()),
             runnable,
             faults: self.tally.before.minor_faults.saturating_add(self.reported_faults),

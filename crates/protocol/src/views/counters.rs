@@ -3,6 +3,7 @@
 use roam_abi::cpu::PAGE;
 
 use super::ProcSample;
+use crate::link::Report;
 use crate::usage::Usage;
 
 const TICK_NS: u64 = 10_000_000;
@@ -27,6 +28,8 @@ pub struct Amendment {
     pub state: State,
     /// Signals that the keeper has blocked in the thread, and the program has not.
     pub hidden_signals: u64,
+    /// For a process that is away, in case its host cannot show it.
+    pub last_report: Option<Report>,
 }
 
 /// What the thread would be doing natively. A deputy sleeps while its body runs, and a traced thread's stops all look alike.
@@ -92,6 +95,9 @@ impl Amendment {
         if let Some(sample) = sample {
             amend(VIRTUAL_SIZE, &|_| number(of_body(VIRTUAL_SIZE)).saturating_sub(sample.stub.bytes).to_string());
             amend(RESIDENT, &|_| number(of_body(RESIDENT)).to_string());
+        } else if let Some(report) = self.last_report {
+            amend(VIRTUAL_SIZE, &|_| report.mapped_bytes.max(report.resident_bytes).to_string());
+            amend(RESIDENT, &|_| (report.resident_bytes / PAGE).to_string());
         }
         [name, b" ", fields.join(" ").as_bytes(), b"\n"].concat()
     }
@@ -100,6 +106,9 @@ impl Amendment {
         let body = sample.map(|sample| String::from_utf8_lossy(&sample.text)).unwrap_or_default();
         let of_body = |key: &str| body.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(":\t"));
         let body_kib = |key: &str| {
+            if let (None, Some(report)) = (sample, &self.last_report) {
+                return reported_kib(&String::from_utf8_lossy(home), key, report);
+            }
             let stub_bytes = match key {
                 "VmSize" | "VmPeak" => sample?.stub.bytes,
                 "VmData" => sample?.stub.data_bytes,
@@ -165,6 +174,20 @@ impl Amendment {
             State::InCall if !home.starts_with('t') => None,
             State::Asleep | State::InCall => Some("S (sleeping)"),
         }
+    }
+}
+
+/// A report has only two sizes. What they have beyond the deputy's counts as the process's own data.
+fn reported_kib(home: &str, key: &str, report: &Report) -> Option<u64> {
+    let at_home = |key: &str| home.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':')).map_or(0, number);
+    let [resident, mapped] =
+        [report.resident_bytes, report.mapped_bytes.max(report.resident_bytes)].map(|it| it / 1024);
+    match key {
+        "VmSize" | "VmPeak" => Some(mapped),
+        "VmRSS" | "VmHWM" => Some(resident),
+        "VmData" => Some((mapped + at_home(key)).saturating_sub(at_home("VmSize"))),
+        "RssAnon" => Some((resident + at_home(key)).saturating_sub(at_home("VmRSS"))),
+        _ => None,
     }
 }
 

@@ -308,6 +308,9 @@ impl Process {
             thread,
             children_away: if has_children { self.children_away(subject) } else { Usage::default() },
             spare_threads: u64::from(!is_vfork_child && has_spare),
+            last_report: subject.live().map(|body| {
+                if subject.is_recovering() { subject.facts.borrow().report_at_loss } else { body.report.get() }
+            }),
             state: if file.tid == reader { State::Running } else { self.state_of(subject, file.tid, sample.as_ref()) },
             hidden_signals: self.job.tracer.added_signals(file.tid.0),
         };
