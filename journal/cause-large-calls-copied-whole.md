@@ -23,5 +23,13 @@ once more to put the preface in front. It went over a reply's twice: out of the 
 ## Tests
 `silent-runner`. A variant that starved the runner as a read of 250 MB had nearly arrived passed at 6ea925e too, so it was not kept, and no test shows that a reply needs its pieces.
 
+## Cost
+Seconds for one call of 200 MB on `/dev/zero` from a host, in three alternating runs in a lab on a busy machine. Only the direction means much.
+
+| | 6ea925e | now |
+|---|---|---|
+| `write` | 1.30, 1.24, 1.06 | 0.69, 0.76, 0.79 |
+| `readv` | 1.35, 1.31, 1.22 | 0.89, 0.82, 0.96 |
+
 ## What is left
 Under `--recover` a call's digest is still taken in one go, as is a large buffer that the kernel both reads and writes. Neither was tried under starvation.
