@@ -1,5 +1,7 @@
 # Parents that take much memory on their way to a lost child overfill their home
 
+Mended: see [cause-unbraked-growth.md](cause-unbraked-growth.md). What follows is from before that.
+
 **Open, but much rarer.**
 
 ## How it shows

@@ -1,5 +1,7 @@
 # A handler that left by `siglongjmp` let a held process fill its home
 
+Its fix was replaced: see [cause-unbraked-growth.md](cause-unbraked-growth.md). What follows is from before that.
+
 ## How it showed
 As [requests-fill-home](bug-requests-fill-home.md), with a handler that jumps back into the loop that grows. After a hundred signals the kernel killed a process.
 

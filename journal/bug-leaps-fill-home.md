@@ -1,5 +1,7 @@
 # A handler that leaves by a jump without a call lets a held process fill its home
 
+Mended: see [cause-unbraked-growth.md](cause-unbraked-growth.md). What follows is from before that.
+
 **Open.** It is what [jumps-fill-home](bug-jumps-fill-home.md) has left.
 
 ## How it shows

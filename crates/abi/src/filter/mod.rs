@@ -152,6 +152,8 @@ pub fn home(halt: u64) -> Vec<Instruction> {
             _ if nr == __NR_mmap => {
                 let is_plain = is!(3 & (MAP_TYPE | MAP_ANONYMOUS) => MAP_PRIVATE | MAP_ANONYMOUS);
                 let if_large = Decision::at_least(1, LARGE_ALLOCATION_BYTES, TRACE, by_row.clone());
+                // The brake on growth sees only the page faults of a process's own instructions.
+                let if_large = Decision::when(has!(3: MAP_POPULATE), TRACE, if_large);
                 let is_of_shared_file = is!(3 & (MAP_SHARED | MAP_ANONYMOUS) => MAP_SHARED);
                 let if_writable =
                     Decision::when(is_plain, if_large, Decision::when(is_of_shared_file, TRACE, by_row.clone()));

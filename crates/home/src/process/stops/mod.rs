@@ -370,10 +370,7 @@ impl Process {
             }
             _ => {}
         }
-        match self.follow_jump(tid).await? {
-            Some(status) => Box::pin(self.on_status(tid, status)).await,
-            None => self.proceed(tid, 0),
-        }
+        self.proceed(tid, 0)
     }
 
     /// Whether something waits for this thread to be parked.

@@ -146,8 +146,10 @@ impl Process {
         }
         if is_held && thread.slot.is_none() {
             let (site, is_alone) = (deputy::call_site(&thread.tracee), self.threads.len() == 1);
-            let Some(site) = site.ok().filter(|_| self.filters.allow_keepers_calls()) else {
-                // It has no vDSO to call `pause` from, or a filter that might kill it for that. So it stays in its stop.
+            let Some(site) = site.ok().filter(|_| self.filters.allow_keepers_calls() && self.signals_that_wait() == 0)
+            else {
+                // It has no vDSO to call `pause` from, a filter that might kill it for that, or signals that have to wait.
+                // So it stays in its stop.
                 self.thread(tid)?.state = State::Parked;
                 self.next_look_while_held.get_or_insert(Instant::now() + HELD_POLL);
                 return Ok(());
@@ -180,12 +182,13 @@ impl Process {
             return Ok(());
         }
         self.next_look_while_held = Some(Instant::now() + HELD_POLL);
+        let waiting = self.signals_that_wait();
         let is_free = |(tid, thread): &(&Pid, &mut Thread)| {
             !self.halting && thread.is_parked() && thread.kill.is_none() && !self.catch_up.keeps_parked(**tid)
         };
+        let is_due = |thread: &Thread| thread.due_signals().is_some_and(|(due, _)| due & !waiting != 0);
         // No other thread can take the signal, so this one stops for it before its next instruction.
-        if let Some((_, thread)) = self.threads.iter_mut().filter(is_free).find(|(_, thread)| thread.is_due_a_signal())
-        {
+        if let Some((_, thread)) = self.threads.iter_mut().filter(is_free).find(|(_, thread)| is_due(thread)) {
             thread.state = State::Running;
             thread.tracee.resume(0)?;
         }

@@ -4,7 +4,9 @@
 //! memory. So for a signal that has just woken the process, only the handler runs. Placement is not told of that, and goes
 //! on counting how long the process has waited (journal/bug-packed-home-kills.md).
 //!
-//! That sample may also come before the main loop has seen a flag that the handler has set. So after a request to end, the
+//! A handler that grows would still fill it, bit by bit. So once one has, its signal waits until home has room.
+//!
+//! A sample may also come before the main loop has seen a flag that the handler has set. So after a request to end, the
 //! process runs until it has taken some memory, however slow the machine is (journal/bug-slow-ctrl-c.md).
 
 use std::collections::BTreeMap;
@@ -12,8 +14,7 @@ use std::io;
 use std::time::Duration;
 
 use roam_abi::cpu::{PAGE, signal_bit};
-use roam_os::procfs::{self, Fields, Stat};
-use roam_os::tracee::{Status, Tracee};
+use roam_os::procfs::{self, Stat};
 use roam_protocol::Pid;
 use tokio::time::Instant;
 
@@ -32,8 +33,6 @@ const LONGEST_HANDLER: Duration = Duration::from_millis(200);
 /// Time for the thread that took a request to save its work, before others can use up the memory. It may be waiting for them.
 const HEAD_START: Duration = Duration::from_millis(500);
 const LONGEST_REQUEST: Duration = Duration::from_secs(3);
-/// `siglongjmp` takes some forty instructions after it has restored the mask.
-const MOST_STEPS: u32 = 100;
 const POLL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
@@ -41,10 +40,8 @@ pub struct Wakes {
     /// When each signal last came, and how often in a row.
     last: BTreeMap<i32, (Instant, u32)>,
     brief: Option<Brief>,
-    /// The stack pointer that the latest handler has interrupted.
-    interrupted_stack: u64,
-    /// A handler that ran alone was not seen to return, and the process grew. So it may be one that leaves by a jump.
-    has_overrun: bool,
+    /// Signals whose handler ran alone, and grew instead of returning. It may leave by a jump, whose end no call marks.
+    growing: u64,
 }
 
 /// A time in which a process runs although placement holds it.
@@ -58,7 +55,10 @@ struct Brief {
 #[derive(Clone, Copy, PartialEq)]
 enum Runners {
     /// Only this thread, until its handler returns.
-    Handler(Pid),
+    Handler {
+        tid: Pid,
+        signal: i32,
+    },
     /// Only the thread that took a request to end, and then all.
     Recipient,
     All,
@@ -85,7 +85,9 @@ impl Size {
 
 impl Wakes {
     pub fn follows(&self, tid: Pid) -> bool {
-        self.brief.as_ref().is_some_and(|brief| brief.runners == Runners::Handler(tid))
+        self.brief
+            .as_ref()
+            .is_some_and(|brief| matches!(brief.runners, Runners::Handler { tid: its, .. } if its == tid))
     }
 
     pub fn is_for_one_thread(&self) -> bool {
@@ -121,8 +123,7 @@ impl Process {
         } else if self.is_briefly_awake() {
             // The handler runs in the time that an earlier signal has got.
         } else if times > 1 && self.record.is_held_here() && self.placing.is_held_on_full_home() {
-            self.wakes.interrupted_stack = self.thread(tid)?.tracee.registers()?.rsp;
-            self.wake_briefly(Runners::Handler(tid));
+            self.wake_briefly(Runners::Handler { tid, signal });
         } else {
             self.wakes.brief = None;
             self.end_hold();
@@ -132,7 +133,7 @@ impl Process {
 
     fn wake_briefly(&mut self, runners: Runners) {
         let longest = match runners {
-            Runners::Handler(_) => LONGEST_HANDLER,
+            Runners::Handler { .. } => LONGEST_HANDLER,
             Runners::Recipient => HEAD_START,
             Runners::All => LONGEST_REQUEST,
         };
@@ -153,43 +154,26 @@ impl Process {
         Ok(())
     }
 
-    /// For a thread that is leaving a call. `siglongjmp` restores the mask just before it jumps. To hold the thread at that call
-    /// would pile up handlers' frames, so it is stepped to the end of the jump. Returns a stop that came in between.
-    pub(super) async fn follow_jump(&mut self, tid: Pid) -> io::Result<Option<Status>> {
-        if !self.wakes.has_overrun || !self.wakes.follows(tid) || self.deputy.is_some() {
-            return Ok(None);
-        }
-        let (tracee, stack) = (self.thread(tid)?.tracee.clone(), self.wakes.interrupted_stack);
-        let (registers, trap) = (tracee.registers()?, signal_bit(libc::SIGTRAP));
-        if registers.orig_rax != libc::SYS_rt_sigprocmask as u64 || registers.rsp >= stack {
-            return Ok(None);
-        }
-        // A step ends in a SIGTRAP, and the kernel resets that signal's action if it is blocked or ignored. So it does for faults.
-        let mask = tracee.mask()?;
-        if (mask | Fields::of(tid.0, "status")?.number("SigIgn", 16)) & trap != 0 {
-            return Ok(None);
-        }
-        let faults: u64 = [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL].into_iter().map(signal_bit).sum();
-        tracee.set_mask(mask | !(faults | trap))?;
-        let other_stop = step_until_above(&tracee, stack).await?;
-        tracee.set_mask(mask)?;
-        if tracee.registers()?.rsp >= stack {
-            self.wakes.brief = None;
-            self.placing.follow_grant();
-        }
-        Ok(other_stop)
+    /// The signals that stay pending for now. Its threads are then held in their ptrace stops, from which no signal wakes them.
+    pub(super) fn signals_that_wait(&self) -> u64 {
+        if self.wakes.growing != 0 && self.placing.is_held_on_full_home() { self.wakes.growing } else { 0 }
     }
 
     /// Holds again a process that has grown on a full home. Any other is left to placement's samples in the end.
     pub fn review_brief_wake(&mut self) {
         let now = Instant::now();
-        let Some(brief) = self.wakes.brief.as_mut().filter(|brief| now >= brief.next_look) else { return };
+        // At each of its stops too, since the brake's may come long before the next look.
+        let Some(brief) = &mut self.wakes.brief else { return };
         brief.next_look = now + POLL;
         // An allocation has it held at once.
         let is_growing =
             self.record.is_held_here() || Size::of(self.pid).is_some_and(|it| it.bytes_since(brief.size) > MOST_BYTES);
         let (runners, is_over) = (brief.runners, is_growing || now >= brief.until);
-        self.wakes.has_overrun |= is_growing && matches!(runners, Runners::Handler(_));
+        if let Runners::Handler { signal, .. } = runners
+            && is_growing
+        {
+            self.wakes.growing |= signal_bit(signal);
+        }
         if is_over && runners == Runners::Recipient && self.is_briefly_awake() {
             self.wake_briefly(Runners::All);
         } else if !self.placing.lacks_memory_at_home() || is_growing && self.placing.is_held_on_full_home() {
@@ -201,24 +185,6 @@ impl Process {
             self.end_hold();
         }
     }
-}
-
-/// Steps a thread until it has left all frames below `stack`, but not far. Returns a stop that has another cause.
-async fn step_until_above(thread: &Tracee, stack: u64) -> io::Result<Option<Status>> {
-    for _ in 0..MOST_STEPS {
-        let registers = thread.registers()?;
-        // The keeper would miss a call, and `pushf` would save the flag that makes the steps.
-        let is_plain = |code: Vec<u8>| !matches!(code[..], [0x0f, 0x05] | [0xcd, _] | [0x9c, _] | [0x66, 0x9c]);
-        if registers.rsp >= stack || !thread.read(registers.rip, 2).is_ok_and(is_plain) {
-            break;
-        }
-        thread.step(0)?;
-        let status = thread.stop().await?;
-        if status != Status::Signal(libc::SIGTRAP) || thread.signal_info()?.code() != libc::TRAP_TRACE {
-            return Ok(Some(status));
-        }
-    }
-    Ok(None)
 }
 
 #[cfg(test)]
