@@ -10,7 +10,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 
-use roam_abi::cpu::{SignalInfo, signal_bit};
+use roam_abi::cpu::signal_bit;
 use tokio::sync::Notify;
 
 use self::meter::Meter;
@@ -48,7 +48,7 @@ impl Brake {
     pub fn allow_half_of(&self, room_bytes: u64) {
         let bytes = (room_bytes / 2).max(LEAST_ALLOWANCE_BYTES);
         let Some(meter) = &*self.meter.borrow() else { return };
-        self.continued.borrow_mut().retain(|_, tracee| has_sigcont(tracee));
+        self.continued.borrow_mut().retain(|_, tracee| is_still_owed_sigcont(tracee));
         meter.allow(if self.continued.borrow().is_empty() { bytes } else { u64::MAX });
         // One that has been killed meanwhile is in another stop.
         for tracee in self.stopped.take().into_iter().filter(is_braked) {
@@ -66,7 +66,7 @@ impl Brake {
                 return true;
             }
             // SIGCONT makes each thread trap, even if it is blocked.
-            Status::Trap if has_any_signal(tracee) && has_sigcont(tracee) => {
+            Status::Trap if tracee.pending_signals().is_ok_and(|pending| is_owed_sigcont(tracee, pending)) => {
                 self.continued.borrow_mut().insert(tracee.tid(), tracee.clone());
                 meter.allow(u64::MAX);
             }
@@ -81,19 +81,15 @@ fn is_braked(tracee: &Tracee) -> bool {
     tracee.signal_info().is_ok_and(|info| (info.signal(), info.code()) == (libc::SIGSTOP, libc::SI_KERNEL))
 }
 
-fn has_sigcont(tracee: &Tracee) -> bool {
-    let pending = |status: Fields| status.number("SigPnd", 16) | status.number("ShdPnd", 16);
-    let status = tracee.live_tid().and_then(|tid| Fields::of(tid, "status"));
-    status.is_ok_and(|status| pending(status) & signal_bit(libc::SIGCONT) != 0)
+/// One that is pending only because the tracer hides it would natively have been dropped.
+fn is_owed_sigcont(tracee: &Tracee, pending: u64) -> bool {
+    pending & !tracee.added_signals() & signal_bit(libc::SIGCONT) != 0
 }
 
-/// For a thread in a stop. This is far quicker than a look at /proc.
-fn has_any_signal(tracee: &Tracee) -> bool {
-    [0, libc::PTRACE_PEEKSIGINFO_SHARED].into_iter().any(|flags| {
-        let (first, mut info) = (libc::ptrace_peeksiginfo_args { off: 0, flags, nr: 1 }, SignalInfo::default());
-        // SAFETY: the kernel reads `first`, and writes one `siginfo_t`, whose 128 bytes `SignalInfo` has.
-        unsafe { libc::ptrace(libc::PTRACE_PEEKSIGINFO, tracee.tid(), &raw const first, &raw mut info) > 0 }
-    })
+/// It may be running.
+fn is_still_owed_sigcont(tracee: &Tracee) -> bool {
+    let status = tracee.live_tid().and_then(|tid| Fields::of(tid, "status"));
+    status.is_ok_and(|status| is_owed_sigcont(tracee, status.number("SigPnd", 16) | status.number("ShdPnd", 16)))
 }
 
 #[cfg(test)]
