@@ -149,7 +149,7 @@ fn a_reader_of_a_lent_file_leaves_if_it_computes_and_comes_home_if_it_only_reads
     let lab = Lab::builder(2).automatic().up();
     let home = lab.node(0);
     home.install(&program("busy_reader"));
-    let _job = home.run("", "busy_reader");
+    let _job = home.run("--patch-libc", "busy_reader");
     wait_until("one to compute away", PATIENCE, || total(home, "calls_local") > 50_000.0);
     home.shell(&format!("kill -USR1 {}", home.ps().iter().map(|row| format!("{} ", row["pid"])).collect::<String>()))
         .ok();
