@@ -1,5 +1,7 @@
 # A guest under a fast timer is brought to a home that it does not fit
 
+Mended: see [cause-signal-storm-away.md](cause-signal-storm-away.md). What follows is from before that.
+
 **Open.**
 
 ## How it shows

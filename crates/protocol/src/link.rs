@@ -287,7 +287,9 @@ pub struct Call {
     /// See `SequenceCheck`.
     pub withdrawals: u64,
     pub request: Request,
-    /// It is the return from a handler, and the thread will at once repeat the call that the handler's signal withdrew.
+    /// It is the return from a handler.
+    pub is_return: bool,
+    /// After that return, the thread will at once repeat the call that the handler's signal withdrew.
     pub precedes_repeat: bool,
     /// The process's CPU clock. The call may tell others of that, and so home must never count less.
     pub cpu_ns: u64,
@@ -301,7 +303,7 @@ pub struct Occupancy(pub Box<dyn std::fmt::Debug + Send + Sync>);
 
 impl Call {
     pub fn new(tid: Pid, (sequence, withdrawals): (u64, u64), request: Request) -> Self {
-        Self { tid, sequence, withdrawals, request, precedes_repeat: false, cpu_ns: 0, room: None }
+        Self { tid, sequence, withdrawals, request, is_return: false, precedes_repeat: false, cpu_ns: 0, room: None }
     }
 }
 

@@ -53,6 +53,8 @@ pub struct Slot {
     pub told_stopped: bool,
     /// Signal deliveries in a row that left the program no further on.
     pub stuck: u32,
+    /// Its signals are faster than its link, and it cannot come home. So they wait for a moment after each handler.
+    pub is_paced: bool,
     pub usage_on_arrival: Usage,
     /// The `Call::cpu_ns` of its last call.
     pub cpu_ns: u64,
@@ -87,9 +89,9 @@ pub enum Repeat {
     Owed {
         overtakings: u32,
     },
-    /// The thread stays parked until the call comes. `since_ns` is on the clock of the body's reports.
+    /// The thread stays parked until the call comes, or the clock of the body's reports has reached `until_ns`.
     Awaited {
-        since_ns: u64,
+        until_ns: u64,
         next_look: Instant,
     },
 }
@@ -118,6 +120,7 @@ impl Slot {
             known_words: KnownWords::default(),
             told_stopped: false,
             stuck: 0,
+            is_paced: false,
             usage_on_arrival: Usage::default(),
             cpu_ns: 0,
         }
@@ -162,9 +165,9 @@ impl Slot {
         was_awaiting
     }
 
-    /// Whether this is the return from a handler to a call that the thread is owed.
+    /// Whether this is the return from a handler to a call that the thread is owed, or to a moment without signals.
     pub fn leads_to_repeat(&self, call: &Call) -> bool {
-        call.precedes_repeat && self.repeat != Repeat::None
+        call.precedes_repeat && self.repeat != Repeat::None || call.is_return && self.is_paced
     }
 
     pub fn waits_for_budget(&self) -> bool {

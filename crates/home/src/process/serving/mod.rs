@@ -110,6 +110,7 @@ impl Process {
         let (is_held, tracee) = (self.record.is_held_here(), self.thread(tid)?.tracee.clone());
         let slot = self.threads.slot(tid)?;
         let may_begin = !is_held && !slot.waits_for_budget();
+        let leads_to_repeat = slot.waiting.as_ref().is_some_and(|call| slot.leads_to_repeat(call));
         let Some(Call { sequence, request, precedes_repeat, room: _room, .. }) = slot.waiting.take_if(|_| may_begin)
         else {
             if slot.posted.is_none() && slot.is_oversized() {
@@ -138,7 +139,7 @@ impl Process {
             self.recall = Some(Recall { reason, native_call: Some(tid) });
             return Ok(());
         }
-        if precedes_repeat && self.await_repeat(tid, sequence, &packet).await? {
+        if leads_to_repeat && self.await_repeat(tid, sequence, &packet, precedes_repeat).await? {
             return Ok(());
         }
         if self.may_close(tid, packet.nr(), packet.args()).await { self.post(tid, sequence, packet) } else { Ok(()) }

@@ -3,7 +3,11 @@
 //! A call that takes longer to reach home than the period of a timer would be withdrawn for ever. So when a handler returns to
 //! such a call, the deputy thread stays parked until the call has come and has begun. To the program, the signals of that time came a
 //! moment into the call. One that ends or stops the process does not wait.
+//!
+//! A thread whose signals are faster than its link would run nothing but handlers, so its process comes home. If it does not fit
+//! there, the same wait follows its handlers instead, until its next call or for one poll. Its signals merge at home meanwhile.
 
+use std::io;
 use std::time::Duration;
 
 use roam_abi::cpu::{signal_bit, words_of};
@@ -15,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::calls::slot::Repeat;
 use crate::process::Process;
+use crate::process::moving::Recall;
 use crate::trace::discard::discard;
 use crate::trace::disposition::Action;
 
@@ -22,27 +27,50 @@ use crate::trace::disposition::Action;
 const SIGNAL_POLL: Duration = Duration::from_millis(20);
 /// Reports and calls come in order. So a body that has reported for this long without the call has had it answered by its stub.
 const PATIENCE_NS: u64 = 5_000_000_000;
+/// After this many deliveries in a row that let the program get nowhere, its signals are faster than its link.
+const STORM: u32 = 500;
 
 impl Process {
+    /// Signals are about to go to the body. `is_stuck`: it has got no further since the last.
+    pub(super) fn note_delivery(&mut self, tid: Pid, is_stuck: bool) -> io::Result<()> {
+        let slot = self.threads.slot(tid)?;
+        slot.stuck = if is_stuck { slot.stuck + 1 } else { 0 };
+        if slot.stuck == STORM && self.placing.could_fit_home(0) {
+            let reason = "it gets signals faster than its link carries them".to_owned();
+            self.recall = Some(Recall { reason, native_call: None });
+        } else if slot.stuck == STORM || slot.is_paced {
+            slot.is_paced = true;
+            slot.owe_repeat();
+        }
+        Ok(())
+    }
+
     /// The parked thread has asked for its old mask back. Returns true if that is answered, and it now awaits its call.
-    pub async fn await_repeat(&mut self, tid: Pid, sequence: u64, packet: &Packet) -> anyhow::Result<bool> {
+    pub async fn await_repeat(
+        &mut self,
+        tid: Pid,
+        sequence: u64,
+        packet: &Packet,
+        is_call_next: bool,
+    ) -> anyhow::Result<bool> {
         let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
         let (Some(mask), Some(body)) = (words_of(packet.inputs()).next(), self.record.live()) else { return Ok(false) };
         let status = Fields::of(tid.0, "status")?;
         match slot.repeat {
             _ if has_urgent_signal(&status, mask) => return Ok(false),
-            Repeat::None | Repeat::Awaited { .. } => return Ok(false),
+            Repeat::None | Repeat::Awaited { .. } if !slot.is_paced => return Ok(false),
             // The handler may have raised it, and natively it would come first.
             Repeat::Owed { overtakings: left @ 1.. } if pending(&status) & !mask != 0 => {
                 slot.repeat = Repeat::Owed { overtakings: left - 1 };
                 return Ok(false);
             }
-            Repeat::Owed { .. } => {}
+            _ => {}
         }
         let added = tracee.added_signals();
         tracee.set_mask(mask)?;
         discard(&tracee, added ^ tracee.added_signals()).await?;
-        slot.repeat = Repeat::Awaited { since_ns: body.report.get().at_ns, next_look: Instant::now() + SIGNAL_POLL };
+        let until_ns = if is_call_next { body.report.get().at_ns.saturating_add(PATIENCE_NS) } else { 0 };
+        slot.repeat = Repeat::Awaited { until_ns, next_look: Instant::now() + SIGNAL_POLL };
         self.reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, Vec::new());
         Ok(true)
     }
@@ -58,12 +86,10 @@ impl Process {
     /// Lets the thread take its signals if one cannot wait, or if the call is not coming.
     pub async fn look_at_repeat(&mut self, tid: Pid) -> anyhow::Result<()> {
         let slot = self.threads.slot(tid)?;
-        let Repeat::Awaited { since_ns, next_look } = &mut slot.repeat else { return Ok(()) };
+        let Repeat::Awaited { until_ns, next_look } = &mut slot.repeat else { return Ok(()) };
         *next_look = Instant::now() + SIGNAL_POLL;
         let body = self.record.live().filter(|_| !self.record.is_recovering());
-        let is_coming = body.is_some_and(|body| {
-            slot.waiting.is_some() || body.report.get().at_ns.saturating_sub(*since_ns) < PATIENCE_NS
-        });
+        let is_coming = body.is_some_and(|body| slot.waiting.is_some() || body.report.get().at_ns < *until_ns);
         let may_wait = |status: Fields| !has_urgent_signal(&status, status.number("SigBlk", 16));
         if is_coming && Fields::of(tid.0, "status").is_ok_and(may_wait) {
             return Ok(());

@@ -31,8 +31,6 @@ use crate::trace::disposition::{Action, Disposition};
 /// Handlers that are nested in one go. More simply come in the next.
 pub const MOST_AT_ONCE: usize = 64;
 const CORE: &str = "it is about to dump core";
-/// After this many deliveries in a row that let the program get nowhere, its signals are faster than its link.
-const STORM: u32 = 500;
 
 impl Process {
     pub async fn on_deputy_signal(&mut self, tid: Pid, signal: i32) -> anyhow::Result<()> {
@@ -97,13 +95,7 @@ impl Process {
         if slot.waiting.is_some() || slot.posted.is_some() && matches!(progress, Progress::NotBegun) {
             slot.owe_repeat();
         }
-        slot.stuck = if is_stuck { slot.stuck + 1 } else { 0 };
-        if slot.stuck == STORM {
-            self.recall = Some(Recall {
-                reason: "it gets signals faster than its link carries them".to_owned(),
-                native_call: None,
-            });
-        }
+        self.note_delivery(tid, is_stuck)?;
         self.thread(tid)?.state = State::Parked;
         self.placing.signalled();
         if self.record.is_held_away() || self.placing.has_turn() {

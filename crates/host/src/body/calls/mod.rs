@@ -323,7 +323,7 @@ impl Body {
         if matches!(call.request, Request::Access(_)) {
             self.accessed_at_ns = cpu_ns;
         }
-        self.session.send_call(self.handle.epoch, Call { precedes_repeat, cpu_ns, ..call });
+        self.session.send_call(self.handle.epoch, Call { is_return, precedes_repeat, cpu_ns, ..call });
         self.log.strike_at_random(sequence)
     }
 
