@@ -35,17 +35,18 @@ impl Cores {
         Cores(cores)
     }
 
-    pub fn count(&self) -> u32 {
-        self.0.len() as u32
-    }
-
     /// The most that a core has.
     pub fn threads(&self) -> u32 {
         self.cpus_of_first(1)
     }
 
+    /// How many of `slots` the owner gets for so many cores. Hyperthreads never take the last, since the setting may count CPUs.
+    pub fn reserved_slots(&self, cores: u32, slots: u32) -> u32 {
+        self.cpus_of_first(cores).min(slots.saturating_sub(1)).max(cores)
+    }
+
     /// A core beyond the last counts as one CPU, since `slots` may be more than there are.
-    pub fn cpus_of_first(&self, cores: u32) -> u32 {
+    fn cpus_of_first(&self, cores: u32) -> u32 {
         let siblings: usize = self.0.iter().take(cores as usize).map(|cpus| cpus.len() - 1).sum();
         cores.saturating_add(siblings as u32)
     }
@@ -64,7 +65,13 @@ mod tests {
     fn the_first_cores_come_with_their_siblings_however_the_cpus_are_numbered() {
         let lists = ["0,3", "1,4", "2", "0,3", "1,4"];
         let cores = Cores::grouped((0..7).collect(), |cpu| lists.get(cpu).map(|list| list.to_string()));
-        assert_eq!((cores.cpus(), cores.count(), cores.threads()), (vec![0, 3, 1, 4, 2, 5, 6], 5, 2));
+        assert_eq!((cores.cpus(), cores.0.len(), cores.threads()), (vec![0, 3, 1, 4, 2, 5, 6], 5, 2));
         assert_eq!([0, 1, 2, 3, 6].map(|count| cores.cpus_of_first(count)), [0, 2, 4, 5, 8]);
+    }
+
+    #[test]
+    fn a_reserve_of_fewer_cores_than_there_are_cpus_leaves_guests_a_slot() {
+        let cores = Cores::grouped((0..8).collect(), |cpu| Some((cpu % 4).to_string()));
+        assert_eq!([0, 1, 3, 4, 7, 8].map(|count| cores.reserved_slots(count, 8)), [0, 2, 6, 7, 7, 8]);
     }
 }

@@ -100,6 +100,6 @@ pub fn limits(settings: &Settings, cores: &Cores, allowed_bytes: Option<u64>) ->
     let reserve_bytes = settings.reserve.map_or(total_bytes / RESERVE_DIVISOR, |size| size.0);
     let cpus = || std::thread::available_parallelism().map_or(1, |cpus| cpus.get() as u32);
     let slots = settings.slots.unwrap_or_else(cpus);
-    let reserve_cores = cores.cpus_of_first(settings.reserve_cores.unwrap_or(0));
+    let reserve_cores = cores.reserved_slots(settings.reserve_cores.unwrap_or(0), slots);
     Limits { slots, reserve_cores, total_bytes, reserve_bytes }
 }

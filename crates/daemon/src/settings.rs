@@ -176,10 +176,8 @@ impl Settings {
         self.check_trust()?;
         ensure!(self.port != Some(0), "`port` must be from 1 to 65535");
         ensure!(self.slots != Some(0), "`slots` must be 1 or more; `roam drain` keeps guests away");
-        let cores = Cores::of_this_process(self);
-        let limits = machine::limits(self, &cores, None);
-        let count = self.slots.unwrap_or(cores.count());
-        ensure!(limits.guest_slots() > 0, "`reserve_cores` leaves guests none of {count} cores");
+        let limits = machine::limits(self, &Cores::of_this_process(self), None);
+        ensure!(limits.guest_slots() > 0, "`reserve_cores` leaves guests none of {} cores", limits.slots);
         ensure!(limits.guest_bytes() > 0, "`reserve` leaves guests none of {} MB", limits.total_bytes >> 20);
         for peer in &self.peers {
             let host =
