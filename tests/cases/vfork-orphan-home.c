@@ -24,7 +24,8 @@ int main(int argc, char **argv) {
     if (read(born[0], &byte, 1) != 1 || kill(parent, SIGKILL) || waitpid(parent, NULL, 0) != parent) return 2;
     if (write(go[1], "x", 1) != 1) return 2;
     // It would end by SIGPWR after 20 s.
-    if (poll(&(struct pollfd){born[0], POLLIN}, 1, 15000) != 1) return puts("the orphan's call has not been made after 15 s"), 1;
+    int seconds = argc > 1 ? 15 : 3;
+    if (poll(&(struct pollfd){born[0], POLLIN}, 1, seconds * 1000) != 1) return printf("the orphan's call has not been made after %d s\n", seconds), 1;
     if (wait(&status) < 0) return 2;
     printf("the orphan's status is %d\n", status);
     return status != 0;

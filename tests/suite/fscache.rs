@@ -7,11 +7,21 @@ const USER: u32 = 4242;
 
 #[test]
 fn no_change_made_outside_the_job_is_missed() {
+    sees_every_change(&[]);
+}
+
+#[test]
+fn no_change_made_outside_the_job_is_missed_inside_the_process() {
+    sees_every_change(&["--patch-libc"]);
+}
+
+fn sees_every_change(options: &[&str]) {
     let lab = Lab::builder(2).cpus(2).up();
     let home = lab.node(0);
     home.install(&program("changing_answers"));
     for change in home.exec(&["changing_answers", "list"]).ok().lines() {
-        let words = ["changing_answers", change, "roam", "run", "--on", "n1", "--patch-libc", "changing_answers"];
+        let words =
+            [&["changing_answers", change, "roam", "run", "--on", "n1"], options, &["changing_answers"]].concat();
         let outcome = if change == "mount_over" { home.exec(&words) } else { home.command_as(USER, &words).finish() };
         assert_eq!(outcome.ok(), "passed");
         let travel = home.last_travel();

@@ -64,8 +64,9 @@ static void receive_until_late(void) {
 
 int main(void) {
     pid_t rain = pester(SIGWINCH, 20 * MS);
-    receive_all(true), receive_all(false);
+    // This one is made away. The others bring a process home.
     send_several();
+    receive_all(true), receive_all(false);
     receive_until_late();
     end_child(rain);
     return passed();
