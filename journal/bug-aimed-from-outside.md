@@ -29,3 +29,9 @@ whereas few programs rely on `kill` with a thread's ID from outside. So neither 
 
 ## Test
 `tests/cases/aimed-from-outside`, which is expected to fail.
+
+## Second reading
+By reading. **It holds for a tracer**: the two signals leave the same state, so no rule can part them.
+
+**It is not impossible**, since the keeper now loads BPF programs. The tracepoint `signal_generate` is given the thread that the sender named, before `kill` returns. A program there could note that thread for the keeper, for the job's processes alone.
+It would run once for each keeper at every signal on the machine, and its notes would have to follow the kernel's merging of signals. That was not built, so this is an open wrong answer with a likely cure.

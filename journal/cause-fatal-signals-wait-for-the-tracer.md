@@ -35,3 +35,16 @@ An earlier attempt had judged the late end to be the worse bug. It is chosen now
 ## What is left of the wrong status
 After a kill in place of another signal, SIGKILL still shows in the zombie's `/proc/PID/stat`, to a 32-bit wait, and to a parent that makes its ring only after the kill or has no descriptor for it. So it does to any parent that cannot be corrected,
 if a lost deputy without a spare thread waits for a server.
+
+## Second reading
+By reading; nothing was built.
+
+**The two hung cases: the argument holds.** Three more ways were looked for. A second fatal signal after the tracer has gone finds a sleeper that already has one to take, and is passed over. A core dump no longer ends other processes that share the memory.
+A kernel worker, as of an `io_uring`, blocks the signal. A first process that is only a proxy for the program could report any status, but would not have the program's PID.
+
+**The late end is not a native answer, though.** The native run above is of another program, which had a handled signal pending. `cat` under `timeout` always ends at once. So both cases stay limits, now of lateness.
+At a terminal the cost is larger than it sounds: Ctrl-Z waits too, so the `kill -9` has to come from another terminal.
+
+**`killed-but-stores`: it holds for a tracer, but step 3 is too strong.** A BPF program on the tracepoint `signal_generate` runs inside the sender's `kill`, and since Linux 6.13 `bpf_send_signal_task` lets it signal each thread of the target.
+This kernel has both, and the keeper already loads BPF programs. Such a program would run for every signal on the machine, and would have to judge from the kernel's own structures that the signal is fatal. It was not tried.
+So there is no cure on Debian 12's or Debian 13's kernel, and there may be one on later ones.

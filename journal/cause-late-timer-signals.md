@@ -35,3 +35,7 @@ So the old case asked for more than Linux does. `tests/cases/timer-behind-moves`
 count all of that computing, and no more than the clock.
 
 To refute this, find a bound on the difference that every native run keeps. Note that the native run above is of another program: the old case's own, which hardly uses any time natively, does not give it.
+
+## Second reading
+The native run above sleeps, and the old case's program does not. So its loop, `close(dup(1))`, was run natively for 280 ms of CPU time. Alone, the timer counted 280 ms. Beside a real-time task that had the same core at each tick, it counted 0, in three runs of three.
+**So Linux keeps no bound, even for a program that never sleeps**, and the old case asked for too much. Its 300 calls would take so long only on a far slower machine. The new case keeps the 30 ms, and also fails a timer that runs ahead.

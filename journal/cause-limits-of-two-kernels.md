@@ -25,3 +25,9 @@ That could be built, but would slow every guest of a pool whose distributions di
 
 ## A body's own mappings
 The stub takes a few of the host's `max_map_count`. Where that equals home's, a guest is refused its last few mappings. Catching that takes the same stops, on every host, for programs that are within ten of 65,530 mappings. It was not built.
+
+## Second reading
+By reading. **The argument for the lowered hard limit holds, but step 2 overstates.** `mremap` and `mprotect` can carve anonymous memory out of a reserve without that check, [as was tried](bug-limited-from-shell.md#what-is-left).
+They cannot make a mapping of a file, so a guest that has mapped one while away still cannot return. A deputy could hold each such mapping from the start, but its own size would then count against the limit that the guest is under.
+
+The other three are not impossible, as is said above. They are open wrong answers, within 2 s of a `prlimit` or at the edge of a kernel's limit.

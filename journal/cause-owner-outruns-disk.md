@@ -25,3 +25,7 @@ roam does not forbid its guests to swap. So the loss needs a host without swap, 
 
 ## What would refute it
 A way to have W − F bytes of a guest safe before the owner's first store, which is exact for every program and does not slow a guest that rewrites its memory.
+
+## Second reading
+By reading. **The argument holds**, given that the owner never waits: it only counts bytes. Swap for the guests alone was considered, and needs a limit on every other cgroup of the machine.
+Killing the guest is a loss that its parent is told of, and under `--recover` costs only time. The argument does not show that roam saves every guest that could be saved.

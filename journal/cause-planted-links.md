@@ -29,3 +29,17 @@ The keeper makes the link from its own copy of the arguments, in a folder that i
 
 ## What is left
 A job can rename a folder in which its user has left a link that leads outside. The link keeps its own name. And if the user later makes such a link under a name to which a link of the job's leads, that one leads outside too.
+
+## Second reading
+The rule for the links that a job makes held, by reading. What is left is wider than stated above. In a lab, each of these had the user's `>out/log` empty `~/.profile`:
+
+| the user's link | the job |
+|---|---|
+| `a/log`, to `../../.profile` | `ln -s a out`, which renames nothing |
+| `a/b/log`, to `../../.profile`, which is *inside* the job's folder | `mv a/b out` |
+
+Both need a link of the user's own, in a subfolder, whose name he later writes to under another folder's name.
+
+**This is not impossible to cure, and was not cured.** Landlock's `REMOVE_DIR` refuses the renaming of folders, and in a probe also `rmdir`. The keeper would then do both for the job, after searching the whole folder for links, and would search before a link to a folder too.
+A rename would take as long as `find`, a folder with a `venv` of the user's own Python could not be renamed, and `rmdir` would fail wherever the keeper cannot follow the path. The keeper would also have to guard the job's mount points, which are none to it.
+And `out` would still lead to a link that the user puts into `a` later, unless `lib64` to `lib` were refused too.

@@ -43,3 +43,32 @@ The failure is an error that the writer reports, and no wrong bytes.
 ## No cure: `piped-question`
 The case asks that `tee`, which is outside the job, not show bytes that the job wrote. Those bytes are the job's result: `| sha256sum` gives `roam run` the same descriptors and must get them unchanged.
 So roam can only change a result or refuse every pipeline. Without roam, `printf '\033[c' | tee log` has the emulator answer in the same way.
+
+## Second reading
+The probes were native, on Linux 7.3.
+
+**`piped-question`: the argument holds.** The bytes are the job's result, and without roam `tee` passes `ESC [ c` on unchanged. The case asks for more than Linux gives.
+
+**`refused-type-ahead`: no cure serves every job.**
+1. Nothing shows a terminal's line without taking it. `tee` and `pread` are refused, `splice` takes it, and so does a `read` that ends in EFAULT.
+2. A terminal is readable just if a `read` would get bytes. So the job's own shows input only once the line has left the user's.
+3. Take two jobs that wait for input through a polled `io_uring`. Told of it, one reads and the other exits. Neither makes a call in between, so both must be given the line, and the second loses it.
+4. Only `TIOCSTI` and the emulator's own end can put it back. Using either would undo the administrator's setting.
+5. The job cannot have the user's terminal itself, since only a hang-up takes a descriptor for that away, and the shell's with it.
+
+The case's own job never polls, and would be served by passing lines only to a job that sleeps in `read`. But a job that polls would then miss its input, and the shell would run that as a command, which is worse.
+Nor can roam refuse at the start: every confined job at a terminal would be refused, wherever that setting is 0. With `</dev/null` nothing is lost.
+
+**`shared-pipe-reopened`: the kernel cannot tell the two opens apart, and only a costly filter could.** Both open one inode, and these are all that Linux consults:
+
+| check | why it does not part them |
+|---|---|
+| owner, groups and mode | the same for both. Another group for the job [opens a hole](bug-shared-pipe-reopened.md) |
+| an access list | a pipe has none: EOPNOTSUPP |
+| the mount's flags and its map of IDs | a pipe's mount cannot be copied: `open_tree` gives EINVAL |
+| Landlock | under a rule that refused `/dev/null`, the pipe was opened for writing |
+| other security modules, BPF's too | they are the administrator's to turn on |
+| following the link in `/proc` | a process may always follow its own. `nosymfollow` would take all of `/proc/self` |
+
+That leaves seccomp. A stop for the keeper would not do, since a filter of the job's own can overrule it. So every open for writing would have to be refused and then made by the keeper, with the job's rights and view, and `io_uring` refused altogether.
+That is a cure, by taking something that works from the same jobs, and it was not built. Refusing a shared pipe at the start would refuse every `prog | timeout 60 roam run --confine ...`, for the few writers that open their output by name. Those get an error, and `| cat` mends it.

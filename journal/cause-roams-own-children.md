@@ -20,3 +20,9 @@ Now a job that has spread stops at each fork, and while it has spare threads, at
 
 **What is left** is that a process outside the job can meet its user's limit sooner, by one for each guest. Nothing shows the keeper that refusal. Such limits count all of a user's tasks, so the answer is the one that the process gets natively beside a job
 with that many more threads, and a keeper's own threads count in its user's cgroup in the same way. A guest whose limit is below 4,096 still gets no spare thread.
+
+## Second reading
+A native run, without roam: a program that forks until `RLIMIT_NPROC` of 20 refuses it had 17 children beside an idle process, and 16 when that had one more thread.
+
+So the outsider's EAGAIN is an ordinary one. But that is a run beside another job: beside this job, natively, it would have had 17. **The answer is not native, and is a stated limit.**
+No exact cure was found. Linux charges a thread to its real user and to its process's cgroup, and a deputy has no right to change the first. Doing without the thread brings back [a hang after a loss](bug-hung-server-loss.md), which is far likelier than a user's last task.

@@ -15,3 +15,7 @@ Only an exec leads to the state of zeros. A deputy has a signal stack of its own
 | Stop every `sigaltstack`, and answer from a flag that follows forks, execs and moves | exact. Every thread of a Rust or Go program would stop for it, at home too |
 
 The last two are cures, so this is not impossible. Neither was built: the call does nothing in either state.
+
+## Second reading
+By reading. A new thread and `SS_AUTODISARM` both leave `SS_DISABLE`, and a handler's return cannot store zeros without a size, so only an exec does lead there. A filter cannot see the structure, so the stop cannot be kept to calls with zeros.
+No smaller cure was found. It is an open wrong answer, and not a proof.

@@ -35,3 +35,9 @@ A cure has to make the kernel's text right, change it before the program sees it
 So a cure exists only by refusal, and it costs more right answers than it saves wrong ones. An administrator who wants it can set `kernel.io_uring_disabled` to 2 at home.
 
 To refute this, show a point at which a tracer can act between a polled ring's result and the program's load of it.
+
+## Second reading
+By reading. **`silent-host-time`: the argument holds.** No packet crosses the cut, and the host's own clock cannot be asked.
+
+**`ring-read-time`: it holds for a polled ring.** BPF could change the text only by `bpf_probe_write_user`, which needs `CAP_SYS_ADMIN` and which a locked-down kernel refuses. Either refusal would end what 6ea925e documents, that a guest which makes a ring comes home and goes on.
+The case's own plain submission could be caught, as is said, so the case itself is not proved impossible.

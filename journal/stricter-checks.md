@@ -55,3 +55,33 @@ Someone who did not write these changes read them all. Each rule accuses whereve
   which `TrueStatus` allows for. The runs of `make test` have nodes of one core, on which `NoIdleWaiting` is unchanged. The two tests in `neighbours` that no longer repeat a move were only read.
 - **One test did fail by chance.** `killing_threads` could send its `tgkill` while the first thread was still in `pthread_create`, which blocks all signals. On busy cores it failed 449 times in 1,852 without roam.
   It now waits for both threads, and asserts the same. It then passed 1,680 times without roam, and 655 times at home, away and shuffled.
+
+## The tests of 6ea925e, after the fixes by cause
+Someone who wrote none of those fixes read every change to a test that 6ea925e had. Tests that only gained checks, or lost their mark, are not listed.
+
+### Loosened, and restored
+| test | what had gone | now |
+|---|---|---|
+| `vfork-orphan-home` | its 3 s had become 15 | 3 s again. Only the new, large parent has 15 |
+| `fscache::no_change_made_outside_the_job_is_missed`, `dropped-from-below` | they ran only with `--patch-libc`, and so not as a user's job does | both ways |
+| `ipc/unfinished_messages.c` | it may come home for a receipt that waits for all, and its `sendmmsg` came after that | the `sendmmsg` comes first, away. The receipts are checked as before, but at home, which is the fix |
+
+### As strict, or changed with reason
+| test | verdict |
+|---|---|
+| 111 cases that became `tests/programs/regressions` | A script compared each: the same code, the same options or more, and still a native run first. A lab is shared only while it stays clean |
+| `hung-first-process`, `hung-child-ring` | Stricter: they ask for the true status while the server still hangs. Both still fail |
+| `steered-notice`, `a_link_that_a_job_has_left...` | The same checks. They need a harmful link, and so `--any-links` |
+| `still-stored-from-outside` | Its old round is the first of twelve |
+| `timer-behind-moves` | Weaker, since the moves' own time need not count, and rightly: [a native run](cause-late-timer-signals.md#second-reading) gives the old answer |
+| `no_character_asks_an_emulator_that_takes_bytes` | **Weaker.** It now lets the byte 0x9a through, after a switch to UTF-8. `confined-plain-bytes` needs that, so no test can have both. An 8-bit emulator that ignores the switch types its identity |
+| `frequent_calls_are_answered_inside_the_process...` | The old demand holds under `--patch-libc`. Without it, it now requires that nothing is patched |
+| `cpu-time-cost` | A benchmark now, since exact code is slower. `make test` no longer times `getrusage` |
+| `filter/tests.rs` | It mirrors the filter. `pidfd-waitpid` and `lent-pidfd-wait` check what the dropped stops were for |
+| the unit test of `fscache/written.rs` | Gone with its module. `nonblocking-open` checks what the pauses were for |
+| `driven/restless.c` | A thirteenth kind of change, with guard regions. Each of the twelve comes 8% less often, and the draws differ |
+
+### What followed the documents of 6ea925e
+- **Mended:** `reserve_cores = 4` on four cores with hyperthreads had come to stop the daemon from starting. Such a value now leaves guests one CPU.
+- **Ctrl-C no longer ends a first process that waits for a hung file server.** The gain is a true status, and the step is `kill -9`, from another terminal. It is the change that a user is likeliest to resent.
+- Links of a confined job, flags of an inner `roam run`, the speed of `getrusage`, large writable mappings and IPv6 each have a gain and an upgrade step.
