@@ -18,3 +18,7 @@ It costs a second stop for each such open, under `--cpus` only: on a busy machin
 - **A program that asks with a `cpu_set_t` first finds 1,024 CPUs.** A kernel with more refuses that size, so the accepted call is roam's own. But the count is the one that a native run under `taskset -c 0-1023`
   ends with, and the refusal would make every program that cannot try again fail under `--cpus all` on a large cluster. The two kinds make the same first call, so no rule serves both. It takes over 1,024 CPUs and the flag.
 - **`/proc/PID/fd` shows the memfd**, and at home a status that is kept open and read more than 32 calls later shows the real affinity. Neither is mended.
+
+## Second reading
+By reading. **The OpenMP threads are native**: their number is that of the CPUs, which the user has asked `--cpus` to show.
+**The 1,024 CPUs are native only in part.** The count is that of a run under `taskset`, but no kernel with more CPUs accepts the small set, and a later call with a larger one finds them all. The two kinds of program do make the same first call, so it is a choice and a stated limit.

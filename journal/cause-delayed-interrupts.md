@@ -39,3 +39,6 @@ The three cases above pass unchanged, as do all the older ones. `ctrl-c-amid-acc
 
 ## Cost
 A process that is in no pool, and contends for a lock, takes a `kill`'s SIGINT at that lock more often than before. Each deputy thread keeps up to 256 bytes more.
+
+## Second reading
+By reading. **What is left is a choice, not a proof.** Sending the signal at once would be exact, at the price of the pools that hung above. Those hangs are native too, but rarer on idle cores. So a pool's worker keeps an open wrong answer.

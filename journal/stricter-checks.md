@@ -69,7 +69,7 @@ Someone who wrote none of those fixes read every change to a test that 6ea925e h
 ### As strict, or changed with reason
 | test | verdict |
 |---|---|
-| 111 cases that became `tests/programs/regressions` | A script compared each: the same code, the same options or more, and still a native run first. A lab is shared only while it stays clean |
+| 112 cases that became `tests/programs/regressions` | A script compared each: the same code, the same options or more, and still a native run first. A lab is shared only while it stays clean |
 | `hung-first-process`, `hung-child-ring` | Stricter: they ask for the true status while the server still hangs. Both still fail |
 | `steered-notice`, `a_link_that_a_job_has_left...` | The same checks. They need a harmful link, and so `--any-links` |
 | `still-stored-from-outside` | Its old round is the first of twelve |
