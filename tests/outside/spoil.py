@@ -109,7 +109,7 @@ for promise, what, spoil in SPOILS:
     found = None
     for path, r in records:
         with tempfile.TemporaryDirectory() as temporary:
-            copy = shutil.copytree(path, pathlib.Path(temporary) / "copy", ignore=shutil.ignore_patterns("data", "client"))
+            copy = shutil.copytree(path, pathlib.Path(temporary) / "copy", ignore=shutil.ignore_patterns("data", "client", "*.gate"))
             spoil(copy, r)
             if found := [text for _, text in judge.judge(copy).broken[promise] if text not in [text for _, text in r.broken[promise]]]:
                 break
