@@ -34,12 +34,12 @@ Each is a new way to a wrong answer, on just those desktops on which no test run
 
 Quantum ESPRESSO was 2.4 times slower away before there were patches, and was not run again. Cached reads, seeks and `stat`s take a trip to the runner again, of 25 µs or so.
 
-Two tests that passed at 6ea925e failed under the new default, in one run each on a busy machine. They now give `--patch-libc`, which is the condition in which they had always run. **Neither cause is mended.**
+Two tests that passed at 6ea925e failed under the new default, in one run each on a busy machine.
 
 | test | under the default |
 |---|---|
-| `spreading::a_reader_of_a_lent_file...` | It failed. Its processes read every 20 µs, which is less than a trip to the runner, so they probably gain nothing away. That was not looked into. |
-| `neighbours::runners_that_answer_calls...` | Beside ten jobs that only call `getrusage`, another user's guest had 0.16 of the host, where the bar is 0.25. The patches had kept those calls from the runners, so the test had not been trying their pacing. By reading, a static program could do the same at 6ea925e, and the cause is that only the runner's half of each trip is paced. |
+| `spreading::a_reader_of_a_lent_file...` | It failed. Its processes read every 20 µs, and a trip to the runner takes 30. So one does leave, but runs at under half speed, and placement rightly brings it home after some seconds, at times before the 50,000 reads that the test waits for. **It now gives `--patch-libc`**, the condition in which it had always run. That is a cost of exactness, and is not mended. |
+| `neighbours::runners_that_answer_calls...` | Beside ten jobs that only call `getrusage`, another user's guest had 0.16 of the host, where the bar is 0.25. The patches had kept those calls from the runners, so the test had not been trying their pacing. By reading, a static program could do the same at 6ea925e, and the cause is that only the runner's half of each trip is paced. **Mended:** a runner now gets half of its job's part, and the other guest had 0.39 and 0.40. The test is as it was. |
 
 The default is exact, but not yet the fastest exact way. `getrusage` takes three trips: the notification, the parking of the thread, and a script that asks the host's kernel.
 If the body's filter stopped that call by ptrace, and the runner sent the thread on into the stub, it would take one. That was not tried.

@@ -214,7 +214,9 @@ impl Guests {
             let parts = cpu_limits(&jobs.iter().map(wanted).collect::<Vec<_>>(), cores);
             // Rounded, so that the runner is not told of every flicker.
             let parts = parts.into_iter().map(|cores| ((cores.log2() * 4.0).round() / 4.0).exp2());
-            limits.extend(jobs.iter().map(|(job, _)| *job).zip(parts).filter(|(_, cores)| has_rival && *cores < 1.0));
+            let limited = jobs.iter().map(|(job, _)| *job).zip(parts).filter(|(_, cores)| has_rival && *cores < 1.0);
+            // The other half of each trip is the guest's, and comes on top.
+            limits.extend(limited.map(|(job, cores)| (job, cores / 2.0)));
         }
         limits
     }

@@ -190,7 +190,7 @@ memory = mapped(f'/tmp/{os.getpid()}'); print('ready', os.getpid(), flush=True);
     }
 }
 
-/// Such a call is answered by the runner, which comes before all guests. Without `--patch-libc` this bar is missed: see docs/known-issues.md.
+/// Such a call is answered by the runner, which comes before all guests.
 #[test]
 fn runners_that_answer_calls_do_not_crowd_out_anothers_guest() {
     const WORK: &str = "import os, resource, sys
@@ -200,7 +200,7 @@ while True: pass";
     let lab = Lab::with_nodes(2);
     let (home, host) = (lab.node(0), lab.node(1));
     let start = |(uid, work)| {
-        let job = home.command_as(uid, &["roam", "run", "--patch-libc", "python3", "-c", WORK, work]).spawn();
+        let job = home.command_as(uid, &["roam", "run", "python3", "-c", WORK, work]).spawn();
         assert!(is_taken_by_host(home, job.ready()));
         job
     };
