@@ -3,6 +3,40 @@
 Each file says how a bug showed, its cause, the fix, its test and its cost. Those that are still open are listed in the [README](../README.md#known-issues).
 [The outside check](outside-check.md) and [the cost of the fixes](cost-of-fixes.md) have files of their own.
 
+## By cause
+Many were mended together, or shown to have no cure. The files of single bugs below tell of the time before.
+
+| cause | what it was |
+|---|---|
+| [changes-without-events](cause-changes-without-events.md) | Mapped files changed without an event |
+| [cpu-lists-by-name](cause-cpu-lists-by-name.md) | Under `--cpus`, lists of CPUs were known by the path that a program gave |
+| [debt-by-the-clock](cause-debt-by-the-clock.md) | A held process's debt ran out by the clock |
+| [delayed-interrupts](cause-delayed-interrupts.md) | A delayed SIGINT was overtaken through shared memory |
+| [fatal-signals-wait-for-the-tracer](cause-fatal-signals-wait-for-the-tracer.md) | A fatal signal waits for the tracer |
+| [guard-regions](cause-guard-regions.md) | Guard regions kept every threaded process at home |
+| [inner-flags](cause-inner-flags.md) | An inner `roam run` dropped its flags |
+| [large-calls-copied-whole](cause-large-calls-copied-whole.md) | A runner copied large calls in one go, and was silent meanwhile |
+| [late-timer-signals](cause-late-timer-signals.md) | CPU timers and the time that home's kernel lacks |
+| [lease-for-writers](cause-lease-for-writers.md) | The look for writers took a lease |
+| [limits-of-two-kernels](cause-limits-of-two-kernels.md) | A guest's memory is under its host's kernel, and its limits under home's |
+| [orphans-of-vfork](cause-orphans-of-vfork.md) | An orphan of `vfork` has no body of its own |
+| [owner-outruns-disk](cause-owner-outruns-disk.md) | An owner who outruns the disk: either he waits or a guest dies |
+| [planted-links](cause-planted-links.md) | A confined job's links are followed with its user's rights |
+| [readable-patches](cause-readable-patches.md) | Patches in the C library could be read |
+| [relayed-terminal](cause-relayed-terminal.md) | A confined job's terminal and input are not quite its user's |
+| [roams-own-children](cause-roams-own-children.md) | Tasks that only roam has made could be noticed |
+| [signal-storm-away](cause-signal-storm-away.md) | A guest could get on under fast signals only by coming home |
+| [silence-taken-for-death](cause-silence-taken-for-death.md) | An outage of home's was taken for the death of every host |
+| [silent-keeper-in-ps](cause-silent-keeper-in-ps.md) | `roam ps` dropped a job whose keeper did not answer |
+| [states-and-queues](cause-states-and-queues.md) | A move or a hold showed in a thread's state, and in the kernel's queues |
+| [stored-stack-flags](cause-stored-stack-flags.md) | A `sigaltstack` of all zeros still differs after a move |
+| [time-that-home-lacks](cause-time-that-home-lacks.md) | Two readings of CPU time that cannot be made whole |
+| [unbraked-growth](cause-unbraked-growth.md) | Nothing but a sample stopped a process that was growing |
+| [unseen-wake](cause-unseen-wake.md) | A replay did not know when a thread woke |
+| [vain-wakes](cause-vain-wakes.md) | Calls that tracing woke in vain |
+| [zombies-through-the-tracer](cause-zombies-through-the-tracer.md) | Births and deaths passed through the tracer |
+
+## One by one
 | bug | what it was |
 |---|---|
 | [adopted-zombie-time](bug-adopted-zombie-time.md) | A subreaper was not told of the time that an adopted zombie had spent away |

@@ -22,3 +22,4 @@ A child of a living parent could already come home and be replayed. Only two thi
 
 ## Cost
 None for any other process. Until its exec, `roam ps` lists the orphan under its parent's PID, and it can move only home.
+Its loss was recorded under that PID too, as the outside check found. The event now has the orphan's own (`vfork-orphan-named`).

@@ -211,12 +211,12 @@ impl Job {
     }
 
     /// With what it takes to run the process again. To be called while it is still listed on its host.
-    pub fn announce_loss(&self, record: &Record, reason: String) {
-        let directory = Task::of(record.pid.0).and_then(|task| task.read_link("cwd")).ok();
+    pub fn announce_loss(&self, record: &Record, pid: Pid, reason: String) {
+        let directory = Task::of(pid.0).and_then(|task| task.read_link("cwd")).ok();
         let loss = Event {
             command: record.arguments().and_then(|all| Some(all.exact()?.map(quoted).collect::<Vec<_>>().join(" "))),
             directory: directory.and_then(|path| path.into_os_string().into_string().ok()),
-            ..self.event(EventKind::Lost, record.pid, Some(self.node_of(record)), None, reason)
+            ..self.event(EventKind::Lost, pid, Some(self.node_of(record)), None, reason)
         };
         self.reports.file.add_loss(&loss);
         self.daemon.send(FromKeeper::Event(loss));

@@ -73,7 +73,10 @@ impl Process {
     fn report_loss(&self, reason: String) {
         let node = self.job.node_of(&self.record);
         self.job.reports.terminal.tell_of_loss(&self.job.processes, &self.record, &node, &reason);
-        self.job.announce_loss(&self.record, reason.clone());
+        // An orphan of vfork lives on under its dead parent's record.
+        let groups = || self.threads.values().map(|thread| thread.group);
+        let pid = groups().find(|group| *group == self.pid).or_else(|| groups().next()).unwrap_or(self.pid);
+        self.job.announce_loss(&self.record, pid, reason.clone());
         self.job.reports.count(|totals| totals.lost += 1);
         self.record.facts.borrow_mut().lost = Some(reason);
     }
