@@ -20,7 +20,7 @@ static bool has_one_child(pid_t child) {
     if (child > 0) reap(child);
     int error = errno;
     FAILS(waitpid(-1, NULL, WNOHANG | __WALL), ECHILD);
-    while (child > 0 && !handled) sleep_for(MS);
+    while (child > 0 && !handled) usleep(1000);
     EQ(handled, child > 0);
     errno = error;
     return child > 0;
@@ -85,7 +85,7 @@ int main(int argc, char **argv) {
     handle(SIGCHLD, count_signal, SA_RESTART);
     if (!strcmp(argv[1], "beside-zombie")) {
         IN_CHILD();
-        while (!handled) sleep_for(MS);
+        while (!handled) usleep(1000);
     }
     start_thread(sleep_on, 0);
     dprintf(STDOUT_FILENO, "ready %d\n", getpid());
