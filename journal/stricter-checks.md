@@ -76,6 +76,7 @@ Someone who wrote none of those fixes read every change to a test that 6ea925e h
 | `timer-behind-moves` | Weaker, since the moves' own time need not count, and rightly: [a native run](cause-late-timer-signals.md#second-reading) gives the old answer |
 | `no_character_asks_an_emulator_that_takes_bytes` | **Weaker.** It now lets the byte 0x9a through, after a switch to UTF-8. `confined-plain-bytes` needs that, so no test can have both. An 8-bit emulator that ignores the switch types its identity |
 | `frequent_calls_are_answered_inside_the_process...` | The old demand holds under `--patch-libc`. Without it, it now requires that nothing is patched |
+| `spreading::a_reader_of_a_lent_file...` | **Weaker.** It failed under the new default, and now gives `--patch-libc`. So a program that reads a cached file every 20 µs no longer stays away without the flag. That is a recorded cost of exact code, with an upgrade step |
 | `cpu-time-cost` | A benchmark now, since exact code is slower. `make test` no longer times `getrusage` |
 | `filter/tests.rs` | It mirrors the filter. `pidfd-waitpid` and `lent-pidfd-wait` check what the dropped stops were for |
 | the unit test of `fscache/written.rs` | Gone with its module. `nonblocking-open` checks what the pauses were for |
