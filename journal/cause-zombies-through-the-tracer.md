@@ -47,3 +47,7 @@ A thread other than the first needs that stop only for a fork in which it is kil
 
 ## Tests
 `tests/cases/lent-pidfd-wait`, `orphan-starts-late`, `last-threads` and `interruptible-exit`.
+
+## A birth that was dealt with after the death
+`threads-fork-after-kill` then failed once in 80 rounds at home. By reading: a birth had been collected, another thread took SIGTERM and was let go, and only then was the child taken in.
+Nothing showed the signal any more, so the child did not get it. Such a birth is now left to the exit stop, which has the status.

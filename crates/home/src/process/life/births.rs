@@ -77,8 +77,10 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
 
 impl Process {
     pub async fn on_birth(&mut self, tid: Pid) -> anyhow::Result<()> {
-        // If this is not known, the thread has been killed, and its exit stop will tell.
-        let (child, registers) = self.thread(tid)?.tracee.unclaimed_child().ok_or_else(roam_os::tracee::gone)?;
+        // A thread that has been killed has left this stop. Its exit stop names the child, and the signal that this is owed.
+        let tracee = self.thread(tid)?.tracee.clone();
+        tracee.event_tid()?;
+        let (child, registers) = tracee.unclaimed_child().ok_or_else(roam_os::tracee::gone)?;
         self.take_in(tid, Pid(child), registers).await?;
         self.proceed(tid, 0)
     }
