@@ -70,6 +70,8 @@ pub struct Thread {
     pub needs_exit_stop: bool,
     /// The call in which it was shielded, since another thread closed the descriptor that it waits on. No stop tells of its end.
     pub orphaned_call: Option<(u64, [u64; 6])>,
+    /// Signals that came for it while they were ignored, and that it could not be stopped to discard when their action changed.
+    pub stale_signals: u64,
     /// Its last `sched_getaffinity` had too little room, so it is one that tries again with more.
     pub grows_cpu_set: bool,
     /// The kernel has been handed another call than the one that it made.
@@ -192,6 +194,7 @@ impl Thread {
             given_flags: None,
             needs_exit_stop: false,
             orphaned_call: None,
+            stale_signals: 0,
             grows_cpu_set: false,
             substitution: None,
             withheld_exit_signal: None,

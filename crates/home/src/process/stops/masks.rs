@@ -162,6 +162,7 @@ impl Process {
             discard(&thread.tracee, thread.tracee.settle_mask()? & !thread.tracee.hidden_signals()).await?;
         }
         if !self.threads.values().any(is_catching_up) {
+            self.note_stale_signals();
             return Ok(false);
         }
         self.masks.setters.push(tid);
@@ -192,7 +193,8 @@ impl Process {
         tracee.hide(hidden);
         let revealed = tracee.settle_mask()? & !hidden;
         // Once the new action's `sigaction` has returned, a pending signal may be meant for it.
-        let stale = if self.masks.setters.is_empty() { 0 } else { revealed };
+        let noted = std::mem::take(&mut self.thread(tid)?.stale_signals);
+        let stale = if self.masks.setters.is_empty() { noted & revealed } else { revealed };
         discard(&tracee, stale | tracee.added_signals() & QUEUEING).await
     }
 
@@ -200,7 +202,18 @@ impl Process {
     pub fn next_setter(&mut self) -> Option<Pid> {
         let is_over = self.masks.next_look.is_some_and(|due| due <= Instant::now());
         let tid = self.masks.setters.pop_if(|_| is_over || !self.threads.values().any(is_catching_up))?;
+        self.note_stale_signals();
         self.threads.get(&tid).is_some_and(Thread::is_parked).then_some(tid).or_else(|| self.next_setter())
+    }
+
+    /// A `sigaction` is about to return. Threads that are shielded or slow to stop may still have signals from before it.
+    fn note_stale_signals(&mut self) {
+        for (tid, thread) in self.threads.iter_mut() {
+            let revealed = thread.tracee.added_signals() & !thread.tracee.hidden_signals();
+            if revealed != 0 {
+                thread.stale_signals |= revealed & Fields::of(tid.0, "status").map_or(0, |it| it.number("SigPnd", 16));
+            }
+        }
     }
 
     /// Stops the threads that have signals queueing up, and those that lack a signal because no wake-up could be risked for its mask.
@@ -211,7 +224,7 @@ impl Process {
         }
         for (tid, thread) in self.threads.iter().filter(|(_, thread)| !thread.is_parked()) {
             let (added, hidden) = (thread.tracee.added_signals(), thread.tracee.hidden_signals());
-            let pending = |status: Fields| status.number("SigPnd", 16) | status.number("ShdPnd", 16);
+            let pending = |it: Fields| it.number("SigPnd", 16) & !thread.stale_signals | it.number("ShdPnd", 16);
             let pending = (added & (QUEUEING | !hidden) != 0).then(|| Fields::of(tid.0, "status").map_or(0, pending));
             let pending = pending.unwrap_or(0) & added;
             if pending & !hidden != 0 {
