@@ -1,9 +1,67 @@
 # The outside check
 
-The outside check is a recorder and a judge that share no code with roam or with `tests/checker`. It is not in this repository. It runs ordinary jobs of four users on
+The outside check is a recorder and a judge that share no code with roam or with `tests/checker`. It is in [tests/outside](../tests/outside/README.md). It runs ordinary jobs of four users on
 six nodes, each a process of its own, for 60 s of faults, records what the jobs send and get back, and holds that record against [the list of promises](../docs/promise-list.md).
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
-A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 32 further rows once each.
+A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 34 further rows once each (32 up to ce3c95d).
+
+## At 3ad33f8
+Each run had six cores of its own, three runs side by side. Nothing was left out, and none was repeated. In all: 16 runs, 364 faults, 3,027 processes, 2,377 moves seen.
+
+| seed | faults | processes | moves | lost | recovered | cores busy | broken |
+|---|---|---|---|---|---|---|---|
+| 9008 small | 15 | 123 | 258 | 17 | 0 | 40% | nothing |
+| 9008 small `--recover` | 15 | 112 | 315 | 0 | 10 | 45% | nothing |
+| 9009 large | 15 | 99 | 11 | 6 | 0 | 53% | nothing |
+| 9009 large `--recover` | 14 | 60 | 20 | 0 | 8 | 63% | nothing |
+| 9010 brisk | 95 | 274 | 289 | 121 | 0 | 63% | nothing |
+| 9010 brisk `--recover` | 96 | 143 | 315 | 33 | 92 | 67% | nothing |
+| 9011 tight | 14 | 102 | 26 | 16 | 0 | 59% | nothing |
+| 9011 tight `--recover` | 14 | 71 | 25 | 0 | 11 | 58% | nothing |
+| 9012 mixed | 18 | 235 | 76 | 21 | 0 | 64% | nothing |
+| 9012 mixed `--recover` | 18 | 131 | 72 | 1 | 16 | 58% | nothing |
+| 9013 calm | 0 | 52 | 21 | 0 | 0 | 94% | nothing |
+| 9013 calm `--recover` | 0 | 42 | 22 | 0 | 0 | 94% | nothing |
+| 9014 crowd | 21 | 595 | 424 | 54 | 0 | 72% | nothing |
+| 9014 crowd `--recover` | 19 | 522 | 448 | 3 | 66 | 66% | P5, P16 |
+| 9015 packed | 5 | 262 | 33 | 3 | 0 | 77% | nothing |
+| 9015 packed `--recover` | 5 | 204 | 22 | 0 | 2 | 77% | nothing |
+
+`commands`: all 34 held.
+
+| run | what the record shows | cause |
+|---|---|---|
+| 9014 `--recover`, P16 | n4 shut down cleanly, was off from 8.5 s, and was back at 11.15 s. n3 crashed at 8.7 s. Six of n3's processes, of both homes, were given up at 11.8 to 12.0 s, and within 0.4 s were on record as lost on n4 too, "the link to n4 broke". One of them ended by SIGPWR at its second real loss, as "lost 3 times" | **open**, without a case, and not tried on 6ea925e. By the record alone: their replays went to a link to n4's earlier boot, which was not yet known to be dead. [replay-on-dead-link](bug-replay-on-dead-link.md) covers only a link that is known to have ended. The judge found no wrong answer |
+| 9014 `--recover`, P5 | 48 processes of one job outlived the kill of their keeper. They went on moving and ended with their own statuses, and no process got SIGKILL | most likely a flaw of the check. `run` reads the keeper's PID from a file that `user.py` emptied and rewrote at each look; a crash left another job's empty. That file is now replaced by a rename. No rule was changed, and nobody else has checked that change |
+
+### What was added to the check
+From here on a seed gives other jobs and faults than before. No rule was loosened for the earlier habits.
+
+| addition | how it is kept to what is native |
+|---|---|
+| `rain`: three threads under five ignored signals, with changing handlers and masks (P19) | Linux queues an ignored signal that the first thread blocks, and wakes another thread for it. So the first thread blocks only the one that all others block |
+| `pidfds`: a wait that must not block follows a readable pidfd (C10) | |
+| `doomed`: the parent is killed while its child of `posix_spawn` waits at a FIFO (C12) | its computing is not watched, since the orphan's replay rightly repeats it after the parent's end |
+| `guarded`: guards come and go below a thread's stack (C11) | |
+| `large`: writes and reads of 2 to 32 MB (P20) | |
+| up to three outages of a home's link in a row, and four in `commands` (V10) | an outage excuses neither a third loss nor a lost image |
+
+The five habits were run without roam, and gave no wrong answer once the mistake below was mended. `spoil.py` caught all 47 spoils, P5 and V2 only on further records. Both new `commands` fail with `--spoil`.
+
+### Other runs
+These are not counted in the list, but for V10. None of the 16 runs drew an outage, so two more were made of those.
+
+| seed | commit | narrowed to | faults | processes | lost | recovered | broken |
+|---|---|---|---|---|---|---|---|
+| 9000 small `--recover` | ca26590 | the new habits and `chatty`; five kinds of fault | 30 | 120 | 0 | 32 | B13, natively too: `guarded` jumped out of a handler, which resets the rounding |
+| 9004 mixed | ca26590 | | 27 | 156 | 18 | 0 | nothing |
+| 9002 brisk `--recover` | 49aee7f | the new habits | 93 | 193 | 20 | 87 | R4: an orphan of `posix_spawn` was lost, and that was recorded under its dead parent's PID. aa73296 is the fix |
+| 9006 crowd | 49aee7f | | 23 | 675 | 122 | 0 | nothing |
+| 9016 small `--recover` | 3ad33f8 | outages | 4 | 148 | 0 | 32 | nothing |
+| 9020 mixed `--recover` | 3ad33f8 | outages and crashes | 14 | 181 | 6 | 29 | nothing. The rules excused the six; the record was not kept |
+| 9022 crowd | 3ad33f8 | killed keepers, with the renamed file | 10 | 842 | 0 | 0 | nothing; P5 held in 294 |
+
+V10 and V11 of `commands` also held at ca26590.
 
 ## At ce3c95d
 This followed the last fix, [stopped-replay](bug-stopped-replay.md). The seeds are new, so 8054, which showed that bug, is not among them. Each run had five cores of its own, so that each node had 0.75 of one. Nothing was left out, and none was repeated.

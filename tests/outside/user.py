@@ -46,7 +46,7 @@ def look(pid):
     right = status["Name"] == "client\n" and int(status["Uid"].split()[0]) == os.getuid() and words[0] == "/home/client" and words[1].startswith(job)
     say(f"listed pid={pid} right={int(right)} as={status['Name'].strip()},{status['State'][0]},{words[0]}")
     if int(status["TracerPid"]):
-        put("keeper", status["TracerPid"].encode())
+        put("keeper.new", status["TracerPid"].encode()), os.rename("keeper.new", "keeper")  # `run` may read it at any time
 
 
 def disturb(pid, habit):
