@@ -51,3 +51,5 @@ A thread other than the first needs that stop only for a fork in which it is kil
 ## A birth that was dealt with after the death
 `threads-fork-after-kill` then failed once in 80 rounds at home. By reading: a birth had been collected, another thread took SIGTERM and was let go, and only then was the child taken in.
 Nothing showed the signal any more, so the child did not get it. Such a birth is now left to the exit stop, which has the status.
+That was not all. In runs of 80 rounds on two cores a child survived in 6 of 67 before, and still in 1 of 73. With the log at `trace` it did not show. So a child whose maker is dying now also gets
+the signal with which any thread of that process was last resumed, and then none survived in 228 runs. Which race that closed is not known. No stray was adopted in those runs.

@@ -122,6 +122,9 @@ impl Process {
         // Another thread has a signal that natively would have ended this one before its fork. So the child, which has not run, goes too.
         let awaited_signals = self.record.facts.borrow().awaited_signals;
         let overdue = (flags & THREAD == 0).then(|| overdue_signal(&self.job, &self.threads, parent, awaited_signals));
+        // The thread that has taken it may be too far gone to show that.
+        let taken = self.threads.values().filter(|it| it.group == group).find_map(|it| it.fatal_signal);
+        let overdue = overdue.map(|overdue| overdue.or(taken.filter(|_| forker.is_dying())));
         let pass_on = |child: &Tracee| _ = overdue.flatten().map(|signal| child.signal_process(signal));
         if flags & VM != 0 {
             let tracee = self.job.tracer.claim(child.0, &self.record.wakeup);
