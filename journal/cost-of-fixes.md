@@ -211,3 +211,57 @@ For resumed calls and CPU time:
 
 The protocol has changed too: [a body's last word](bug-killed-zombie-time.md) has its first thread's usage.
 On a home with a writable FUSE mount, [each exec takes one more stop](bug-interruptible-exec.md#cost). That changes a filter, and with it the protocol's digest. In a job with a subreaper, [a few more processes with a seccomp filter are followed](bug-filtered-parent-time.md#cost).
+
+## From `6ea925e` to `94384eb`
+On a quiet virtual machine with 32 cores (AMD EPYC, Linux 6.18). The benchmark of `94384eb` drove both binaries in turn, three times, and the new one went first in the second round.
+The commits after `94384eb` are not in these figures.
+
+### The four workloads
+`make bench BENCH="farm sweep pool threads --processes 96 --runs 1 --binary OLD --binary NEW"`: six four-core nodes, 1 Gbit/s, 1 ms, and 96 processes of 2 s and 50 MB.
+In each round both binaries had the same seed and the same native run. Every result was the native one, and 80 to 85% of the CPU time was spent away.
+The jobs are half as long as those above, so the start weighs more, and the two sets of efficiencies cannot be compared.
+
+| workload | seed | native, s | `6ea925e`: efficiency | s | calls forwarded | home sent, MB | `94384eb`: efficiency | s | calls forwarded | home sent, MB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| farm | 1856237065 | 9.56 | 0.879 | 10.87 | 160 | 91 | 0.947 | 10.09 | 162 | 100 |
+| farm | 1468803489 | 9.88 | 0.946 | 10.45 | 162 | 90 | 0.909 | 10.87 | 160 | 70 |
+| farm | 973868079 | 9.96 | 0.890 | 11.19 | 162 | 90 | 0.872 | 11.42 | 160 | 100 |
+| sweep | 965987394 | 14.43 | 0.990 | 14.57 | 1,766 | 156 | 0.975 | 14.80 | 1,690 | 6 |
+| sweep | 297830655 | 11.69 | 0.851 | 13.72 | 1,672 | 6 | 0.848 | 13.78 | 1,738 | 42 |
+| sweep | 1778363406 | 18.75 | 0.920 | 20.38 | 1,760 | 6 | 0.908 | 20.66 | 1,694 | 29 |
+| pool | 1223883627 | 9.63 | 0.769 | 12.53 | 1,395 | 164 | 0.752 | 12.81 | 1,692 | 265 |
+| pool | 2050620968 | 11.26 | 0.854 | 13.19 | 1,420 | 178 | 0.850 | 13.24 | 1,618 | 202 |
+| pool | 1395182694 | 11.86 | 0.833 | 14.24 | 1,360 | 171 | 0.800 | 14.83 | 1,707 | 216 |
+| threads | 107966098 | 9.36 | 0.899 | 10.41 | 2,930 | 38 | 0.855 | 10.95 | 2,937 | 19 |
+| threads | 566542773 | 9.71 | 0.855 | 11.36 | 2,967 | 11 | 0.861 | 11.28 | 2,937 | 16 |
+| threads | 2061677766 | 10.12 | 0.896 | 11.29 | 2,953 | 6 | 0.856 | 11.82 | 2,907 | 34 |
+
+The medians went from 0.890 to 0.909 for farm, 0.920 to 0.908 for sweep, 0.833 to 0.800 for pool, and 0.896 to 0.856 for threads. None is below the old range, though that of threads is at its lower end.
+**But the new binary was the slower one in ten pairs of twelve**, so a loss of one or two points is likely, and of four for threads possible. In every pair the pool forwarded more calls (14 to 26%), and its home sent more.
+The causes have not been looked for.
+
+### Programs that stay at home
+`make bench BENCH="at-home --runs 1 --binary OLD --binary NEW"`, on a home with four cores. Seconds, in the order of the rounds. Each run followed a native one, and had its output.
+
+| program | `6ea925e` | natively | `94384eb` | natively |
+|---|---|---|---|---|
+| Python with a thread prints 50,000 lines | 7.27; 7.50; 7.82 | 0.14; 0.13; 0.13 | 6.92; 6.64; 6.99 | 0.12; 0.13; 0.14 |
+| `Pool.map` of 15,000 empty tasks | 5.25; 5.58; 5.53 | 0.98; 1.17; 1.27 | 3.41; 3.17; 3.43 | 1.15; 1.01; 1.09 |
+| Python runs 1,000 commands | 1.66; 1.81; 1.90 | 0.98; 1.09; 1.00 | 1.91; 2.23; 1.96 | 0.98; 1.04; 0.98 |
+| bash runs 1,000 commands | 2.02; 2.29; 2.08 | 1.19; 1.23; 1.26 | 2.25; 2.29; 2.15 | 1.17; 1.19; 1.13 |
+| bash reads 50,000 lines | 0.28; 0.32; 0.36 | 0.29; 0.28; 0.25 | 0.28; 0.29; 0.29 | 0.25; 0.28; 0.25 |
+| 5,000 threads in turn | 1.37; 1.57; 1.47 | 0.27; 0.32; 0.28 | 3.38; 3.60; 3.47 | 0.26; 0.27; 0.25 |
+
+**Starting and ending a thread takes 2.4 times as long as it did**: 0.69 ms instead of 0.29. The keeper now [answers `sigprocmask`](cause-vain-wakes.md#costs), which is the likely cause. Python's commands take some 8% longer.
+The empty tasks take 38% less time, and the printing 8% less, which is still over 50 times its native time.
+
+### A program that reads its CPU time
+`make bench BENCH="cpu-time --runs 1"`, with `ROAM_BIN` naming each binary. Multiples of the native time. The part ends with an error for `6ea925e`, which has no `--patch-libc`.
+
+| | `6ea925e` | `94384eb` |
+|---|---|---|
+| at home | 1.01; 1.02; 1.01 | 1.01; 1.02; 1.01 |
+| away | 1.05; 1.04; 1.05 | **4.15; 4.04; 4.12** |
+| away, `--patch-libc` | | 1.05; 1.04; 1.03 |
+
+That is the cost of [leaving the C library unpatched by default](cause-readable-patches.md). The runs there, on a busy machine, had put it at 3.39.
