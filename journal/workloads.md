@@ -17,7 +17,7 @@ And the lab's night ran only on fractions of a core without a delay, and only wi
 ## The runs of 6ea925e
 **Five of six runs on an idle machine with 32 cores were lost**, by a mistake in the command and not by roam, as far as can be told. Each had a limit that was a guess, and too short:
 300 s for the five workloads with 96 processes each (three runs), and 330 s for a night (seeds 1 and 3). Only the end of their output was kept, and that was a backtrace.
-The machine was busy throughout, with 13 cores and 21 on average. So **there is no figure yet for these workloads alone on 24 cores**, and one night instead of three. That night took 323 s with its native run.
+The machine was busy throughout, with 13 cores and 21 on average. So these workloads were [recorded on 24 cores later](#on-24-cores), and there is one night instead of three. That night took 323 s with its native run.
 
 | night 2: twelve two-core nodes, 1 Gbit/s, 1 ms | |
 |---|---|
@@ -70,3 +70,46 @@ A night of those five kinds on five one-core nodes, with 34 processes of 2 s, sc
 | table | 1881111593 | 3.63 | 16.35 | 0.222 | never | 5 | 328.3 | 148.2 | 11 | 87.94, 0.10 |
 
 The commands for separate machines share this code, but have not been run since it changed.
+
+## On 24 cores
+On a quiet virtual machine with 32 cores (AMD EPYC, Linux 6.18): six four-core nodes, 1 Gbit/s, 1 ms. `make bench BENCH="ticker pipelines scripts imports table --processes 96 --runs 1 --binary OLD --binary NEW"`, three times,
+with the benchmark of `07edf75`. That is 96 processes, where the default is 500, or 200 for imports and table. They take 2 s (imports 4 s) and 50 MB (table 200 MB).
+In each round both binaries had the same seed and the same native run, and `07edf75` went first in the second. Every job that ended had the native results, with 77 to 86% of its CPU time spent away. No process was evicted or lost.
+
+| workload | seed | native, s | commit | roam, s | efficiency | 90% worked after | moves | keeper, ms | tracing, ms | trips | MB out, in |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| ticker | 585128427 | 10.20 | `6ea925e` | 12.22 | 0.835 | 6.0 | 79 | 40.4 | 11.3 | 190 | 0.10, 0.04 |
+| | | | `07edf75` | 12.07 | 0.846 | 3.4 | 79 | 39.9 | 11.5 | 188 | 0.65, 0.04 |
+| ticker | 803245456 | 10.04 | `6ea925e` | 12.39 | 0.811 | 3.4 | 79 | 40.8 | 11.2 | 190 | 0.50, 0.04 |
+| | | | `07edf75` | 11.74 | 0.856 | 6.0 | 78 | 39.7 | 11.4 | 188 | 0.63, 0.04 |
+| ticker | 1564288393 | 9.77 | `6ea925e` | 11.38 | 0.858 | 3.8 | 79 | 37.8 | 10.3 | 187 | 0.65, 0.04 |
+| | | | `07edf75` | 11.69 | 0.836 | 3.0 | 79 | 41.2 | 11.8 | 190 | 0.10, 0.04 |
+| pipelines | 955583261 | 17.23 | `6ea925e` | 18.96 | 0.909 | 2.2 | 78 | 29.6 | 20.2 | 40 | 0.14, 0.03 |
+| | | | `07edf75` | 19.99 | 0.862 | 0.8 | 83 | 32.2 | 23.4 | 35 | 0.10, 0.03 |
+| pipelines | 836990730 | 27.25 | `6ea925e` | 30.27 | 0.900 | 1.2 | 84 | 33.6 | 23.0 | 40 | 0.14, 0.04 |
+| | | | `07edf75` | 29.68 | 0.918 | 1.0 | 79 | 32.9 | 23.8 | 35 | 0.10, 0.04 |
+| pipelines | 1816111987 | 20.90 | `6ea925e` | 22.54 | 0.927 | 0.8 | 80 | 27.7 | 19.4 | 35 | 0.12, 0.03 |
+| | | | `07edf75` | 22.47 | 0.930 | 1.0 | 77 | 33.3 | 24.3 | 34 | 0.10, 0.03 |
+| scripts | 336637419 | 9.44 | `6ea925e` | 10.85 | 0.870 | 1.0 | 82 | 35.8 | 26.0 | 37 | 1.22, 0.89 |
+| | | | `07edf75` | 11.14 | 0.847 | 1.6 | 82 | 40.7 | 31.4 | 37 | 1.28, 0.89 |
+| scripts | 499444389 | 9.59 | `6ea925e` | 10.86 | 0.883 | 1.4 | 83 | 44.1 | 31.9 | 37 | 1.38, 0.89 |
+| | | | `07edf75` | 11.88 | 0.807 | 1.6 | 83 | 47.9 | 35.9 | 37 | 0.81, 0.89 |
+| scripts | 1352455176 | 11.07 | `6ea925e` | 12.01 | 0.922 | 1.4 | 83 | 40.2 | 29.7 | 37 | 0.80, 0.89 |
+| | | | `07edf75` | 12.43 | 0.891 | 1.6 | 82 | 47.1 | 35.6 | 38 | 1.36, 0.90 |
+| imports | 583705403 | 21.57 | `6ea925e` | 30.80 | 0.701 | 11.8 | 87 | 222.9 | 85.7 | 8 | 14.74, 0.02 |
+| | | | `07edf75` | 34.33 | 0.629 | 12.0 | 89 | 287.0 | 122.5 | 8 | 15.17, 0.03 |
+| imports | 2107074578 | 24.89 | `6ea925e` | 32.05 | 0.776 | 13.2 | 87 | 248.0 | 90.8 | 8 | 14.86, 0.03 |
+| | | | `07edf75` | 34.44 | 0.723 | 12.0 | 89 | 289.9 | 127.5 | 8 | 15.85, 0.03 |
+| imports | 719440336 | 26.09 | `6ea925e` | 34.71 | 0.752 | 10.6 | 88 | 261.9 | 100.0 | 8 | 15.26, 0.03 |
+| | | | `07edf75` | 34.53 | 0.756 | 15.2 | 89 | 284.4 | 124.4 | 8 | 15.73, 0.03 |
+| table | 413371898 | 11.15 | `6ea925e` | over 160 | 0 | never | 121 | 691.6 | 210.8 | 20 | 134.37, 103.53 |
+| | | | `07edf75` | over 160 | 0 | never | 84 | 385.0 | 236.8 | 22 | 150.77, 0.19 |
+| table | 247564202 | 10.55 | `6ea925e` | over 155 | 0 | never | 83 | 521.9 | 203.4 | 21 | 128.84, 0.16 |
+| | | | `07edf75` | over 155 | 0 | never | 88 | 383.0 | 222.7 | 21 | 146.15, 11.14 |
+
+**The table did not end within the benchmark's limit, with either commit.** Home's four cores alone should need some 66 s, six times the native run; that was not timed. Its rows give the counts up to the limit.
+Work was 5% of the core-seconds, and 82 to 85% were idle beside waiting work. Home sent 80 to 91 MB/s on average, most of what its link carries.
+Whether the job would have ended is not known. The third round (seed 84590863, natively 11.30 s) was interrupted during the run of `6ea925e`, when the time set aside for all rounds was up, so the table has two runs of each.
+
+**Scripts has probably lost three or four points since `6ea925e`**: `07edf75` is slower in all three pairs, its median is below the old range, and its tracing thread takes 13 to 21% more time.
+Imports is slower in two pairs of three, with 24 to 43% more tracing. With both commits its largest loss is the start, at 14 to 16% of the core-seconds. Ticker and pipelines show no change.
