@@ -5,6 +5,10 @@ six nodes, each a process of its own, for 60 s of faults, records what the jobs 
 The faults are crashes, pauses, cuts, killed daemons, runners and keepers, drains, shutdowns, full and stalled disks, lost packets, and an owner who takes a core and memory.
 A seed fixes the jobs and the faults, and modulo 8 the kind of load. A whole check is eight seeds in a row, with and without `--recover`, and `commands`, which tries 34 further rows once each (32 up to ce3c95d).
 
+## At 7d22a8d
+The round was repeated after the last fix, by one who had written some of the code, with the scripts unchanged: seeds 9024 to 9031, with and without `--recover`, four at a time on six cores each.
+All 16 runs held, and 34 of 34 `commands`. The breach of the round before, a replay that is given to a host over its dead link, is not mended, and did not recur.
+
 ## At 3ad33f8
 Each run had six cores of its own, three runs side by side. Nothing was left out, and none was repeated. In all: 16 runs, 364 faults, 3,027 processes, 2,377 moves seen.
 

@@ -1,11 +1,11 @@
 # A truer simulator
 
-**State: written, on the branch `bench`, and not merged.** Three of the existing tests miss their limits in it, and so does one new test. It does not predict the lab within 0.05, so it must not choose a policy yet.
+**State: written, and not merged.** Its code is commit b6a4634, which is in the history but not in the tree: `git cherry-pick b6a4634` brings it back. Three of the existing tests miss their limits in it, and so does one new test. It does not predict the lab within 0.05, so it must not choose a policy yet.
 
 ## The problem
 The simulator called 15 of the scheduler's 43 methods. Nothing allocated, came home, failed or crashed in it, and home's work was nearly free. It scored 0.05 to 0.2 above real nights.
 
-## What the branch has
+## What that commit has
 `model/` is the world, and knows nothing of `sched/job`. It tells of events and counters, and takes two orders: hold, and move. `keeper.rs` alone drives the scheduler.
 
 - Allocations and large reads at home; hosts that pause guests and put them on the disk; calls that work only at home; timers; heavy starts.
