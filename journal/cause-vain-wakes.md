@@ -37,6 +37,8 @@ So is a close of a descriptor on which another thread waits in anything but a pl
   not settled by the `sigaction`, and the end of a move released the caller early.
 - **That `sigtimedwait` can be corrected afterwards.** By then it has written the details of the hidden signal. `random_calls` found that in its 102nd sequence.
 - **That `PTRACE_SETSIGMASK` is a `sigprocmask`.** It wakes no other thread for a pending signal that this one now blocks. We saw that by reading. The keeper answers the call itself only if no signal that it concerns is pending.
+- **That the doubting of a deputy's results served only unseen wake-ups.** It also hid a flaw: at the exit of a cut call, a deputy that was held was expected to trap, as a process at home does, and nothing made it.
+  Its EINTR then reached the body. `hidden_masks` failed so under `--shuffle 0`, in 17 of 286 runs on crowded cores, and in 0 of 510 once such a call was resumed.
 
 ## What went, and what stayed
 Gone: the following of calls, the doubting of results, the review of terminals' reads, floods, three filters, the control buffers of resumed receipts, and the timeouts of rings.

@@ -350,7 +350,7 @@ impl Process {
             return Ok(());
         }
         self.leave_mask(tid, wider_mask, registers.result()).await?;
-        let must_park = self.must_trap(tid) || was_native && self.record.is_held_here();
+        let must_park = self.must_trap(tid) || was_native && self.deputy.is_none() && self.record.is_held_here();
         if registers.call().is_some_and(filter::is_truncation) {
             self.job.files.watches.note_lengths();
         }
