@@ -43,3 +43,18 @@ Both need a link of the user's own, in a subfolder, whose name he later writes t
 **This is not impossible to cure, and was not cured.** Landlock's `REMOVE_DIR` refuses the renaming of folders, and in a probe also `rmdir`. The keeper would then do both for the job, after searching the whole folder for links, and would search before a link to a folder too.
 A rename would take as long as `find`, a folder with a `venv` of the user's own Python could not be renamed, and `rmdir` would fail wherever the keeper cannot follow the path. The keeper would also have to guard the job's mount points, which are none to it.
 And `out` would still lead to a link that the user puts into `a` later, unless `lib64` to `lib` were refused too.
+
+## Links of the user's own
+A search during the job is dear and can be dodged. One before it starts cannot, since the job has not run yet, and Landlock keeps it from adding a link or moving one out of its folder.
+So `roam run` lists the writable folders, and refuses to start if a subfolder holds a link that the keeper would not have made. A link at the top keeps its path, since that folder is a mount point, and a link to `.` is refused.
+
+| way | verdict |
+|---|---|
+| the keeper does every `rmdir` and rename of a folder, after a search | see above |
+| start all the same, but under `REMOVE_DIR` and with no links at all | `rm -r` would fail hours into a job, for a reason that nobody could guess |
+| refuse at the start, and name the link | **chosen** |
+
+It costs a `find` at each confined start. A folder with `node_modules`, a conda environment or root's `venv` now needs `--any-links`, which gives what 6ea925e gave.
+The test is `a_confined_job_cannot_put_a_link_of_its_users_on_another_path`, with both rows of the table above. One job of `a_link_that_a_job_has_left...` starts beside such a link, and so now passes `--any-links`.
+
+What is left is a link that the search cannot see: one that the user, or a job with `--any-links`, makes later, or one in a folder that he has closed to himself. No rule for the job can foresee those, short of forbidding it to rename any folder or link to one.

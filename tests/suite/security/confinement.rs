@@ -172,7 +172,7 @@ fn a_link_that_a_job_has_left_gives_the_next_job_no_file() {
         let outcome = as_ada(home, command);
         assert!(outcome.code == 125 && outcome.stderr.contains(complaint), "{outcome:?}");
     }
-    let outside = "chmod 700 in; roam run --confine . echo fine >../log; cat ../log ../.profile";
+    let outside = "chmod 700 in; roam run --confine . --any-links echo fine >../log; cat ../log ../.profile";
     assert_eq!(as_ada(home, outside).ok(), "fine");
 
     as_ada(
@@ -230,6 +230,22 @@ fn a_confined_job_makes_only_links_that_cannot_lead_its_user_astray() {
     assert!(told.contains("add --any-links"), "{told}");
     let in_tmp = "mkdir /tmp/work && cd /tmp/work && roam run --confine . sh -c 'ln -s a b; ln -s ../a c'; ls";
     assert_eq!(as_ada(home, in_tmp).ok(), "b");
+}
+
+#[test]
+fn a_confined_job_cannot_put_a_link_of_its_users_on_another_path() {
+    let lab = Lab::with_nodes(1);
+    let home = lab.node(0);
+    let _outsider = set_up(home);
+    for (link, command) in [("a/log", "ln -s a out"), ("a/b/log", "mv a/b out")] {
+        as_ada(home, &format!("rm -rf a out; echo mine >../.profile; mkdir -p a/b; ln -s ../../.profile {link}")).ok();
+        let outcome = as_ada(home, &format!("roam run --confine . {command}"));
+        assert_eq!(as_ada(home, "echo >out/log; cat ../.profile").ok(), "mine");
+        assert!(outcome.code == 125 && outcome.stderr.contains(link), "{outcome:?}");
+        as_ada(home, &format!("roam run --confine . --any-links {command}")).ok();
+    }
+    let harmless = "rm -rf a out; ln -s ../.ssh data; python3 -m venv --without-pip env";
+    as_ada(home, &format!("{harmless} && roam run --confine . mv env other")).ok();
 }
 
 #[test]

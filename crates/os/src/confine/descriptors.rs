@@ -8,11 +8,11 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, Mode, OFlags, SeekFrom, fcntl_getfl, seek, tell};
+use rustix::fs::{Mode, OFlags, SeekFrom, fcntl_getfl, seek, tell};
 use rustix::io::{Errno, FdFlags, fcntl_getfd};
 
 use super::terminal::{self, Seat};
-use super::{relay, tty};
+use super::{links, relay, tty};
 use crate::task::{path_of, reopen};
 
 /// The master of a pseudo-terminal is given on purpose, and is no user's keyboard.
@@ -56,36 +56,16 @@ pub fn list() -> io::Result<Vec<Inherited>> {
 pub fn refuse_links(all: &[Inherited], folders: &[PathBuf]) -> io::Result<()> {
     let is_outside = |it: &&Inherited| it.is_named_file() && !folders.iter().any(|folder| it.path.starts_with(folder));
     let outside: Vec<_> = all.iter().filter(is_outside).collect();
-    let mut unseen = if outside.is_empty() { Vec::new() } else { folders.to_vec() };
-    while let Some(folder) = unseen.pop() {
-        let entries = match fs::read_dir(&folder) {
-            Ok(entries) => entries,
-            // A job could hide a link in a folder that can be passed through but not listed.
-            Err(error) if is_own(&folder) && rustix::fs::access(&folder, Access::EXEC_OK).is_ok() => {
-                return Err(super::step(&format!("looking for links in {}", folder.display()))(error));
-            }
-            Err(_) => continue,
-        };
-        for entry in entries.flatten() {
-            let Ok(kind) = entry.file_type() else { continue };
-            if kind.is_dir() {
-                unseen.push(entry.path());
-            } else if kind.is_symlink()
-                && let Some(file) = target_among(&entry.path(), &outside)
-            {
-                let (link, file) = (entry.path(), &file.path);
-                return Err(io::Error::other(format!(
-                    "it would inherit {file:?}, to which the link {link:?} leads. A job may have made that link. \
-                     Remove it, or if it is yours, pass the file through a pipe"
-                )));
-            }
-        }
+    if outside.is_empty() {
+        return Ok(());
     }
-    Ok(())
-}
-
-fn is_own(path: &Path) -> bool {
-    fs::metadata(path).is_ok_and(|status| status.uid() == rustix::process::geteuid().as_raw())
+    links::each_below(folders, |link, _| match target_among(link, &outside) {
+        Some(Inherited { path: file, .. }) => Err(io::Error::other(format!(
+            "it would inherit {file:?}, to which the link {link:?} leads. A job may have made that link. \
+             Remove it, or if it is yours, pass the file through a pipe"
+        ))),
+        None => Ok(()),
+    })
 }
 
 fn target_among<'a>(link: &Path, files: &[&'a Inherited]) -> Option<&'a Inherited> {

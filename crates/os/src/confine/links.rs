@@ -4,18 +4,21 @@
 //! Two kinds of link are harmless, and stay so whatever the job renames later:
 //! - One to a name in the same folder, unless that is a harmful link. It gives nothing that renaming its target would not.
 //! - One to a file that the job can read anyway, and that its user can neither change nor replace, such as `/usr/bin/python3`.
+//!
+//! Any other link has to keep its path, so it may only be at the top of the job's folders: see [`refuse_movable`].
 
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use rustix::fs::{self, Access, AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, ResolveFlags};
 use rustix::io::Errno;
 
-use crate::credentials::is_jobs_user;
+use crate::credentials::{is_acting_for_user, is_jobs_user};
 use crate::task::{Task, cached_status};
 
 /// The kernel follows no more links than this.
@@ -26,6 +29,55 @@ const LONGEST_CHAIN: usize = 40;
 pub fn private_folders(writable: &[PathBuf]) -> Vec<&'static str> {
     let is_private = |own: &&str| !writable.iter().any(|it| it.starts_with(own) || Path::new(own).starts_with(it));
     super::OWN_FOLDERS.into_iter().filter(is_private).collect()
+}
+
+/// Fails if a subfolder holds a link that is not harmless. The job could rename that folder or link to it, and so put the link
+/// where its user will write next. From there even a relative one that now stays inside can lead out.
+pub(super) fn refuse_movable(writable: &[PathBuf]) -> io::Result<()> {
+    each_below(writable, |link, is_at_top| {
+        let judge = || {
+            let name = Name { root: File::open("/")?, start: None, path: link.into() };
+            let entry = name.find(&[])?;
+            io::Result::Ok(name.is_harmless(&entry, read_link(&entry.folder, &entry.name)?))
+        };
+        // Another job may be at work there.
+        if is_at_top || judge().unwrap_or_else(|error| error.kind() == io::ErrorKind::NotFound) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "it could give the folder of the link {link:?} another name, and so lead you out of its folders. \
+             Move that folder out of them and give it with --read-only, or if you trust the job's hosts, add --any-links"
+        )))
+    })
+}
+
+/// Shows `visit` each link in these folders and below, and whether it is directly in one of them.
+pub(super) fn each_below(folders: &[PathBuf], mut visit: impl FnMut(&Path, bool) -> io::Result<()>) -> io::Result<()> {
+    let mut unseen = Vec::from_iter(folders.iter().map(|folder| (folder.clone(), true)));
+    while let Some((folder, is_top)) = unseen.pop() {
+        let is_own = || std::fs::metadata(&folder).is_ok_and(|status| is_user(status.uid()));
+        let entries = match std::fs::read_dir(&folder) {
+            Ok(entries) => entries,
+            // A job could hide a link in a folder that can be passed through but not listed.
+            Err(error) if is_own() && fs::access(&folder, Access::EXEC_OK).is_ok() => {
+                return Err(super::step(&format!("looking for links in {}", folder.display()))(error));
+            }
+            Err(_) => continue,
+        };
+        for entry in entries.flatten() {
+            match entry.file_type() {
+                Ok(kind) if kind.is_dir() => unseen.push((entry.path(), false)),
+                Ok(kind) if kind.is_symlink() => visit(&entry.path(), is_top)?,
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+/// For the keeper, and for the job's first process.
+fn is_user(uid: u32) -> bool {
+    if is_acting_for_user() { is_jobs_user(uid) } else { uid == rustix::process::geteuid().as_raw() }
 }
 
 /// A path as one of the job's threads means it. It is followed only below that thread's root.
@@ -134,7 +186,7 @@ impl Name {
         let is_plain = FileType::from_raw_mode(fs::fstat(&file)?.st_mode) == FileType::RegularFile
             && fs::fstatfs(&file)?.f_type != fs::PROC_SUPER_MAGIC;
         let is_fixed = |step: &Path| {
-            fs::stat(step).is_ok_and(|status| !is_jobs_user(status.st_uid))
+            fs::stat(step).is_ok_and(|status| !is_user(status.st_uid))
                 && matches!(
                     fs::accessat(CWD, step, Access::WRITE_OK, AtFlags::EACCESS),
                     Err(Errno::ACCESS | Errno::ROFS)

@@ -83,6 +83,9 @@ pub fn confine(Confinement { writable, read_only, any_links }: &Confinement, tie
     }
     let secrets = if geteuid().is_root() { closed_to_others(Path::new("/etc"))? } else { Vec::new() };
     descriptors::refuse_links(&inherited, writable)?;
+    if !any_links {
+        links::refuse_movable(writable)?;
+    }
     let terminals = descriptors::relay_terminals(&inherited, &ties).map_err(step("making a terminal of its own"))?;
     enter_namespaces().map_err(step("making a user namespace"))?;
     descriptors::protect_inputs(&inherited, |path| crate::task::reopen(Part::copy(path, false)?.tree, OFlags::RDONLY))?;
