@@ -4,6 +4,7 @@
 
 mod answers;
 mod at_home;
+mod births;
 mod breakdown;
 mod costs;
 mod cpu_time;
@@ -67,6 +68,10 @@ enum Part {
     Budget,
     /// The memory of 2,000 held newborns
     Held,
+    /// Small programs that one home starts, sends away and reaps a second. --cpus is home's, --processes the most at once
+    Births,
+    /// The same for scripts of eight commands around a simulation
+    ScriptRate,
     /// Jobs that cannot gain: 10,000 runs of `true`, and plain I/O
     NoGain,
     /// Programs that stay at home and stop often for their keeper: printing among threads, shells, new threads
@@ -197,6 +202,8 @@ fn main() -> Result<()> {
             Part::Fairness => swamped::fairness(&size)?,
             Part::Budget => swamped::budget(&size)?,
             Part::Held => swamped::held(&size)?,
+            Part::Births => births::programs(&size)?,
+            Part::ScriptRate => births::scripts(&size)?,
             Part::NoGain => no_gain::measure(&size)?,
             Part::AtHome => at_home::measure(&size)?,
             Part::NoSlower => no_slower::measure(&size)?,
