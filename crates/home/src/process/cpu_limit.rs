@@ -35,10 +35,9 @@ impl CpuWatch {
     }
 
     /// `thread` is any of the process's.
-    pub fn check_if_due(&mut self, record: &Record, thread: &Tracee) -> io::Result<()> {
-        if self.due.take_if(|due| *due <= Instant::now()).is_none() {
-            return Ok(());
-        }
+    pub fn check(&mut self, record: &Record, thread: io::Result<Tracee>) -> io::Result<()> {
+        self.due = None;
+        let thread = thread?;
         let resources = [libc::RLIMIT_CPU, libc::RLIMIT_AS, libc::RLIMIT_DATA, libc::RLIMIT_STACK];
         let Ok([limit, on_memory @ ..]) = procfs::limits(thread.live_tid()?, resources) else { return Ok(()) };
         // At home it could set a limit itself, unseen.

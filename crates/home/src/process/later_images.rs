@@ -126,7 +126,9 @@ impl Process {
         if !is_fit || !start.log.mark_cut() {
             return;
         }
-        self.deputy.iter().for_each(|deputy| start.files.mark_cut(&deputy.copies));
+        if let Some(deputy) = self.role.deputy() {
+            start.files.mark_cut(&deputy.copies);
+        }
         start.peak_bytes = start.peak_bytes.max(self.record.peak_bytes.take());
         let (job, record, key) = (self.job.clone(), self.record.clone(), ImageKey(random_bytes()));
         let original = ImageCopy::save(&body, epoch, key);

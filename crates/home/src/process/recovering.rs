@@ -138,7 +138,9 @@ impl Process {
             let image = Rc::new(Image { revision: None, ..image.clone() });
             let (log, schedule) = (Arc::new(Log::new(store.clone())), Schedule::new(spec.image_period));
             let mut files = PinnedFiles::default();
-            self.deputy.iter().for_each(|deputy| files.mark_cut(&deputy.copies));
+            if let Some(deputy) = self.role.deputy() {
+                files.mark_cut(&deputy.copies);
+            }
             Start { image, limits, latest_limits: limits, snapshot, stored: None, log, files, schedule, peak_bytes: 0 }
         });
         body.host.direct.set_log(body.epoch, start.log.clone());
@@ -164,7 +166,9 @@ impl Process {
 
     /// A log must not fill home's disk or the keeper's descriptors. One that would is ended by a new image.
     pub fn sweep_pinned_files(&mut self) {
-        if let (Some(start), Some(deputy), None) = (&mut self.recovery.start, &self.deputy, &self.recovery.attempt) {
+        if let (Some(start), Some(deputy), None) =
+            (&mut self.recovery.start, self.role.deputy(), &self.recovery.attempt)
+        {
             start.files.sweep(&deputy.copies, self.job.files.sources.are_many());
             start.files.burden.inspect(|_| start.schedule.check_now());
         }

@@ -7,7 +7,6 @@ use std::rc::Rc;
 
 use roam_abi::cpu::{Registers, signal_bit};
 use roam_image::interrupted::is_restart;
-use roam_image::vectors::ForeignFrame;
 use roam_os::clock::monotonic_ns;
 use roam_os::procfs::Fields;
 use roam_os::tracee::{Status, Tracee, gone};
@@ -15,13 +14,13 @@ use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 use roam_stub::code;
 
+use super::at_exit::Owed;
 use super::kills::Kill;
 use crate::calls::slot::Slot;
 use crate::trace::interrupted::{Entry, Interrupted, Resumed};
 use crate::trace::kept_file::KeptFile;
 use crate::trace::leaving::Leaving;
 use crate::trace::servers;
-use crate::trace::substitution::Substitution;
 use crate::trace::transfer::Transfer;
 
 /// A shell blocks these around `fork`, so its child is held with them blocked. Natively that lasts microseconds, and so
@@ -62,28 +61,19 @@ pub struct Thread {
     pub entry: Entry,
     /// Set while it is in a transfer whose descriptor another thread may close. The other end sees no close until this is dropped.
     pub kept_file: Option<Rc<KeptFile>>,
-    /// Its call asks for CPU time, so the answer needs correcting.
-    pub asks_usage: bool,
-    /// The flags that it gave to the `mmap` that it is in, if the keeper has changed them.
-    pub given_flags: Option<u64>,
-    /// Its call has to stop at its exit: it changes limits that a host may have to hear of, or it is shielded.
-    pub needs_exit_stop: bool,
+    pub at_exit: Owed,
     /// The call in which it was shielded, since another thread closed the descriptor that it waits on. No stop tells of its end.
     pub orphaned_call: Option<(u64, [u64; 6])>,
     /// Signals that came for it while they were ignored, and that it could not be stopped to discard when their action changed.
     pub stale_signals: u64,
     /// Its last `sched_getaffinity` had too little room, so it is one that tries again with more.
     pub grows_cpu_set: bool,
-    /// The kernel has been handed another call than the one that it made.
-    pub substitution: Option<Box<Substitution>>,
     /// The child that it is making has asked for this exit signal, and gets none.
     pub withheld_exit_signal: Option<i32>,
     pub leaving: Leaving,
     pub kill: Option<Kill>,
     /// It has been resumed with this signal, which ends its process.
     pub fatal_signal: Option<i32>,
-    /// It is returning from a handler that began on another kind of CPU.
-    pub foreign_frame: Option<ForeignFrame>,
     /// It came home to make its next call.
     pub has_native_call: bool,
     /// Stays parked until this vfork child is done with the memory, or this leak check with its registers.
@@ -190,18 +180,14 @@ impl Thread {
             resumed: None,
             entry: Entry::default(),
             kept_file: None,
-            asks_usage: false,
-            given_flags: None,
-            needs_exit_stop: false,
+            at_exit: Owed::default(),
             orphaned_call: None,
             stale_signals: 0,
             grows_cpu_set: false,
-            substitution: None,
             withheld_exit_signal: None,
             leaving: Leaving::default(),
             kill: None,
             fatal_signal: None,
-            foreign_frame: None,
             has_native_call: false,
             lent_to: None,
             attached: None,

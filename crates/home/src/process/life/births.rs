@@ -21,6 +21,7 @@ use roam_protocol::usage::Usage;
 
 use crate::job::Job;
 use crate::process::Process;
+use crate::process::at_exit::AtExit;
 use crate::process::child_ends::withhold_exit_signal;
 use crate::process::clock_lead::{CLOCK_PATIENCE, lead_over_home};
 use crate::process::kills::overdue_signal;
@@ -101,7 +102,7 @@ impl Process {
             process.shared_files = self.share_descriptors(child, process.record.is_held_here());
             process.spawn();
             if self.record.facts.borrow().pinned.is_none() {
-                self.family.gather(&self.job, self.pid).await;
+                self.program.family.gather(&self.job, self.pid).await;
             }
         } else if flags & THREAD == 0 {
             self.share_descriptors(child, false);
@@ -149,13 +150,12 @@ impl Process {
         process.thread(child)?.tracee.inherit_mask(&forker);
         self.job.broadcast.pass_on_to(child, Some(group), &self.job.tracer);
         self.child_ends.expect_death_of(&process.thread(child)?.tracee, forker, withheld);
-        (process.views, process.faulting) = (self.views.clone(), self.faulting);
         process.shows_own_usage = self.shows_own_usage;
         process.inherit_filters(self.filters.inherited());
         process.record.facts.borrow_mut().pinned = self.pinned();
         process.record.facts.borrow_mut().wants_no_zombies = self.record.facts.borrow().wants_no_zombies;
         process.record.timeline.borrow_mut().begin_program(self.record.timeline.borrow().command());
-        process.family = self.family.fork();
+        process.program = self.program.fork();
         Ok(Some(process))
     }
 
@@ -177,7 +177,7 @@ impl Process {
             tracee.stop().await?;
             self.threads.slot(tid)?.waiting =
                 Some(Call::new(tid, (sequence, 0), Request::Clone { flags: asked_flags }));
-            self.thread(tid)?.needs_exit_stop = true;
+            self.thread(tid)?.at_exit.add(AtExit::Stop);
             return Ok(());
         } else if is_error(result) {
             self.reply(tid, sequence, Outcome::Done { result, outputs: Default::default() }, Vec::new());
@@ -208,7 +208,7 @@ impl Process {
             self.job.remove(&process.record);
             return Ok(undone?);
         }
-        process.deputy = self.deputy.clone();
+        process.role = self.role.fork();
         process.placing.born();
         process.cpu_watch.look_again();
         if let Err(error) = process.enlist_newborn(child, mask).await {
@@ -279,7 +279,8 @@ impl Process {
 
     /// The new program runs at home, and must not read an earlier time than the old one has.
     async fn await_home_clock(&mut self) {
-        let lead = lead_over_home(std::mem::take(&mut self.clock_at_exec_ns));
+        let Some(deputy) = self.role.deputy_mut() else { return };
+        let lead = lead_over_home(std::mem::take(&mut deputy.clock_at_exec_ns));
         if !lead.is_zero() {
             tokio::time::sleep(lead.min(CLOCK_PATIENCE)).await;
         }
@@ -287,19 +288,15 @@ impl Process {
 
     async fn begin_program(&mut self, tracee: Tracee, used_away: Usage) -> anyhow::Result<()> {
         tracee.report_to(&self.record.wakeup);
-        let was_away = self.deputy.is_some();
+        let was_away = self.role.is_deputy();
         let command = first_words(&tracee).unwrap_or_else(|| procfs::Arguments::of(self.pid.0).listed());
         self.threads.insert(self.pid, Thread::new(tracee, self.pid));
         self.thread(self.pid)?.used_away = used_away;
-        (self.deputy, self.recall, self.views) = Default::default();
+        (self.role, self.program, self.recall) = Default::default();
         self.record.spare.lock().await.take();
         self.stop_precopy();
-        self.sharing = Default::default();
         self.child_ends.forget_program();
-        self.masks = Default::default();
-        self.passing.clear();
         self.filters = self.filters.inherited();
-        self.family = Default::default();
         self.record.facts.borrow_mut().forget_program();
         self.record.timeline.borrow_mut().begin_program(&command);
         self.record.inbox.borrow_mut().retain(|mail| matches!(mail, Mail::Move(_)));

@@ -180,7 +180,7 @@ impl Process {
     }
 
     async fn restore_default_action(&self, tracee: &Tracee, signal: i32) -> io::Result<()> {
-        if self.deputy.is_some() {
+        if self.role.is_deputy() {
             let mut script = Script::default();
             let default_action = script.room(4);
             script.call(libc::SYS_rt_sigaction, &[signal as u64, default_action, 0, 8]);
@@ -280,7 +280,9 @@ impl Process {
     fn drop_body(&mut self) -> Option<Rc<RemoteBody>> {
         self.recovery.forget();
         // Before its parent can hear of the end, and remove those files.
-        self.deputy.iter_mut().for_each(|deputy| deputy.copies = Default::default());
+        if let Some(deputy) = self.role.deputy_mut() {
+            deputy.copies = Default::default();
+        }
         self.record.facts.borrow_mut().recovering = None;
         let body = self.record.copies.borrow_mut().end()?;
         let reported = body.report.get().usage;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::deaths::FatalSignal;
 use crate::job::Job;
 use crate::process::Process;
+use crate::process::at_exit::AtExit;
 use crate::process::kills::overdue_signal;
 use crate::record::Mail;
 use crate::trace::disposition::{Action, Disposition};
@@ -104,7 +105,7 @@ impl Process {
     /// For a thread that is entering a watched call. Spare threads count against the limits on processes, so they may cause a refusal.
     pub fn before_fork(&mut self, tid: Pid, nr: u64) -> io::Result<()> {
         if self.job.servers.has_spares.get() && filter::is_birth(nr) {
-            self.thread(tid)?.needs_exit_stop = true;
+            self.thread(tid)?.at_exit.add(AtExit::Stop);
             self.job.servers.forking.borrow_mut().insert(tid.0);
         }
         Ok(())
@@ -129,14 +130,15 @@ impl Process {
     /// thread has moved on. Returns a fatal signal that has come meanwhile.
     pub async fn await_mappings(&mut self, tid: Pid, status: Status) -> Option<i32> {
         let (began, mut poll) = (Instant::now(), FIRST_POLL);
-        let is_exposed = self.threads.len() > 1 && self.deputy.is_none() && !status.is_final();
-        (is_exposed && began >= self.next_mappings_look && self.job.servers.are_mounted()).then_some(())?;
+        let is_exposed = self.threads.len() > 1 && !status.is_final();
+        (is_exposed && Some(began) >= self.role.native()?.next_mappings_look && self.job.servers.are_mounted())
+            .then_some(())?;
         let threads = self.threads.values().map(|thread| &thread.tracee).filter(|thread| !thread.is_stopped());
         let mut holders: Vec<_> = threads
             .filter(|thread| servers::may_hold_mappings(thread))
             .filter_map(|thread| Some((thread.clone(), asleep_at_ns(thread)?)))
             .collect();
-        self.next_mappings_look = began + began.elapsed() * LOOK_DIVISOR;
+        self.role.native_mut()?.next_mappings_look = Some(began + began.elapsed() * LOOK_DIVISOR);
         while !holders.is_empty() {
             if let Status::Signal(signal) = status
                 && Disposition::of(&self.threads[&tid].tracee, signal).ok()?.action == Action::Terminate

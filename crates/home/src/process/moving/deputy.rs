@@ -29,6 +29,7 @@ use crate::calls::slot::Slot;
 use crate::files::copies::MappedCopies;
 use crate::memory::sharing;
 use crate::process::Process;
+use crate::process::states::Role;
 use crate::process::stops::accounting;
 use crate::process::thread::State;
 use crate::trace::interrupted::{Interrupted, SavedCall};
@@ -59,6 +60,16 @@ pub struct Deputy {
     /// From the capture until the commit, during which they are stopped.
     cpu_timers: Option<CpuTimers>,
     pub former_limits: FormerLimits,
+    /// The stale copies from which its body is kept during the return that is under way.
+    pub covered: Ranges,
+    /// The monotonic clock on its host when it last called `exec` there.
+    pub clock_at_exec_ns: u64,
+}
+
+impl Deputy {
+    pub fn fork(&self) -> Self {
+        Self { covered: Ranges::new(), clock_at_exec_ns: 0, ..self.clone() }
+    }
 }
 
 impl Process {
@@ -68,7 +79,7 @@ impl Process {
         obstacles::at_a_glance(self.pid, &self.job.spec)?;
         privileges::check_all(&self.threads.tids(), self.job.spec.uid)?;
         ensure!(self.received_bytes()? <= MOST_RECEIVED_BYTES, "it is in the middle of a long read");
-        self.views.take_over(self.pid)?;
+        self.program.views.take_over(self.pid)?;
         let leader = self.thread(self.pid)?.tracee.clone();
         let (stand_in, vdso, site) = self.vdso_stand_in(&leader).await?;
         for tid in self.threads.tids() {
@@ -79,7 +90,7 @@ impl Process {
         let former_limits = FormerLimits::of(&leader)?;
         let segment =
             self.job.mailboxes.install(&leader, site, &self.record.wakeup).await.context("making mailboxes")?;
-        let deputy = self.deputy.insert(Deputy {
+        self.role = Role::Deputy(Box::new(Deputy {
             site,
             segment,
             vdso: vdso.range.clone(),
@@ -90,7 +101,10 @@ impl Process {
             refused_bytes: 0,
             cpu_timers: None,
             former_limits,
-        });
+            covered: Ranges::new(),
+            clock_at_exec_ns: 0,
+        }));
+        let deputy = self.role.deputy_mut().context("no deputy")?;
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
         let args = [SCRIPT.start, SCRIPT.end - SCRIPT.start, protection as u64, flags as u64, u64::MAX, 0];
@@ -102,7 +116,7 @@ impl Process {
         }
         let mut state = process::capture(&leader).await?;
         deputy.cpu_timers = Some(state.cpu_timers).filter(|timers| *timers != CpuTimers::default());
-        self.timer_delays.make_up(&mut state.cpu_timers);
+        self.past_moves.timer_delays.make_up(&mut state.cpu_timers);
         let timer_signals = cpu_timers::pending_signals(&leader)?;
         deputy.arguments = process::argument_pages(&state);
         let mut regions = memory::regions(&leader)?;
@@ -155,7 +169,7 @@ impl Process {
         if let Some(precopy) = &self.transit().precopy {
             precopy.revise(&mut image, &mut pages)?;
         } else if !self.travels_whole() {
-            let shared = self.family.share(&self.job, &leader, &mut image, &mut pages).await;
+            let shared = self.program.family.share(&self.job, &leader, &mut image, &mut pages).await;
             self.transit().snapshot =
                 shared.inspect_err(|error| tracing::debug!(pid = %self.pid, "no snapshot: {error:#}")).unwrap_or(None);
         }
@@ -170,7 +184,8 @@ impl Process {
     pub async fn detach(&mut self) -> anyhow::Result<()> {
         self.record.dismiss_spare().await?;
         self.threads.values_mut().for_each(|thread| thread.slot = None);
-        if let Some(Deputy { site, cpu_timers, .. }) = self.deputy.take() {
+        if let Role::Deputy(deputy) = std::mem::take(&mut self.role) {
+            let Deputy { site, cpu_timers, .. } = *deputy;
             let mut script = Script::default();
             cpu_timers.inspect(|timers| cpu_timers::set(&mut script, timers));
             script.run(&self.any_thread()?).await?;
@@ -191,7 +206,7 @@ impl Process {
             captured.rseq.inspect(|rseq| thread::unregister_rseq(&mut script, *rseq));
             start_serving(&thread.tracee, slot, script).await?;
         }
-        self.deputy.as_mut().context("no deputy")?.cpu_timers = None;
+        self.role.deputy_mut().context("no deputy")?.cpu_timers = None;
         self.empty(image).await?;
         self.make_spare(&self.any_thread()?).await
     }
@@ -203,7 +218,7 @@ impl Process {
         self.thread(tid)?.state = State::Parked;
         // A new process has inherited its parent's segment.
         if tid == self.pid {
-            let deputy = self.deputy.as_mut().context("no deputy")?;
+            let deputy = self.role.deputy_mut().context("no deputy")?;
             deputy.segment = self.job.mailboxes.install(&tracee, deputy.site, &self.record.wakeup).await?;
         }
         self.give_slot(tid, &mut script)?;
@@ -217,7 +232,7 @@ impl Process {
 
     /// Maps the image's memory around the deputy's files. Returns where its pages may go; `empty` undoes this.
     pub async fn make_room(&mut self, image: &Image) -> anyhow::Result<Memory> {
-        let (thread, deputy) = (self.any_thread()?, self.deputy.as_ref().context("no deputy")?);
+        let (thread, deputy) = (self.any_thread()?, self.role.deputy().context("no deputy")?);
         let lifted = deputy.former_limits.lift_for(image, &thread).await?;
         let room = self.map_image(image).await;
         lifted.put_back(&thread).await?;
@@ -225,7 +240,7 @@ impl Process {
     }
 
     async fn map_image(&mut self, image: &Image) -> anyhow::Result<Memory> {
-        let (leader, deputy) = (self.any_thread()?, self.deputy.as_ref().context("no deputy")?);
+        let (leader, deputy) = (self.any_thread()?, self.role.deputy().context("no deputy")?);
         let mut tids: Vec<_> = image.threads.iter().map(|thread| thread.tid).collect();
         tids.sort();
         ensure!(tids == self.threads.tids() && image.vdso.range == deputy.vdso, "the image is not of this process");
@@ -283,7 +298,7 @@ impl Process {
             }
             let (is_leader, mut script) = (captured.tid == image.threads[0].tid, Script::default());
             if is_leader {
-                self.timer_delays = Delays::of(&image.state.cpu_timers);
+                self.past_moves.timer_delays = Delays::of(&image.state.cpu_timers);
                 process::restore(&mut script, &image.state);
                 guard_regions::restore(&mut script, image);
             }
@@ -304,7 +319,7 @@ impl Process {
 
     /// Drops every page but the arguments. Files stay mapped, as `lsof` expects and as a return needs.
     pub async fn empty(&self, image: &Image) -> anyhow::Result<()> {
-        let (deputy, mut script) = (self.deputy.as_ref().context("no deputy")?, Script::default());
+        let (deputy, mut script) = (self.role.deputy().context("no deputy")?, Script::default());
         let files = image
             .mappings
             .iter()
@@ -325,7 +340,7 @@ impl Process {
         taken.sort_unstable();
         let number =
             (0..MAX_THREADS).find(|number| taken.binary_search(number).is_err()).context("it has too many threads")?;
-        let slot = Slot::new(self.deputy.as_ref().context("no deputy")?.segment.mailbox(number));
+        let slot = Slot::new(self.role.deputy().context("no deputy")?.segment.mailbox(number));
         slot.map_scratch(script);
         self.thread(tid)?.slot = Some(Box::new(slot));
         Ok(())

@@ -58,11 +58,16 @@ impl Process {
         let has_native_call = any(|thread| thread.has_native_call || thread.review_shield())
             .then(|| "it is making a call that works only at home".to_owned());
         let lends = self.threads.has_vfork_child(self.pid).then(|| "it is in the middle of a vfork".to_owned());
-        let is_ending = self.deputy.is_some() && !self.record.is_away();
+        let is_ending = self.role.is_deputy() && !self.record.is_away();
         let is_lost = (is_ending || any(|thread| thread.tracee.is_dumping_core())).then(|| "it is ending".to_owned());
         let is_behind = self.catch_up.is_under_way().then(|| urgency::REASON.to_owned());
         let pinned = self.record.facts.borrow().pin().cloned();
-        pinned.or(self.sharing.reason_to_stay(Instant::now())).or(has_native_call).or(lends).or(is_lost).or(is_behind)
+        pinned
+            .or(self.program.sharing.reason_to_stay(Instant::now()))
+            .or(has_native_call)
+            .or(lends)
+            .or(is_lost)
+            .or(is_behind)
     }
 
     pub async fn obey(&mut self, mut order: MoveOrder) -> anyhow::Result<()> {
@@ -77,7 +82,7 @@ impl Process {
         }
         let MoveOrder { to, reason, asker } = order;
         let cause = Cause::Order { to: to.as_ref().ok().map(|to| self.node_of(to.as_ref())), reason, asker };
-        match self.urgency.check_new_move().and(to) {
+        match self.past_moves.urgency.check_new_move().and(to) {
             Ok(to) => self.begin_move(to, cause, if waits { Mode::Frozen } else { Mode::Running }).await,
             Err(refusal) => self.conclude(cause, Err(refusal)).await,
         }
@@ -97,7 +102,7 @@ impl Process {
         let is_stale = recall.reason == STALE;
         let is_long = (recall.native_call.is_some() || is_stale) && self.record.resident_bytes() > SHORT_RETURN_BYTES;
         // A file may have changed although the process comes home for a call.
-        self.covered = self.deputy.as_ref().filter(|_| is_long).map(|it| it.copies.stale()).unwrap_or_default();
+        self.cover_stale_copies(is_long);
         self.begin_move(None, Cause::Recall(recall), if is_long { Mode::Running } else { Mode::Recalled }).await
     }
 
@@ -107,9 +112,19 @@ impl Process {
         let is_stale = matches!(&transit.cause, Cause::Recall(recall) if recall.reason == STALE);
         if is_stale && transit.mode == Mode::Recalled && self.record.resident_bytes() > SHORT_RETURN_BYTES {
             self.transit().mode = Mode::Running;
-            self.covered = self.deputy.as_ref().map(|it| it.copies.stale()).unwrap_or_default();
+            self.cover_stale_copies(true);
             self.recall.take_if(|recall| recall.reason == STALE);
         }
+    }
+
+    fn cover_stale_copies(&mut self, covers: bool) {
+        if let Some(deputy) = self.role.deputy_mut() {
+            deputy.covered = if covers { deputy.copies.stale() } else { Vec::new() };
+        }
+    }
+
+    pub fn covered(&self) -> &[std::ops::Range<u64>] {
+        self.role.deputy().map_or(&[], |deputy| &deputy.covered)
     }
 
     pub async fn begin_image(&mut self) -> anyhow::Result<()> {
@@ -182,7 +197,7 @@ impl Process {
 
     /// Tells everybody how a move has gone, and lets the process go on.
     async fn conclude(&mut self, cause: Cause, outcome: anyhow::Result<MoveRow>) -> anyhow::Result<()> {
-        self.covered.clear();
+        self.cover_stale_copies(false);
         let is_recall = matches!(cause, Cause::Recall(_));
         let is_hopeless = is_recall && outcome.as_ref().is_err_and(|failure| self.is_return_hopeless(failure));
         let outcome = outcome.map_err(|refusal| format!("{refusal:#}"));
@@ -231,7 +246,7 @@ impl Process {
     }
 
     fn note_moved(&mut self, row: &MoveRow, reason: &str) {
-        self.urgency.moved();
+        self.past_moves.urgency.moved();
         let mut facts = self.record.facts.borrow_mut();
         (facts.moves, facts.why) = (facts.moves + 1, Some(reason.to_owned()));
         self.job.reports.count(|totals| totals.moves += 1);

@@ -33,7 +33,7 @@ impl Process {
     pub async fn begin_round(&mut self) -> NextEvent {
         let (epoch, slack_bytes) = (self.transit().epoch, self.transit().rounds.slack_bytes());
         if let Some(body) = self.record.live() {
-            body.order(Order::Precopy { epoch, slack_bytes, stale: self.covered.clone() });
+            body.order(Order::Precopy { epoch, slack_bytes, stale: self.covered().to_vec() });
             return Ok(None);
         }
         if self.transit().precopy.is_none() && !self.job.shares_descriptors.get() {
@@ -100,13 +100,14 @@ impl Process {
 
     pub fn must_throttle(&mut self) -> bool {
         let precopy = self.transit.as_mut().and_then(|transit| transit.precopy.as_mut());
-        precopy.is_some_and(|precopy| self.urgency.until().is_none() && precopy.must_throttle())
+        precopy.is_some_and(|precopy| self.past_moves.urgency.until().is_none() && precopy.must_throttle())
     }
 
     /// When a round next needs attention, if nothing else happens.
     pub fn next_in_round(&self) -> Option<Instant> {
         let transit = self.transit.as_ref()?;
-        let throttle = transit.precopy.as_ref().map(|precopy| self.urgency.until().unwrap_or(precopy.due().into()));
+        let throttle =
+            transit.precopy.as_ref().map(|precopy| self.past_moves.urgency.until().unwrap_or(precopy.due().into()));
         throttle.into_iter().chain(transit.halt_by).min()
     }
 

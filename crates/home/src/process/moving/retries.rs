@@ -51,7 +51,7 @@ impl FailedReturns {
 impl Process {
     /// Counts a return that has failed, and says whether it was the last to be tried.
     pub fn is_return_hopeless(&mut self, failure: &anyhow::Error) -> bool {
-        let Some(deputy) = self.deputy.as_mut().filter(|_| self.record.is_away()) else { return false };
+        let Some(deputy) = self.role.deputy_mut().filter(|_| self.record.is_away()) else { return false };
         let cause = failure.downcast_ref::<io::Error>().map(io::Error::kind);
         // Natively too, a process waits for the server of a file that it maps.
         if failure.is::<Delay>() || cause == Some(ErrorKind::TimedOut) && deputy.copies.need_a_server() {

@@ -107,8 +107,8 @@ impl Process {
     /// Whether it goes without its family's memory. One failure says nothing of other hosts, and a dead host fails many moves.
     pub fn travels_whole(&self) -> bool {
         let has_failed_there =
-            self.record.next().is_some_and(|next| self.failed_to_inherit.contains(&next.host.peer.node));
-        has_failed_there || self.failed_to_inherit.len() > 1
+            self.record.next().is_some_and(|next| self.past_moves.failed_to_inherit.contains(&next.host.peer.node));
+        has_failed_there || self.past_moves.failed_to_inherit.len() > 1
     }
 
     pub async fn settle(&mut self) -> NextEvent {
@@ -167,7 +167,7 @@ impl Process {
             bail!(recall.reason.clone());
         }
         self.confirm_size(bytes).await?;
-        self.transit().copies = self.deputy.as_ref().context("no deputy")?.copies.clone();
+        self.transit().copies = self.role.deputy().context("no deputy")?.copies.clone();
         let (wants_round, resident_bytes) = (self.wants_round(bytes), self.record.resident_bytes());
         let (pid, transit) = (self.pid, self.transit());
         tracing::debug!(%pid, bytes, wants_round, frozen = ?transit.frozen_since().map(|at| at.elapsed()), "an image");
@@ -178,7 +178,7 @@ impl Process {
     /// A recalled process was given room for the size in its host's last report, and may have grown much since then.
     /// After one refusal the reports are believed: before Linux 6.7, `bytes` includes pages of zeros that were only read.
     async fn confirm_size(&mut self, bytes: u64) -> anyhow::Result<()> {
-        let is_news = self.deputy.as_ref().is_some_and(|deputy| bytes > deputy.refused_bytes);
+        let is_news = self.role.deputy().is_some_and(|deputy| bytes > deputy.refused_bytes);
         let transit = self.transit();
         let is_first = matches!(transit.cause, Cause::Recall(_)) && !transit.rounds.have_begun();
         let Some(body) = self.record.live().filter(|_| is_first && is_news) else { return Ok(()) };
@@ -186,7 +186,9 @@ impl Process {
         self.job.sample(&self.record);
         self.reconsider_freeze();
         if !self.placing.may_return().await {
-            self.deputy.iter_mut().for_each(|deputy| deputy.refused_bytes = bytes);
+            if let Some(deputy) = self.role.deputy_mut() {
+                deputy.refused_bytes = bytes;
+            }
             bail!(Delay("it has outgrown the room that its home had for it".to_owned()));
         }
         Ok(())
@@ -272,7 +274,7 @@ impl Process {
         }
         if let Some(new) = &new {
             new.start(image.usage, self.transit().resident_bytes);
-            self.failed_to_inherit.clear();
+            self.past_moves.failed_to_inherit.clear();
             self.note_departure();
             let (snapshot, limits) = (self.transit().snapshot.take(), self.transit().limits.context("no limits")?);
             self.log_move(new, &image, limits, snapshot);
@@ -321,13 +323,15 @@ impl Process {
         if let Some(new) = new.body() {
             new.order(Order::End(self.pid));
             if let Ok(image) = self.image() {
-                self.failed_to_inherit.extend(image.inheritance.is_some().then(|| new.host.peer.node.clone()));
+                self.past_moves
+                    .failed_to_inherit
+                    .extend(image.inheritance.is_some().then(|| new.host.peer.node.clone()));
                 self.placing.failed_on(new.host.peer.node.clone());
             }
         }
         let undone = match self.record.is_away() {
             // The return that comes next will freeze it again, and it may not run before.
-            true if self.recall.is_some() || !is_frozen || !self.covered.is_empty() => {
+            true if self.recall.is_some() || !is_frozen || !self.covered().is_empty() => {
                 self.clear_room(Order::Stay).await
             }
             true => self.clear_room(Order::Run).await,

@@ -34,6 +34,8 @@ pub struct Urgency {
     signals: u64,
     /// A move was given up for the latest event.
     has_ended_a_move: bool,
+    /// See `next_signal_poll`.
+    next_poll: Option<Instant>,
 }
 
 impl Urgency {
@@ -74,14 +76,15 @@ impl Process {
 
     /// The handler of this signal is about to run.
     pub fn hurry_for_handler(&mut self, signal: i32) {
-        if self.record.copies.borrow().is_in_round() && self.urgency.signals & signal_bit(signal) == 0 {
-            self.urgency.signals |= signal_bit(signal);
+        if self.record.copies.borrow().is_in_round() && self.past_moves.urgency.signals & signal_bit(signal) == 0 {
+            self.past_moves.urgency.signals |= signal_bit(signal);
             self.hurry();
         }
     }
 
     fn hurry(&mut self) {
-        (self.urgency.until, self.urgency.has_ended_a_move) = (Some(Instant::now() + FULL_SPEED), false);
+        (self.past_moves.urgency.until, self.past_moves.urgency.has_ended_a_move) =
+            (Some(Instant::now() + FULL_SPEED), false);
         self.order(Order::FullSpeed);
     }
 
@@ -93,13 +96,13 @@ impl Process {
         let noticed = self.check_for_fatal_signal()?;
         self.handle_lost_child();
         // One that cannot go on where it is would gain nothing.
-        if mode != Mode::Recalled && self.covered.is_empty() {
-            if noticed & !self.urgency.signals != 0 {
-                self.urgency.signals |= noticed;
+        if mode != Mode::Recalled && self.covered().is_empty() {
+            if noticed & !self.past_moves.urgency.signals != 0 {
+                self.past_moves.urgency.signals |= noticed;
                 self.hurry();
             }
-            self.urgency.has_ended_a_move = self.urgency.until().is_some();
-            ensure!(!self.urgency.has_ended_a_move, REASON);
+            self.past_moves.urgency.has_ended_a_move = self.past_moves.urgency.until().is_some();
+            ensure!(!self.past_moves.urgency.has_ended_a_move, REASON);
         }
         Ok(Instant::now() + SIGNAL_POLL)
     }
@@ -133,7 +136,12 @@ impl Process {
         let mut saved_calls = self.threads.values().filter_map(|thread| thread.slot.as_ref()?.saved_call.as_ref());
         let is_needed = self.record.is_recovering() && self.threads.values().any(|thread| thread.is_parked())
             || saved_calls.any(|call| call.is_cut_write);
-        is_needed.then(|| Instant::now() + SIGNAL_POLL)
+        is_needed.then(|| self.past_moves.urgency.next_poll.unwrap_or_else(Instant::now))
+    }
+
+    pub fn poll_for_fatal_signal(&mut self) {
+        self.past_moves.urgency.next_poll = Some(Instant::now() + SIGNAL_POLL);
+        let _ = self.check_for_fatal_signal();
     }
 
     fn pending_signals(&self) -> Pending {

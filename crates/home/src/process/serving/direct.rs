@@ -32,12 +32,12 @@ impl Process {
             && self.threads.values().all(|thread| thread.slot.is_some() && !thread.is_parked())
             && self.threads.values().all(|thread| thread.kept_file.is_none());
         let change_count = self.job.files.watches.change_count().filter(|_| is_quiet)?;
-        let (segment, since_ns) = (self.deputy.as_ref()?.segment.clone(), monotonic_ns());
+        let (segment, since_ns) = (self.role.deputy()?.segment.clone(), monotonic_ns());
         let threads = self.threads.iter_mut().filter_map(|(tid, it)| Some(LentThread::new(*tid, it.slot.take()?)));
         let loan = Loan {
             threads: threads.collect(),
             tally: self.record.tally.get(),
-            reads_views: self.views.is_reader || self.filters.has_signalfd,
+            reads_views: self.program.views.is_reader || self.filters.has_signalfd,
             change_count: Some(change_count),
             wakeup: self.record.wakeup.clone(),
             segment,

@@ -47,7 +47,7 @@ impl Process {
     /// The body is to have a copy at `part` of this region. If it can change those pages, a return must know which of them a
     /// truncation has taken.
     pub async fn check_part(&self, tid: Pid, region: &Region, part: &Range<u64>) -> anyhow::Result<()> {
-        let source = self.deputy.as_ref().and_then(|deputy| deputy.copies.source_at(part.start));
+        let source = self.role.deputy().and_then(|deputy| deputy.copies.source_at(part.start));
         let (Some(source), Some(thread)) = (source, self.threads.get(&tid)) else { return Ok(()) };
         let offset = region.offset + part.start.saturating_sub(region.range.start);
         // Linux marks a private mapping that has ever been writable as accounted for.
@@ -69,7 +69,7 @@ impl Process {
                 Err(_) => next_look = self.check_wait_for_file(since)?,
             }
         };
-        let copies = &mut self.deputy.as_mut().context("no deputy")?.copies;
+        let copies = &mut self.role.deputy_mut().context("no deputy")?.copies;
         parts.into_iter().for_each(|part| copies.add(part, source.clone()));
         self.pin_for_replay(&source);
         Ok(source.id)
@@ -77,12 +77,14 @@ impl Process {
 
     /// The deputy has unmapped the range, or mapped something else there. A file is let go with its last mapping.
     pub fn forget_copies(&mut self, range: &Range<u64>) {
-        self.deputy.iter_mut().for_each(|deputy| deputy.copies.remove(range));
+        if let Some(deputy) = self.role.deputy_mut() {
+            deputy.copies.remove(range);
+        }
     }
 
     /// To be called before a reply, which could have new bytes of a file that another client of its server has written.
     pub async fn ask_servers_of_copies(&self) {
-        let Some(deputy) = self.deputy.as_ref().filter(|deputy| deputy.copies.need_a_server()) else { return };
+        let Some(deputy) = self.role.deputy().filter(|deputy| deputy.copies.need_a_server()) else { return };
         self.job.files.watches.catch_up();
         for source in deputy.copies.sources() {
             self.job.files.watches.ask_server(&source.held).await;
@@ -96,8 +98,8 @@ impl Process {
     }
 
     pub fn recall_if_copies_are_stale(&mut self) {
-        let deputy = self.deputy.as_ref().filter(|_| self.record.is_away());
-        if deputy.is_some_and(|deputy| !ranges::subtract(&deputy.copies.stale(), &self.covered).is_empty()) {
+        let deputy = self.role.deputy().filter(|_| self.record.is_away());
+        if deputy.is_some_and(|deputy| !ranges::subtract(&deputy.copies.stale(), self.covered()).is_empty()) {
             self.order(Order::Pause);
             self.recovery.rule_out("a file that it maps has changed");
             self.recall.get_or_insert_with(|| Recall { reason: STALE.to_owned(), native_call: None });

@@ -243,7 +243,7 @@ impl Process {
                 match self.outcome_of_map(tid, region, range.clone()).await {
                     Ok(mapped) => outcome = mapped,
                     Err(obstacle) => {
-                        let deputy = self.deputy.as_mut().context("no deputy")?;
+                        let deputy = self.role.deputy_mut().context("no deputy")?;
                         deputy.untold = ranges::union(&deputy.untold, &[range]);
                         return self.redo_at_home(tid, &obstacle, signals);
                     }
@@ -257,7 +257,7 @@ impl Process {
                 self.recall_for(privileges::check(tid, self.job.spec.uid))
             }
             libc::SYS_setrlimit | libc::SYS_prlimit64 if self.threads[&tid].group == self.pid => {
-                self.deputy.as_mut().context("no deputy")?.former_limits.follow(&tracee, packet.nr(), &args)?;
+                self.role.deputy_mut().context("no deputy")?.former_limits.follow(&tracee, packet.nr(), &args)?;
                 self.handle_limits()?
             }
             _ => {}

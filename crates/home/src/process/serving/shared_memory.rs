@@ -32,16 +32,17 @@ impl Process {
         self.placing.accesses_shared_memory();
         self.ctrl_c.note_access();
         // To go on slowly is better than to wait for room at home.
-        let request =
-            match self.sharing.affords(access, self.computed_away_ns()) || !self.placing.may_return_at_will().await {
-                true => Request::Packet(Packet::of_access(access, call.tid)),
-                false => Request::CannotShare(sharing::HEAVY.to_owned()),
-            };
+        let request = match self.program.sharing.affords(access, self.computed_away_ns())
+            || !self.placing.may_return_at_will().await
+        {
+            true => Request::Packet(Packet::of_access(access, call.tid)),
+            false => Request::CannotShare(sharing::HEAVY.to_owned()),
+        };
         Call { request, ..call }
     }
 
     pub fn stop_sharing(&mut self, reason: String) {
-        self.sharing.stay(&reason, Instant::now(), self.computed_away_ns());
+        self.program.sharing.stay(&reason, Instant::now(), self.computed_away_ns());
         self.recall = Some(Recall { reason, native_call: None });
     }
 
@@ -71,7 +72,7 @@ impl Process {
             ensure!(version.is_file(), "it maps {}, which is not a plain file", file.name().display());
             let is_constant = !may_write && file.is_constant(&version);
             // A file that has just changed may well do so again, and then a copy would only bring the process home.
-            let is_worth_copying = version.is_settled() || self.sharing.has_stayed();
+            let is_worth_copying = version.is_settled() || self.program.sharing.has_stayed();
             if !may_write && !is_constant && is_worth_copying && version.len <= files::LARGEST_BYTES {
                 guard = self.job.files.watches.guard(&file).await;
             }

@@ -117,7 +117,7 @@ impl Process {
 
     /// For a thread that is leaving any call, in a process that can be given no filter for its waits.
     pub fn note_followed_wait(&self, tid: Pid) -> io::Result<()> {
-        if !self.is_followed_for_waits() || self.deputy.is_some() {
+        if !self.is_followed_for_waits() || self.role.is_deputy() {
             return Ok(());
         }
         if !self.record.facts.borrow().shows_waits {
@@ -354,7 +354,9 @@ impl Process {
 
     pub fn on_last_readings(&mut self, readings: &LastReadings) {
         self.record.live().inspect(|body| body.note_usage(readings.process));
-        self.clock_at_exec_ns = readings.monotonic_ns;
+        if let Some(deputy) = self.role.deputy_mut() {
+            deputy.clock_at_exec_ns = readings.monotonic_ns;
+        }
         self.note_thread_usage(readings.tid, readings.thread);
     }
 

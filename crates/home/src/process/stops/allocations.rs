@@ -15,6 +15,7 @@ use roam_protocol::ranges::{self, Ranges};
 
 use crate::files::Files;
 use crate::process::Process;
+use crate::process::at_exit::AtExit;
 use crate::trace::transfer::Transfer;
 
 /// A thread's stack is 8 MB as a rule, and is hardly touched.
@@ -29,7 +30,7 @@ impl Process {
         let [_, len, _, flags, ..] = registers.args();
         if !self.allocates(len) && flags & POPULATE != 0 {
             let thread = self.thread(tid)?;
-            (thread.given_flags, thread.needs_exit_stop) = (Some(flags), true);
+            thread.at_exit.add(AtExit::RestoreFlags(flags));
             thread.tracee.set_registers(Registers { r10: flags & !POPULATE, ..registers })?;
         }
         Ok(())
@@ -38,13 +39,13 @@ impl Process {
     /// For a thread that is entering `mremap`, `mprotect` or `brk`.
     pub(super) fn before_growth(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> io::Result<()> {
         let thread = &self.threads.at(tid)?.tracee;
+        let Some(native) = self.role.native_mut() else { return Ok(()) };
         let bytes = match nr as i64 {
-            _ if self.deputy.is_some() => 0,
             libc::SYS_mremap => args[2].saturating_sub(args[1]),
             libc::SYS_mprotect if is_stack(thread, args[0], args[1]) => 0,
             libc::SYS_mprotect => untouched_bytes(thread, args[0], args[1]),
             // Most steps are small, and need no look at the mappings.
-            _ if std::mem::replace(&mut self.last_brk, args[0]).abs_diff(args[0]) < LARGE_ALLOCATION_BYTES => 0,
+            _ if std::mem::replace(&mut native.last_brk, args[0]).abs_diff(args[0]) < LARGE_ALLOCATION_BYTES => 0,
             _ => heap_end(thread).map_or(0, |end| args[0].saturating_sub(end)),
         };
         if bytes >= LARGE_ALLOCATION_BYTES {
@@ -65,7 +66,7 @@ impl Process {
         let thread = self.threads.at(tid)?;
         let is_read = matches!(nr as i64, libc::SYS_read | libc::SYS_pread64) || filter::is_vectored_read(nr);
         // One that has come home for this call was given room then.
-        if !is_read || self.deputy.is_some() || thread.resumed.is_some() || thread.has_native_call {
+        if !is_read || self.role.is_deputy() || thread.resumed.is_some() || thread.has_native_call {
             return Ok(false);
         }
         let filled = filled_by(Transfer::new(&thread.tracee, nr, args));

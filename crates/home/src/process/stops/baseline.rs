@@ -7,7 +7,7 @@ use std::io;
 
 use roam_abi::cpu::signal_bit;
 use roam_image::script::call_at;
-use roam_image::vectors::{self, ForeignFrame};
+use roam_image::vectors::ForeignFrame;
 use roam_os::cpu::{ARCH_SET_CPUID, XSAVE};
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
@@ -15,6 +15,7 @@ use roam_protocol::Pid;
 use roam_protocol::cpu::{CPUID, Cpu};
 
 use crate::process::Process;
+use crate::process::at_exit::AtExit;
 use crate::process::moving::deputy;
 use crate::process::thread::State;
 
@@ -36,7 +37,6 @@ impl Process {
     /// For a process at its exec, which has turned faulting off. Lets it go on.
     pub async fn show_baseline(&mut self) -> anyhow::Result<()> {
         let (tracee, job) = (self.any_thread()?, self.job.clone());
-        self.faulting = None;
         if !job.spec.node.shown.faults {
             return self.proceed(self.pid, 0);
         }
@@ -49,7 +49,7 @@ impl Process {
                 amend_auxiliary_vector(&tracee, &job.spec.node.shown)?;
                 let is_ignored =
                     Fields::of(self.pid.0, "status")?.number("SigIgn", 16) & signal_bit(libc::SIGSEGV) != 0;
-                self.faulting =
+                self.program.faulting =
                     Some(Faulting { handler: if is_ignored { IGNORE } else { DEFAULT }, is_one_shot: false });
             }
             Err(_) => self.pin("it could not be shown the baseline CPU".to_owned()),
@@ -59,7 +59,7 @@ impl Process {
 
     /// For a native thread or a deputy that is entering a watched call.
     pub fn note_for_baseline(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) {
-        let (Some(faulting), Some(thread)) = (&mut self.faulting, self.threads.get_mut(&tid)) else { return };
+        let (Some(faulting), Some(thread)) = (&mut self.program.faulting, self.threads.get_mut(&tid)) else { return };
         match nr as i64 {
             libc::SYS_rt_sigaction if thread.group == self.pid && args[3] == 8 => {
                 if let Ok([handler, flags, _, _]) = thread.tracee.read_words(args[1]) {
@@ -67,18 +67,13 @@ impl Process {
                 }
             }
             libc::SYS_rt_sigreturn => {
-                thread.foreign_frame = ForeignFrame::of(&thread.tracee).inspect(|frame| frame.hide(&thread.tracee));
+                let frame = ForeignFrame::of(&thread.tracee).inspect(|frame| frame.hide(&thread.tracee));
+                thread.at_exit.add(frame.map(AtExit::RestoreVectors));
             }
             // The program takes over, and is pinned.
-            libc::SYS_arch_prctl if args[0] as u32 as u64 == ARCH_SET_CPUID => self.faulting = None,
+            libc::SYS_arch_prctl if args[0] as u32 as u64 == ARCH_SET_CPUID => self.program.faulting = None,
             _ => {}
         }
-    }
-
-    /// For a thread that is leaving a call.
-    pub fn finish_foreign_return(&mut self, tid: Pid) -> io::Result<()> {
-        let thread = self.thread(tid)?;
-        thread.foreign_frame.take().map_or(Ok(()), |frame| vectors::restore(&thread.tracee, &frame.area))
     }
 
     /// For a native thread that is about to take a SIGSEGV.
@@ -89,14 +84,14 @@ impl Process {
                     && thread.peek(thread.registers()?.rip, CPUID.len())? == CPUID,
             )
         };
-        self.faulting.is_some() && is_at(&self.threads[&tid].tracee).unwrap_or(false)
+        self.program.faulting.is_some() && is_at(&self.threads[&tid].tracee).unwrap_or(false)
     }
 
     pub async fn on_cpuid(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
         tracee.set_registers(self.job.spec.node.shown.execute(tracee.registers()?))?;
         self.thread(tid)?.state = State::Parked;
-        if let Some(faulting) = self.faulting.filter(|_| self.threads[&tid].group == self.pid) {
+        if let Some(faulting) = self.program.faulting.filter(|_| self.threads[&tid].group == self.pid) {
             // A thread that has been joined may not have been reported dead yet.
             let is_alone = self.threads.iter().all(|(other, thread)| *other == tid || thread.tracee.is_dying());
             faulting.undo_force(&tracee, is_alone).await?;

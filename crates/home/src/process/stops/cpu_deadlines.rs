@@ -20,7 +20,7 @@ impl Process {
         // In both kinds of times, the deadline's two words come last.
         let (clock, len) = match registers.orig_rax as i64 {
             libc::SYS_clock_nanosleep if is_absolute => (Some(args[0] as i32), 2),
-            libc::SYS_timer_settime if is_absolute && self.deputy.is_none() => (clock_of_timer(tid, args[0] as i32), 4),
+            libc::SYS_timer_settime if is_absolute && self.role.is_native() => (clock_of_timer(tid, args[0] as i32), 4),
             _ => return Ok(()),
         };
         let away_ns @ 1.. = clock.map_or(0, |clock| self.clock_away_ns(tid, clock)) else { return Ok(()) };
@@ -29,8 +29,9 @@ impl Process {
         let mut times: Vec<_> = words_of(&tracee.read(args[2], len * 8).unwrap_or_default()).collect();
         let Some(deadline) = times.last_chunk_mut() else { return Ok(()) };
         *deadline = earlier_by(*deadline, away_ns).unwrap_or(*deadline);
-        self.thread(tid)?.substitution =
-            Substitution::make(&tracee, &bytes_of(&times), |copy| Registers { rdx: copy, ..registers })?;
+        self.thread(tid)?
+            .at_exit
+            .undo(Substitution::make(&tracee, &bytes_of(&times), |copy| Registers { rdx: copy, ..registers })?);
         Ok(())
     }
 

@@ -19,6 +19,7 @@ use roam_protocol::Pid;
 
 use crate::cpus::ShownCpus;
 use crate::process::Process;
+use crate::process::at_exit::AtExit;
 use crate::trace::substitution::Substitution;
 
 /// A longer path is none of those that matter here.
@@ -72,9 +73,9 @@ impl Process {
     async fn follow_open(&mut self, tid: Pid, address: u64) -> io::Result<()> {
         let path = short_path(&self.thread(tid)?.tracee, address).await;
         if path.is_some_and(|path| path.starts_with("/proc") && path.ends_with("status")) {
-            self.views.calls_to_follow = CALLS_TO_READ;
+            self.program.views.calls_to_follow = CALLS_TO_READ;
         }
-        self.thread(tid)?.needs_exit_stop = true;
+        self.thread(tid)?.at_exit.add(AtExit::Stop);
         Ok(())
     }
 
@@ -128,7 +129,7 @@ impl Process {
             false => Registers { rsi: path, ..call },
         };
         let path = [path.as_os_str().as_bytes(), b"\0"].concat();
-        thread.substitution = Substitution::make(&thread.tracee, &path, by_path)?;
+        thread.at_exit.undo(Substitution::make(&thread.tracee, &path, by_path)?);
         Ok(())
     }
 

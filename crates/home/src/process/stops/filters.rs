@@ -90,12 +90,12 @@ impl Process {
     }
 
     fn hides_masks(&self) -> bool {
-        self.masks.are_wanted && !self.filters.shows_masks
+        self.program.masks.are_wanted && !self.filters.shows_masks
     }
 
     fn hides_outputs(&self) -> bool {
         let is_threaded = || self.threads.values().filter(|thread| thread.group == self.pid).nth(1).is_some();
-        !self.filters.shows_outputs && self.deputy.is_none() && is_threaded()
+        !self.filters.shows_outputs && self.role.is_native() && is_threaded()
     }
 
     fn hides_waits(&self) -> bool {
@@ -103,16 +103,16 @@ impl Process {
     }
 
     fn hides_opens(&self) -> bool {
-        self.job.has_spread.get() && self.deputy.is_none() && !self.filters.shows_opens
+        self.job.has_spread.get() && self.role.is_native() && !self.filters.shows_opens
     }
 
     fn hides_vectored_reads(&self) -> bool {
-        self.filters.has_large_buffer && self.deputy.is_none() && !self.filters.shows_vectored_reads
+        self.filters.has_large_buffer && self.role.is_native() && !self.filters.shows_vectored_reads
     }
 
     fn hides_reads(&self) -> bool {
         let AddedFilters { has_signalfd, keeps_view, shows_reads, .. } = self.filters;
-        self.job.has_spread.get() && self.deputy.is_none() && (has_signalfd || keeps_view) && !shows_reads
+        self.job.has_spread.get() && self.role.is_native() && (has_signalfd || keeps_view) && !shows_reads
     }
 
     /// Whether only following shows its opens, its reads of what tells of CPU time, or its waits under a subreaper.
@@ -182,7 +182,8 @@ impl Process {
             libc::SYS_prctl => args[0] as i32 == libc::PR_SET_SECCOMP && args[1] as u32 == libc::SECCOMP_MODE_FILTER,
             _ => false,
         };
-        self.thread(tid)?.needs_exit_stop |= self.note_for_reads(tid, nr, args)? && self.deputy.is_none();
+        let needs_amending = self.note_for_reads(tid, nr, args)? && self.role.is_native();
+        self.thread(tid)?.at_exit.stop_if(needs_amending);
         Ok(())
     }
 

@@ -55,24 +55,24 @@ impl Masks {
 impl Process {
     /// The thread is stopped.
     pub fn want_masks(&mut self, tid: Pid) -> io::Result<()> {
-        if self.masks.are_wanted || !self.is_own_thread(tid) {
+        if self.program.masks.are_wanted || !self.is_own_thread(tid) {
             return Ok(());
         }
-        self.masks.are_wanted = true;
+        self.program.masks.are_wanted = true;
         self.review_actions(tid)
     }
 
     /// The signals that are hidden in this thread. A vfork child has actions of its own.
     pub fn hidden_in(&self, tid: Pid) -> u64 {
-        if self.is_own_thread(tid) && self.filters.sees_masks() { self.masks.ignored } else { 0 }
+        if self.is_own_thread(tid) && self.filters.sees_masks() { self.program.masks.ignored } else { 0 }
     }
 
     /// For a thread that is stopped, and may have changed what its process ignores.
     pub fn review_actions(&mut self, tid: Pid) -> io::Result<()> {
-        if !self.masks.are_wanted || !self.is_own_thread(tid) {
+        if !self.program.masks.are_wanted || !self.is_own_thread(tid) {
             return Ok(());
         }
-        self.masks.ignored = hideable_signals(&Fields::of(tid.0, "status")?) & !self.masks.read;
+        self.program.masks.ignored = hideable_signals(&Fields::of(tid.0, "status")?) & !self.program.masks.read;
         let (hidden, pid) = (self.hidden_in(tid), self.pid);
         let is_behind = |thread: &Thread| thread.group == pid && thread.tracee.hidden_signals() != hidden;
         self.threads.interrupt(|thread| {
@@ -89,13 +89,13 @@ impl Process {
 
     /// For a thread that is entering a call, as the last thing before it goes on.
     pub fn show_own_mask(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> io::Result<()> {
-        let (are_wanted, thread) = (self.masks.are_wanted, self.threads.at(tid)?);
+        let (are_wanted, thread) = (self.program.masks.are_wanted, self.threads.at(tid)?);
         match nr as i64 {
             libc::SYS_signalfd | libc::SYS_signalfd4 => {
-                self.masks.read |= thread.tracee.read_words(args[1]).map_or(0, |[set]| set);
-                thread.needs_exit_stop |= are_wanted;
+                self.program.masks.read |= thread.tracee.read_words(args[1]).map_or(0, |[set]| set);
+                thread.at_exit.stop_if(are_wanted);
             }
-            libc::SYS_rt_sigaction => thread.needs_exit_stop |= are_wanted && args[1] != 0,
+            libc::SYS_rt_sigaction => thread.at_exit.stop_if(are_wanted && args[1] != 0),
             _ if thread.tracee.hidden_signals() == 0 => {}
             libc::SYS_rt_sigprocmask | libc::SYS_rt_sigpending | libc::SYS_rt_sigreturn => thread.tracee.lift_mask()?,
             _ if waits::mask_argument(nr, args).is_some() => thread.widen_wait()?,
@@ -165,8 +165,8 @@ impl Process {
             self.note_stale_signals();
             return Ok(false);
         }
-        self.masks.setters.push(tid);
-        self.masks.next_look = Some(Instant::now() + POLL);
+        self.program.masks.setters.push(tid);
+        self.program.masks.next_look = Some(Instant::now() + POLL);
         self.thread(tid)?.park().map(|()| true)
     }
 
@@ -194,14 +194,14 @@ impl Process {
         let revealed = tracee.settle_mask()? & !hidden;
         // Once the new action's `sigaction` has returned, a pending signal may be meant for it.
         let noted = std::mem::take(&mut self.thread(tid)?.stale_signals);
-        let stale = if self.masks.setters.is_empty() { noted & revealed } else { revealed };
+        let stale = if self.program.masks.setters.is_empty() { noted & revealed } else { revealed };
         discard(&tracee, stale | tracee.added_signals() & QUEUEING).await
     }
 
     /// A thread that has no need to wait for the others any more.
     pub fn next_setter(&mut self) -> Option<Pid> {
-        let is_over = self.masks.next_look.is_some_and(|due| due <= Instant::now());
-        let tid = self.masks.setters.pop_if(|_| is_over || !self.threads.values().any(is_catching_up))?;
+        let is_over = self.program.masks.next_look.is_some_and(|due| due <= Instant::now());
+        let tid = self.program.masks.setters.pop_if(|_| is_over || !self.threads.values().any(is_catching_up))?;
         self.note_stale_signals();
         self.threads.get(&tid).is_some_and(Thread::is_parked).then_some(tid).or_else(|| self.next_setter())
     }
@@ -218,8 +218,8 @@ impl Process {
 
     /// Stops the threads that have signals queueing up, and those that lack a signal because no wake-up could be risked for its mask.
     pub fn look_at_masks(&mut self) {
-        let is_free = self.masks.setters.is_empty();
-        if self.masks.next_look.take_if(|due| is_free && *due <= Instant::now()).is_none() {
+        let is_free = self.program.masks.setters.is_empty();
+        if self.program.masks.next_look.take_if(|due| is_free && *due <= Instant::now()).is_none() {
             return;
         }
         for (tid, thread) in self.threads.iter().filter(|(_, thread)| !thread.is_parked()) {
@@ -240,8 +240,8 @@ impl Process {
 
     fn plan_look(&mut self) {
         let lacks_signal = |thread: &Thread| thread.tracee.added_signals() & !thread.tracee.hidden_signals() != 0;
-        if self.masks.ignored & QUEUEING != 0 || self.threads.values().any(lacks_signal) {
-            self.masks.next_look.get_or_insert(Instant::now() + POLL);
+        if self.program.masks.ignored & QUEUEING != 0 || self.threads.values().any(lacks_signal) {
+            self.program.masks.next_look.get_or_insert(Instant::now() + POLL);
         }
     }
 

@@ -54,7 +54,7 @@ impl Process {
             } else if self.threads.values().all(|thread| thread.is_parked()) {
                 ensure!(!self.threads.is_empty(), "it has ended");
                 return Ok(());
-            } else if is_for_move && self.deputy.is_none() && self.threads.has_vfork_child(self.pid) {
+            } else if is_for_move && self.role.is_native() && self.threads.has_vfork_child(self.pid) {
                 // The parent cannot stop until the child has exec'd, and the child would be parked.
                 bail!("it is in the middle of a vfork");
             } else if !self.wait_for_wakeup(Some(deadline)).await {
@@ -114,7 +114,8 @@ impl Process {
         self.thread(tid)?.kill = None;
         self.settle_mask(tid).await?;
         self.finish_passing(|passing| passing.to == tid)?;
-        let (is_kept, thread) = (self.catch_up.keeps_parked(tid) || self.masks.keeps_parked(tid), self.thread(tid)?);
+        let (is_kept, thread) =
+            (self.catch_up.keeps_parked(tid) || self.program.masks.keeps_parked(tid), self.thread(tid)?);
         if thread.lent_to.is_some() || thread.is_attaching || self.halting || is_kept {
             return Ok(());
         }
@@ -151,7 +152,9 @@ impl Process {
                 // It has no vDSO to call `pause` from, a filter that might kill it for that, or signals that have to wait.
                 // So it stays in its stop.
                 self.thread(tid)?.state = State::Parked;
-                self.next_look_while_held.get_or_insert(Instant::now() + HELD_POLL);
+                if let Some(native) = self.role.native_mut() {
+                    native.next_look_while_held.get_or_insert(Instant::now() + HELD_POLL);
+                }
                 return Ok(());
             };
             self.thread(tid)?.hold(site, is_alone)?;
@@ -177,11 +180,11 @@ impl Process {
 
     /// Lets those threads that are held in a ptrace stop take their signals.
     pub fn look_while_held(&mut self) -> io::Result<()> {
-        self.next_look_while_held = None;
-        if !self.record.is_held_here() || self.deputy.is_some() {
+        let Some(native) = self.role.native_mut() else { return Ok(()) };
+        native.next_look_while_held = self.record.is_held_here().then(|| Instant::now() + HELD_POLL);
+        if native.next_look_while_held.is_none() {
             return Ok(());
         }
-        self.next_look_while_held = Some(Instant::now() + HELD_POLL);
         let waiting = self.signals_that_wait();
         let is_free = |(tid, thread): &(&Pid, &mut Thread)| {
             !self.halting && thread.is_parked() && thread.kill.is_none() && !self.catch_up.keeps_parked(**tid)

@@ -44,7 +44,7 @@ impl Process {
     /// For a thread that is about to be resumed. If this returns true, it has to stop at its next entry to or exit from a call.
     pub(super) fn lend_niceness(&mut self, tid: Pid) -> bool {
         // Another thread could ask for this one's niceness.
-        let is_alone = tid == self.pid && self.threads.len() == 1 && self.deputy.is_none();
+        let is_alone = tid == self.pid && self.threads.len() == 1 && self.role.is_native();
         let Some(before_ns) = self.reaping.queued_ns.filter(|_| is_alone) else { return false };
         let lend = || -> io::Result<Option<[i32; 2]>> {
             let tracee = &self.threads.get(&tid).ok_or_else(roam_os::tracee::gone)?.tracee;

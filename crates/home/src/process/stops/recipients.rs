@@ -43,7 +43,7 @@ impl Process {
             _ if self.threads.len() == 1 => return Ok(signal),
             // Another thread might set a handler before this one has gone on.
             Action::Ignore => return Ok(0),
-            Action::Handle if self.passing.len() < MOST_PASSING => {}
+            Action::Handle if self.program.passing.len() < MOST_PASSING => {}
             _ => return Ok(signal),
         }
         let (group, info) = (self.thread(tid)?.group, self.thread(tid)?.tracee.signal_info()?);
@@ -59,13 +59,15 @@ impl Process {
         }
         // One that has just died misses the deadline.
         let _ = recipient.tracee.interrupt();
-        self.passing.push(Passing { to, info, deadline: Instant::now() + PATIENCE });
+        self.program.passing.push(Passing { to, info, deadline: Instant::now() + PATIENCE });
         Ok(0)
     }
 
     /// Queues the signals that are due: for their recipients, or else for whichever thread can take them.
     pub fn finish_passing(&mut self, is_due: impl Fn(&Passing) -> bool) -> io::Result<()> {
-        for Passing { to, info, .. } in self.passing.extract_if(.., |passing| is_due(passing)).collect::<Vec<_>>() {
+        for Passing { to, info, .. } in
+            self.program.passing.extract_if(.., |passing| is_due(passing)).collect::<Vec<_>>()
+        {
             let recipient = self.threads.get(&to).filter(|thread| can_take(&thread.tracee, info.signal()));
             if recipient.is_none_or(|thread| thread.tracee.queue_signal(self.pid.0, &info, true).is_err()) {
                 self.any_thread()?.queue_signal(self.pid.0, &info, false)?;

@@ -10,6 +10,7 @@ use roam_os::procfs::Fields;
 use roam_protocol::Pid;
 
 use crate::process::Process;
+use crate::process::at_exit::AtExit;
 use crate::trace::disposition::hideable_signals;
 use crate::trace::fuse;
 use crate::trace::transfer::Transfer;
@@ -63,7 +64,8 @@ impl Process {
             thread.widen_wait()?;
         }
         tracee.set_shielded(true);
-        (thread.needs_exit_stop, thread.orphaned_call) = (true, None);
+        thread.at_exit.add(AtExit::Stop);
+        thread.orphaned_call = None;
         self.resume(tid, 0)
     }
 }

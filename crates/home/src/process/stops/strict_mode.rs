@@ -29,7 +29,7 @@ impl Process {
         let words: Vec<_> = header.into_iter().chain(filter.iter().map(Instruction::word)).collect();
         let (orig_rax, rdi) = (libc::SYS_seccomp as u64, libc::SECCOMP_SET_MODE_FILTER.into());
         let call = |rdx| Registers { orig_rax, rdi, rsi: 0, rdx, ..registers };
-        thread.substitution = Substitution::make(&thread.tracee, &bytes_of(&words), call)?;
+        thread.at_exit.undo(Substitution::make(&thread.tracee, &bytes_of(&words), call)?);
         Ok(())
     }
 

@@ -69,23 +69,24 @@ fn waits_in_own_call(tid: Pid) -> bool {
 impl Process {
     pub fn is_followed(&self) -> bool {
         let earned = || self.trace_budget.since.elapsed().div_duration_f32(LIFE_FOR_EACH_CALL) as u64;
-        let may_keep_view = self.views.is_reader && self.job.has_spread.get();
-        let has_cause = || self.record.used_away.get().cpu_ns >= TICK_NS || self.views.has_bookmarks() || may_keep_view;
+        let may_keep_view = self.program.views.is_reader && self.job.has_spread.get();
+        let has_cause =
+            || self.record.used_away.get().cpu_ns >= TICK_NS || self.program.views.has_bookmarks() || may_keep_view;
         let has_budget =
             || self.trace_budget.spent_calls < CALLS_FOR_EACH_MOVE * self.record.facts.borrow().moves + earned();
-        self.deputy.is_none()
+        self.role.is_native()
             && !self.record.is_held_here()
-            && (self.views.calls_to_follow > 0 || self.is_followed_for_filters() || has_cause() && has_budget())
+            && (self.program.views.calls_to_follow > 0 || self.is_followed_for_filters() || has_cause() && has_budget())
     }
 
     /// For a thread that is entering a watched call. Only the result of an open, or of a receipt, will tell whether the file is under /proc.
     pub async fn watch_open(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> std::io::Result<()> {
         let address = match nr as i64 {
-            libc::SYS_open if self.deputy.is_none() => args[0],
-            libc::SYS_openat if self.deputy.is_none() => args[1],
-            _ if self.deputy.is_none() && self.job.has_spread.get() => {
+            libc::SYS_open if self.role.is_native() => args[0],
+            libc::SYS_openat if self.role.is_native() => args[1],
+            _ if self.role.is_native() && self.job.has_spread.get() => {
                 let thread = self.thread(tid)?;
-                thread.needs_exit_stop |= control::may_receive_descriptors(&thread.tracee, nr, args);
+                thread.at_exit.stop_if(control::may_receive_descriptors(&thread.tracee, nr, args));
                 return Ok(());
             }
             _ => return Ok(()),
@@ -93,7 +94,7 @@ impl Process {
         let thread = self.thread(tid)?;
         let path = short_path(&thread.tracee, address).await;
         let view = path.and_then(|path| View::named(path.file_name()?.to_str()?));
-        thread.needs_exit_stop |= view.is_some_and(View::has_counters);
+        thread.at_exit.stop_if(view.is_some_and(View::has_counters));
         Ok(())
     }
 
@@ -101,7 +102,7 @@ impl Process {
     pub async fn amend_native_call(&mut self, tid: Pid) -> anyhow::Result<()> {
         let tracee = self.thread(tid)?.tracee.clone();
         let registers = tracee.registers()?;
-        if self.views.calls_to_follow <= 1 && std::mem::take(&mut self.views.may_keep_one) {
+        if self.program.views.calls_to_follow <= 1 && std::mem::take(&mut self.program.views.may_keep_one) {
             self.filters.note_kept_view();
         }
         // If its descriptors cannot be listed, it is followed all the same.
@@ -117,7 +118,7 @@ impl Process {
 
     /// The result that a finished call would have had natively. After an error, it must be made again at home.
     pub async fn amend_call(&mut self, tid: Pid, nr: u64, args: [u64; 6], result: i64) -> anyhow::Result<i64> {
-        let may_read = self.views.is_reader || self.deputy.is_none();
+        let may_read = self.program.views.is_reader || self.role.is_native();
         match nr as i64 {
             _ if result < 0 => {}
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => self.note_descriptor(tid, result as i32).await,
@@ -146,9 +147,9 @@ impl Process {
     async fn note_descriptor(&mut self, tid: Pid, descriptor: i32) {
         match ProcFile::behind(tid, descriptor) {
             Some(ProcFile { view: Some(view), .. }) => {
-                self.views.is_reader = true;
-                if view.has_counters() && self.deputy.is_none() {
-                    (self.views.calls_to_follow, self.views.may_keep_one) = (CALLS_TO_READ, true);
+                self.program.views.is_reader = true;
+                if view.has_counters() && self.role.is_native() {
+                    (self.program.views.calls_to_follow, self.program.views.may_keep_one) = (CALLS_TO_READ, true);
                 } else if view.has_counters() {
                     self.filters.note_kept_view();
                 }
@@ -184,8 +185,8 @@ impl Process {
     /// Says why a deputy may not make this call, if it would copy a view without reading it.
     pub fn check_copy(&self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
         let source = match nr as i64 {
-            libc::SYS_sendfile if self.views.is_reader => args[1],
-            libc::SYS_splice if self.views.is_reader => args[0],
+            libc::SYS_sendfile if self.program.views.is_reader => args[1],
+            libc::SYS_splice if self.program.views.is_reader => args[0],
             _ => return Ok(()),
         };
         match ProcFile::behind(tid, source as i32).filter(|file| file.pid == self.pid) {
@@ -242,7 +243,7 @@ impl Process {
         let (asker, mut arrived) = oneshot::channel();
         record.post(Mail::Move(MoveOrder { to: Ok(None), reason, asker: Some(asker) }));
         // Two processes must not wait for each other. The one that was asked first goes on.
-        if self.record.facts.borrow().needed_at_home.is_none() || self.deputy.is_none() {
+        if self.record.facts.borrow().needed_at_home.is_none() || self.role.is_native() {
             // It may get home for a reason of its own, and then wait for this process before it reads its mail.
             while !is_here() && tokio::time::timeout(ARRIVAL_LOOK, &mut arrived).await.is_err() {}
         }
@@ -259,13 +260,13 @@ impl Process {
         let is_own = self.threads.contains_key(&file.tid);
         let subject = if is_own { Some(self.record.clone()) } else { self.job.record(file.pid) };
         let Some(view) = file.view else { return Ok(None) };
-        if self.views.calls_to_follow > 0 {
-            self.views.calls_to_follow = CALLS_TO_READ;
+        if self.program.views.calls_to_follow > 0 {
+            self.program.views.calls_to_follow = CALLS_TO_READ;
         }
         let thread = self.thread(tid)?;
         let (reader, group) = (thread.tracee.clone(), thread.group);
         let Ok(read) = Read::of(&reader, group, nr, args, len) else { return Ok(None) };
-        let rest = match self.views.resume(read.descriptor, &file.path, read.position) {
+        let rest = match self.program.views.resume(read.descriptor, &file.path, read.position) {
             Some(rest) => rest,
             None => {
                 let begins_counters = view.has_counters() && read.position == 0;
@@ -279,7 +280,7 @@ impl Process {
                 };
                 match text.and_then(|text| Ok(Unread::of(text, read.position)?)) {
                     Ok(rest) => rest,
-                    Err(error) if is_own && self.deputy.is_some() => {
+                    Err(error) if is_own && self.role.is_deputy() => {
                         read.seek(0)?;
                         return Err(error.context(format!("it is reading {}", file.path.display())));
                     }
@@ -287,7 +288,7 @@ impl Process {
                 }
             }
         };
-        Ok(Some(read.redo(&reader, file.path, rest, &mut self.views)?))
+        Ok(Some(read.redo(&reader, file.path, rest, &mut self.program.views)?))
     }
 
     async fn compose(&self, reader: Pid, subject: &Rc<Record>, file: &ProcFile, view: View) -> anyhow::Result<Vec<u8>> {
@@ -398,7 +399,7 @@ impl Process {
 
     /// Keeps what `ps` shows of the deputy up to date.
     pub fn retitle(&self, address: u64, title: &[u8]) -> std::io::Result<()> {
-        if self.deputy.as_ref().is_some_and(|deputy| deputy.arguments.contains(&address)) {
+        if self.role.deputy().is_some_and(|deputy| deputy.arguments.contains(&address)) {
             self.any_thread()?.write_some(address, title);
         }
         Ok(())
