@@ -1,10 +1,10 @@
 //! The job's [`Scheduler`], and the way to tell it news. `placement` carries out its orders.
 
-use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::time::Duration;
 
 use roam_faults::Bug;
+use roam_os::locked::Locked;
 use roam_protocol::local::{Advice, Destination, KeeperSpec};
 use roam_protocol::{NodeId, Peer, Pid};
 use roam_sched::job::{Mode, Order, Scheduler};
@@ -12,19 +12,19 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub struct Balancer {
-    scheduler: RefCell<Scheduler>,
+    scheduler: Locked<Scheduler>,
     /// The job's options say where its processes should be, so the scheduler holds none of them.
     pub is_directed: bool,
     /// While such a job can get no room, its newborns run instead of waiting for the next refusal.
-    pub is_room_refused: Cell<bool>,
+    pub is_room_refused: Locked<bool>,
     /// The hosts that have answered the job's claims.
-    addresses: RefCell<HashMap<NodeId, Peer>>,
+    addresses: Locked<HashMap<NodeId, Peer>>,
     /// As home last told.
-    home_jobs: Cell<u32>,
+    home_jobs: Locked<u32>,
     started: Instant,
     has_news: Notify,
     /// As of its last decision: see `Scheduler::is_calm`.
-    is_calm: Cell<bool>,
+    is_calm: Locked<bool>,
 }
 
 impl Balancer {
@@ -37,7 +37,7 @@ impl Balancer {
             () => Mode::Automatic,
         };
         let scheduler = Scheduler::new(Duration::ZERO, spec.root, mode, spec.slots, spec.free_bytes);
-        let scheduler = RefCell::new(scheduler.as_stated(spec.options.memory_bytes, spec.options.max_cores));
+        let scheduler = Locked::new(scheduler.as_stated(spec.options.memory_bytes, spec.options.max_cores));
         let (is_room_refused, addresses, home_jobs, has_news, is_calm) = Default::default();
         Self {
             scheduler,

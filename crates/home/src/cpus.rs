@@ -2,14 +2,14 @@
 //!
 //! They stand for no real cores, so an affinity reads back as it was set and binds nothing.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_os::cgroup::format_cores;
+use roam_os::locked::Locked;
 use roam_protocol::Pid;
 use roam_protocol::local::MOST_CPUS;
 
@@ -22,23 +22,23 @@ const FIXED_SET_BYTES: usize = 128;
 pub struct ShownCpus {
     count: usize,
     /// In whole words, as the kernel gives a set.
-    all: Rc<[u8]>,
+    all: Arc<[u8]>,
     /// Of the threads that have another.
-    affinities: RefCell<HashMap<Pid, Rc<[u8]>>>,
+    affinities: Locked<HashMap<Pid, Arc<[u8]>>>,
 }
 
 impl ShownCpus {
     pub fn new(count: u32) -> Self {
         let count = count.clamp(1, MOST_CPUS) as usize;
         let byte = |index: usize| ((1u16 << count.saturating_sub(8 * index).min(8)) - 1) as u8;
-        Self { count, all: (0..count.div_ceil(64) * 8).map(byte).collect(), affinities: RefCell::default() }
+        Self { count, all: (0..count.div_ceil(64) * 8).map(byte).collect(), affinities: Locked::default() }
     }
 
     pub fn set_bytes(&self) -> usize {
         self.all.len()
     }
 
-    fn affinity(&self, tid: Pid) -> Rc<[u8]> {
+    fn affinity(&self, tid: Pid) -> Arc<[u8]> {
         self.affinities.borrow().get(&tid).unwrap_or(&self.all).clone()
     }
 
@@ -52,7 +52,7 @@ impl ShownCpus {
 
     /// Returns false if the set has none of the CPUs.
     pub fn set(&self, tid: Pid, asked: &[u8]) -> bool {
-        let set: Rc<[u8]> = self.all.iter().enumerate().map(|(at, all)| all & asked.get(at).unwrap_or(&0)).collect();
+        let set: Arc<[u8]> = self.all.iter().enumerate().map(|(at, all)| all & asked.get(at).unwrap_or(&0)).collect();
         let has_any = set.iter().any(|byte| *byte != 0);
         if has_any {
             self.affinities.borrow_mut().insert(tid, set);

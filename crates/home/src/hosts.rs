@@ -1,14 +1,13 @@
 //! The tracing thread's side of each link: acts on what its link thread passes on, and serves the host's fetches.
 
-use std::cell::RefCell;
 use std::collections::{HashSet, VecDeque};
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use roam_os::locked::Locked;
 use roam_protocol::fscache::{BLOCK_BYTES, FromCache, MOST_BLOCKS, MOST_DESCRIPTORS};
 use roam_protocol::image::FileId;
 use roam_protocol::link::{Delivery, Holding, News, Report, Step, ToHome, ToHost};
@@ -36,7 +35,7 @@ const MOST_FILES_AT_ONCE: usize = 32;
 
 /// Reserves room on `node`, or on any node but `avoid`, and makes sure of a link to it.
 pub async fn reserve(
-    job: &Rc<Job>,
+    job: &Arc<Job>,
     node: Option<NodeId>,
     avoid: Option<NodeId>,
     bytes: u64,
@@ -44,12 +43,12 @@ pub async fn reserve(
     reserve_as(job, Wish { node, avoid: Vec::from_iter(avoid), memory_bytes: bytes, yields_to_owner: false }).await
 }
 
-pub async fn reserve_as(job: &Rc<Job>, wish: Wish) -> anyhow::Result<ReservedHost> {
+pub async fn reserve_as(job: &Arc<Job>, wish: Wish) -> anyhow::Result<ReservedHost> {
     let Reservation { host, number } = job.reserve(wish).await?;
     connect(job, host, number).await
 }
 
-pub async fn connect(job: &Rc<Job>, peer: Peer, reservation: u64) -> anyhow::Result<ReservedHost> {
+pub async fn connect(job: &Arc<Job>, peer: Peer, reservation: u64) -> anyhow::Result<ReservedHost> {
     ensure!(job.spec.may_use(&peer.node), "{} is not among the job's hosts", peer.node);
     let known = job.hosts.borrow().get(&peer.node).cloned();
     known.map_or_else(|| Listener::start(job, peer), Ok)?.reserved(reservation).await
@@ -67,30 +66,30 @@ pub async fn refresh_usages(job: &Job) {
 }
 
 /// A body of the process that the host is about to make.
-pub fn new_body(host: &Arc<Host>, record: &Record, epoch: Epoch) -> Rc<RemoteBody> {
+pub fn new_body(host: &Arc<Host>, record: &Record, epoch: Epoch) -> Arc<RemoteBody> {
     if let Some(reason) = host.why_lost() {
         record.post(Mail::News(epoch, News::Died(reason)));
     }
-    Rc::new(RemoteBody::new(host, epoch, record.pid))
+    Arc::new(RemoteBody::new(host, epoch, record.pid))
 }
 
 struct Listener {
-    job: Rc<Job>,
+    job: Arc<Job>,
     host: Arc<Host>,
     /// The pieces that the host has asked for.
-    fetches: RefCell<VecDeque<(FileId, u64)>>,
+    fetches: Locked<VecDeque<(FileId, u64)>>,
     fetched: Notify,
 }
 
 impl Listener {
-    fn start(job: &Rc<Job>, peer: Peer) -> std::io::Result<Arc<Host>> {
+    fn start(job: &Arc<Job>, peer: Peer) -> std::io::Result<Arc<Host>> {
         let (host, link) = job.links.open(peer, job.next_number())?;
         job.hosts.borrow_mut().insert(host.peer.node.clone(), host.clone());
         if job.spec.recovery.is_some() {
             host.holder.link(&host.outbox);
         }
         let listener =
-            Self { job: job.clone(), host: host.clone(), fetches: RefCell::default(), fetched: Notify::new() };
+            Self { job: job.clone(), host: host.clone(), fetches: Locked::default(), fetched: Notify::new() };
         tokio::task::spawn_local(async move {
             let error = tokio::select! {
                 error = listener.listen(link) => error,
@@ -115,7 +114,7 @@ impl Listener {
     }
 
     /// Links to the node again as soon as that can be done, for as long as recovery has a question for it.
-    async fn seek(job: Rc<Job>, node: NodeId, holder: Arc<Holder>) {
+    async fn seek(job: Arc<Job>, node: NodeId, holder: Arc<Holder>) {
         // A link that fails starts a search of its own.
         while holder.needs_link() {
             tokio::time::sleep(SEEKING_PAUSE).await;
@@ -171,16 +170,16 @@ impl Listener {
     }
 
     /// A host is heard only about the bodies that it has been given.
-    fn guest(&self, epoch: Epoch) -> Option<Rc<Record>> {
+    fn guest(&self, epoch: Epoch) -> Option<Arc<Record>> {
         self.job.record(self.host.direct.pid_of(epoch)?)
     }
 
-    fn live_guest(&self, epoch: Epoch) -> Option<(Rc<Record>, Rc<RemoteBody>)> {
+    fn live_guest(&self, epoch: Epoch) -> Option<(Arc<Record>, Arc<RemoteBody>)> {
         let record = self.guest(epoch)?;
         record.live().filter(|body| body.epoch == epoch).map(|body| (record, body))
     }
 
-    fn guests(&self) -> impl Iterator<Item = (Epoch, Rc<Record>)> {
+    fn guests(&self) -> impl Iterator<Item = (Epoch, Arc<Record>)> {
         self.host.direct.list().into_iter().filter_map(|(epoch, pid)| Some((epoch, self.job.record(pid)?)))
     }
 
@@ -212,7 +211,7 @@ impl Listener {
         }
     }
 
-    fn on_cache_message(&self, record: Option<Rc<Record>>, message: FromCache) {
+    fn on_cache_message(&self, record: Option<Arc<Record>>, message: FromCache) {
         match (message, record) {
             (FromCache::CacheRequest(tid, request), record) => {
                 self.job.cache.answer(&self.host.cache, record.map(|record| record.pid), tid, request)

@@ -1,9 +1,8 @@
 //! What all the processes of a job share. Each part owns its state, and none of them knows of the others.
 
-use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
-use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,6 +10,7 @@ use roam_net::identity::Identity;
 use roam_net::local::LineSender;
 use roam_net::pages::PageTransport;
 use roam_os::confine::Relays;
+use roam_os::locked::Locked;
 use roam_os::task::Task;
 use roam_os::tracer::Tracer;
 use roam_protocol::image::FileId;
@@ -45,50 +45,50 @@ pub struct Job {
     pub tracer: Tracer,
     pub processes: Processes,
     /// One of its processes adopts orphans, and so would adopt a snapshot.
-    pub has_subreaper: Cell<bool>,
+    pub has_subreaper: Locked<bool>,
     /// One of them has asked for that while in the job, and may get the accounts of others' children.
-    pub has_own_subreaper: Cell<bool>,
-    pub zombies: RefCell<Zombies>,
+    pub has_own_subreaper: Locked<bool>,
+    pub zombies: Locked<Zombies>,
     pub losses: Losses,
     /// One of its processes has left home at some time.
-    pub has_spread: Cell<bool>,
+    pub has_spread: Locked<bool>,
     /// Two of its processes have had one descriptor table, so parking one of them may not keep that table still.
-    pub shares_descriptors: Cell<bool>,
+    pub shares_descriptors: Locked<bool>,
     pub servers: Servers,
     pub cpus: Option<ShownCpus>,
     pub mailboxes: Mailboxes,
     pub duplicates: Duplicates,
     pub kept_writes: KeptWrites,
-    pub files: Rc<Files>,
+    pub files: Arc<Files>,
     pub cache: Arc<CacheServer>,
     pub surveys: SurveyBudget,
     pub links: Links,
     /// Those to which it has a link.
-    pub hosts: RefCell<HashMap<NodeId, Arc<Host>>>,
-    pub relays: RefCell<HashMap<FileId, Relay<Peer>>>,
+    pub hosts: Locked<HashMap<NodeId, Arc<Host>>>,
+    pub relays: Locked<HashMap<FileId, Relay<Peer>>>,
     pub transport: PageTransport,
     /// Set if its processes are to be recovered, once it has been seized.
-    pub store: OnceCell<Arc<Store>>,
+    pub store: OnceLock<Arc<Store>>,
     /// Set if it is confined, once it has been seized.
-    pub descriptor_relays: OnceCell<Relays>,
+    pub descriptor_relays: OnceLock<Relays>,
     /// Whether the keeper makes its links, as it does for a confined job.
-    pub makes_links: Cell<bool>,
+    pub makes_links: Locked<bool>,
     pub balancer: Balancer,
     pub reports: Reports,
     pub broadcast: Broadcast,
-    pub turns: Rc<Turns>,
-    reservations: RefCell<HashMap<u64, oneshot::Sender<Result<Reservation, NoRoom>>>>,
-    last_number: Cell<u64>,
+    pub turns: Arc<Turns>,
+    reservations: Locked<HashMap<u64, oneshot::Sender<Result<Reservation, NoRoom>>>>,
+    last_number: AtomicU64,
     emptied: Notify,
 }
 
 impl Job {
-    pub fn new(spec: KeeperSpec, daemon: LineSender<FromKeeper>) -> anyhow::Result<Rc<Self>> {
+    pub fn new(spec: KeeperSpec, daemon: LineSender<FromKeeper>) -> anyhow::Result<Arc<Self>> {
         let identity = Identity::load(&spec.node.identity).context("reading this node's certificate")?;
         identity.read_files_in_background();
         let inotify = Arc::<Inotify>::default();
         let (files, cache) =
-            (Rc::new(Files::new(inotify.clone())), Arc::new(CacheServer::new(inotify, spec.recovery.is_some())));
+            (Arc::new(Files::new(inotify.clone())), Arc::new(CacheServer::new(inotify, spec.recovery.is_some())));
         let links = Links::new(link::Shared {
             identity: identity.clone(),
             key: spec.key,
@@ -100,17 +100,17 @@ impl Job {
             cache: cache.clone(),
             changes: files.watches.changes().clone(),
         });
-        Ok(Rc::new(Self {
+        Ok(Arc::new(Self {
             tracer: Tracer::new().context("preparing to trace")?,
             processes: Processes::default(),
-            has_subreaper: Cell::new(false),
-            has_own_subreaper: Cell::new(false),
-            zombies: RefCell::default(),
+            has_subreaper: Locked::new(false),
+            has_own_subreaper: Locked::new(false),
+            zombies: Locked::default(),
             losses: Losses::default(),
-            has_spread: Cell::new(false),
-            shares_descriptors: Cell::new(false),
+            has_spread: Locked::new(false),
+            shares_descriptors: Locked::new(false),
             servers: Servers::default(),
-            makes_links: Cell::new(spec.options.is_confined() && !spec.options.any_links),
+            makes_links: Locked::new(spec.options.is_confined() && !spec.options.any_links),
             cpus: spec.options.cpus.map(ShownCpus::new),
             mailboxes: Mailboxes::default(),
             duplicates: Duplicates::default(),
@@ -119,17 +119,17 @@ impl Job {
             cache,
             surveys: SurveyBudget::default(),
             links,
-            hosts: RefCell::default(),
-            relays: RefCell::default(),
+            hosts: Locked::default(),
+            relays: Locked::default(),
             transport: PageTransport::new(identity, spec.key),
-            store: OnceCell::new(),
-            descriptor_relays: OnceCell::new(),
+            store: OnceLock::new(),
+            descriptor_relays: OnceLock::new(),
             balancer: Balancer::new(&spec),
             reports: Reports::new(&spec).context("taking the job's file")?,
             broadcast: Broadcast::default(),
             turns: Turns::new(spec.slots),
-            reservations: RefCell::default(),
-            last_number: Cell::new(0),
+            reservations: Locked::default(),
+            last_number: AtomicU64::new(0),
             emptied: Notify::new(),
             daemon,
             spec,
@@ -144,11 +144,11 @@ impl Job {
         record.host().unwrap_or_else(|| self.home().clone())
     }
 
-    pub fn record(&self, pid: Pid) -> Option<Rc<Record>> {
+    pub fn record(&self, pid: Pid) -> Option<Arc<Record>> {
         self.processes.get(pid)
     }
 
-    pub fn remove(&self, record: &Rc<Record>) {
+    pub fn remove(&self, record: &Arc<Record>) {
         self.processes.remove(record);
         self.check_if_over();
     }
@@ -169,7 +169,7 @@ impl Job {
         if let Some(Err(error)) = self.descriptor_relays.get().map(Relays::wait) {
             tracing::warn!(%error, "the command's end is made known before its relays have caught up");
         }
-        let is_over = |record: &Rc<Record>| record.pid == self.spec.root || self.tracer.has_died(record.pid.0);
+        let is_over = |record: &Arc<Record>| record.pid == self.spec.root || self.tracer.has_died(record.pid.0);
         if self.reports.is_long() && self.processes.all().iter().all(is_over) {
             self.reports.sum_up(&self.row());
         }
@@ -228,7 +228,6 @@ impl Job {
     }
 
     pub fn next_number(&self) -> u64 {
-        self.last_number.update(|last| last + 1);
-        self.last_number.get()
+        self.last_number.fetch_add(1, Relaxed) + 1
     }
 }

@@ -44,7 +44,7 @@ mod process;
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -80,7 +80,7 @@ pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
     outcome
 }
 
-async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
+async fn keep(job: &Arc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
     let uid = job.spec.key.uid();
     std::thread::Builder::new().spawn(move || join_users_cgroup(uid))?;
     tokio::task::spawn_local(commands::answer(job.clone(), daemon));
@@ -99,7 +99,7 @@ async fn keep(job: &Rc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn report_progress(job: Rc<Job>) {
+async fn report_progress(job: Arc<Job>) {
     loop {
         tokio::time::sleep(PROGRESS_PERIOD).await;
         let row = job.row();
@@ -110,14 +110,14 @@ async fn report_progress(job: Rc<Job>) {
 }
 
 /// Even a process that makes no calls has to come home when a file that it maps has been written to.
-async fn tell_of_changed_files(job: Rc<Job>) {
+async fn tell_of_changed_files(job: Arc<Job>) {
     loop {
         job.files.watches.next_change().await;
         job.processes.all().iter().for_each(|record| record.wakeup.notify_one());
     }
 }
 
-async fn tell_of_seen_losses(job: Rc<Job>) {
+async fn tell_of_seen_losses(job: Arc<Job>) {
     loop {
         job.losses.all_seen().await;
         job.processes.all().iter().for_each(|record| record.wakeup.notify_one());

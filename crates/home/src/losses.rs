@@ -4,9 +4,9 @@
 //! calls each stop for the tracing thread, which on an overloaded home gets little of a core. So meanwhile that thread comes before
 //! those of its user's other jobs, and `--shuffle` begins no move.
 
-use std::cell::RefCell;
 use std::time::Duration;
 
+use roam_os::locked::Locked;
 use roam_os::procfs::Stat;
 use roam_protocol::Pid;
 use tokio::sync::Notify;
@@ -21,8 +21,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Losses {
     /// Each with when it was lost.
-    unseen: RefCell<Vec<(Pid, Instant)>>,
-    urgent: RefCell<Option<Urgent>>,
+    unseen: Locked<Vec<(Pid, Instant)>>,
+    urgent: Locked<Option<Urgent>>,
     noted: Notify,
 }
 

@@ -3,7 +3,6 @@
 //! A blob fills from its start, and what it has can be read while the rest is coming. That is how hosts feed each other.
 
 use std::borrow::Borrow;
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
@@ -12,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
+use roam_os::locked::Locked;
 use roam_protocol::image::{Audience, FileId};
 use roam_protocol::link::FILE_PIECE_BYTES;
 use roam_protocol::ranges::Ranges;
@@ -181,7 +181,7 @@ impl Blob {
 
 /// The blobs that others may ask for, each for as long as its owner keeps it. Several may have the same bytes.
 #[derive(Default)]
-pub struct BlobRegistry(RefCell<HashMap<FileId, Vec<Weak<Blob>>>>);
+pub struct BlobRegistry(Locked<HashMap<FileId, Vec<Weak<Blob>>>>);
 
 impl BlobRegistry {
     pub fn put(&self, blob: &Arc<Blob>) {

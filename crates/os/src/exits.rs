@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 
@@ -18,7 +18,7 @@ const NO_WAIT: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 pub struct Exits {
     epoll: OwnedFd,
     /// For each process, its pidfd and the status that it is to be given.
-    watched: HashMap<i32, (Rc<OwnedFd>, Status)>,
+    watched: HashMap<i32, (Arc<OwnedFd>, Status)>,
 }
 
 impl Exits {
@@ -29,9 +29,9 @@ impl Exits {
     }
 
     /// Fails for a thread that is not the first of its process.
-    pub fn watch(&mut self, pid: i32, end: Status) -> io::Result<Rc<OwnedFd>> {
+    pub fn watch(&mut self, pid: i32, end: Status) -> io::Result<Arc<OwnedFd>> {
         let id = rustix::process::Pid::from_raw(pid).ok_or_else(crate::tracee::gone)?;
-        let pidfd = Rc::new(rustix::process::pidfd_open(id, rustix::process::PidfdFlags::empty())?);
+        let pidfd = Arc::new(rustix::process::pidfd_open(id, rustix::process::PidfdFlags::empty())?);
         epoll::add(&self.epoll, &pidfd, epoll::EventData::new_u64(pid as u64), epoll::EventFlags::IN)?;
         self.watched.insert(pid, (pidfd.clone(), end));
         Ok(pidfd)

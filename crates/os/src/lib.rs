@@ -11,6 +11,7 @@ pub mod disk;
 mod exits;
 pub mod huge;
 pub mod inherit;
+pub mod locked;
 pub mod maps;
 pub mod memory;
 pub mod namespaces;

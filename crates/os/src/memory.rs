@@ -4,7 +4,6 @@
 //! its guests cannot give their PIDs away. The kernel refuses them to a keeper, which goes through /proc/PID/mem instead:
 //! that is tied to the memory for which it was opened. That file ignores protections, so the mappings are looked up first.
 
-use std::cell::RefCell;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -18,6 +17,7 @@ use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit};
 
 use crate::credentials::{Privilege, is_acting_for_user};
+use crate::locked::Locked;
 use crate::maps::{self, Index, Region};
 use crate::tracee::{Tracee, gone};
 
@@ -27,7 +27,7 @@ static KEPT_OPEN: AtomicU64 = AtomicU64::new(0);
 
 /// A tracee's /proc/PID/mem, from its first use until the next exec.
 #[derive(Default)]
-pub(crate) struct OpenMemory(RefCell<Option<File>>);
+pub(crate) struct OpenMemory(Locked<Option<File>>);
 
 impl OpenMemory {
     pub(crate) fn close(&self) {

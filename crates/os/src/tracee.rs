@@ -4,18 +4,17 @@
 
 mod mask;
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::rc::{Rc, Weak};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use roam_abi::cpu::{Registers, SignalInfo};
 use tokio::sync::Notify;
 
 use crate::credentials::Privilege;
+use crate::locked::Locked;
 use crate::memory::OpenMemory;
 use crate::task::{self, Task};
 
@@ -59,30 +58,30 @@ impl Status {
     }
 }
 
-/// Not `Send`: only the thread that seized a tracee may make requests of it.
+/// Only the thread that traces it can make ptrace requests of it. To any other, the kernel says that it is gone.
 #[derive(Clone)]
-pub struct Tracee(Rc<Shared>);
+pub struct Tracee(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
     tid: i32,
-    statuses: RefCell<VecDeque<Status>>,
-    wakeup: RefCell<Option<Wakeup>>,
-    reaped: Cell<bool>,
+    statuses: Locked<VecDeque<Status>>,
+    wakeup: Locked<Option<Wakeup>>,
+    reaped: Locked<bool>,
     /// Set once it has been let go at its exit stop, and for as long as its process may have other threads. See `exits`.
-    let_go: RefCell<Option<Weak<OwnedFd>>>,
-    is_held_at_exit: Cell<bool>,
-    born: RefCell<Option<Box<Born>>>,
+    let_go: Locked<Option<Weak<OwnedFd>>>,
+    is_held_at_exit: Locked<bool>,
+    born: Locked<Option<Box<Born>>>,
     /// It has reported a stop, and has not been resumed since.
-    stopped: Cell<bool>,
-    job_stopped: Cell<bool>,
-    dumping_core: Cell<bool>,
+    stopped: Locked<bool>,
+    job_stopped: Locked<bool>,
+    dumping_core: Locked<bool>,
     /// It has been interrupted since it was last resumed.
-    interrupted: Cell<bool>,
-    shielded: Cell<bool>,
+    interrupted: Locked<bool>,
+    shielded: Locked<bool>,
     mask: mask::Mask,
     memory: OpenMemory,
-    before_reaping: Cell<Option<Box<dyn FnOnce()>>>,
+    before_reaping: Locked<Option<Box<dyn FnOnce() + Send + Sync>>>,
 }
 
 /// A thread's latest child, and the registers with which it made that.
@@ -103,7 +102,7 @@ pub fn gone() -> io::Error {
 
 impl Tracee {
     pub(crate) fn new(tid: i32) -> Self {
-        Self(Rc::new(Shared { tid, ..Shared::default() }))
+        Self(Arc::new(Shared { tid, ..Shared::default() }))
     }
 
     pub(crate) fn push(&self, status: Status) {
@@ -144,7 +143,7 @@ impl Tracee {
     }
 
     pub(crate) fn note_birth(&self, child: &Tracee, registers: Registers) {
-        self.0.born.replace(Some(Box::new(Born(Rc::downgrade(&child.0), registers))));
+        self.0.born.replace(Some(Box::new(Born(Arc::downgrade(&child.0), registers))));
     }
 
     /// A thread or a process that it has made and nobody has claimed, and the registers of that call. Linux reports no
@@ -156,11 +155,11 @@ impl Tracee {
     }
 
     /// Lets it out of its exit stop. With its process's pidfd, it is no longer traced.
-    pub(crate) fn finish_exit(&self, pidfd: Option<&Rc<OwnedFd>>) -> io::Result<()> {
+    pub(crate) fn finish_exit(&self, pidfd: Option<&Arc<OwnedFd>>) -> io::Result<()> {
         // SAFETY: the data of both requests is a number.
         unsafe { self.request(if pidfd.is_some() { libc::PTRACE_DETACH } else { libc::PTRACE_CONT }, 0, 0) }?;
         self.0.stopped.set(false);
-        self.0.let_go.replace(pidfd.map(Rc::downgrade));
+        self.0.let_go.replace(pidfd.map(Arc::downgrade));
         Ok(())
     }
 
@@ -175,7 +174,7 @@ impl Tracee {
     }
 
     /// Has `hook` called once its process can run no more, but before its parent is told.
-    pub fn before_reaping(&self, hook: impl FnOnce() + 'static) {
+    pub fn before_reaping(&self, hook: impl FnOnce() + Send + Sync + 'static) {
         self.0.before_reaping.set(Some(Box::new(hook)));
     }
 

@@ -1,9 +1,9 @@
 //! Collects the stops and deaths of all tracees, and hands each to its `Tracee`.
 
-use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use roam_abi::cpu::Registers;
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::brake::Brake;
 use crate::clock;
 use crate::exits::Exits;
+use crate::locked::Locked;
 use crate::procfs::Fields;
 use crate::tracee::{Status, Tracee, Wakeup};
 
@@ -36,17 +37,17 @@ const SWEEP_PAUSE_PER_TRACEE: Duration = Duration::from_micros(1);
 const VANISHED: Status = Status::Ended { cpu_ns: 0, code: 128 + libc::SIGKILL as u8 };
 
 pub struct Tracer {
-    tracees: RefCell<HashMap<i32, Tracee>>,
+    tracees: Locked<HashMap<i32, Tracee>>,
     /// Those that stopped or were born last.
-    lively: Cell<[i32; 8]>,
+    lively: Locked<[i32; 8]>,
     sigchld: AsyncFd<OwnedFd>,
-    exits: RefCell<Exits>,
+    exits: Locked<Exits>,
     has_ended: AsyncFd<OwnedFd>,
-    stays_traced: OnceCell<Predicate>,
+    stays_traced: OnceLock<Predicate>,
     pub brake: Brake,
 }
 
-type Predicate = Box<dyn Fn(&Tracee) -> bool>;
+type Predicate = Box<dyn Fn(&Tracee) -> bool + Send + Sync>;
 
 impl Tracer {
     /// Blocks SIGCHLD, so it must be called before the process has other threads.
@@ -76,7 +77,7 @@ impl Tracer {
         &self,
         tid: i32,
         wakeup: &Wakeup,
-        stays_traced: impl Fn(&Tracee) -> bool + 'static,
+        stays_traced: impl Fn(&Tracee) -> bool + Send + Sync + 'static,
     ) -> io::Result<Tracee> {
         self.stays_traced.get_or_init(|| Box::new(stays_traced));
         Tracee::new(tid).seize(OPTIONS | libc::PTRACE_O_TRACEEXIT)?;

@@ -12,7 +12,7 @@
 //! ```
 
 use std::mem;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use crate::Epoch;
 
@@ -21,7 +21,7 @@ pub trait HasEpoch {
     fn epoch(&self) -> Epoch;
 }
 
-impl<B: HasEpoch> HasEpoch for Rc<B> {
+impl<B: HasEpoch> HasEpoch for Arc<B> {
     fn epoch(&self) -> Epoch {
         B::epoch(self)
     }

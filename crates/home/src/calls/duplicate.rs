@@ -5,7 +5,6 @@
 
 use super::writers::{Lane, Writer, Writers};
 use parking_lot::Mutex;
-use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::io::IoSlice;
 use std::os::fd::OwnedFd;
@@ -14,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use roam_os::credentials::FileCredentials;
+use roam_os::locked::Locked;
 use roam_os::procfs;
 use roam_os::task::{Task, borrow_descriptor, cached_status};
 use roam_protocol::Pid;
@@ -64,8 +64,8 @@ pub struct Duplicates {
     /// Each duplicate holds a reference, which counts them.
     open: Arc<()>,
     /// The type of file system by mount, and when the first was noted.
-    mounts: RefCell<HashMap<u64, String>>,
-    mounts_read: Cell<Option<Instant>>,
+    mounts: Locked<HashMap<u64, String>>,
+    mounts_read: Locked<Option<Instant>>,
 }
 
 pub struct Duplicate {

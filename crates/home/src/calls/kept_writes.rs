@@ -3,10 +3,10 @@
 //! None can be made to wait for room, since its reader may want it first. So a new one is always kept whole, and the oldest
 //! are cut down to their next few bytes instead: see `process::serving::large_writes`.
 
-use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use roam_os::locked::Locked;
 use roam_protocol::Pid;
 
 /// Whole copies may take one part in so many of the memory that was free when the job began.
@@ -17,7 +17,7 @@ const LEAST_REST_BYTES: u64 = 1 << 20;
 pub struct KeptWrites {
     limit_bytes: u64,
     /// The oldest first.
-    writes: RefCell<Vec<Weak<KeptWrite>>>,
+    writes: Locked<Vec<Weak<KeptWrite>>>,
 }
 
 /// Counts until it is dropped.
@@ -30,7 +30,7 @@ pub struct KeptWrite {
 
 impl KeptWrites {
     pub fn new(free_bytes: u64) -> Self {
-        Self { limit_bytes: free_bytes / DIVISOR, writes: RefCell::default() }
+        Self { limit_bytes: free_bytes / DIVISOR, writes: Locked::default() }
     }
 
     pub fn add(&self, pid: Pid, tid: Pid, bytes: u64) -> Arc<KeptWrite> {

@@ -3,7 +3,6 @@
 //! Each deputy maps its own, shared and anonymous, and the keeper maps it too. It has no name, ID or descriptor, so the
 //! only way in is through the deputy's address space, which the kernel opens only to those who may trace it.
 
-use std::cell::RefCell;
 use std::io;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
@@ -12,6 +11,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use roam_abi::cpu::{Registers, words_of};
 use roam_image::script;
+use roam_os::locked::Locked;
 use roam_os::shared::{SharedWords, WaitSet};
 use roam_os::tracee::{Tracee, Wakeup};
 use roam_protocol::marshal::Memory;
@@ -24,7 +24,7 @@ const GROUP_SIZE: usize = 16;
 /// Makes the segments of the job's deputies, and listens to their doorbells.
 #[derive(Default)]
 pub struct Mailboxes {
-    groups: RefCell<Vec<Arc<Group>>>,
+    groups: Locked<Vec<Arc<Group>>>,
 }
 
 /// One deputy's copy of the stub, its doorbell, and a mailbox for each of its threads.

@@ -3,12 +3,12 @@
 //! They are threads so that a slow disk never holds up a link and its lease, and so that each can have a user's
 //! credentials. What they may write to is for `duplicate` to say, and when for `direct`.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Weak, mpsc};
 
 use roam_os::credentials::FileCredentials;
+use roam_os::locked::Locked;
 
 const MOST_WRITERS: usize = 16;
 
@@ -23,7 +23,7 @@ pub enum Lane {
 
 /// Each ends with the last duplicate that it serves.
 #[derive(Default)]
-pub struct Writers(RefCell<HashMap<(FileCredentials, Lane), Weak<Writer>>>);
+pub struct Writers(Locked<HashMap<(FileCredentials, Lane), Weak<Writer>>>);
 
 /// Its queue is bounded by each thread having one call at a time.
 pub struct Writer(mpsc::Sender<Batch>);

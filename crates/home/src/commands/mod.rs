@@ -5,7 +5,7 @@
 
 mod why;
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use roam_net::local::{Incoming, LineReceiver};
@@ -28,11 +28,11 @@ const REST_FACTOR: u64 = 9;
 /// asks them, unless another has within this time.
 const FRESH: Duration = Duration::from_millis(50);
 
-pub async fn answer(job: Rc<Job>, mut daemon: Receiver) {
+pub async fn answer(job: Arc<Job>, mut daemon: Receiver) {
     // The daemon limits the listings that each user has under way.
     let (public, queue) = mpsc::unbounded_channel();
     tokio::task::spawn_local(answer_in_rounds(job.clone(), queue));
-    let evacuation = Rc::<Evacuation>::default();
+    let evacuation = Arc::<Evacuation>::default();
     loop {
         match daemon.recv().await {
             Incoming::Connected => job.balancer.tell(|policy, _| policy.reconnected()),
@@ -62,7 +62,7 @@ fn is_public(question: &Question) -> bool {
 }
 
 /// Equal questions of a round share one answer, which is made after all of them were asked.
-async fn answer_in_rounds(job: Rc<Job>, mut queue: mpsc::UnboundedReceiver<(u64, Question)>) {
+async fn answer_in_rounds(job: Arc<Job>, mut queue: mpsc::UnboundedReceiver<(u64, Question)>) {
     let (mut round, cpu_ns) = (Vec::new(), || now_ns(libc::CLOCK_THREAD_CPUTIME_ID));
     let mut fresh_until = Instant::now();
     while queue.recv_many(&mut round, usize::MAX).await > 0 {
@@ -81,7 +81,7 @@ async fn answer_in_rounds(job: Rc<Job>, mut queue: mpsc::UnboundedReceiver<(u64,
     }
 }
 
-async fn consider(job: &Rc<Job>, question: Question) -> Option<Answer> {
+async fn consider(job: &Arc<Job>, question: Question) -> Option<Answer> {
     Some(match question {
         Question::Job => Answer::Job(job.row()),
         Question::Processes => {
@@ -126,7 +126,7 @@ fn row(job: &Job, record: &Record) -> ProcessRow {
     }
 }
 
-async fn move_now(job: &Rc<Job>, record: &Record, destination: Destination) -> Result<MoveRow, String> {
+async fn move_now(job: &Arc<Job>, record: &Record, destination: Destination) -> Result<MoveRow, String> {
     let to = match destination {
         Destination::Node(node) if Some(&node) == record.host().as_ref() => {
             return Err(format!("it is on {node} already"));

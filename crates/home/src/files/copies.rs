@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_abi::cpu::PAGE;
 use roam_image::memory::overlaps;
@@ -18,10 +18,10 @@ const SWEEP_BYTES: u64 = MOST_DELETED_BYTES / 8;
 
 /// Where a body maps copies, and of what.
 #[derive(Clone, Default)]
-pub struct MappedCopies(Vec<(Range<u64>, Rc<Source>)>);
+pub struct MappedCopies(Vec<(Range<u64>, Arc<Source>)>);
 
 impl MappedCopies {
-    pub fn add(&mut self, range: Range<u64>, source: Rc<Source>) {
+    pub fn add(&mut self, range: Range<u64>, source: Arc<Source>) {
         self.0.push((range, source));
     }
 
@@ -33,11 +33,11 @@ impl MappedCopies {
         }
     }
 
-    pub fn sources(&self) -> impl Iterator<Item = &Rc<Source>> {
+    pub fn sources(&self) -> impl Iterator<Item = &Arc<Source>> {
         self.0.iter().map(|(_, source)| source)
     }
 
-    pub fn source_at(&self, address: u64) -> Option<&Rc<Source>> {
+    pub fn source_at(&self, address: u64) -> Option<&Arc<Source>> {
         self.0.iter().rfind(|(range, _)| range.contains(&address)).map(|(_, source)| source)
     }
 
@@ -91,7 +91,7 @@ impl MappedCopies {
 #[derive(Default)]
 pub struct PinnedFiles {
     /// Each with the number of the latest image whose log needs it.
-    pinned: HashMap<*const Source, (Rc<Source>, u64)>,
+    pinned: HashMap<usize, (Arc<Source>, u64)>,
     image: u64,
     unswept_bytes: u64,
     /// Why those that are no longer mapped cost too much, as of the last sweep.
@@ -99,9 +99,9 @@ pub struct PinnedFiles {
 }
 
 impl PinnedFiles {
-    pub fn add(&mut self, source: &Rc<Source>) {
+    pub fn add(&mut self, source: &Arc<Source>) {
         self.unswept_bytes += source.id.len;
-        self.pinned.insert(Rc::as_ptr(source), (source.clone(), self.image));
+        self.pinned.insert(Arc::as_ptr(source).addr(), (source.clone(), self.image));
     }
 
     /// An image has just been taken.
@@ -127,7 +127,7 @@ impl PinnedFiles {
     pub fn sweep(&mut self, mapped: &MappedCopies, lacks_descriptors: bool) {
         self.unswept_bytes = 0;
         let mut unmapped: HashMap<_, _> = self.pinned.iter().map(|(key, (source, _))| (*key, source)).collect();
-        mapped.sources().for_each(|source| _ = unmapped.remove(&Rc::as_ptr(source)));
+        mapped.sources().for_each(|source| _ = unmapped.remove(&Arc::as_ptr(source).addr()));
         let deleted = unmapped.values().filter(|source| source.file().is_deleted());
         self.burden = if lacks_descriptors && !unmapped.is_empty() {
             Some("its job has mapped more files than home can keep for a replay")

@@ -1,15 +1,15 @@
 //! A file of which bodies have copies, and the ways to tell whether it has changed where no event says so: by a store through
 //! a shared mapping, by another client of its server, or by a truncation that has since been undone.
 
-use std::cell::{Cell, OnceCell, RefCell};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
-use std::rc::{Rc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use roam_os::canary::Canary;
+use roam_os::locked::Locked;
 use roam_os::writers;
 use roam_protocol::image::FileId;
 use tokio::sync::Mutex;
@@ -24,32 +24,32 @@ const MOST_COMPARED_BYTES: u64 = 256 << 10;
 /// Needs no descriptor, so it can outlast the file's mappings.
 pub struct Watch {
     pub(super) identity: Identity,
-    pub(super) held: RefCell<Weak<Held>>,
+    pub(super) held: Locked<Weak<Held>>,
     /// Set if its status would show a write.
     pub(super) version: Option<Version>,
     /// From before it was copied, even if it has not settled.
     pub(super) stamp: Stamp,
     /// Such a watch costs time before each reply, for as long as anybody holds it.
     pub is_polled: bool,
-    pub(super) changed: Cell<bool>,
+    pub(super) changed: Locked<bool>,
     /// Set if whoever opens the file for writing counts as having changed it.
-    pub(super) is_guarded: Cell<bool>,
+    pub(super) is_guarded: Locked<bool>,
 }
 
 /// A watched file with its descriptors, which all of its users share. As a mapping does, they keep a deleted file on its disk.
 pub struct Held {
-    pub watch: Rc<Watch>,
+    pub watch: Arc<Watch>,
     /// The bytes that were copied, once they have been read.
-    pub(super) copied: Cell<Option<FileId>>,
+    pub(super) copied: Locked<Option<FileId>>,
     /// To compare those. It is of a local file system.
-    opened: OnceCell<io::Result<File>>,
+    opened: OnceLock<io::Result<File>>,
     /// How often it has been opened or read at home, and how many of those came before its server was last asked about it.
-    pub(super) uses: Cell<u64>,
-    pub(super) confirmed_uses: Cell<u64>,
+    pub(super) uses: Locked<u64>,
+    pub(super) confirmed_uses: Locked<u64>,
     /// Locked while one is being placed, so that processes which leave together share it.
     canaries: Mutex<Vec<Canary>>,
     /// The least that `note_length` has found.
-    least_len: Cell<Option<u64>>,
+    least_len: Locked<Option<u64>>,
     /// Dropped last, since only this can leave the freeing of a deleted file to another thread.
     pub file: Mapped,
 }
@@ -61,12 +61,12 @@ impl Watch {
         Self { identity, held, version, stamp, is_polled: false, changed, is_guarded }
     }
 
-    pub fn hold(self: &Rc<Self>, file: &Mapped) -> Rc<Held> {
+    pub fn hold(self: &Arc<Self>, file: &Mapped) -> Arc<Held> {
         self.held().unwrap_or_else(|| {
             let (watch, file, (copied, opened, uses, confirmed_uses, canaries, least_len)) =
                 (self.clone(), file.clone(), Default::default());
-            let held = Rc::new(Held { file, watch, copied, opened, uses, confirmed_uses, canaries, least_len });
-            self.held.replace(Rc::downgrade(&held));
+            let held = Arc::new(Held { file, watch, copied, opened, uses, confirmed_uses, canaries, least_len });
+            self.held.replace(Arc::downgrade(&held));
             held
         })
     }
@@ -75,7 +75,7 @@ impl Watch {
         self.changed.get()
     }
 
-    pub(super) fn held(&self) -> Option<Rc<Held>> {
+    pub(super) fn held(&self) -> Option<Arc<Held>> {
         self.held.borrow().upgrade()
     }
 

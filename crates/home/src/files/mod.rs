@@ -11,19 +11,18 @@ pub mod sources;
 pub mod stores;
 pub mod watches;
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::fs::File;
 use std::hash::Hash;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::PAGE;
 use roam_net::blob::{Blob, BlobRegistry, Place};
+use roam_os::locked::Locked;
 use roam_os::maps::Region;
 use roam_os::tracee::Tracee;
 use roam_os::writers::will_show_mapped_writes;
@@ -51,8 +50,8 @@ pub struct Files {
     pub sources: Sources,
     pub stores: Stores,
     pub servers: FileServers,
-    known: RefCell<HashMap<Version, Rc<Known>>>,
-    invented: RefCell<HashMap<FileId, Arc<Blob>>>,
+    known: Locked<HashMap<Version, Arc<Known>>>,
+    invented: Locked<HashMap<FileId, Arc<Blob>>>,
     /// What is in memory: the invented files, and the snapshots, which their families keep.
     registry: BlobRegistry,
     pub audiences: Audiences,
@@ -63,7 +62,7 @@ pub struct Files {
 #[derive(Default)]
 struct Known {
     /// `None` if its version alone would show a change.
-    watch: Option<Rc<Watch>>,
+    watch: Option<Arc<Watch>>,
     id: OnceCell<FileId>,
 }
 
@@ -88,7 +87,7 @@ impl Files {
     }
 
     /// Names the file and watches it, or says why a copy of it would not do.
-    pub async fn identify(self: &Rc<Self>, file: &Mapped) -> anyhow::Result<Rc<Source>> {
+    pub async fn identify(self: &Arc<Self>, file: &Mapped) -> anyhow::Result<Arc<Source>> {
         let doing = |what: &str| format!("{what} {}", file.name().display());
         let version = file.version().await.with_context(|| doing("looking at"))?;
         ensure!(version.is_file(), "it maps {}, which is not a plain file", file.name().display());
@@ -119,7 +118,7 @@ impl Files {
         Ok(self.add_source(id.with_context(|| doing("reading"))?, held))
     }
 
-    fn add_source(&self, id: FileId, held: Rc<Held>) -> Rc<Source> {
+    fn add_source(&self, id: FileId, held: Arc<Held>) -> Arc<Source> {
         if held.copied.replace(Some(id)).is_some_and(|earlier| earlier.hash != id.hash) {
             self.watches.end(held.file.identity);
         }
@@ -128,7 +127,7 @@ impl Files {
 
     /// Returns the place for its hash too, and its length. A hash is remembered only if every later write will be noticed,
     /// and inotify misses those through a mapping.
-    async fn watch(&self, file: &Mapped, version: Version) -> anyhow::Result<(Rc<Known>, Rc<Held>, u64)> {
+    async fn watch(&self, file: &Mapped, version: Version) -> anyhow::Result<(Arc<Known>, Arc<Held>, u64)> {
         let is_constant = file.is_constant(&version);
         let needs_guard = !is_constant && file.server.hides_mapped_writes();
         let guard = if needs_guard && version.is_settled() { self.watches.guard(file).await } else { None };
@@ -196,7 +195,7 @@ impl Files {
         self.registry.put(in_memory);
     }
 
-    fn unchanged(&self, version: &Version) -> Option<Rc<Known>> {
+    fn unchanged(&self, version: &Version) -> Option<Arc<Known>> {
         self.known
             .borrow()
             .get(version)
@@ -204,8 +203,8 @@ impl Files {
             .cloned()
     }
 
-    fn remember(&self, version: Version, watch: &Rc<Watch>) -> Rc<Known> {
-        let known = Rc::new(Known { watch: (!watch.is_polled).then(|| watch.clone()), id: OnceCell::new() });
+    fn remember(&self, version: Version, watch: &Arc<Watch>) -> Arc<Known> {
+        let known = Arc::new(Known { watch: (!watch.is_polled).then(|| watch.clone()), id: OnceCell::new() });
         insert_within_limit(&mut self.known.borrow_mut(), version, known.clone());
         known
     }

@@ -3,7 +3,6 @@
 //! Even a `close` can wait for ever on NFS or FUSE. So an open file of such a system is a [`Remote`], which can be used and
 //! dropped only on one of those threads. Like all of the keeper's, they have the credentials of the job's user.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::pin::pin;
@@ -12,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use roam_os::locked::Locked;
 use roam_os::writers;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -27,7 +27,7 @@ const SLOWEST_BYTES_PER_S: u64 = 10 << 20;
 
 /// By device number.
 #[derive(Default)]
-pub struct FileServers(RefCell<HashMap<u64, Weak<FileServer>>>);
+pub struct FileServers(Locked<HashMap<u64, Weak<FileServer>>>);
 
 /// Whatever serves one file system, be it a disk, another machine or a FUSE daemon.
 pub struct FileServer {

@@ -1,13 +1,12 @@
 //! The files from which hosts get their copies. Each is held only for as long as a mapping, a move or a log needs it.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
-use std::rc::{Rc, Weak};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use roam_net::blob::{Blob, Place};
+use roam_os::locked::Locked;
 use roam_protocol::image::FileId;
 use rustix::process::{Resource, getrlimit};
 
@@ -18,39 +17,39 @@ use super::server::Remote;
 #[derive(Default)]
 pub struct Sources {
     /// Several files may have the same bytes.
-    by_id: RefCell<HashMap<FileId, Vec<Weak<Source>>>>,
+    by_id: Locked<HashMap<FileId, Vec<Weak<Source>>>>,
     /// Each source holds a reference.
-    counter: Rc<()>,
+    counter: Arc<()>,
 }
 
 /// A file that had the bytes of `id`, and has been watched since before they were read.
 pub struct Source {
     pub id: FileId,
-    pub held: Rc<Held>,
+    pub held: Arc<Held>,
     /// Only while a host fetches it, since FUSE hides a deleted file that is open.
-    open: RefCell<Option<Arc<Remote<Blob>>>>,
-    _counted: Rc<()>,
+    open: Locked<Option<Arc<Remote<Blob>>>>,
+    _counted: Arc<()>,
 }
 
 impl Sources {
-    pub fn add(&self, id: FileId, held: Rc<Held>) -> Rc<Source> {
+    pub fn add(&self, id: FileId, held: Arc<Held>) -> Arc<Source> {
         let mut by_id = self.by_id.borrow_mut();
         if by_id.len() == by_id.capacity() {
             by_id.retain(|_, twins| twins.iter().any(|source| source.strong_count() > 0));
         }
         let twins = by_id.entry(id).or_default();
         twins.retain(|source| source.strong_count() > 0);
-        let same = twins.iter().filter_map(Weak::upgrade).find(|source| Rc::ptr_eq(&source.held, &held));
+        let same = twins.iter().filter_map(Weak::upgrade).find(|source| Arc::ptr_eq(&source.held, &held));
         same.unwrap_or_else(|| {
-            let source = Rc::new(Source { id, held, open: RefCell::default(), _counted: self.counter.clone() });
-            twins.push(Rc::downgrade(&source));
+            let source = Arc::new(Source { id, held, open: Locked::default(), _counted: self.counter.clone() });
+            twins.push(Arc::downgrade(&source));
             source
         })
     }
 
     /// Of files with the same bytes, one that still has them, and then one that cannot hang.
-    pub fn best(&self, id: FileId) -> Option<Rc<Source>> {
-        let rank = |source: &Rc<Source>| (source.has_changed(), !source.file().server.is_local());
+    pub fn best(&self, id: FileId) -> Option<Arc<Source>> {
+        let rank = |source: &Arc<Source>| (source.has_changed(), !source.file().server.is_local());
         self.by_id.borrow().get(&id)?.iter().filter_map(Weak::upgrade).min_by_key(rank)
     }
 
@@ -65,7 +64,7 @@ impl Sources {
     }
 
     fn take_one_in(&self, parts: u64) -> bool {
-        getrlimit(Resource::Nofile).current.is_some_and(|most| Rc::strong_count(&self.counter) as u64 > most / parts)
+        getrlimit(Resource::Nofile).current.is_some_and(|most| Arc::strong_count(&self.counter) as u64 > most / parts)
     }
 }
 

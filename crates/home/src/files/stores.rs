@@ -1,9 +1,9 @@
 //! The files that the job's processes have mapped shared and writable. No watch tells of a store to one, so a private mapping
 //! of it cannot be a copy.
 
-use std::cell::RefCell;
 use std::collections::HashSet;
 
+use roam_os::locked::Locked;
 use roam_os::maps;
 use roam_protocol::Pid;
 
@@ -13,7 +13,7 @@ use super::mapped::Identity;
 const SWEEP_FILES: usize = 4096;
 
 #[derive(Default)]
-pub struct Stores(RefCell<HashSet<Identity>>);
+pub struct Stores(Locked<HashSet<Identity>>);
 
 impl Stores {
     /// `processes` lists the job's.

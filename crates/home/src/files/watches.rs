@@ -6,12 +6,11 @@
 use super::held::{Held, Watch};
 use super::inotify::{Client, Event, Inotify};
 use super::mapped::{Identity, Mapped, SETTLED_S, Version};
-use std::cell::RefCell;
+use roam_os::locked::Locked;
 use std::collections::HashMap;
 use std::io;
-use std::rc::{Rc, Weak};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -25,12 +24,12 @@ const POLL: Duration = Duration::from_millis(250);
 const SERVER_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Watches {
-    watched: RefCell<HashMap<i32, Weak<Watch>>>,
-    polled: RefCell<HashMap<Version, Weak<Watch>>>,
-    /// The files that can change without an event.
-    suspects: RefCell<HashMap<*const Held, Weak<Held>>>,
+    watched: Locked<HashMap<i32, Weak<Watch>>>,
+    polled: Locked<HashMap<Version, Weak<Watch>>>,
+    /// The files that can change without an event, by their addresses.
+    suspects: Locked<HashMap<usize, Weak<Held>>>,
     /// Files that have changed, and of which a body may still have a copy.
-    stale: RefCell<Vec<Weak<Held>>>,
+    stale: Locked<Vec<Weak<Held>>>,
     changes: Arc<Changes>,
     has_changed: Notify,
 }
@@ -59,7 +58,7 @@ impl Watches {
     }
 
     /// Tells of every write from now on. `version` is the file's latest.
-    pub async fn watch(&self, file: &Mapped, version: Version) -> io::Result<Rc<Held>> {
+    pub async fn watch(&self, file: &Mapped, version: Version) -> io::Result<Arc<Held>> {
         // inotify is not told of writes to a memfd. Programs make them in numbers, so none is waited for.
         if file.is_memfd() {
             let watch = self.poll_if_settled(file).ok_or(io::Error::other("it has just changed"))?;
@@ -78,7 +77,7 @@ impl Watches {
     }
 
     /// Counts any writer as a change, as a shared mapping needs. That takes a watch, and a file that has no writer now.
-    pub async fn guard(&self, file: &Mapped) -> Option<Rc<Held>> {
+    pub async fn guard(&self, file: &Mapped) -> Option<Arc<Held>> {
         let version = file.local_version()?;
         let opening = file.with_open(|opened| Ok(!may_have_writers(&opened)));
         file.server.unless_stalled(0, opening).await.ok()?.then_some(())?;
@@ -89,13 +88,13 @@ impl Watches {
     }
 
     /// Whether the file is as it was copied, or can be copied. If that could end without an event, it becomes a suspect.
-    pub fn look_at(&self, held: &Rc<Held>, has_lost_writer: bool) -> bool {
+    pub fn look_at(&self, held: &Arc<Held>, has_lost_writer: bool) -> bool {
         // In this order, so that a writer who leaves in between is not missed.
         let is_suspect = held.writers() > 0 || held.file.is_served_data();
         let (is_intact, mut suspects) = (held.is_intact(has_lost_writer), self.suspects.borrow_mut());
         if !is_suspect {
-            suspects.remove(&Rc::as_ptr(held));
-        } else if is_intact && suspects.insert(Rc::as_ptr(held), Rc::downgrade(held)).is_none() {
+            suspects.remove(&Arc::as_ptr(held).addr());
+        } else if is_intact && suspects.insert(Arc::as_ptr(held).addr(), Arc::downgrade(held)).is_none() {
             self.changes.count.fetch_add(1, SeqCst);
         }
         is_intact
@@ -113,7 +112,7 @@ impl Watches {
         }
     }
 
-    async fn add(&self, file: &Mapped, version: Version, uses: WatchFlags) -> io::Result<Rc<Watch>> {
+    async fn add(&self, file: &Mapped, version: Version, uses: WatchFlags) -> io::Result<Arc<Watch>> {
         self.catch_up();
         // It may have changed without an event while nobody held it.
         self.end_if(|watch| watch.identity == file.identity && watch.stamp != version.stamp());
@@ -121,8 +120,8 @@ impl Watches {
         let adding = self.changes.inotify.add(Client::MappedFiles, (&file.place, &file.server), events);
         let (id, mut watched) = (file.server.unless_stalled(0, adding).await?, self.watched.borrow_mut());
         let (known, version) = (watched.entry(id).or_default(), file.local_version().unwrap_or(version));
-        let watch = known.upgrade().unwrap_or_else(|| Rc::new(Watch::new(file, version)));
-        *known = Rc::downgrade(&watch);
+        let watch = known.upgrade().unwrap_or_else(|| Arc::new(Watch::new(file, version)));
+        *known = Arc::downgrade(&watch);
         if watched.len() == watched.capacity() {
             for (id, _) in watched.extract_if(|_, watch| watch.strong_count() == 0) {
                 self.changes.inotify.remove(Client::MappedFiles, id);
@@ -132,7 +131,7 @@ impl Watches {
     }
 
     /// Waits for a file that has just been written to settle.
-    async fn poll(&self, file: &Mapped) -> io::Result<Rc<Watch>> {
+    async fn poll(&self, file: &Mapped) -> io::Result<Arc<Watch>> {
         for _ in 0..=Duration::from_secs(SETTLED_S as u64 + 1).div_duration_f32(POLL) as u32 {
             if let Some(watch) = self.poll_if_settled(file) {
                 return Ok(watch);
@@ -142,11 +141,11 @@ impl Watches {
         Err(io::Error::other("it keeps changing"))
     }
 
-    fn poll_if_settled(&self, file: &Mapped) -> Option<Rc<Watch>> {
+    fn poll_if_settled(&self, file: &Mapped) -> Option<Arc<Watch>> {
         let watch = Watch { is_polled: true, ..Watch::new(file, file.local_version()?) };
         let (version, mut polled) = (watch.version?, self.polled.borrow_mut());
-        let watch = polled.get(&version).and_then(Weak::upgrade).unwrap_or_else(|| Rc::new(watch));
-        polled.insert(version, Rc::downgrade(&watch));
+        let watch = polled.get(&version).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(watch));
+        polled.insert(version, Arc::downgrade(&watch));
         Some(watch)
     }
 
@@ -194,7 +193,7 @@ impl Watches {
     /// Takes in the writes that have returned by now.
     pub fn catch_up(&self) {
         let is_shown =
-            |watch: Rc<Watch>| watch.is_shown_unchanged() && watch.held().is_some_and(|it| self.look_at(&it, false));
+            |watch: Arc<Watch>| watch.is_shown_unchanged() && watch.held().is_some_and(|it| self.look_at(&it, false));
         let is_stale = |watch: &Weak<Watch>| !watch.upgrade().is_some_and(is_shown);
         let mut changed: Vec<_> =
             self.polled.borrow_mut().extract_if(|_, watch| is_stale(watch)).map(|(_, watch)| watch).collect();
@@ -229,7 +228,7 @@ impl Watches {
         })
     }
 
-    fn look_at_all(&self, files: Vec<Rc<Held>>) {
+    fn look_at_all(&self, files: Vec<Arc<Held>>) {
         files.iter().filter(|held| !self.look_at(held, false)).for_each(|held| self.end(held.file.identity));
     }
 

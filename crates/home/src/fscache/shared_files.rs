@@ -3,11 +3,11 @@
 //! The kernel does not say. But a descriptor comes to be shared only by a fork, by a Unix socket, or by `pidfd_getfd`,
 //! and the keeper sees each of these. So it notes which files were open at the last fork: any other is the process's own.
 
-use std::cell::Cell;
 use std::collections::HashSet;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use roam_os::locked::Locked;
 use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::Pid;
 use roam_protocol::fscache::MOST_DESCRIPTORS;
@@ -26,13 +26,13 @@ type Key = (u64, u64);
 
 /// The files that it may have open through a shared descriptor. By default, that is any file.
 #[derive(Clone, Default)]
-pub struct SharedFiles(Option<Rc<HashSet<Key>>>);
+pub struct SharedFiles(Option<Arc<HashSet<Key>>>);
 
 impl SharedFiles {
     /// For a stopped process, of whose descriptors only `unshared` are known to be so.
     pub fn survey(pid: Pid, unshared: &[i32]) -> Self {
         let shared = |(descriptor, file)| (!unshared.contains(&descriptor)).then_some(file);
-        Self(open_files(pid).map(|files| Rc::new(files.into_iter().filter_map(shared).collect())))
+        Self(open_files(pid).map(|files| Arc::new(files.into_iter().filter_map(shared).collect())))
     }
 
     pub fn is_known(&self) -> bool {
@@ -53,7 +53,7 @@ impl SharedFiles {
 /// Limits the surveys of processes that may never leave.
 #[derive(Default)]
 pub struct SurveyBudget {
-    spent_until: Cell<Option<Instant>>,
+    spent_until: Locked<Option<Instant>>,
 }
 
 impl SurveyBudget {

@@ -1,6 +1,5 @@
 //! Handles on a linked host, and on one body there.
 
-use std::cell::Cell;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -10,6 +9,7 @@ use anyhow::anyhow;
 use parking_lot::Mutex;
 use roam_net::channel::Outbox;
 use roam_os::clock::monotonic_ns;
+use roam_os::locked::Locked;
 use roam_protocol::link::{Order, Report, ToHost};
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{ProcSample, View};
@@ -72,8 +72,8 @@ pub struct RemoteBody {
     pub host: Arc<Host>,
     pub epoch: Epoch,
     /// The latest.
-    pub report: Cell<Report>,
-    usage_on_arrival: Cell<Usage>,
+    pub report: Locked<Report>,
+    usage_on_arrival: Locked<Usage>,
     _user: Arc<()>,
 }
 

@@ -9,11 +9,11 @@ mod host;
 mod images;
 mod stamp;
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
+use roam_os::locked::Locked;
 use roam_protocol::clock::Stamp;
 use roam_protocol::{NodeId, Peer};
 use tokio::runtime::{Builder, Handle};
@@ -34,9 +34,9 @@ pub struct Links {
     /// For large calls on their way home, and for large replies.
     budgets: [Budget; 2],
     pub overflow: Arc<Overflow>,
-    holders: RefCell<HashMap<NodeId, Arc<Holder>>>,
+    holders: Locked<HashMap<NodeId, Arc<Holder>>>,
     /// Each link holds a reference to its thread's handle.
-    threads: RefCell<Vec<Arc<Handle>>>,
+    threads: Locked<Vec<Arc<Handle>>>,
 }
 
 /// The tracing thread's end of a link. Dropping it closes the link.

@@ -1,13 +1,13 @@
 //! A process and its forks, and when to take a snapshot of the memory that they have in common: see `roam_image::family`.
 
-use std::cell::Cell;
 use std::io;
-use std::rc::{Rc, Weak};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use roam_image::family;
 use roam_net::pages::Memory;
 use roam_os::huge::{self, Gatherer};
+use roam_os::locked::Locked;
 use roam_os::maps;
 use roam_os::procfs::Stat;
 use roam_os::task::Task;
@@ -35,23 +35,23 @@ const NEXT_FORK: Duration = Duration::from_millis(300);
 /// One process's part in its family.
 #[derive(Default)]
 pub struct Member {
-    family: Rc<Family>,
+    family: Arc<Family>,
     /// How many forks there had been, with its own.
     birth: u32,
 }
 
 #[derive(Default)]
 struct Family {
-    forks: Cell<u32>,
+    forks: Locked<u32>,
     /// The size of the parent that was last put into huge pages.
-    gathered_bytes: Cell<u64>,
+    gathered_bytes: Locked<u64>,
     /// Locked while a snapshot is being made, so that siblings who leave together wait for the same.
     snapshots: Mutex<Snapshots>,
 }
 
 #[derive(Default)]
 struct Snapshots {
-    latest: Option<Rc<Snapshot>>,
+    latest: Option<Arc<Snapshot>>,
     /// Those that have left with most of the latest snapshot, and when the last did.
     users: u32,
     inherited: Option<Instant>,
@@ -82,7 +82,7 @@ impl Member {
     /// To be called while `parent` is stopped in a fork. One that has two children who have not exec'd will have many, and
     /// each would cost home 0.2 s for every GB that it has in small pages.
     pub async fn gather(&self, job: &Job, parent: Pid) {
-        if Rc::strong_count(&self.family) < 3 {
+        if Arc::strong_count(&self.family) < 3 {
             return;
         }
         let bytes = Stat::of_thread(parent.0).map_or(0, |stat| stat.resident_bytes());
@@ -92,7 +92,7 @@ impl Member {
         if bytes >= GATHERED_FROM_BYTES.max(2 * self.family.gathered_bytes.get()) && has_room() {
             self.family.gathered_bytes.set(bytes);
             // A parent must be free to hear of a lost child.
-            let is_away = |record: &Rc<Record>| record.parent == Some(parent) && record.is_away();
+            let is_away = |record: &Arc<Record>| record.parent == Some(parent) && record.is_away();
             let has_child_away = job.processes.all().iter().any(is_away);
             if !has_child_away && let Ok(gatherer) = Gatherer::of(parent.0) {
                 job.balancer.tell(|policy, now| policy.keep_forks(parent, now + 2 * GATHERING_PATIENCE));
@@ -110,7 +110,7 @@ impl Member {
         leader: &Tracee,
         image: &mut Image,
         pages: &mut Memory,
-    ) -> anyhow::Result<Option<Rc<Snapshot>>> {
+    ) -> anyhow::Result<Option<Arc<Snapshot>>> {
         let candidates = family::candidates(image, pages);
         // An only child would gain nothing, and its host would hold its memory twice.
         if self.family.forks.get() < 2 || ranges::bytes(&candidates) < WORTHWHILE_BYTES {
@@ -129,8 +129,8 @@ impl Member {
             && snapshots.may_renew()
         {
             let common = family::shared_pages(leader, &candidates)?;
-            let snapshot = snapshots.latest.insert(Rc::new(Snapshot::take(departing, common).await?));
-            tokio::task::spawn_local(retire(Rc::downgrade(&self.family), Rc::downgrade(snapshot)));
+            let snapshot = snapshots.latest.insert(Arc::new(Snapshot::take(departing, common).await?));
+            tokio::task::spawn_local(retire(Arc::downgrade(&self.family), Arc::downgrade(snapshot)));
             inheritance = snapshot.inheritance(departing, &candidates).await.ok();
         }
         // For less, its host would fetch and keep more than it is spared.
@@ -152,9 +152,9 @@ async fn retire(family: Weak<Family>, snapshot: Weak<Snapshot>) {
         let (Some(family), Some(snapshot)) = (family.upgrade(), snapshot.upgrade()) else { return };
         let mut snapshots = family.snapshots.lock().await;
         // Besides the family and this task, only a move that is under way holds it.
-        let is_worth_keeping = Rc::strong_count(&snapshot) > 2 || snapshots.users > 1 && snapshot.is_shared();
+        let is_worth_keeping = Arc::strong_count(&snapshot) > 2 || snapshots.users > 1 && snapshot.is_shared();
         if snapshots.inherited.is_none_or(|inherited| inherited.elapsed() > LINGER) && !is_worth_keeping {
-            snapshots.latest.take_if(|latest| Rc::ptr_eq(latest, &snapshot));
+            snapshots.latest.take_if(|latest| Arc::ptr_eq(latest, &snapshot));
         }
     }
 }

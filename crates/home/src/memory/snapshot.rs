@@ -3,16 +3,15 @@
 //! A snapshot is a real process, since nothing else keeps frames from changing. It is made a stranger to the job: the
 //! child of none of its processes, in a session of its own, with no descriptor, no file and no command line.
 
-use std::cell::RefCell;
 use std::fs::File;
 use std::io;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use roam_image::script::Script;
 use roam_image::{family, memory, process};
 use roam_net::blob::{Blob, Place};
+use roam_os::locked::Locked;
 use roam_os::procfs::Stat;
 use roam_os::tracee::{Frozen, Tracee, Wakeup};
 use roam_protocol::Pid;
@@ -29,7 +28,7 @@ const ADOPTS_ORPHANS: &str = "a process of the job adopts orphans";
 
 pub struct Snapshot {
     template: Template,
-    holder: RefCell<Rc<Holder>>,
+    holder: Locked<Arc<Holder>>,
 }
 
 struct Holder {
@@ -84,7 +83,7 @@ impl Snapshot {
     }
 
     /// The same bytes in a fork of the fork, which has most of them already: those of `equal`.
-    async fn follow(&self, departing: Departing<'_>, old: &Holder, equal: &Ranges) -> anyhow::Result<Rc<Holder>> {
+    async fn follow(&self, departing: Departing<'_>, old: &Holder, equal: &Ranges) -> anyhow::Result<Arc<Holder>> {
         let Template { contents, ranges, .. } = &self.template;
         ensure!(
             ranges::subtract(ranges, &family::inheritable(departing.image)).is_empty(),
@@ -100,10 +99,10 @@ impl Snapshot {
 }
 
 impl Holder {
-    fn new(departing: Departing, process: Frozen, blob: Blob) -> Rc<Self> {
+    fn new(departing: Departing, process: Frozen, blob: Blob) -> Arc<Self> {
         let blob = Arc::new(blob);
         departing.job.files.serve(&blob);
-        Rc::new(Self { process, birth: departing.birth, _blob: blob })
+        Arc::new(Self { process, birth: departing.birth, _blob: blob })
     }
 
     async fn compare(&self, leader: &Tracee, ranges: Ranges) -> io::Result<Ranges> {

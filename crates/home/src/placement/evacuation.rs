@@ -4,12 +4,12 @@
 //! the job's options say.
 
 use crate::hosts;
-use std::cell::RefCell;
 use std::collections::HashSet;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use roam_os::locked::Locked;
 use roam_protocol::NodeId;
 use roam_protocol::local::{Advice, Destination};
 use roam_protocol::placement::Pressure;
@@ -25,14 +25,14 @@ const MOVES_AT_ONCE: usize = 2;
 
 #[derive(Default)]
 pub struct Evacuation {
-    hosts: RefCell<HashSet<NodeId>>,
+    hosts: Locked<HashSet<NodeId>>,
     /// Processes come home one at a time, so that each sees what the last has taken.
     way_home: Mutex<()>,
 }
 
 /// The host says the same in each answer, so whatever fails here is tried again.
 impl Evacuation {
-    pub fn handle(self: &Rc<Self>, job: &Rc<Job>, advice: &Advice) {
+    pub fn handle(self: &Arc<Self>, job: &Arc<Job>, advice: &Advice) {
         if let Advice::Answer { place: Destination::Node(host), grant: Some(grant), .. } = advice
             && grant.pressure == Some(Pressure::Shutdown)
             && self.hosts.borrow_mut().insert(host.clone())
@@ -41,9 +41,9 @@ impl Evacuation {
         }
     }
 
-    async fn clear(self: Rc<Self>, job: Rc<Job>, host: NodeId) {
+    async fn clear(self: Arc<Self>, job: Arc<Job>, host: NodeId) {
         sleep(GRACE).await;
-        let is_there = |record: &Rc<Record>| record.host().as_ref() == Some(&host);
+        let is_there = |record: &Arc<Record>| record.host().as_ref() == Some(&host);
         let mut guests: Vec<_> = job.processes.all().into_iter().filter(is_there).collect();
         // If time runs out, most have gone.
         guests.sort_by_key(|record| record.resident_bytes());
@@ -51,7 +51,7 @@ impl Evacuation {
         self.hosts.borrow_mut().remove(&host);
     }
 
-    async fn rescue(&self, job: &Rc<Job>, host: &NodeId, record: Rc<Record>) {
+    async fn rescue(&self, job: &Arc<Job>, host: &NodeId, record: Arc<Record>) {
         let is_stranded = || {
             job.processes.has(&record)
                 && record.host().as_ref() == Some(host)

@@ -7,7 +7,7 @@ pub mod outage;
 pub mod process;
 pub mod replay;
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -35,7 +35,7 @@ pub fn fit_brake(job: &Job, root: &Tracee) {
     }
 }
 
-pub async fn balance(job: Rc<Job>) {
+pub async fn balance(job: Arc<Job>) {
     let (balancer, brake, mut last_tick) = (&job.balancer, &job.tracer.brake, Instant::now());
     let allow_growth =
         || brake.allow_half_of(balancer.consult(|scheduler, _| scheduler.home_room_bytes()).unwrap_or(u64::MAX));
@@ -73,7 +73,7 @@ fn sample(job: &Job) {
     job.links.overflow.set_free_bytes(job.balancer.part_of_spare_bytes());
 }
 
-fn carry_out(job: &Rc<Job>, order: Order) {
+fn carry_out(job: &Arc<Job>, order: Order) {
     tracing::trace!(?order);
     match order {
         Order::Hold(pid) | Order::Release(pid) => job.record(pid).iter().for_each(|record| record.post(Mail::Holding)),
@@ -88,7 +88,7 @@ fn carry_out(job: &Rc<Job>, order: Order) {
     }
 }
 
-async fn send_off(job: Rc<Job>, pid: Pid, place: Destination, reason: Reason) {
+async fn send_off(job: Arc<Job>, pid: Pid, place: Destination, reason: Reason) {
     let Some(record) = job.record(pid) else { return };
     let to = async {
         let Destination::Node(node) = &place else { return Ok(None) };

@@ -6,7 +6,7 @@
 
 use roam_os::procfs::shared_bytes;
 use roam_os::task::Task;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roam_protocol::local::Destination;
@@ -36,8 +36,8 @@ const MOST_SPARED_CALLS: u32 = 16;
 const STAY_PER_MOVE: u32 = 2;
 
 pub struct Placing {
-    job: Rc<Job>,
-    record: Rc<Record>,
+    job: Arc<Job>,
+    record: Arc<Record>,
     pub due: Option<Instant>,
     seeking: bool,
     /// Its user has put it somewhere, or it has outgrown its host. Either outranks the job's options until its next exec.
@@ -54,7 +54,7 @@ pub struct Placing {
 }
 
 impl Placing {
-    pub fn new(job: &Rc<Job>, record: &Rc<Record>) -> Self {
+    pub fn new(job: &Arc<Job>, record: &Arc<Record>) -> Self {
         let (job, record, arrived) = (job.clone(), record.clone(), Instant::now());
         Self {
             job,
@@ -375,7 +375,7 @@ fn wanted_on(job: &Job) -> Option<&NodeId> {
     job.spec.options.on.as_ref().filter(|node| *node != job.home())
 }
 
-async fn seek(job: &Rc<Job>, record: &Record) -> MoveOrder {
+async fn seek(job: &Arc<Job>, record: &Record) -> MoveOrder {
     let (host, moves) = (record.host(), record.facts.borrow().moves);
     let to = match host {
         None => leave_home(job, record).await.map(Some),
@@ -390,7 +390,7 @@ async fn seek(job: &Rc<Job>, record: &Record) -> MoveOrder {
     MoveOrder { to, reason, asker: None }
 }
 
-async fn leave_home(job: &Rc<Job>, record: &Record) -> anyhow::Result<ReservedHost> {
+async fn leave_home(job: &Arc<Job>, record: &Record) -> anyhow::Result<ReservedHost> {
     obstacles::at_a_glance(record.pid, &job.spec)?;
     let to = hosts::reserve(job, wanted_on(job).cloned(), None, record.resident_bytes()).await;
     job.balancer.is_room_refused.set(to.is_err());

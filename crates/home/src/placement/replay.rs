@@ -1,7 +1,7 @@
 //! Where a replay is made: on a host that is open to guests, or else at home. It waits for room that can come.
 
 use std::collections::HashMap;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -68,7 +68,7 @@ impl Search {
     /// those, and so does not move it. Returns when it had better begin again on this host.
     pub async fn leave_home(
         mut self,
-        job: &Rc<Job>,
+        job: &Arc<Job>,
         record: &Record,
         logged_ns: u64,
         memory_bytes: u64,
@@ -96,7 +96,7 @@ impl Search {
     /// Waits like a process that is held for memory: it has lost nothing, and its user is told and can end it.
     pub async fn run(
         self,
-        job: &Rc<Job>,
+        job: &Arc<Job>,
         pid: Pid,
         wanted: Option<NodeId>,
         memory_bytes: u64,

@@ -1,9 +1,9 @@
 //! What a parent's signals owe to the ends of its children.
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::sync::Arc;
 
+use roam_os::locked::Locked;
 use roam_os::procfs::Stat;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
@@ -23,13 +23,13 @@ pub fn withhold_exit_signal(flags: &mut u64) -> Option<i32> {
 #[derive(Default)]
 pub struct ChildEnds {
     /// A parent that has run another program since the birth gets SIGCHLD, whatever the child's exit signal.
-    execs: Cell<u64>,
+    execs: Locked<u64>,
     /// Each with the thread that made it. The latest is first.
-    ended: RefCell<VecDeque<(Pid, Pid)>>,
+    ended: Locked<VecDeque<(Pid, Pid)>>,
 }
 
 impl ChildEnds {
-    pub fn expect_death_of(self: &Rc<Self>, child: &Tracee, forker: Tracee, withheld: Option<(Tracee, i32)>) {
+    pub fn expect_death_of(self: &Arc<Self>, child: &Tracee, forker: Tracee, withheld: Option<(Tracee, i32)>) {
         let (ends, execs, tid) = (self.clone(), self.execs.get(), child.tid());
         child.before_reaping(move || {
             // An exec of its own, or a new parent, has made that SIGCHLD.

@@ -4,7 +4,6 @@
 //! with a key that home has drawn, and two other hosts copy them while the process runs on. Only then does the new image take
 //! the place of the old one.
 
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,7 +39,7 @@ pub struct Schedule {
     /// The last was tried to let go of the log's files, and has not been stored.
     is_relief_tried: bool,
     /// The image whose copies are being made.
-    pending: Option<(Epoch, Rc<Image>, Limits)>,
+    pending: Option<(Epoch, Arc<Image>, Limits)>,
 }
 
 impl Schedule {
@@ -132,7 +131,7 @@ impl Process {
         start.peak_bytes = start.peak_bytes.max(self.record.peak_bytes.take());
         let (job, record, key) = (self.job.clone(), self.record.clone(), ImageKey(random_bytes()));
         let original = ImageCopy::save(&body, epoch, key);
-        start.schedule.pending = Some((epoch, Rc::new(image), start.latest_limits));
+        start.schedule.pending = Some((epoch, Arc::new(image), start.latest_limits));
         tokio::task::spawn_local(async move {
             record.post(Mail::Stored(epoch, store(&job, original, key, record.resident_bytes()).await))
         });
@@ -157,7 +156,7 @@ impl Process {
 }
 
 /// Only hosts that the job already has are asked, those with the fewest images first. One copy at home is as good as two.
-async fn store(job: &Rc<Job>, mut original: ImageCopy, key: ImageKey, bytes: u64) -> anyhow::Result<StoredPages> {
+async fn store(job: &Arc<Job>, mut original: ImageCopy, key: ImageKey, bytes: u64) -> anyhow::Result<StoredPages> {
     let file = original.confirmed(bytes).await?;
     let is_other = |host: &&Arc<Host>| ![original.node(), job.home()].contains(&&host.peer.node);
     let mut others: Vec<_> = job.hosts.borrow().values().filter(is_other).cloned().collect();

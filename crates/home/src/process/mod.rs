@@ -29,7 +29,7 @@ mod stops;
 mod timers;
 
 use std::io;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_os::tracee::Tracee;
 use roam_protocol::link::{News, Order};
@@ -60,8 +60,8 @@ use crate::record::{Mail, Record};
 use crate::trace::fuse;
 
 struct Process {
-    job: Rc<Job>,
-    record: Rc<Record>,
+    job: Arc<Job>,
+    record: Arc<Record>,
     pid: Pid,
     threads: Threads,
 
@@ -93,13 +93,13 @@ struct Process {
     /// It wears the filter that stops it when it asks for its own CPU time.
     shows_own_usage: bool,
     cpu_watch: CpuWatch,
-    child_ends: Rc<ChildEnds>,
+    child_ends: Arc<ChildEnds>,
     fuse: fuse::Mounts,
 }
 
 impl Process {
     /// A process with no threads yet, listed in its job.
-    fn new(job: &Rc<Job>, pid: Pid, parent: Option<Pid>) -> Self {
+    fn new(job: &Arc<Job>, pid: Pid, parent: Option<Pid>) -> Self {
         let record = job.processes.add(pid, parent);
         Self {
             placing: Placing::new(job, &record),
@@ -119,7 +119,7 @@ impl Process {
             trace_budget: TraceBudget::new(),
             shows_own_usage: false,
             cpu_watch: CpuWatch::default(),
-            child_ends: Rc::default(),
+            child_ends: Arc::default(),
             catch_up: CatchUp::default(),
             wakes: Wakes::default(),
             reaping: Reaping::default(),

@@ -4,7 +4,6 @@
 //! signals as usual. What it has to say is logged as usual too, and reaches the new body with the log or after it. At the end
 //! of its replay, the runner sends again the calls that have no answer, and their sequence numbers keep out any that home has.
 
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,14 +47,14 @@ pub struct Recovery {
 
 /// What a replay starts from.
 pub(super) struct Start {
-    pub image: Rc<Image>,
+    pub image: Arc<Image>,
     /// Those that the body had when the image was taken, and those that it has at the end of the log.
     pub limits: Limits,
     pub latest_limits: Limits,
     /// The one that the image inherits from.
-    pub snapshot: Option<Rc<Snapshot>>,
+    pub snapshot: Option<Arc<Snapshot>>,
     /// Where the pages of a later image are. Those of the first are with the log.
-    pub stored: Option<Rc<StoredPages>>,
+    pub stored: Option<Arc<StoredPages>>,
     pub log: Arc<Log>,
     pub files: PinnedFiles,
     pub schedule: Schedule,
@@ -129,13 +128,13 @@ impl Recovery {
 
 impl Process {
     /// A move to this body has been committed, and it has been sent nothing since.
-    pub fn log_move(&mut self, body: &RemoteBody, image: &Image, limits: Limits, snapshot: Option<Rc<Snapshot>>) {
+    pub fn log_move(&mut self, body: &RemoteBody, image: &Image, limits: Limits, snapshot: Option<Arc<Snapshot>>) {
         let Some((store, spec)) = self.job.store.get().zip(self.job.spec.recovery.as_ref()) else { return };
         // The move has withdrawn that call.
         self.recovery.waiting_return = None;
         let start = self.recovery.start.get_or_insert_with(|| {
             self.record.peak_bytes.set(0);
-            let image = Rc::new(Image { revision: None, ..image.clone() });
+            let image = Arc::new(Image { revision: None, ..image.clone() });
             let (log, schedule) = (Arc::new(Log::new(store.clone())), Schedule::new(spec.image_period));
             let mut files = PinnedFiles::default();
             if let Some(deputy) = self.role.deputy() {
@@ -151,7 +150,7 @@ impl Process {
     }
 
     /// The body is about to map a copy of this file, and so would a replay.
-    pub fn pin_for_replay(&mut self, source: &Rc<Source>) {
+    pub fn pin_for_replay(&mut self, source: &Arc<Source>) {
         let Some(start) = &mut self.recovery.start else { return };
         start.files.add(source);
         let was_burden = start.files.burden.is_some();

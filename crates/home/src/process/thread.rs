@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Deref, DerefMut};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_abi::cpu::{Registers, signal_bit};
 use roam_image::interrupted::is_restart;
@@ -60,7 +60,7 @@ pub struct Thread {
     pub resumed: Option<Resumed>,
     pub entry: Entry,
     /// Set while it is in a transfer whose descriptor another thread may close. The other end sees no close until this is dropped.
-    pub kept_file: Option<Rc<KeptFile>>,
+    pub kept_file: Option<Arc<KeptFile>>,
     pub at_exit: Owed,
     /// The call in which it was shielded, since another thread closed the descriptor that it waits on. No stop tells of its end.
     pub orphaned_call: Option<(u64, [u64; 6])>,

@@ -1,10 +1,10 @@
 //! `roam kill`: one signal to all of a job's processes, and to the children whose forks it has crossed.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use roam_abi::cpu::signal_bit;
+use roam_os::locked::Locked;
 use roam_os::procfs::Fields;
 use roam_os::tracer::Tracer;
 use roam_protocol::Pid;
@@ -16,7 +16,7 @@ const CROSSING: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Broadcast {
-    latest: Cell<Option<(i32, Instant)>>,
+    latest: Locked<Option<(i32, Instant)>>,
 }
 
 impl Broadcast {

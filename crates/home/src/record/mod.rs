@@ -8,12 +8,11 @@ mod table;
 pub mod timeline;
 
 use crate::link::StoredPages;
-use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::rc::Rc;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use roam_os::clock::{self, Cpu};
+use roam_os::locked::Locked;
 use roam_os::procfs::{self, Stat};
 use roam_os::tracee::Wakeup;
 use roam_protocol::link::{News, Report};
@@ -40,29 +39,29 @@ pub struct Record {
     pub pid: Pid,
     pub parent: Option<Pid>,
     /// Who will wait for it: its parent, or whoever has adopted it.
-    pub reaper: Cell<Option<Pid>>,
+    pub reaper: Locked<Option<Pid>>,
     pub wakeup: Wakeup,
-    pub inbox: RefCell<VecDeque<Mail>>,
+    pub inbox: Locked<VecDeque<Mail>>,
     /// Where it lives, and any move under way. Only its own task changes this.
-    pub copies: RefCell<Copies<Rc<RemoteBody>>>,
-    pub hold: Cell<Option<Hold>>,
+    pub copies: Locked<Copies<Arc<RemoteBody>>>,
+    pub hold: Locked<Option<Hold>>,
     /// Its hold is lifted for a moment, which is not worth showing.
-    pub has_turn: Cell<bool>,
-    pub facts: RefCell<Facts>,
+    pub has_turn: Locked<bool>,
+    pub facts: Locked<Facts>,
     /// By bodies that are over, and by writer threads.
-    pub used_away: Cell<Usage>,
+    pub used_away: Locked<Usage>,
     /// The most memory that its bodies have reported since its latest image.
-    pub peak_bytes: Cell<u64>,
-    pub children: RefCell<Children>,
+    pub peak_bytes: Locked<u64>,
+    pub children: Locked<Children>,
     /// See `calls` for the present count.
-    pub tally: Cell<Tally>,
-    pub reading: RefCell<Reading>,
-    pub timeline: RefCell<ProcessTimeline>,
+    pub tally: Locked<Tally>,
+    pub reading: Locked<Reading>,
+    pub timeline: Locked<ProcessTimeline>,
     /// Only while it is a deputy. Locked while the thread comes or goes, which another process's task may ask for.
     pub spare: Mutex<Option<Spare>>,
     sampler: Sampler,
     /// A read of its arguments that has not ended.
-    slow_arguments: Cell<Option<mpsc::Receiver<procfs::Arguments>>>,
+    slow_arguments: Locked<Option<mpsc::Receiver<procfs::Arguments>>>,
 }
 
 /// Why a runnable process is kept from running.
@@ -175,11 +174,11 @@ impl Record {
     fn new(pid: Pid, parent: Option<Pid>) -> Self {
         let (wakeup, inbox, hold, facts, used_away, children, tally, reading, timeline, sampler) = Default::default();
         let (spare, slow_arguments) = Default::default();
-        let (copies, has_turn, peak_bytes) = (Copies::new(Place::Home).into(), Cell::new(false), Cell::new(0));
+        let (copies, has_turn, peak_bytes) = (Copies::new(Place::Home).into(), Locked::new(false), Locked::new(0));
         Self {
             pid,
             parent,
-            reaper: Cell::new(parent),
+            reaper: Locked::new(parent),
             wakeup,
             inbox,
             copies,
@@ -212,12 +211,12 @@ impl Record {
     }
 
     /// The body that lives, unless it is at home.
-    pub fn live(&self) -> Option<Rc<RemoteBody>> {
+    pub fn live(&self) -> Option<Arc<RemoteBody>> {
         self.copies.borrow().live().cloned()
     }
 
     /// The body that a move is making.
-    pub fn next(&self) -> Option<Rc<RemoteBody>> {
+    pub fn next(&self) -> Option<Arc<RemoteBody>> {
         self.copies.borrow().next().cloned()
     }
 

@@ -1,9 +1,9 @@
 //! Measures a process for the scheduler.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use roam_os::clock;
+use roam_os::locked::Locked;
 use roam_os::procfs::{self, Fields, Stat};
 use roam_sched::job::Sample;
 
@@ -12,10 +12,10 @@ use super::Record;
 /// Saves asking the kernel for what cannot have changed.
 #[derive(Default)]
 pub(super) struct Sampler {
-    pub cpu_ns_at_home: Cell<u64>,
-    last_at_home: Cell<Option<Sample>>,
+    pub cpu_ns_at_home: Locked<u64>,
+    last_at_home: Locked<Option<Sample>>,
     /// Its reads and writes and their bytes as the kernel had counted them, after so many calls by its deputy.
-    kernel_io: Cell<Option<(u64, [u64; 3])>>,
+    kernel_io: Locked<Option<(u64, [u64; 3])>>,
 }
 
 impl Record {

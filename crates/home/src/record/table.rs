@@ -1,33 +1,33 @@
 //! The job's living processes.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::Arc;
 
+use roam_os::locked::Locked;
 use roam_protocol::Pid;
 
 use super::Record;
 
 #[derive(Default)]
-pub struct Processes(RefCell<BTreeMap<Pid, Rc<Record>>>);
+pub struct Processes(Locked<BTreeMap<Pid, Arc<Record>>>);
 
 impl Processes {
-    pub fn add(&self, pid: Pid, parent: Option<Pid>) -> Rc<Record> {
-        let record = Rc::new(Record::new(pid, parent));
+    pub fn add(&self, pid: Pid, parent: Option<Pid>) -> Arc<Record> {
+        let record = Arc::new(Record::new(pid, parent));
         self.0.borrow_mut().insert(pid, record.clone());
         record
     }
 
-    pub fn get(&self, pid: Pid) -> Option<Rc<Record>> {
+    pub fn get(&self, pid: Pid) -> Option<Arc<Record>> {
         self.0.borrow().get(&pid).cloned()
     }
 
     /// False once it has ended, even if another process has its PID.
-    pub fn has(&self, record: &Rc<Record>) -> bool {
-        self.get(record.pid).is_some_and(|listed| Rc::ptr_eq(&listed, record))
+    pub fn has(&self, record: &Arc<Record>) -> bool {
+        self.get(record.pid).is_some_and(|listed| Arc::ptr_eq(&listed, record))
     }
 
-    pub fn remove(&self, record: &Rc<Record>) {
+    pub fn remove(&self, record: &Arc<Record>) {
         if self.has(record) {
             self.0.borrow_mut().remove(&record.pid);
         }
@@ -42,7 +42,7 @@ impl Processes {
     }
 
     /// In the order of their PIDs.
-    pub fn all(&self) -> Vec<Rc<Record>> {
+    pub fn all(&self) -> Vec<Arc<Record>> {
         self.0.borrow().values().cloned().collect()
     }
 }

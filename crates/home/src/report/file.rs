@@ -1,12 +1,12 @@
 //! The keeper's part of [the job's file](roam_protocol::job_file). Other threads write it, so a slow disk delays no process.
 
-use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roam_os::locked::Locked;
 use roam_protocol::job_file::{Entry, ROOM_FOR_END_BYTES};
 use roam_protocol::listing::{Event, JobRow};
 use roam_protocol::timeline::Timeline;
@@ -22,14 +22,14 @@ const DISK_PATIENCE: Duration = Duration::from_secs(2);
 pub struct JobFile {
     /// The lock is fair, and so keeps the entries in order.
     file: Arc<Mutex<File>>,
-    loss_bytes: Cell<usize>,
-    seconds_at_last_row: Cell<f64>,
+    loss_bytes: Locked<usize>,
+    seconds_at_last_row: Locked<f64>,
 }
 
 impl JobFile {
     pub fn inherit() -> io::Result<Self> {
         let file = Arc::new(Mutex::new(io::stdin().as_fd().try_clone_to_owned()?.into()));
-        Ok(Self { file, loss_bytes: Cell::new(0), seconds_at_last_row: Cell::new(0.0) })
+        Ok(Self { file, loss_bytes: Locked::new(0), seconds_at_last_row: Locked::new(0.0) })
     }
 
     pub fn add_loss(&self, loss: &Event) {

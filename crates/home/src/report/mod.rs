@@ -6,10 +6,11 @@ mod summary;
 mod terminal;
 mod timeline;
 
-use std::cell::{Cell, Ref, RefCell};
 use std::io;
+use std::ops::Deref;
 use std::time::Duration;
 
+use roam_os::locked::Locked;
 use roam_os::tracer::Tracer;
 use roam_protocol::job_file::SYNCED_AGE;
 use roam_protocol::listing::JobRow;
@@ -30,11 +31,11 @@ const LONG: Duration = Duration::from_secs(60);
 
 pub struct Reports {
     /// Its times and calls cover the processes that have ended; `row` adds the living.
-    totals: RefCell<JobRow>,
-    timeline: RefCell<JobTimeline>,
-    tracker: RefCell<Tracker>,
+    totals: Locked<JobRow>,
+    timeline: Locked<JobTimeline>,
+    tracker: Locked<Tracker>,
     root: Pid,
-    root_status: Cell<Option<u8>>,
+    root_status: Locked<Option<u8>>,
     pub terminal: Terminal,
     pub summary: Summary,
     pub file: JobFile,
@@ -43,11 +44,11 @@ pub struct Reports {
 impl Reports {
     pub fn new(spec: &KeeperSpec) -> io::Result<Self> {
         Ok(Self {
-            totals: RefCell::new(spec.first_row()),
-            timeline: RefCell::new(JobTimeline::new(spec)),
-            tracker: RefCell::default(),
+            totals: Locked::new(spec.first_row()),
+            timeline: Locked::new(JobTimeline::new(spec)),
+            tracker: Locked::default(),
             root: spec.root,
-            root_status: Cell::new(None),
+            root_status: Locked::new(None),
             terminal: Terminal::new(spec),
             summary: Summary::new(spec),
             file: JobFile::inherit()?,
@@ -108,7 +109,7 @@ impl Reports {
         (row, file_bytes)
     }
 
-    pub fn timeline(&self) -> Ref<'_, JobTimeline> {
+    pub fn timeline(&self) -> impl Deref<Target = JobTimeline> {
         self.timeline.borrow()
     }
 

@@ -1,7 +1,6 @@
 //! The line with which a long job ends: what it took, what it gained, what it lost or recovered, and whether it could have had more.
 
-use std::cell::Cell;
-
+use roam_os::locked::Locked;
 use roam_protocol::listing::{JobRow, seconds};
 use roam_protocol::local::{KeeperSpec, RunOptions};
 
@@ -15,14 +14,14 @@ pub struct Summary {
     /// Its user has not said where or how wide it should run.
     takes_advice: bool,
     /// How many more looks found it sized to its home beside idle nodes than did not.
-    votes: Cell<i64>,
+    votes: Locked<i64>,
 }
 
 impl Summary {
     pub fn new(spec: &KeeperSpec) -> Self {
         let RunOptions { on, shuffle_ms, cpus, max_cores, .. } = &spec.options;
         let takes_advice = on.is_none() && shuffle_ms.is_none() && cpus.is_none() && max_cores.is_none();
-        Self { slots: spec.slots.max(1), takes_advice, votes: Cell::new(0) }
+        Self { slots: spec.slots.max(1), takes_advice, votes: Locked::new(0) }
     }
 
     /// Looks at how many of its processes want a core, while other nodes have `spare_cores`.

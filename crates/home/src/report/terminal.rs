@@ -3,8 +3,8 @@
 //! The job's own descriptors are never touched, so its files and pipes get nothing of roam's. The line goes to the
 //! process's controlling terminal, as one from `write`(1) would, and to nobody if it has none.
 
+use roam_os::locked::Locked;
 use roam_protocol::local::KeeperSpec;
-use std::cell::RefCell;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
@@ -32,13 +32,13 @@ const CONSOLES: u32 = 4;
 pub struct Terminal {
     job: u64,
     is_quiet: bool,
-    told: RefCell<Vec<(NodeId, Instant)>>,
+    told: Locked<Vec<(NodeId, Instant)>>,
     /// The terminal at which the job was started. Any other may be one that the job has made, and so part of its output.
     device: Option<u64>,
     /// It has to be open before the last process has gone. This also keeps its number from going to another login.
-    open: RefCell<Option<File>>,
+    open: Locked<Option<File>>,
     /// A path to it, for a confined job, which has none.
-    remembered: RefCell<Option<OwnedFd>>,
+    remembered: Locked<Option<OwnedFd>>,
 }
 
 impl Terminal {

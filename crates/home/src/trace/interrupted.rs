@@ -5,7 +5,7 @@
 //! so that the timeout is the time that is left and a transfer goes on where it stopped.
 
 use std::io;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_abi::cpu::{CpuClock, Registers, words_of};
 use roam_abi::errno::ERESTARTNOINTR;
@@ -224,7 +224,7 @@ impl Interrupted {
     }
 
     /// Changes the call that the thread is entering into what is left of it, which no hidden signal will wake.
-    pub fn enter(self, thread: &Tracee, file: Option<Rc<KeptFile>>) -> io::Result<Resumed> {
+    pub fn enter(self, thread: &Tracee, file: Option<Arc<KeptFile>>) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
         let (done, expiry_ns, borrowed) = (self.done, self.expiry_ns, Borrowed::default());

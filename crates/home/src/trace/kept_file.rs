@@ -4,16 +4,15 @@
 //! beforehand can rule that out while other threads run. So the keeper has a duplicate until the call ends, and makes the rest
 //! of the call itself. The thread sleeps in `pause` meanwhile, and takes its signals as it would in the call.
 
-use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::ops::Deref;
 use std::os::fd::OwnedFd;
-use std::rc::Rc;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use roam_abi::errno::ERESTARTSYS;
+use roam_os::locked::Locked;
 use roam_os::task;
 use roam_os::tracee::{Tracee, gone};
 use roam_protocol::Pid;
@@ -42,7 +41,7 @@ pub struct KeptFile {
     kind: Kind,
     call: PlainTransfer,
     /// The keeper cannot use it, so the call has to go by the number after all.
-    is_refused: Cell<bool>,
+    is_refused: Locked<bool>,
 }
 
 /// It may be the file's last descriptor. With `SO_LINGER` its close then waits for the reader, which the tracing thread must not.
@@ -63,25 +62,25 @@ pub struct Relay {
 
 enum Work {
     Write {
-        outcome: Rc<Outcome>,
+        outcome: Arc<Outcome>,
         raises_sigpipe: bool,
     },
     /// The task only waits for bytes. They are taken once the thread has stopped, so none is ever left in the keeper's hands.
     Read {
-        file: Rc<KeptFile>,
+        file: Arc<KeptFile>,
         pieces: Vec<(u64, u64)>,
     },
 }
 
 #[derive(Default)]
 struct Outcome {
-    bytes: Cell<u64>,
-    errno: Cell<Option<i32>>,
+    bytes: Locked<u64>,
+    errno: Locked<Option<i32>>,
 }
 
 impl KeptFile {
     /// `None` unless the call waits for the other end however long that takes.
-    pub fn of(thread: &Tracee, group: Pid, call: PlainTransfer) -> Option<Rc<Self>> {
+    pub fn of(thread: &Tracee, group: Pid, call: PlainTransfer) -> Option<Arc<Self>> {
         let number = call.descriptor;
         let kind = FileType::from_raw_mode(thread.task().ok()?.descriptor_status(number).ok()?.stx_mode.into());
         // No other kind is borrowed, since closing it could wait for a server.
@@ -104,7 +103,7 @@ impl KeptFile {
             Some(Ok(AddressFamily::INET | AddressFamily::INET6)) => Kind::InternetSocket,
             _ => return None,
         };
-        Some(Rc::new(Self { file: duplicate, kind, call, is_refused: false.into() }))
+        Some(Arc::new(Self { file: duplicate, kind, call, is_refused: false.into() }))
     }
 
     pub fn is_for(&self, call: Transfer) -> bool {
@@ -121,7 +120,7 @@ impl KeptFile {
     }
 
     /// Begins to transfer the call's bytes from `done` on. The thread is interrupted when that has ended.
-    pub fn relay(self: Rc<Self>, call: Transfer, done: u64) -> Option<Relay> {
+    pub fn relay(self: Arc<Self>, call: Transfer, done: u64) -> Option<Relay> {
         let [_, _, _, flags, ..] = call.rest(done).filter(|_| !self.is_refused())?.args;
         let pieces = call.pieces_after(done);
         if self.call.is_read {
@@ -133,7 +132,7 @@ impl KeptFile {
             // It does so only before it has begun to wait.
             Kind::UnixSocket => false,
         };
-        let (thread, outcome) = (call.thread.clone(), Rc::<Outcome>::default());
+        let (thread, outcome) = (call.thread.clone(), Arc::<Outcome>::default());
         let noted = outcome.clone();
         let task = tokio::task::spawn_local(async move {
             let written = self.write_all(&thread, &pieces, done > 0, &noted.bytes).await;
@@ -146,7 +145,7 @@ impl KeptFile {
         Some(Relay { task: task.abort_handle(), work: Work::Write { outcome, raises_sigpipe } })
     }
 
-    fn relay_read(self: Rc<Self>, thread: Tracee, mut pieces: Vec<(u64, u64)>) -> Relay {
+    fn relay_read(self: Arc<Self>, thread: Tracee, mut pieces: Vec<(u64, u64)>) -> Relay {
         let mut room = CHUNK_BYTES;
         pieces.retain_mut(|(_, len)| {
             *len = room.min(*len);
@@ -213,7 +212,7 @@ impl KeptFile {
         thread: &Tracee,
         pieces: &[(u64, u64)],
         has_begun: bool,
-        done: &Cell<u64>,
+        done: &Locked<u64>,
     ) -> io::Result<()> {
         let (watched, mut own_end) = (roam_os::watch_for_room(self.file.try_clone()?)?, None);
         let len: u64 = pieces.iter().map(|(_, len)| len).sum();

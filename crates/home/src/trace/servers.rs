@@ -3,10 +3,10 @@
 //! The kernel turns a fatal signal into the SIGKILL that ends such a wait only if the process is not traced, or once one of
 //! its threads has taken the signal. Guarding against that has its costs, so a job pays them only while a server is mounted.
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use roam_os::locked::Locked;
 use roam_os::procfs::{self, Mount};
 use roam_os::tracee::Tracee;
 
@@ -56,13 +56,13 @@ const USERFAULT_WAITS: [&str; 2] = ["handle_userfault", "userfaultfd_"];
 #[derive(Default)]
 pub struct Servers {
     /// The answer of the latest look at home's mounts, and when that was.
-    last_look: Cell<Option<(bool, Instant)>>,
+    last_look: Locked<Option<(bool, Instant)>>,
     /// The job has met a limit on its processes, or would notice spare threads in another way.
-    pub forgoes_spares: Cell<bool>,
+    pub forgoes_spares: Locked<bool>,
     /// Some may still be there.
-    pub has_spares: Cell<bool>,
+    pub has_spares: Locked<bool>,
     /// The threads at home that have begun a fork or a new thread while that was so.
-    pub forking: RefCell<BTreeSet<i32>>,
+    pub forking: Locked<BTreeSet<i32>>,
 }
 
 impl Servers {

@@ -3,16 +3,16 @@
 //! The descriptor stays the real one and the read is really made, so the kernel has checked both. Only the bytes, the
 //! result and the position are then replaced.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_abi::cpu::{PAGE, words_of};
 use roam_os::credentials::FileCredentials;
+use roam_os::locked::Locked;
 use roam_os::procfs::{self, Fields};
 use roam_os::task::{Task, borrow_descriptor, cached_status, path_of};
 use roam_os::tracee::Tracee;
@@ -26,9 +26,7 @@ const MOST_BOOKMARKS: usize = 16;
 /// Of all the texts that a job's processes have begun to read. Beyond that, they read at home.
 const MOST_TEXT_BYTES: u64 = 4 * LIMIT_BYTES;
 
-thread_local! {
-    static TEXT_BYTES: Cell<u64> = const { Cell::new(0) };
-}
+static TEXT_BYTES: Locked<u64> = Locked::new(0);
 
 /// A file in /proc/ID or in /proc/ID/task/TID.
 pub struct ProcFile {
@@ -136,7 +134,7 @@ struct Bookmark {
 /// The end of a text, which forks share.
 #[derive(Clone)]
 pub struct Unread {
-    text: Rc<Text>,
+    text: Arc<Text>,
     start: usize,
 }
 
@@ -145,8 +143,8 @@ struct Text(Box<[u8]>);
 
 impl Unread {
     pub fn of(text: Vec<u8>, start: u64) -> io::Result<Self> {
-        TEXT_BYTES.set(TEXT_BYTES.get() + text.len() as u64);
-        let rest = Self { start: text.len().min(start as usize), text: Rc::new(Text(text.into())) };
+        TEXT_BYTES.update(|bytes| bytes + text.len() as u64);
+        let rest = Self { start: text.len().min(start as usize), text: Arc::new(Text(text.into())) };
         if TEXT_BYTES.get() <= MOST_TEXT_BYTES { Ok(rest) } else { Err(too_long()) }
     }
 
@@ -171,7 +169,7 @@ impl Unread {
 
 impl Drop for Text {
     fn drop(&mut self) {
-        TEXT_BYTES.set(TEXT_BYTES.get() - self.0.len() as u64);
+        TEXT_BYTES.update(|bytes| bytes - self.0.len() as u64);
     }
 }
 

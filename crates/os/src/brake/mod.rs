@@ -6,7 +6,6 @@
 
 mod meter;
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -14,6 +13,7 @@ use roam_abi::cpu::signal_bit;
 use tokio::sync::Notify;
 
 use self::meter::Meter;
+use crate::locked::Locked;
 use crate::procfs::Fields;
 use crate::tracee::{Status, Tracee};
 
@@ -22,11 +22,11 @@ const LEAST_ALLOWANCE_BYTES: u64 = 2 << 20;
 
 #[derive(Default)]
 pub struct Brake {
-    meter: RefCell<Option<Meter>>,
-    stopped: RefCell<Vec<Tracee>>,
+    meter: Locked<Option<Meter>>,
+    stopped: Locked<Vec<Tracee>>,
     has_stopped: Notify,
     /// Those that have a SIGCONT pending. A SIGSTOP would discard that, so nothing is braked meanwhile.
-    continued: RefCell<BTreeMap<i32, Tracee>>,
+    continued: Locked<BTreeMap<i32, Tracee>>,
 }
 
 impl Brake {

@@ -1,11 +1,11 @@
 //! A relay is a process of the user's, outside the job and its confinement, that stands between the job and a descriptor
 //! which it must not have. It stays in the caller's session and process group.
 
-use std::cell::OnceCell;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -36,7 +36,7 @@ pub struct Tie {
 pub struct Relays {
     line: AsyncFd<OwnedFd>,
     /// What [`announce`] has sent.
-    terminal: OnceCell<Message>,
+    terminal: OnceLock<Message>,
     /// The number of the last request.
     asked: Mutex<u64>,
 }
@@ -89,7 +89,7 @@ impl Relays {
         if !is_socket || net::sockopt::socket_domain(&line)? != net::AddressFamily::UNIX {
             return Err(io::ErrorKind::InvalidInput.into());
         }
-        Ok(Self { line: crate::watch(line)?, terminal: OnceCell::new(), asked: Mutex::new(0) })
+        Ok(Self { line: crate::watch(line)?, terminal: OnceLock::new(), asked: Mutex::new(0) })
     }
 
     /// Whether the file is the job's terminal, and the one that it stands for controls the process.

@@ -2,12 +2,12 @@
 //!
 //! Callers get and set the program's own mask. They have to stop the thread wherever it reads or changes the real one.
 
-use std::cell::Cell;
 use std::io;
 
 use roam_abi::cpu::SignalInfo;
 
 use super::Tracee;
+use crate::locked::Locked;
 use crate::procfs::Fields;
 
 const GET_SIGNAL_MASK: u32 = 0x420a;
@@ -15,12 +15,12 @@ const SET_SIGNAL_MASK: u32 = 0x420b;
 
 #[derive(Default)]
 pub(super) struct Mask {
-    hidden: Cell<u64>,
+    hidden: Locked<u64>,
     /// What the real mask has beyond the program's.
-    added: Cell<u64>,
+    added: Locked<u64>,
     /// The program blocks at least these.
-    own: Cell<u64>,
-    is_lifted: Cell<bool>,
+    own: Locked<u64>,
+    is_lifted: Locked<bool>,
 }
 
 impl Tracee {

@@ -2,7 +2,7 @@
 
 use crate::hosts;
 use std::io;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use anyhow::Context;
 use roam_abi::cpu::Registers;
@@ -44,7 +44,7 @@ const DEPUTY_FLAGS: u64 = VM
     | EXIT_SIGNAL
     | (libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND | libc::CLONE_SYSVSEM) as u64;
 
-pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
+pub fn seize_root(job: &Arc<Job>) -> anyhow::Result<()> {
     let (pid, mut process) = (job.spec.root, Process::new(job, job.spec.root, None));
     privileges::check_first(pid, job.spec.uid)?;
     // A confined job's relays hear of the end of its first process before that one's parent may.
@@ -67,7 +67,7 @@ pub fn seize_root(job: &Rc<Job>) -> anyhow::Result<()> {
     for number in &job.spec.options.shared_pipes {
         seal_pipe(pid.0, *number).context("keeping the job from writing to its input pipe")?;
     }
-    let weak = Rc::downgrade(job);
+    let weak = Arc::downgrade(job);
     tracee.before_reaping(move || _ = weak.upgrade().inspect(|job| job.before_root_is_reaped()));
     process.threads.insert(pid, Thread::new(tracee, pid));
     process.record.timeline.borrow_mut().begin_program("roam run");

@@ -3,7 +3,7 @@
 use crate::link::RemoteBody;
 use std::collections::HashMap;
 use std::io;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roam_abi::cpu::signal_bit;
@@ -277,7 +277,7 @@ impl Process {
     }
 
     /// Its program is over. Counts what its body has reported so far, or told with a call, and returns that body.
-    fn drop_body(&mut self) -> Option<Rc<RemoteBody>> {
+    fn drop_body(&mut self) -> Option<Arc<RemoteBody>> {
         self.recovery.forget();
         // Before its parent can hear of the end, and remove those files.
         if let Some(deputy) = self.role.deputy_mut() {

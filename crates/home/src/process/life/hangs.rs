@@ -1,7 +1,7 @@
 //! Keeps a hung file server or disk from delaying a fatal signal, or any process but the one that waits for it. See `trace::servers`.
 
 use std::io;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roam_abi::cpu::signal_bit;
@@ -36,7 +36,7 @@ const FIRST_POLL: Duration = Duration::from_millis(1);
 const LONGEST_POLL: Duration = Duration::from_millis(250);
 
 /// Tells each process of a fatal signal that it has left untaken for two looks in a row.
-pub async fn find_stuck_threads(job: Rc<Job>) {
+pub async fn find_stuck_threads(job: Arc<Job>) {
     let (mut earlier, mut is_disk_busy) = (Vec::new(), false);
     loop {
         sleep(LOOK_GAP).await;

@@ -3,7 +3,7 @@
 //! That thread's exit stop names the child: see `on_exiting`. But Linux skips this stop too if the thread is killed a second time
 //! on its way there, and older kernels do while another thread dumps core. Such a *stray* is found here, a second or two late.
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roam_image::script;
@@ -17,7 +17,7 @@ use crate::process::thread::Thread;
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
 
-pub async fn adopt_strays(job: Rc<Job>) {
+pub async fn adopt_strays(job: Arc<Job>) {
     loop {
         let earlier: Vec<_> = job.tracer.strays().iter().map(Tracee::tid).collect();
         tokio::time::sleep(LOOK_GAP).await;
@@ -44,7 +44,7 @@ fn may_have_maker(job: &Job, tid: i32) -> bool {
     })
 }
 
-fn adopt(job: &Rc<Job>, stray: &Tracee) {
+fn adopt(job: &Arc<Job>, stray: &Tracee) {
     let pid = Pid(stray.tid());
     if stray.registers().is_ok_and(|registers| script::is_running(&registers)) {
         return end_unclaimed(job, pid.0);

@@ -4,7 +4,7 @@
 
 use std::io;
 use std::path::Path;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_abi::cpu::{SignalInfo, signal_bit};
 use roam_os::procfs::{Fields, Stat};
@@ -16,7 +16,7 @@ use crate::record::{Mail, Record};
 
 impl Process {
     /// Its parent, if that can be shown another status.
-    pub fn correctable_parent(&self, victim: Pid) -> Option<Rc<Record>> {
+    pub fn correctable_parent(&self, victim: Pid) -> Option<Arc<Record>> {
         let parent = self.job.record(Pid(Stat::of_thread(victim.0).ok()?.parent()))?;
         // A vfork child's parent has this very task. One in a PID namespace of its own knows its child by another number.
         let is_nested = Fields::of(parent.pid.0, "status").ok()?.words("NStgid").count() > 1;

@@ -12,7 +12,7 @@ mod steps;
 mod transit;
 pub mod urgency;
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
@@ -164,7 +164,7 @@ impl Process {
     }
 
     /// Carries out actions until the move has to wait, or is over.
-    async fn drive(&mut self, mut action: Option<Action<Rc<RemoteBody>>>) -> anyhow::Result<()> {
+    async fn drive(&mut self, mut action: Option<Action<Arc<RemoteBody>>>) -> anyhow::Result<()> {
         let moved = loop {
             let outcome = match action {
                 None => return Ok(()),
@@ -187,7 +187,7 @@ impl Process {
         self.conclude(cause, moved.map(|()| row)).await
     }
 
-    fn report(&mut self, outcome: anyhow::Result<Event>) -> Option<Action<Rc<RemoteBody>>> {
+    fn report(&mut self, outcome: anyhow::Result<Event>) -> Option<Action<Arc<RemoteBody>>> {
         let event = outcome.unwrap_or_else(|error| {
             self.transit().failure = Some(error);
             Event::Failed

@@ -1,7 +1,7 @@
 //! The keeper's work for each action of a move, and the events that it finds for the state machine.
 
 use std::collections::HashMap;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -171,7 +171,7 @@ impl Process {
         let (wants_round, resident_bytes) = (self.wants_round(bytes), self.record.resident_bytes());
         let (pid, transit) = (self.pid, self.transit());
         tracing::debug!(%pid, bytes, wants_round, frozen = ?transit.frozen_since().map(|at| at.elapsed()), "an image");
-        (transit.image, transit.resident_bytes) = (Some(Rc::new(image)), resident_bytes);
+        (transit.image, transit.resident_bytes) = (Some(Arc::new(image)), resident_bytes);
         Ok(Some(Event::Frozen { wants_round }))
     }
 
@@ -266,7 +266,7 @@ impl Process {
         Ok(Some(Event::Verified))
     }
 
-    pub async fn commit(&mut self, old: Place<Rc<RemoteBody>>) -> anyhow::Result<()> {
+    pub async fn commit(&mut self, old: Place<Arc<RemoteBody>>) -> anyhow::Result<()> {
         let (image, new, was_away) = (self.image()?, self.record.live(), old.body().is_some());
         self.raise_timer_signals_in_inbox()?;
         if let Some(old) = old.body() {
@@ -318,7 +318,7 @@ impl Process {
     }
 
     /// Returns why.
-    pub async fn give_up(&mut self, new: Place<Rc<RemoteBody>>, is_frozen: bool) -> anyhow::Error {
+    pub async fn give_up(&mut self, new: Place<Arc<RemoteBody>>, is_frozen: bool) -> anyhow::Error {
         self.transit().stop_carrying().await;
         if let Some(new) = new.body() {
             new.order(Order::End(self.pid));
@@ -350,7 +350,7 @@ impl Process {
         if self.record.is_away() { self.empty(&image).await } else { Ok(()) }
     }
 
-    pub fn image(&mut self) -> anyhow::Result<Rc<Image>> {
+    pub fn image(&mut self) -> anyhow::Result<Arc<Image>> {
         self.transit().image.clone().context("no image")
     }
 }

@@ -1,7 +1,6 @@
 //! What the keeper holds for one move, beside the state machine: its image, its transfer of pages, and its measurements.
 
 use std::io;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,7 +53,7 @@ pub struct Transit {
     pub reservation: u64,
     pub rounds: Rounds,
     /// The latest, until it has arrived as a round of pre-copy.
-    pub image: Option<Rc<Image>>,
+    pub image: Option<Arc<Image>>,
     /// The files of the latest image, which its new host may fetch after the process has unmapped them.
     pub copies: MappedCopies,
     /// The pages that home is to send, or the room for those that it is to fetch.
@@ -70,11 +69,11 @@ pub struct Transit {
     /// Set while the process is being copied from home as it runs.
     pub precopy: Option<Precopy>,
     /// The one that the image inherits from.
-    pub snapshot: Option<Rc<Snapshot>>,
+    pub snapshot: Option<Arc<Snapshot>>,
     /// It is at home, and has been given the stub.
     pub is_attached: bool,
     /// The image that the deputy has made room for.
-    pub room: Option<Rc<Image>>,
+    pub room: Option<Arc<Image>>,
     /// A round is over, and the halt waits until this time for the end of a vfork.
     pub halt_by: Option<Instant>,
     pub failure: Option<anyhow::Error>,

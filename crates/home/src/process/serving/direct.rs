@@ -1,6 +1,6 @@
 //! Lending the threads' slots to the link's thread, and opening duplicates for it: see `calls::direct`.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use roam_os::clock::monotonic_ns;
 use roam_protocol::Pid;
@@ -16,7 +16,7 @@ use crate::record::Mail;
 /// Shows that the slots are with a link thread.
 #[must_use]
 pub struct Lent {
-    body: Rc<RemoteBody>,
+    body: Arc<RemoteBody>,
     since_ns: u64,
 }
 

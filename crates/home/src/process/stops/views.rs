@@ -4,7 +4,7 @@
 //! it at each call. That is dear, so it follows one for a few calls after it has opened a file that shows counters, which
 //! a filter tells. If the file stays open, another filter shows its reads. Beyond that, it follows only those that have computed away or have opened such a file, and within a budget.
 
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -291,7 +291,13 @@ impl Process {
         Ok(Some(read.redo(&reader, file.path, rest, &mut self.program.views)?))
     }
 
-    async fn compose(&self, reader: Pid, subject: &Rc<Record>, file: &ProcFile, view: View) -> anyhow::Result<Vec<u8>> {
+    async fn compose(
+        &self,
+        reader: Pid,
+        subject: &Arc<Record>,
+        file: &ProcFile,
+        view: View,
+    ) -> anyhow::Result<Vec<u8>> {
         let has_spare = subject.spare.lock().await.is_some();
         let is_own = self.threads.contains_key(&file.tid);
         let sample = match view {
