@@ -113,8 +113,8 @@ pub(crate) enum Privilege {
     FindMappedFile,
     /// Opening a `pagemap` that shows the numbers of frames.
     SeeFrames,
-    /// Loading the BPF programs that read a file's counts of writers.
-    CountWriters,
+    /// Loading the BPF programs that read a file's counts of writers, and that name the tracees that have stopped.
+    LoadBpf,
     /// Raising a thread's priority, and advising the kernel on another process's memory.
     Schedule,
     /// Giving a pipe of the user's to another owner.
@@ -134,7 +134,7 @@ impl Privilege {
             Self::Signal => CapabilitySet::KILL,
             Self::FindMappedFile => CapabilitySet::CHECKPOINT_RESTORE,
             Self::SeeFrames => CapabilitySet::SYS_PTRACE | CapabilitySet::SYS_ADMIN,
-            Self::CountWriters => CapabilitySet::BPF | CapabilitySet::PERFMON,
+            Self::LoadBpf => CapabilitySet::BPF | CapabilitySet::PERFMON,
             Self::Schedule => CapabilitySet::SYS_NICE,
             Self::GiveAway => CapabilitySet::CHOWN,
             Self::NameSender => CapabilitySet::SYS_ADMIN | CapabilitySet::SETUID | CapabilitySet::SETGID,

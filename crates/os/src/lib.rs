@@ -1,5 +1,6 @@
 //! Safe wrappers around the kernel's interfaces.
 #![allow(unsafe_code)]
+mod bpf;
 pub mod brake;
 pub mod canary;
 pub mod cgroup;

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use roam_abi::cpu::PAGE;
 
+use crate::bpf::*;
 use crate::shared::SharedWords;
 
 const HUGE_PAGE: i32 = 2 << 20;
@@ -37,7 +38,7 @@ impl Meter {
         let memory = SharedWords::map(&array, MEMORY_BYTES as usize)?;
         memory.word(0).store(i64::MAX as u64, Relaxed);
         let run = |event, rest: &[Instruction]| {
-            let program = load(&[&find_slot_and_time(&array), rest, &RETURN].concat())?;
+            let program = load(FOR_PERF_EVENT, &[&find_slot_and_time(&array), rest, &RETURN].concat())?;
             run_at(event, tid, &program)
         };
         Ok(Self { _events: [run(FAULT_BEGINS, &NOTE_TIME)?, run(FAULT_IS_SERVED, &CHARGE)?], memory })
@@ -49,38 +50,7 @@ impl Meter {
     }
 }
 
-/// The kernel's `struct bpf_insn`: an operation, its destination and source registers, an offset and a constant.
-#[derive(Clone, Copy)]
-#[repr(C)]
-struct Instruction(u8, u8, i16, i32);
-
-const fn op(code: u8, to: u8, from: u8, offset: i16, constant: i32) -> Instruction {
-    Instruction(code, from << 4 | to, offset, constant)
-}
-
-const SET: u8 = 0xb7;
-const COPY: u8 = 0xbf;
-const ADD_REGISTER: u8 = 0x0f;
-const SUBTRACT_REGISTER: u8 = 0x1f;
-const AND: u8 = 0x57;
-const MULTIPLY: u8 = 0x27;
-const LOAD: u8 = 0x79;
-const STORE: u8 = 0x7b;
-const ADD_ATOMICALLY: u8 = 0xdb;
-/// Takes two instructions. With this as its source, it gives the address of an array's memory.
-const SET_WIDE: u8 = 0x18;
-const ARRAYS_MEMORY: u8 = 2;
-const SKIP_IF_BELOW: u8 = 0xa5;
-const SKIP_IF_SIGNED_AT_LEAST: u8 = 0x75;
-const CALL: u8 = 0x85;
-const EXIT: u8 = 0x95;
-
-const KTIME_GET_NS: i32 = 5;
-const GET_CURRENT_PID_TGID: i32 = 14;
-const SEND_SIGNAL_THREAD: i32 = 117;
-
-/// Registers: the result of a call, its first argument, and two that calls leave alone.
-const RESULT: u8 = 0;
+/// Registers.
 const ARGUMENT: u8 = 1;
 const MEMORY: u8 = 6;
 const SLOT: u8 = 7;
@@ -116,25 +86,6 @@ const CHARGE: [Instruction; 10] = [
 /// A result of 0 tells perf to record nothing.
 const RETURN: [Instruction; 2] = [op(SET, RESULT, 0, 0, 0), op(EXIT, 0, 0, 0, 0)];
 
-/// One element of so many bytes, which can be mapped.
-fn new_array(bytes: u32) -> io::Result<OwnedFd> {
-    const MAP_CREATE: i32 = 0;
-    const ARRAY: u32 = 2;
-    const MAPPABLE: u32 = 1 << 10;
-    let attributes = [ARRAY, size_of::<u32>() as u32, bytes, 1, MAPPABLE];
-    // SAFETY: the kernel reads the attributes, which hold no pointer, and returns a new descriptor.
-    unsafe { adopt(libc::syscall(libc::SYS_bpf, MAP_CREATE, &attributes, size_of_val(&attributes))) }
-}
-
-fn load(program: &[Instruction]) -> io::Result<OwnedFd> {
-    const PROGRAM_LOAD: i32 = 5;
-    const FOR_PERF_EVENT: u64 = 7;
-    let licence = c"MIT";
-    let attributes = [(program.len() as u64) << 32 | FOR_PERF_EVENT, program.as_ptr() as u64, licence.as_ptr() as u64];
-    // SAFETY: the kernel reads the attributes, the program and the string, and returns a new descriptor.
-    unsafe { adopt(libc::syscall(libc::SYS_bpf, PROGRAM_LOAD, &attributes, size_of_val(&attributes))) }
-}
-
 /// The program runs at each such event for as long as the descriptor is open.
 fn run_at(event: u64, tid: i32, program: &OwnedFd) -> io::Result<OwnedFd> {
     const SOFTWARE: u64 = 1;
@@ -145,15 +96,9 @@ fn run_at(event: u64, tid: i32, program: &OwnedFd) -> io::Result<OwnedFd> {
     // The first version of `struct perf_event_attr`, which has 64 bytes. Its period is one event.
     let attributes = [64 << 32 | SOFTWARE, event, 1, 0, 0, INHERIT | EXCLUDE_KERNEL, 0, 0];
     // SAFETY: the kernel reads the attributes, and returns a new descriptor.
-    let event = unsafe { adopt(libc::syscall(libc::SYS_perf_event_open, &attributes, tid, -1, -1, CLOSE_ON_EXEC)) }?;
+    let event = unsafe { OwnedFd::from_raw_fd(crate::check(libc::syscall(libc::SYS_perf_event_open, &attributes, tid, -1, -1, CLOSE_ON_EXEC))? as i32) };
     // SAFETY: the request takes a descriptor's number.
     crate::check(unsafe { libc::ioctl(event.as_raw_fd(), SET_BPF, program.as_raw_fd()) }.into())?;
     Ok(event)
 }
 
-/// # Safety
-/// Unless it is -1, the result must be a descriptor that nothing else owns.
-unsafe fn adopt(result: i64) -> io::Result<OwnedFd> {
-    // SAFETY: the caller vouches for it.
-    crate::check(result).map(|number| unsafe { OwnedFd::from_raw_fd(number as i32) })
-}

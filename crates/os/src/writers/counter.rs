@@ -4,11 +4,10 @@
 //! to nothing, and runs only when asked. The kernel itself fills in the offsets of the fields as it loads the program.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::LazyLock;
 
-use crate::check;
-use crate::credentials::Privilege;
+use crate::bpf::{self, *};
 
 /// A structure, and a field of it.
 type Field = (&'static str, &'static str);
@@ -17,11 +16,6 @@ type Field = (&'static str, &'static str);
 const TO_FILES: [Field; 3] = [("task_struct", "files"), ("files_struct", "fdt"), ("fdtable", "fd")];
 /// What the program returns if a pointer could not be followed.
 const FAILED: i32 = i32::MAX;
-
-const PROG_LOAD: u32 = 5;
-const PROG_TEST_RUN: u32 = 10;
-const BTF_LOAD: u32 = 18;
-const RAW_TRACEPOINT: u32 = 17;
 
 static WRITERS: LazyLock<io::Result<OwnedFd>> =
     LazyLock::new(|| load([("file", "f_inode"), ("inode", "i_writecount")]));
@@ -41,12 +35,7 @@ pub fn is_mapped_for_stores(file: BorrowedFd) -> bool {
 
 fn run(program: &io::Result<OwnedFd>, file: BorrowedFd) -> io::Result<i32> {
     let program = program.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
-    let (descriptor, mut request) = (file.as_raw_fd() as u64, Request::new());
-    request.number(0, program.as_raw_fd() as u32); // prog_fd
-    request.number(40, size_of::<u64>() as u32); // ctx_size_in
-    request.address(48, &descriptor); // ctx_in
-    request.make(PROG_TEST_RUN)?;
-    Some(request.0[1] as i32).filter(|count| *count != FAILED).ok_or(io::ErrorKind::InvalidData.into())
+    Some(bpf::run(program, file.as_raw_fd() as u64)?).filter(|count| *count != FAILED).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 /// A program that returns the counter to which these fields lead from an open file.
@@ -61,12 +50,7 @@ fn load(from_file: [Field; 2]) -> io::Result<OwnedFd> {
     // Each has an instruction's offset, a structure, the path to its first field, and 0 for "that field's offset".
     let relocations: Vec<_> =
         relocations.iter().zip(types.structures).map(|(at, id)| [*at, id, types.path, 0]).collect();
-    let (function, mut request) = ([0, types.function], Request::new());
-    request.number(0, RAW_TRACEPOINT); // prog_type
-    request.number(4, code.len() as u32); // insn_cnt
-    request.address(8, &code[..]); // insns
-    // The kernel lets only programs with a licence that it knows read its memory.
-    request.address(16, c"Dual MIT/GPL"); // license
+    let (function, mut request) = ([0, types.function], Request::for_program(RAW_TRACEPOINT, &code));
     request.number(72, description.as_raw_fd() as u32); // prog_btf_fd
     request.number(76, size_of_val(&function) as u32); // func_info_rec_size
     request.address(80, &function); // func_info
@@ -78,32 +62,22 @@ fn load(from_file: [Field; 2]) -> io::Result<OwnedFd> {
 }
 
 /// The program, and for each field the offset of the instruction that adds its offset.
-fn instructions(fields: &[Field]) -> (Vec<u64>, Vec<u32>) {
-    let op = |code: u8, target: u8, source: u8, offset: i16, number: i32| {
-        u64::from(code) | u64::from(target | source << 4) << 8 | u64::from(offset as u16) << 16 | (number as u64) << 32
-    };
-    let set = |target, number| op(0xb7, target, 0, 0, number);
-    let copy = |target, source| op(0xbf, target, source, 0, 0);
-    let add = |target, number| op(0x07, target, 0, 0, number);
-    let fetch = |target, source, offset| op(0x79, target, source, offset, 0);
-    let [get_current_task, probe_read_kernel] = [35, 113].map(|helper| op(0x85, 0, 0, 0, helper));
-    let (skip_two_if_zero, end) = (op(0x15, 0, 0, 2, 0), op(0x95, 0, 0, 0, 0));
-    // r3 = *r3, by way of the stack.
-    let follow = [copy(1, 10), add(1, -8), set(2, 8), probe_read_kernel, skip_two_if_zero, set(0, FAILED), end];
-    let follow = [&follow[..], &[fetch(3, 10, -8)]].concat();
-    let (times_eight, add_index) = (op(0x67, 6, 0, 0, 3), op(0x0f, 3, 6, 0, 0));
-
-    let (mut code, mut relocations) = (vec![fetch(6, 1, 0), times_eight, get_current_task, copy(3, 0)], Vec::new());
+fn instructions(fields: &[Field]) -> (Vec<Instruction>, Vec<u32>) {
+    // r3 = *r3
+    let follow = [&read_word_or_return(FAILED)[..], &[op(LOAD, 3, STACK, -8, 0)]].concat();
+    let mut code =
+        vec![op(LOAD, 6, 1, 0, 0), op(MULTIPLY, 6, 0, 0, 8), op(CALL, 0, 0, 0, GET_CURRENT_TASK), op(COPY, 3, RESULT, 0, 0)];
+    let mut relocations = Vec::new();
     for (_, field) in fields {
         relocations.push(size_of_val(&code[..]) as u32);
-        code.push(add(3, 0));
+        code.push(op(ADD, 3, 0, 0, 0));
         code.extend(&follow);
         if *field == "fd" {
-            code.push(add_index);
+            code.push(op(ADD_REGISTER, 3, 6, 0, 0));
             code.extend(&follow);
         }
     }
-    code.extend([copy(0, 3), end]);
+    code.extend([op(COPY, RESULT, 3, 0, 0), op(EXIT, 0, 0, 0, 0)]);
     (code, relocations)
 }
 
@@ -153,41 +127,6 @@ impl Types {
         let len = size_of_val(&self.words[..]) as u32;
         let header = [MAGIC_AND_VERSION, 24, 0, len, len, self.names.len() as u32];
         header.iter().chain(&self.words).flat_map(|word| word.to_le_bytes()).chain(self.names.clone()).collect()
-    }
-}
-
-/// A `union bpf_attr`. Its fields go by their offsets.
-struct Request([u32; 36]);
-
-impl Request {
-    fn new() -> Self {
-        Self([0; _])
-    }
-
-    fn number(&mut self, offset: usize, number: u32) {
-        self.0[offset / 4] = number;
-    }
-
-    fn address<T: ?Sized>(&mut self, offset: usize, input: &T) {
-        let address = std::ptr::from_ref(input).cast::<u8>().expose_provenance();
-        self.number(offset, address as u32);
-        self.number(offset + 4, (address >> 32) as u32);
-    }
-
-    fn make(&mut self, command: u32) -> io::Result<i64> {
-        // SAFETY: the request names no output, so the kernel writes only to the request itself.
-        check(unsafe { libc::syscall(libc::SYS_bpf, command, self.0.as_mut_ptr(), size_of_val(&self.0)) })
-    }
-
-    fn open(&mut self, command: u32) -> io::Result<OwnedFd> {
-        loop {
-            match Privilege::CountWriters.exercise(|| self.make(command)) {
-                // A signal has come while the program was being checked.
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                // SAFETY: the commands that load something return a new descriptor.
-                made => return made.map(|descriptor| unsafe { OwnedFd::from_raw_fd(descriptor as i32) }),
-            }
-        }
     }
 }
 
