@@ -49,9 +49,10 @@ test-quick: packages tools lint build
 	@cat "$(ROAM_NOT_RUN)"
 	tests/cases/run --programs
 
-# Every kind of fault at every fault point. `make test` has the crashes, pauses and cuts.
+# Every kind of fault at every fault point, and again while processes change tracing threads. `make test` has the crashes, pauses and cuts.
 test-faults: packages tools build faulty
 	cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) -E 'binary(faults)' $(ONLY)
+	ROAM_PLANTED_BUG=RestlessTracers cargo nextest run --release --locked --workspace --test-threads $(TEST_THREADS) -E 'binary(faults)' $(ONLY)
 
 check-promises: packages build
 	scripts/check-promises $(JOBS) $(SEEDS)

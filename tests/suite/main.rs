@@ -31,6 +31,7 @@ mod small_programs;
 mod split;
 mod stress_ng;
 mod terminal;
+mod tracing_threads;
 mod urgency;
 mod watches;
 mod watching;

@@ -1,5 +1,5 @@
-//! Each program of `tests/programs` passes natively, away, moved at every call and moved by the clock, with the same
-//! output every time.
+//! Each program of `tests/programs` passes natively, away, moved at every call, moved by the clock and passed among
+//! tracing threads, with the same output every time.
 
 use roam_tests::{Lab, program};
 
@@ -25,6 +25,10 @@ fn passes_everywhere(name: &str, reasons_for_home: &[&str]) {
         at_every_call.calls_forwarded >= least && at_every_call.moves >= (least / 2).max(4),
         "{at_every_call:?}, but {on:?}"
     );
+
+    let lab = Lab::builder(2).cpus(2).planted("RestlessTracers").up();
+    lab.node(0).install(&program(name));
+    assert_eq!(lab.node(0).run("--shuffle 30", &path).wait().ok(), native, "among tracing threads");
 }
 
 /// A module for each folder and a test for each program. Brackets hold the reasons for which it may go home.

@@ -72,6 +72,8 @@ pub enum Bug {
     ReplayedWrite,
     /// Bodies that keep a log die at random calls, and no loss is one too many. Tests use it to replay all kinds of programs.
     FrequentLosses,
+    /// Every job has four tracing threads, and processes change them at random. Tests use it to show that nothing depends on which.
+    RestlessTracers,
     /// No process moves unless its user says so.
     NeverSpread,
     /// No process is stopped or moved once it has begun its work. Benchmarks use it to show what preemption buys.

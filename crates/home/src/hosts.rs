@@ -1,5 +1,6 @@
 //! The tracing thread's side of each link: acts on what its link thread passes on, and serves the host's fetches.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,8 +51,11 @@ pub async fn reserve_as(job: &Arc<Job>, wish: Wish) -> anyhow::Result<ReservedHo
 
 pub async fn connect(job: &Arc<Job>, peer: Peer, reservation: u64) -> anyhow::Result<ReservedHost> {
     ensure!(job.spec.may_use(&peer.node), "{} is not among the job's hosts", peer.node);
-    let known = job.hosts.borrow().get(&peer.node).cloned();
-    known.map_or_else(|| Listener::start(job, peer), Ok)?.reserved(reservation).await
+    let host = match job.hosts.borrow_mut().entry(peer.node.clone()) {
+        Entry::Occupied(known) => known.get().clone(),
+        Entry::Vacant(place) => place.insert(Listener::start(job, peer)?).clone(),
+    };
+    host.reserved(reservation).await
 }
 
 /// Brings the CPU times of the job's bodies up to date, as far as their hosts answer at once.
@@ -67,10 +71,12 @@ pub async fn refresh_usages(job: &Job) {
 
 /// A body of the process that the host is about to make.
 pub fn new_body(host: &Arc<Host>, record: &Record, epoch: Epoch) -> Arc<RemoteBody> {
+    // In this order, so that a loss is seen either here or in `Listener::lose`.
+    let body = Arc::new(RemoteBody::new(host, epoch, record.pid));
     if let Some(reason) = host.why_lost() {
         record.post(Mail::News(epoch, News::Died(reason)));
     }
-    Arc::new(RemoteBody::new(host, epoch, record.pid))
+    body
 }
 
 struct Listener {
@@ -84,13 +90,12 @@ struct Listener {
 impl Listener {
     fn start(job: &Arc<Job>, peer: Peer) -> std::io::Result<Arc<Host>> {
         let (host, link) = job.links.open(peer, job.next_number())?;
-        job.hosts.borrow_mut().insert(host.peer.node.clone(), host.clone());
         if job.spec.recovery.is_some() {
             host.holder.link(&host.outbox);
         }
         let listener =
             Self { job: job.clone(), host: host.clone(), fetches: Locked::default(), fetched: Notify::new() };
-        tokio::task::spawn_local(async move {
+        let listen = async move || {
             let error = tokio::select! {
                 error = listener.listen(link) => error,
                 error = listener.check() => error,
@@ -109,7 +114,8 @@ impl Listener {
             }
             listener.lose(reason);
             tokio::task::spawn_local(Self::seek(listener.job, listener.host.peer.node.clone(), holder.clone()));
-        });
+        };
+        job.tracers.first().run(move || drop(tokio::task::spawn_local(listen())));
         Ok(host)
     }
 
@@ -300,7 +306,7 @@ impl Listener {
         if self.guests().next().is_some() {
             self.job.daemon.send(FromKeeper::Lost(self.host.peer.node.clone()));
         }
+        self.host.set_lost(reason.clone());
         self.guests().for_each(|(epoch, record)| record.post(Mail::News(epoch, News::Died(reason.clone()))));
-        self.host.set_lost(reason);
     }
 }

@@ -30,10 +30,11 @@ use crate::files::inotify::Inotify;
 use crate::fscache::{CacheServer, SurveyBudget};
 use crate::link::{self, Host, Links, Stamper};
 use crate::losses::Losses;
-use crate::record::{Broadcast, Processes, Record, Zombies};
+use crate::record::{Accounts, Broadcast, Processes, Record};
 use crate::recovery::Store;
 use crate::report::{Reports, unix_seconds};
 use crate::trace::servers::Servers;
+use crate::tracers::Tracers;
 use crate::turns::Turns;
 
 /// The daemon gives up on a silent node well before this; it only matters if the daemon itself is gone.
@@ -43,12 +44,13 @@ pub struct Job {
     pub spec: KeeperSpec,
     pub daemon: LineSender<FromKeeper>,
     pub tracer: Tracer,
+    pub tracers: Tracers,
     pub processes: Processes,
     /// One of its processes adopts orphans, and so would adopt a snapshot.
     pub has_subreaper: Locked<bool>,
     /// One of them has asked for that while in the job, and may get the accounts of others' children.
     pub has_own_subreaper: Locked<bool>,
-    pub zombies: Locked<Zombies>,
+    pub accounts: Accounts,
     pub losses: Losses,
     /// One of its processes has left home at some time.
     pub has_spread: Locked<bool>,
@@ -100,12 +102,15 @@ impl Job {
             cache: cache.clone(),
             changes: files.watches.changes().clone(),
         });
+        let (tracer, tracers) = (Tracer::new().context("preparing to trace")?, Tracers::default());
+        tracers.enlist();
         Ok(Arc::new(Self {
-            tracer: Tracer::new().context("preparing to trace")?,
+            accounts: Accounts::new(&tracer),
+            tracer,
+            tracers,
             processes: Processes::default(),
             has_subreaper: Locked::new(false),
             has_own_subreaper: Locked::new(false),
-            zombies: Locked::default(),
             losses: Losses::default(),
             has_spread: Locked::new(false),
             shares_descriptors: Locked::new(false),

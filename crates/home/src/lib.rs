@@ -1,8 +1,9 @@
 //! The keeper: one process for each job, at its home. It traces the job, drives its deputies, and decides which copy of
 //! each process lives.
 //!
-//! The *tracing thread* does nearly everything, since only the thread that seized a tracee may make requests of it. Each
-//! process has a task there (see `process`). Link threads keep the leases and serve ordinary calls (see `link`), and what
+//! A *tracing thread* does nearly everything, since only the thread that seized a tracee may make requests of it. Each
+//! process has a task there (see `process`), and a large job has several such threads (see `tracers`).
+//! Link threads keep the leases and serve ordinary calls (see `link`), and what
 //! can wait for a file system runs on yet others. Once the command is seized, all of them have only the user's rights (see
 //! `roam_os::credentials`).
 //!
@@ -16,6 +17,7 @@ mod cpus;
 mod files;
 mod losses;
 mod trace;
+mod tracers;
 
 mod fscache;
 
@@ -51,6 +53,7 @@ use anyhow::Context;
 use roam_net::local::{Line, keeper_line};
 use roam_os::confine::Confinement;
 use roam_protocol::local::{FromKeeper, KeeperSpec};
+use tokio::runtime::{Builder, Runtime};
 
 use crate::job::Job;
 use crate::priority::{hurry, join_users_cgroup};
@@ -63,7 +66,7 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 /// Keeps the job until its last process has ended.
 pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
     roam_os::inherit::ignore_exit_signals();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().on_thread_start(hurry).build()?;
+    let runtime = new_runtime()?;
     let outcome = tokio::task::LocalSet::new().block_on(&runtime, async {
         let Line { sender, receiver } = keeper_line(&spec);
         let started = Job::new(spec, sender.clone()).and_then(|job| process::seize_root(&job).map(|()| job));
@@ -80,23 +83,59 @@ pub fn keeper(spec: KeeperSpec) -> anyhow::Result<()> {
     outcome
 }
 
+fn new_runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().on_thread_start(hurry).build()
+}
+
 async fn keep(job: &Arc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
     let uid = job.spec.key.uid();
     std::thread::Builder::new().spawn(move || join_users_cgroup(uid))?;
     tokio::task::spawn_local(commands::answer(job.clone(), daemon));
     tokio::task::spawn_local(placement::balance(job.clone()));
-    tokio::task::spawn_local(process::adopt_strays(job.clone()));
     tokio::task::spawn_local(process::find_stuck_threads(job.clone()));
     tokio::task::spawn_local(report_progress(job.clone()));
     tokio::task::spawn_local(tell_of_changed_files(job.clone()));
     tokio::task::spawn_local(tell_of_seen_losses(job.clone()));
     tokio::select! {
-        outcome = job.tracer.run_with(async || roam_faults::job_point("collecting").await) => outcome.context("waiting for the job's processes")?,
+        outcome = trace_first(job) => outcome.context("waiting for the job's processes")?,
         () = job.over() => {}
     }
     let (row, file_bytes) = job.reports.finish(job.row(), &job.processes).await;
     job.daemon.send(FromKeeper::Finished(row, file_bytes));
     Ok(())
+}
+
+/// The first thread's part: to trace, and to start the others once the job is large.
+async fn trace_first(job: &Arc<Job>) -> io::Result<()> {
+    let further = tokio::select! {
+        outcome = trace(job) => return outcome,
+        further = job.tracers.wanted() => further,
+    };
+    let start = |job: Arc<Job>| {
+        let run =
+            move || trace_further(&job).inspect_err(|error| tracing::warn!(%error, "a tracing thread cannot start"));
+        std::thread::Builder::new().name("roam-tracer".to_owned()).spawn(run).map(drop)
+    };
+    if let Err(error) = job.tracer.open_queue().and_then(|()| (0..further).try_for_each(|_| start(job.clone()))) {
+        tracing::warn!(%error, "this job lacks tracing threads, for which the kernel needs BPF");
+    }
+    trace(job).await
+}
+
+fn trace_further(job: &Arc<Job>) -> io::Result<()> {
+    tokio::task::LocalSet::new().block_on(&new_runtime()?, async {
+        job.tracer.open_queue()?;
+        job.tracers.enlist();
+        trace(job).await
+    })
+}
+
+async fn trace(job: &Arc<Job>) -> io::Result<()> {
+    tokio::select! {
+        biased;
+        outcome = job.tracer.run_with(async || roam_faults::job_point("collecting").await) => outcome,
+        never = process::adopt_strays(job) => match never {},
+    }
 }
 
 async fn report_progress(job: Arc<Job>) {

@@ -22,13 +22,14 @@ const LOOK_PERIOD: Duration = Duration::from_millis(100);
 pub struct Losses {
     /// Each with when it was lost.
     unseen: Locked<Vec<(Pid, Instant)>>,
-    urgent: Locked<Option<Urgent>>,
+    /// The tracing threads that have had one.
+    urgent: Locked<Vec<Urgent>>,
     noted: Notify,
 }
 
 impl Losses {
     pub fn note(&self, pid: Pid) {
-        self.urgent.borrow_mut().get_or_insert_with(Urgent::begin);
+        self.urgent.borrow_mut().extend(Urgent::begin());
         self.unseen.borrow_mut().push((pid, Instant::now()));
         self.noted.notify_one();
     }

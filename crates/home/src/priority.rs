@@ -4,7 +4,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use roam_os::cgroup::Cgroup;
-use roam_os::credentials::{as_node, set_niceness};
+use roam_os::credentials::{as_node, set_niceness, set_niceness_of};
+use rustix::thread::{Pid, gettid};
 
 /// The tracing thread and the link threads have a niceness of 0.
 const HURRIED: i32 = -10;
@@ -32,23 +33,25 @@ pub fn hurry() {
 
 /// While this lasts the calling thread is hurried, but not those that it starts.
 pub struct Urgent {
-    usual: Option<i32>,
+    thread: Pid,
+    usual: i32,
 }
 
 impl Urgent {
-    pub fn begin() -> Self {
-        let usual = rustix::process::getpriority_process(Some(rustix::thread::gettid())).ok();
-        let usual = usual.filter(|usual| *usual > HURRIED && roam_os::inherit::keep_priority_from_children().is_ok());
-        usual.inspect(|_| hurry());
-        Self { usual }
+    /// `None` if it is hurried already.
+    pub fn begin() -> Option<Self> {
+        let thread = gettid();
+        let usual = rustix::process::getpriority_process(Some(thread)).ok();
+        let usual =
+            usual.filter(|usual| *usual > HURRIED && roam_os::inherit::keep_priority_from_children().is_ok())?;
+        hurry();
+        Some(Self { thread, usual })
     }
 }
 
 impl Drop for Urgent {
     fn drop(&mut self) {
-        if let Some(usual) = self.usual {
-            set_niceness(usual);
-        }
+        set_niceness_of(self.thread, self.usual);
     }
 }
 

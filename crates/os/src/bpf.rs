@@ -21,6 +21,7 @@ pub const ADD_REGISTER: u8 = 0x0f;
 pub const SUBTRACT_REGISTER: u8 = 0x1f;
 pub const AND: u8 = 0x57;
 pub const MULTIPLY: u8 = 0x27;
+pub const SHIFT_RIGHT_BY_REGISTER: u8 = 0x7f;
 pub const LOAD: u8 = 0x79;
 pub const STORE: u8 = 0x7b;
 pub const ADD_ATOMICALLY: u8 = 0xdb;
@@ -53,7 +54,7 @@ pub const RAW_TRACEPOINT: u32 = 17;
 const MAP_CREATE: u32 = 0;
 pub const PROG_LOAD: u32 = 5;
 const PROG_TEST_RUN: u32 = 10;
-const RAW_TRACEPOINT_OPEN: u32 = 17;
+pub const RAW_TRACEPOINT_OPEN: u32 = 17;
 pub const BTF_LOAD: u32 = 18;
 
 /// Copies the kernel's word at the address in register 3 to the top of the stack, or else ends the program with `failure`.
@@ -83,7 +84,7 @@ pub fn new_ring(bytes: u32) -> io::Result<OwnedFd> {
 }
 
 /// Its kind, the sizes of a key and of a value, its length and its flags.
-fn new_map(attributes: [u32; 5]) -> io::Result<OwnedFd> {
+pub fn new_map(attributes: [u32; 5]) -> io::Result<OwnedFd> {
     let mut request = Request::new();
     request.0[..attributes.len()].copy_from_slice(&attributes);
     request.open(MAP_CREATE)
@@ -138,9 +139,9 @@ impl Request {
         self.number(offset + 4, (address >> 32) as u32);
     }
 
-    fn make(&mut self, command: u32) -> io::Result<i64> {
+    pub fn make(&mut self, command: u32) -> io::Result<i64> {
         // SAFETY: the request names no output, so the kernel writes only to the request itself.
-        check(unsafe { libc::syscall(libc::SYS_bpf, command, self.0.as_mut_ptr(), size_of_val(&self.0)) })
+        crate::check(unsafe { libc::syscall(libc::SYS_bpf, command, self.0.as_mut_ptr(), size_of_val(&self.0)) })
     }
 
     pub fn open(&mut self, command: u32) -> io::Result<OwnedFd> {
@@ -154,4 +155,3 @@ impl Request {
         }
     }
 }
-

@@ -194,7 +194,12 @@ pub(crate) fn become_user() -> rustix::io::Result<()> {
 
 /// For the calling thread alone.
 pub fn set_niceness(niceness: i32) {
-    let _ = Privilege::Schedule.exercise(|| rustix::process::setpriority_process(Some(thread::gettid()), niceness));
+    set_niceness_of(thread::gettid(), niceness);
+}
+
+/// For one of this process's threads.
+pub fn set_niceness_of(thread: thread::Pid, niceness: i32) {
+    let _ = Privilege::Schedule.exercise(|| rustix::process::setpriority_process(Some(thread), niceness));
 }
 
 /// Does `work` on a thread of its own, as a user who owns nothing, is in no group and has no capability.

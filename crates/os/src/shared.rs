@@ -45,9 +45,12 @@ impl SharedWords {
     }
 
     pub(crate) fn map(file: &File, len: usize) -> io::Result<Self> {
-        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        Self::map_part(file, 0, len, ProtFlags::READ | ProtFlags::WRITE)
+    }
+
+    pub(crate) fn map_part(file: &File, offset: u64, len: usize, protection: ProtFlags) -> io::Result<Self> {
         // SAFETY: mapping at null replaces nothing.
-        let start = unsafe { rustix::mm::mmap(std::ptr::null_mut(), len, protection, MapFlags::SHARED, file, 0) }?;
+        let start = unsafe { rustix::mm::mmap(std::ptr::null_mut(), len, protection, MapFlags::SHARED, file, offset) }?;
         Ok(Self { start: start as usize, len })
     }
 

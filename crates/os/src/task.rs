@@ -4,6 +4,7 @@
 //! anybody may get its PID next. So a handle is first opened, which ties it to one thread for good, and then the kernel is
 //! asked whether that number is a tracee's. If the handle is of an earlier owner of the number, that one is dead.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, IoSlice};
@@ -12,6 +13,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use roam_abi::cpu::PAGE;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, Statx, StatxFlags};
@@ -20,6 +22,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, UCred};
 use rustix::process::{Gid, Pid, PidfdFlags, PidfdGetfdFlags, Uid};
 
 use crate::credentials::{Privilege, is_jobs_user};
+use crate::locked::Locked;
 use crate::procfs::{Fields, LONGEST_BYTES, Limit, read_to_end};
 use crate::tracee::gone;
 
@@ -29,14 +32,44 @@ pub struct Task {
     folder: OwnedFd,
 }
 
+/// The pidfds of the tracees that are on their way from one tracing thread to another.
+static UNTRACED: Locked<BTreeMap<i32, Arc<OwnedFd>>> = Locked::new(BTreeMap::new());
+
+/// While this lasts, a process counts as a tracee although nobody traces it.
+pub(crate) struct Untraced(i32);
+
+impl Untraced {
+    pub(crate) fn list(pid: i32, pidfd: &Arc<OwnedFd>) -> Self {
+        UNTRACED.borrow_mut().insert(pid, pidfd.clone());
+        Self(pid)
+    }
+}
+
+impl Drop for Untraced {
+    fn drop(&mut self) {
+        UNTRACED.borrow_mut().remove(&self.0);
+    }
+}
+
+pub(crate) fn is_reaped(pidfd: &OwnedFd) -> bool {
+    // SAFETY: with no `siginfo_t`, the call takes no pointers.
+    let probed = unsafe { libc::syscall(libc::SYS_pidfd_send_signal, pidfd.as_raw_fd(), 0, 0usize, 0) };
+    crate::check(probed).is_err_and(|error| error.raw_os_error() == Some(libc::ESRCH))
+}
+
 /// Fails unless the thread is a tracee now. Any thread of the tracer may ask.
 ///
 /// A wait sees every tracee even without `__WALL`. With that, it would see the proxies of `private_mounts` too.
 pub(crate) fn check_traced(tid: i32) -> io::Result<()> {
     let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
     // SAFETY: the kernel writes nothing through null pointers, and WNOWAIT leaves any status where it is.
-    let asked = unsafe { libc::syscall(libc::SYS_waitid, libc::P_PID, tid, 0usize, flags, 0usize) };
-    if asked == 0 { Ok(()) } else { Err(gone()) }
+    let is_traced = || unsafe { libc::syscall(libc::SYS_waitid, libc::P_PID, tid, 0usize, flags, 0usize) } == 0;
+    // No handover begins or ends under the lock.
+    let is_handed_over = || {
+        let untraced = UNTRACED.borrow();
+        untraced.get(&tid).map_or_else(is_traced, |pidfd| !is_reaped(pidfd))
+    };
+    if is_traced() || is_handed_over() { Ok(()) } else { Err(gone()) }
 }
 
 /// A pidfd of a tracee. Before Linux 6.9, it has to be the first thread of its process.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, Weak};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use roam_abi::cpu::{Registers, SignalInfo};
@@ -65,6 +66,8 @@ pub struct Tracee(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     tid: i32,
+    /// `None` while it is being handed over.
+    tracer: Locked<Option<ThreadId>>,
     statuses: Locked<VecDeque<Status>>,
     wakeup: Locked<Option<Wakeup>>,
     reaped: Locked<bool>,
@@ -78,6 +81,8 @@ struct Shared {
     dumping_core: Locked<bool>,
     /// It has been interrupted since it was last resumed.
     interrupted: Locked<bool>,
+    /// It has been interrupted since its last stop began.
+    is_trap_asked: Locked<bool>,
     shielded: Locked<bool>,
     mask: mask::Mask,
     memory: OpenMemory,
@@ -102,10 +107,12 @@ pub fn gone() -> io::Error {
 
 impl Tracee {
     pub(crate) fn new(tid: i32) -> Self {
-        Self(Arc::new(Shared { tid, ..Shared::default() }))
+        Self(Arc::new(Shared { tid, tracer: Some(thread::current().id()).into(), ..Shared::default() }))
     }
 
     pub(crate) fn push(&self, status: Status) {
+        // Another thread may have found its end. Whoever sees that it is reaped finds that status too.
+        let mut statuses = self.0.statuses.borrow_mut();
         self.0.dumping_core.set(false);
         self.0.shielded.set(false);
         self.0.stopped.set(true);
@@ -119,8 +126,14 @@ impl Tracee {
             }
             _ => {}
         }
-        self.0.statuses.borrow_mut().push_back(status);
+        statuses.push_back(status);
+        drop(statuses);
         self.ring();
+    }
+
+    /// Whether the calling thread traces it.
+    pub fn is_own(&self) -> bool {
+        self.0.tracer.get() == Some(thread::current().id())
     }
 
     pub(crate) fn is_claimed(&self) -> bool {
@@ -273,6 +286,14 @@ impl Tracee {
         self.0.statuses.borrow_mut().pop_front()
     }
 
+    pub fn next_status(&self) -> Option<Status> {
+        self.0.statuses.borrow().front().copied()
+    }
+
+    pub(crate) fn put_back(&self, status: Status) {
+        self.0.statuses.borrow_mut().push_front(status);
+    }
+
     /// The next stop if there is one. A final status is an error, and stays for `take_status`.
     pub fn try_stop(&self) -> io::Result<Option<Status>> {
         let mut statuses = self.0.statuses.borrow_mut();
@@ -317,7 +338,13 @@ impl Tracee {
             return Ok(());
         }
         self.0.interrupted.set(true);
+        self.0.is_trap_asked.set(true);
         self.plain(libc::PTRACE_INTERRUPT, 0)
+    }
+
+    /// For each stop as it is collected: whether an interrupt could be its cause. One that has crossed the stop causes the next.
+    pub(crate) fn take_trap_asked(&self) -> bool {
+        self.0.is_trap_asked.replace(self.may_be_interrupted())
     }
 
     /// Whether a stopped thread may have an interrupt waiting, which would wake the call that it is entering.
@@ -358,7 +385,11 @@ impl Tracee {
     }
 
     pub(crate) fn seize(&self, options: i32) -> io::Result<()> {
-        self.plain(libc::PTRACE_SEIZE, options)
+        self.plain(libc::PTRACE_SEIZE, options).map(|()| self.0.tracer.set(Some(thread::current().id())))
+    }
+
+    pub(crate) fn detach(&self) -> io::Result<()> {
+        self.plain(libc::PTRACE_DETACH, 0).map(|()| self.0.tracer.set(None))
     }
 
     pub fn set_options(&self, options: i32) -> io::Result<()> {
@@ -504,8 +535,14 @@ impl Tracee {
     }
 
     fn plain(&self, request: u32, number: i32) -> io::Result<()> {
-        let is_resuming =
-            matches!(request, libc::PTRACE_CONT | libc::PTRACE_SYSCALL | libc::PTRACE_SINGLESTEP | libc::PTRACE_LISTEN);
+        let is_resuming = matches!(
+            request,
+            libc::PTRACE_CONT
+                | libc::PTRACE_SYSCALL
+                | libc::PTRACE_SINGLESTEP
+                | libc::PTRACE_LISTEN
+                | libc::PTRACE_DETACH
+        );
         if is_resuming {
             self.check_no_exit()?;
         }

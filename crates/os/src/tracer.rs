@@ -1,15 +1,26 @@
 //! Collects the stops and deaths of all tracees, and hands each to its `Tracee`.
+//!
+//! Several threads may trace. Each collects the stops of its own tracees, and any of them a death.
 
-use std::collections::HashMap;
+mod handover;
+mod queue;
+
+use std::cell::{Cell, OnceCell};
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
+use std::rc::Rc;
 use std::sync::OnceLock;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
+use parking_lot::ReentrantMutex;
 use roam_abi::cpu::Registers;
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, sleep_until};
 
+pub use self::handover::{Handover, SYSCALL};
+use self::queue::Queue;
 use crate::brake::Brake;
 use crate::clock;
 use crate::exits::Exits;
@@ -32,17 +43,31 @@ const BATCH: usize = 64;
 /// ten times as long as that takes, and meanwhile only those that are likely to have one are asked.
 const FEW_TRACEES: usize = 128;
 const SWEEP_PAUSE_PER_TRACEE: Duration = Duration::from_micros(1);
+/// A thread that has a queue sweeps only for what sends no signal: the end of a child that has asked for none.
+const QUEUED_SWEEP_PAUSE: Duration = Duration::from_secs(1);
 
 /// The end of a leader that another thread's exec has killed.
 const VANISHED: Status = Status::Ended { cpu_ns: 0, code: 128 + libc::SIGKILL as u8 };
 
+thread_local! {
+    static QUEUE: OnceCell<Rc<Queue>> = const { OnceCell::new() };
+    /// Those that stopped or were born last.
+    static LIVELY: Cell<[i32; 8]> = const { Cell::new([0; 8]) };
+}
+
 pub struct Tracer {
     tracees: Locked<HashMap<i32, Tracee>>,
-    /// Those that stopped or were born last.
-    lively: Locked<[i32; 8]>,
     sigchld: AsyncFd<OwnedFd>,
     exits: Locked<Exits>,
     has_ended: AsyncFd<OwnedFd>,
+    /// The one that waits for that.
+    first_thread: ThreadId,
+    /// Held from the moment at which the kernel tells one thread of a death until the others can know.
+    deaths: ReentrantMutex<()>,
+    /// Those that have left their exit stops and are still traced.
+    lingering: Locked<HashSet<i32>>,
+    /// Told of each tracee for which `has_died` begins to hold.
+    mourner: OnceLock<Box<dyn Fn(i32) + Send + Sync>>,
     stays_traced: OnceLock<Predicate>,
     pub brake: Brake,
 }
@@ -61,9 +86,21 @@ impl Tracer {
             let flags = libc::SFD_CLOEXEC | libc::SFD_NONBLOCK;
             OwnedFd::from_raw_fd(crate::check(libc::signalfd(-1, &set, flags).into())? as i32)
         };
-        let ((tracees, lively, stays_traced), (exits, has_ended)) = (Default::default(), Exits::new()?);
+        let ((tracees, stays_traced, deaths, lingering, mourner), (exits, has_ended)) =
+            (Default::default(), Exits::new()?);
         let (sigchld, has_ended) = (crate::watch(signals)?, crate::watch(has_ended)?);
-        Ok(Self { tracees, lively, sigchld, exits: exits.into(), has_ended, stays_traced, brake: Brake::default() })
+        Ok(Self {
+            tracees,
+            sigchld,
+            exits: exits.into(),
+            has_ended,
+            first_thread: thread::current().id(),
+            deaths,
+            lingering,
+            mourner,
+            stays_traced,
+            brake: Brake::default(),
+        })
     }
 
     pub fn seize(&self, tid: i32, wakeup: &Wakeup) -> io::Result<Tracee> {
@@ -92,11 +129,17 @@ impl Tracer {
         if pidfd.is_some() && Fields::of(tid, "status").is_ok_and(|status| status.number("Threads", 10) == 1) {
             tracee.prepare_reaping();
         }
+        let _deaths = self.deaths.lock();
         let outcome = tracee.finish_exit(pidfd.as_ref());
         if !tracee.is_let_go() {
             self.exits.borrow_mut().unwatch(tid);
+            self.lingering.borrow_mut().insert(tid);
         }
         outcome
+    }
+
+    pub fn tell_deaths_to(&self, mourner: impl Fn(i32) + Send + Sync + 'static) {
+        self.mourner.get_or_init(|| Box::new(mourner));
     }
 
     /// Takes charge of a newborn, whose first status may have come already.
@@ -117,10 +160,11 @@ impl Tracer {
 
     /// A leader leaves no status when an untraced thread execs. This gives it one, if that has happened.
     pub fn check_leader(&self, pid: i32) {
-        let vanished = self.tracees.borrow().get(&pid).filter(|tracee| is_gone(tracee)).cloned();
+        let _deaths = self.deaths.lock();
+        let vanished = self.known(pid).filter(|tracee| is_gone(tracee) && !self.exits.borrow().has(pid));
         if let Some(tracee) = vanished {
             self.forget(pid);
-            tracee.push(VANISHED);
+            self.push(&tracee, VANISHED);
         }
     }
 
@@ -136,6 +180,7 @@ impl Tracer {
 
     /// For a thread that was claimed once.
     pub fn has_died(&self, tid: i32) -> bool {
+        let _deaths = self.deaths.lock();
         if self.exits.borrow().has(tid) {
             self.collect_exits();
         }
@@ -167,14 +212,23 @@ impl Tracer {
         }
     }
 
-    /// Collects what every tracee has to report.
+    /// Collects every death, and every stop of the calling thread's tracees.
     pub fn collect_all(&self) {
-        while self.collect_one(None) {}
+        match own_queue() {
+            Some(queue) => while self.collect_next(&queue) {},
+            None => while self.collect_one(None) {},
+        }
+        let _deaths = self.deaths.lock();
+        let lingering = self.lingering.borrow().clone();
+        for tid in lingering {
+            self.take_report(peek_among(Some(tid), 0).filter(|(_, stop)| stop.is_none()));
+        }
+        self.collect_exits();
     }
 
     /// Does nothing if the process has ended.
     pub fn signal_process(&self, pid: i32, signal: i32) {
-        self.tracees.borrow().get(&pid).inspect(|tracee| _ = tracee.signal_process(signal));
+        self.known(pid).inspect(|tracee| _ = tracee.signal_process(signal));
     }
 
     pub fn is_job_stopped(&self, tid: i32) -> bool {
@@ -189,25 +243,69 @@ impl Tracer {
         self.run_with(async || ()).await
     }
 
+    /// From the next `run` on, the kernel names those of the calling thread's tracees that have something to report. Of several
+    /// tracing threads each needs that, since any of them could read a SIGCHLD.
+    pub fn open_queue(&self) -> io::Result<()> {
+        Queue::open().map(|queue| QUEUE.with(|own| drop(own.set(Rc::new(queue)))))
+    }
+
     /// `before_collecting` is a place for a fault point.
     pub async fn run_with(&self, before_collecting: impl AsyncFn()) -> io::Result<()> {
+        let collect = async {
+            match own_queue() {
+                Some(queue) => self.follow_queue(&queue, before_collecting).await,
+                None => self.follow_signals(before_collecting).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = collect => outcome,
+            outcome = self.follow_exits(), if self.first_thread == thread::current().id() => outcome,
+            never = self.brake.resume_released() => match never {},
+        }
+    }
+
+    async fn follow_exits(&self) -> io::Result<()> {
+        loop {
+            self.has_ended.readable().await?.clear_ready();
+            self.collect_exits();
+        }
+    }
+
+    async fn follow_queue(&self, queue: &Queue, before_collecting: impl AsyncFn()) -> io::Result<()> {
+        let mut sweeps = tokio::time::interval(QUEUED_SWEEP_PAUSE);
+        loop {
+            let sweeps_now = tokio::select! {
+                filled = queue.filled() => filled.map(|()| false)?,
+                _ = sweeps.tick() => true,
+            };
+            before_collecting().await;
+            while (0..BATCH).all(|_| self.collect_next(queue)) {
+                tokio::task::yield_now().await;
+            }
+            if sweeps_now {
+                while self.collect_one(None) {}
+            }
+        }
+    }
+
+    fn collect_next(&self, queue: &Queue) -> bool {
+        queue.pop().inspect(|tid| self.collect(*tid)).is_some()
+    }
+
+    async fn follow_signals(&self, before_collecting: impl AsyncFn()) -> io::Result<()> {
         let (mut next_sweep, mut is_sweep_owed) = (Instant::now(), false);
         loop {
             let sender = tokio::select! {
                 biased;
                 sender = self.next_sigchld() => Some(sender?),
-                ready = self.has_ended.readable() => {
-                    ready?.clear_ready();
-                    self.collect_exits();
-                    continue;
-                }
                 () = async { sleep_until(next_sweep).await }, if is_sweep_owed => None,
             };
             before_collecting().await;
             let count = self.tracees.borrow().len();
             is_sweep_owed = count > FEW_TRACEES && sender.is_some() && Instant::now() < next_sweep;
             if is_sweep_owed {
-                for tid in sender.into_iter().chain(self.lively.get()).filter(|tid| *tid > 0) {
+                for tid in sender.into_iter().chain(LIVELY.get()).filter(|tid| *tid > 0) {
                     self.collect_one(Some(tid));
                 }
             } else {
@@ -239,21 +337,29 @@ impl Tracer {
     }
 
     fn note_lively(&self, tid: i32) {
-        let mut lively = self.lively.get();
+        let mut lively = LIVELY.get();
         let at = lively.iter().position(|known| *known == tid).unwrap_or(lively.len() - 1);
         lively[..=at].rotate_right(1);
         lively[0] = tid;
-        self.lively.set(lively);
+        LIVELY.set(lively);
     }
 
     fn collect_one(&self, of: Option<i32>) -> bool {
         // Look before reaping: a process's CPU clock goes when its zombie does.
-        let report = peek(of);
+        self.take_report(peek(of))
+    }
+
+    fn take_report(&self, report: Option<(i32, Option<i32>)>) -> bool {
         // The report may be of a parent that has reaped one of these, or of a newborn that has its PID.
         self.collect_exits();
         let Some((tid, stop)) = report else { return false };
+        let _deaths = stop.is_none().then(|| self.deaths.lock());
+        // Another thread may have been quicker.
+        if stop.is_none() && crate::task::check_traced(tid).is_err() {
+            return true;
+        }
         let tracee = self.tracee(tid);
-        if self.exits.borrow_mut().unwatch(tid).is_some() {
+        if tracee.is_let_go() && self.exits.borrow_mut().unwatch(tid).is_some() {
             tracee.take_back();
         }
         let leader = stop.is_none().then(|| self.leader_ending_with(&tracee));
@@ -279,12 +385,14 @@ impl Tracer {
                 leader.inspect(|leader| self.exits.borrow_mut().amend(leader.tid(), status));
                 self.end(&tracee, status);
             }
-            _ => tracee.push(status),
+            _ => self.push(&tracee, status),
         }
         true
     }
 
-    fn collect_exits(&self) {
+    /// Collects the ends of those that have been let go.
+    pub fn collect_exits(&self) {
+        let _deaths = self.deaths.lock();
         let next = || self.exits.borrow_mut().take_ended();
         while let Some((pid, status)) = next() {
             let tracee = self.tracee(pid);
@@ -297,19 +405,33 @@ impl Tracer {
         if tracee.is_claimed() {
             self.forget(tracee.tid());
         }
+        self.push(tracee, status);
+    }
+
+    fn push(&self, tracee: &Tracee, status: Status) {
+        let _deaths = status.is_final().then(|| self.deaths.lock());
+        if status.is_final() {
+            self.lingering.borrow_mut().remove(&tracee.tid());
+            self.mourner.get().inspect(|mourner| mourner(tracee.tid()));
+        }
         tracee.push(status);
     }
 
     /// The first thread that was let go, if this dead one is the last of its process. Otherwise the dead one.
     fn leader_ending_with(&self, dead: &Tracee) -> Tracee {
-        let exits = self.exits.borrow();
-        let status = (!exits.is_empty()).then(|| Fields::of(dead.tid(), "status").ok()).flatten();
+        let is_any_let_go = !self.exits.borrow().is_empty();
+        let status = is_any_let_go.then(|| Fields::of(dead.tid(), "status").ok()).flatten();
         let leader = status.filter(|it| it.number("Threads", 10) == 2).map(|it| it.number("Tgid", 10) as i32);
-        leader.filter(|pid| exits.has(*pid)).map_or_else(|| dead.clone(), |pid| self.tracee(pid))
+        leader.filter(|pid| self.exits.borrow().has(*pid)).map_or_else(|| dead.clone(), |pid| self.tracee(pid))
     }
 
     fn tracee(&self, tid: i32) -> Tracee {
-        self.tracees.borrow_mut().entry(tid).or_insert_with(|| Tracee::new(tid)).clone()
+        self.known(tid)
+            .unwrap_or_else(|| self.tracees.borrow_mut().entry(tid).or_insert_with(|| Tracee::new(tid)).clone())
+    }
+
+    fn known(&self, tid: i32) -> Option<Tracee> {
+        self.tracees.borrow().get(&tid).cloned()
     }
 }
 
@@ -344,11 +466,19 @@ fn process_cpu_ns(pid: i32) -> u64 {
     clock::process_cpu_ns(pid, clock::Cpu::Total).unwrap_or(0)
 }
 
-/// A thread that has something to report, and the code of its stop unless that is its death.
+fn own_queue() -> Option<Rc<Queue>> {
+    QUEUE.with(|queue| queue.get().cloned())
+}
+
+/// One of the calling thread's tracees that has something to report, and the code of its stop unless that is its death.
 fn peek(of: Option<i32>) -> Option<(i32, Option<i32>)> {
+    peek_among(of, libc::__WNOTHREAD)
+}
+
+fn peek_among(of: Option<i32>, scope: i32) -> Option<(i32, Option<i32>)> {
     let (which, id) = of.map_or((libc::P_ALL, 0), |tid| (libc::P_PID, tid as u32));
     // No `__WALL`: see `task::check_traced`.
-    let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+    let flags = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | scope;
     // SAFETY: `info` is valid for the call, and zeroed so that its PID reads 0 when nothing was reported.
     let (tid, code, status) = unsafe {
         let mut info: libc::siginfo_t = std::mem::zeroed();

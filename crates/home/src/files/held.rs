@@ -62,11 +62,12 @@ impl Watch {
     }
 
     pub fn hold(self: &Arc<Self>, file: &Mapped) -> Arc<Held> {
-        self.held().unwrap_or_else(|| {
+        let mut known = self.held.borrow_mut();
+        known.upgrade().unwrap_or_else(|| {
             let (watch, file, (copied, opened, uses, confirmed_uses, canaries, least_len)) =
                 (self.clone(), file.clone(), Default::default());
             let held = Arc::new(Held { file, watch, copied, opened, uses, confirmed_uses, canaries, least_len });
-            self.held.replace(Arc::downgrade(&held));
+            *known = Arc::downgrade(&held);
             held
         })
     }
@@ -133,7 +134,7 @@ impl Held {
 
     pub(super) fn note_length(&self) {
         let len = self.file.local_version().map(|version| version.len);
-        self.least_len.set(len.into_iter().chain(self.least_len.get()).min());
+        self.least_len.update(|least| len.into_iter().chain(least).min());
     }
 
     /// The least length to which it is certain that the file has been cut since then, or to less.

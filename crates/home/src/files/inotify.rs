@@ -86,6 +86,10 @@ impl Inotify {
         }
     }
 
+    pub fn has(&self, client: Client, watch: i32) -> bool {
+        self.state.lock().wanted.get(&watch).is_some_and(|clients| clients[client as usize] != 0)
+    }
+
     pub fn remove(&self, client: Client, watch: i32) {
         let mut state = self.state.lock();
         let Some(clients) = state.wanted.get_mut(&watch) else { return };

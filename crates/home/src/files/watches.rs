@@ -15,6 +15,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use parking_lot::ReentrantMutex;
 use roam_os::writers::may_have_writers;
 use rustix::fs::inotify::{ReadFlags, WatchFlags};
 
@@ -24,6 +25,8 @@ const POLL: Duration = Duration::from_millis(250);
 const SERVER_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Watches {
+    /// Held while events are taken in, so that another thread which finds none left does not go on before they have had their effect.
+    looking: ReentrantMutex<()>,
     watched: Locked<HashMap<i32, Weak<Watch>>>,
     polled: Locked<HashMap<Version, Weak<Watch>>>,
     /// The files that can change without an event, by their addresses.
@@ -53,8 +56,8 @@ impl Changes {
 impl Watches {
     pub fn new(inotify: Arc<Inotify>) -> Self {
         let changes = Arc::new(Changes { inotify, count: 0.into(), events: 0.into() });
-        let (watched, polled, suspects, stale) = Default::default();
-        Self { watched, polled, suspects, stale, changes, has_changed: Notify::new() }
+        let (looking, watched, polled, suspects, stale) = Default::default();
+        Self { looking, watched, polled, suspects, stale, changes, has_changed: Notify::new() }
     }
 
     /// Tells of every write from now on. `version` is the file's latest.
@@ -89,6 +92,7 @@ impl Watches {
 
     /// Whether the file is as it was copied, or can be copied. If that could end without an event, it becomes a suspect.
     pub fn look_at(&self, held: &Arc<Held>, has_lost_writer: bool) -> bool {
+        let _looking = self.looking.lock();
         // In this order, so that a writer who leaves in between is not missed.
         let is_suspect = held.writers() > 0 || held.file.is_served_data();
         let (is_intact, mut suspects) = (held.is_intact(has_lost_writer), self.suspects.borrow_mut());
@@ -117,8 +121,15 @@ impl Watches {
         // It may have changed without an event while nobody held it.
         self.end_if(|watch| watch.identity == file.identity && watch.stamp != version.stamp());
         let events = uses | WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE;
-        let adding = self.changes.inotify.add(Client::MappedFiles, (&file.place, &file.server), events);
-        let (id, mut watched) = (file.server.unless_stalled(0, adding).await?, self.watched.borrow_mut());
+        let (id, _looking) = loop {
+            let adding = self.changes.inotify.add(Client::MappedFiles, (&file.place, &file.server), events);
+            let (id, looking) = (file.server.unless_stalled(0, adding).await?, self.looking.lock());
+            // Another thread may have just ended an older use of the same watch.
+            if self.changes.inotify.has(Client::MappedFiles, id) {
+                break (id, looking);
+            }
+        };
+        let mut watched = self.watched.borrow_mut();
         let (known, version) = (watched.entry(id).or_default(), file.local_version().unwrap_or(version));
         let watch = known.upgrade().unwrap_or_else(|| Arc::new(Watch::new(file, version)));
         *known = Arc::downgrade(&watch);
@@ -155,6 +166,7 @@ impl Watches {
     }
 
     fn end_if(&self, has_changed: impl Fn(&Watch) -> bool) {
+        let _looking = self.looking.lock();
         let is_its = |watch: &Weak<Watch>| watch.upgrade().is_some_and(|watch| has_changed(&watch));
         let mut changed: Vec<_> =
             self.polled.borrow_mut().extract_if(|_, watch| is_its(watch)).map(|(_, watch)| watch).collect();
@@ -187,11 +199,13 @@ impl Watches {
 
     /// To be compared with `Changes::current`. `None` while a file has to be looked at, which only this thread can do.
     pub fn change_count(&self) -> Option<u64> {
+        let _looking = self.looking.lock();
         (self.polled.borrow().is_empty() && self.suspects.borrow().is_empty()).then(|| self.changes.count.load(SeqCst))
     }
 
     /// Takes in the writes that have returned by now.
     pub fn catch_up(&self) {
+        let _looking = self.looking.lock();
         let is_shown =
             |watch: Arc<Watch>| watch.is_shown_unchanged() && watch.held().is_some_and(|it| self.look_at(&it, false));
         let is_stale = |watch: &Weak<Watch>| !watch.upgrade().is_some_and(is_shown);

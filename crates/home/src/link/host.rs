@@ -209,18 +209,21 @@ impl RemoteBody {
 
     /// Takes in a reading of its whole usage. They come by several ways, so an older one can follow a newer.
     pub fn note_usage(&self, usage: Usage) {
-        self.note_report(Report { usage, ..self.report.get() });
+        self.report.update(|known| with_latest_usage(Report { usage, ..known }, known));
     }
 
     pub fn note_report(&self, report: Report) {
-        let usage = std::cmp::max_by_key(self.report.get().usage, report.usage, |usage| usage.cpu_ns);
-        self.report.set(Report { usage, ..report });
+        self.report.update(|known| with_latest_usage(report, known));
     }
 
     /// What it has used here, by the given reading of its whole usage or else by its latest report.
     pub fn used(&self, whole: Option<Usage>) -> Usage {
         whole.unwrap_or(self.report.get().usage) - self.usage_on_arrival.get()
     }
+}
+
+fn with_latest_usage(report: Report, known: Report) -> Report {
+    Report { usage: std::cmp::max_by_key(known.usage, report.usage, |usage| usage.cpu_ns), ..report }
 }
 
 impl migrate::HasEpoch for RemoteBody {

@@ -58,11 +58,14 @@ use crate::job::Job;
 use crate::placement::process::Placing;
 use crate::record::{Mail, Record};
 use crate::trace::fuse;
+use crate::tracers::Seat;
 
 struct Process {
     job: Arc<Job>,
     record: Arc<Record>,
     pid: Pid,
+    /// The tracing thread that it has, or is to have.
+    seat: Seat,
     threads: Threads,
 
     // Its state. A move and a hold (`Record::hold`, `State::Held`) can each come in either role.
@@ -106,6 +109,7 @@ impl Process {
             job: job.clone(),
             record,
             pid,
+            seat: job.tracers.for_newborn(),
             threads: Threads::default(),
             role: Role::default(),
             program: Program::default(),
@@ -132,6 +136,9 @@ impl Process {
     fn spawn(mut self) {
         tokio::task::spawn_local(Box::pin(async move {
             while !self.threads.is_empty() || self.transit.is_some() {
+                if let Some(handover) = self.leave_thread() {
+                    return self.change_thread(handover);
+                }
                 self.job.reports.update_timeline(&self.record);
                 self.publish_states();
                 if let Err(error) = self.turn().await {

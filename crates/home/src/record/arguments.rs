@@ -17,7 +17,7 @@ impl Record {
 
     /// `None` if they cannot be read in time.
     pub fn arguments(&self) -> Option<Arguments> {
-        let (pid, earlier) = (self.pid.0, self.slow_arguments.take());
+        let (pid, earlier) = (self.pid.0, self.slow_arguments.lock().take());
         // Whoever holds that lock for long is in this state, or soon has another thread in it.
         if Stat::of_process(pid).is_ok_and(|stat| procfs::threads_in(&['D'], pid, &stat) == 0) {
             return Some(Arguments::of(pid));
@@ -29,7 +29,7 @@ impl Record {
             reading
         });
         let outcome = reading.recv_timeout(patience);
-        self.slow_arguments.set(matches!(outcome, Err(RecvTimeoutError::Timeout)).then_some(reading));
+        *self.slow_arguments.lock() = matches!(outcome, Err(RecvTimeoutError::Timeout)).then_some(reading);
         outcome.ok()
     }
 }

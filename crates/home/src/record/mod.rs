@@ -1,5 +1,6 @@
 //! The part of a process that the rest of the keeper can see and write to: where it is, what it has used, and its inbox.
 
+mod accounts;
 mod arguments;
 mod broadcast;
 mod children;
@@ -23,9 +24,10 @@ use roam_protocol::usage::Usage;
 use roam_protocol::{Epoch, NodeId, Pid};
 use tokio::sync::{Mutex, oneshot};
 
+pub use self::accounts::Accounts;
 pub use self::broadcast::Broadcast;
 use self::children::Children;
-pub use self::children::{Legacy, Zombies};
+pub use self::children::Legacy;
 use self::sample::Sampler;
 pub use self::table::Processes;
 use self::timeline::{ProcessTimeline, Standing};
@@ -61,7 +63,7 @@ pub struct Record {
     pub spare: Mutex<Option<Spare>>,
     sampler: Sampler,
     /// A read of its arguments that has not ended.
-    slow_arguments: Locked<Option<mpsc::Receiver<procfs::Arguments>>>,
+    slow_arguments: parking_lot::Mutex<Option<mpsc::Receiver<procfs::Arguments>>>,
 }
 
 /// Why a runnable process is kept from running.
@@ -198,9 +200,9 @@ impl Record {
     }
 
     pub fn post(&self, mail: Mail) {
-        // No later call may overtake it.
-        self.live().inspect(|body| body.host.direct.close(body.epoch));
         self.inbox.borrow_mut().push_back(mail);
+        // No later call may overtake it. No loan begins once it is in the inbox.
+        self.live().inspect(|body| body.host.direct.close(body.epoch));
         self.wakeup.notify_one();
     }
 

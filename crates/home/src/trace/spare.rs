@@ -10,6 +10,7 @@ use roam_os::tracee::{Status, Tracee, Wakeup, gone};
 use roam_os::tracer::{self, Tracer};
 use roam_protocol::marshal::Packet;
 use roam_stub::code;
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 /// With tables of its own, it would keep descriptors open and folders busy.
@@ -17,6 +18,7 @@ const FLAGS: i32 = libc::CLONE_VM | libc::CLONE_SIGHAND | libc::CLONE_THREAD | l
 
 pub struct Spare {
     thread: Tracee,
+    dismissal: oneshot::Sender<()>,
     /// Ends with the thread.
     minder: JoinHandle<io::Result<()>>,
 }
@@ -33,31 +35,47 @@ impl Spare {
         thread.set_options(tracer::OPTIONS)?;
         set_to_call(&thread, libc::SYS_pause)?;
         thread.resume_to_trap(0)?;
-        Ok(Some(Self { minder: tokio::task::spawn_local(mind(thread.clone(), wakeup)), thread }))
+        let ((dismissal, dismissed), minded) = (oneshot::channel(), thread.clone());
+        let minder = tokio::task::spawn_local(async move {
+            tokio::select! {
+                outcome = mind(&minded, wakeup) => outcome,
+                Ok(()) = dismissed => end(&minded).await,
+            }
+        });
+        Ok(Some(Self { thread, dismissal, minder }))
     }
 
     /// Hands the thread over, parked.
     pub async fn park(self) -> io::Result<Tracee> {
         self.minder.abort();
-        self.thread.interrupt()?;
-        loop {
-            match self.thread.stop().await? {
-                Status::Trap | Status::GroupStop => return Ok(self.thread),
-                status => self.thread.resume_to_trap(signal_of(status))?,
-            }
-        }
+        park(&self.thread).await.map(|()| self.thread)
     }
 
-    /// Returns when the thread is gone.
+    /// Returns when the thread is gone. Any of the keeper's threads may ask.
     pub async fn dismiss(self) -> io::Result<()> {
-        let thread = self.park().await?;
-        set_to_call(&thread, libc::SYS_exit)?;
-        thread.resume(0)?;
-        while let Ok(status) = thread.stop().await {
-            thread.resume(signal_of(status))?;
-        }
-        Ok(())
+        let _ = self.dismissal.send(());
+        self.minder.await?
     }
+}
+
+async fn park(thread: &Tracee) -> io::Result<()> {
+    thread.interrupt()?;
+    loop {
+        match thread.stop().await? {
+            Status::Trap | Status::GroupStop => return Ok(()),
+            status => thread.resume_to_trap(signal_of(status))?,
+        }
+    }
+}
+
+async fn end(thread: &Tracee) -> io::Result<()> {
+    park(thread).await?;
+    set_to_call(thread, libc::SYS_exit)?;
+    thread.resume(0)?;
+    while let Ok(status) = thread.stop().await {
+        thread.resume(signal_of(status))?;
+    }
+    Ok(())
 }
 
 /// Whether the process would notice its own spare thread by this call.
@@ -87,7 +105,7 @@ pub fn shows_any(packet: &Packet) -> bool {
 }
 
 /// A process has stopped only when all its threads have, so this one takes part in job control.
-async fn mind(thread: Tracee, wakeup: Wakeup) -> io::Result<()> {
+async fn mind(thread: &Tracee, wakeup: Wakeup) -> io::Result<()> {
     loop {
         match thread.take_status() {
             None => wakeup.notified().await,

@@ -96,9 +96,17 @@ fn run_at(event: u64, tid: i32, program: &OwnedFd) -> io::Result<OwnedFd> {
     // The first version of `struct perf_event_attr`, which has 64 bytes. Its period is one event.
     let attributes = [64 << 32 | SOFTWARE, event, 1, 0, 0, INHERIT | EXCLUDE_KERNEL, 0, 0];
     // SAFETY: the kernel reads the attributes, and returns a new descriptor.
-    let event = unsafe { OwnedFd::from_raw_fd(crate::check(libc::syscall(libc::SYS_perf_event_open, &attributes, tid, -1, -1, CLOSE_ON_EXEC))? as i32) };
+    let event = unsafe {
+        OwnedFd::from_raw_fd(crate::check(libc::syscall(
+            libc::SYS_perf_event_open,
+            &attributes,
+            tid,
+            -1,
+            -1,
+            CLOSE_ON_EXEC,
+        ))? as i32)
+    };
     // SAFETY: the request takes a descriptor's number.
     crate::check(unsafe { libc::ioctl(event.as_raw_fd(), SET_BPF, program.as_raw_fd()) }.into())?;
     Ok(event)
 }
-

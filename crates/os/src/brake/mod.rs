@@ -7,9 +7,10 @@
 mod meter;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 
-use roam_abi::cpu::signal_bit;
+use roam_abi::cpu::{SignalInfo, signal_bit};
 use tokio::sync::Notify;
 
 use self::meter::Meter;
@@ -25,6 +26,9 @@ pub struct Brake {
     meter: Locked<Option<Meter>>,
     stopped: Locked<Vec<Tracee>>,
     has_stopped: Notify,
+    /// Those that their tracing threads are to let go on.
+    released: Locked<Vec<Tracee>>,
+    has_released: Notify,
     /// Those that have a SIGCONT pending. A SIGSTOP would discard that, so nothing is braked meanwhile.
     continued: Locked<BTreeMap<i32, Tracee>>,
 }
@@ -48,10 +52,29 @@ impl Brake {
     pub fn allow_half_of(&self, room_bytes: u64) {
         let bytes = (room_bytes / 2).max(LEAST_ALLOWANCE_BYTES);
         let Some(meter) = &*self.meter.borrow() else { return };
-        self.continued.borrow_mut().retain(|_, tracee| is_still_owed_sigcont(tracee));
-        meter.allow(if self.continued.borrow().is_empty() { bytes } else { u64::MAX });
+        let mut continued = self.continued.borrow_mut();
+        continued.retain(|_, tracee| is_still_owed_sigcont(tracee));
+        meter.allow(if continued.is_empty() { bytes } else { u64::MAX });
+        let stopped = self.stopped.take();
+        if !stopped.is_empty() {
+            self.released.borrow_mut().extend(stopped);
+            self.resume_own();
+            self.has_released.notify_waiters();
+        }
+    }
+
+    /// Each tracing thread does this for ever.
+    pub(crate) async fn resume_released(&self) -> Infallible {
+        loop {
+            let has_released = self.has_released.notified();
+            self.resume_own();
+            has_released.await;
+        }
+    }
+
+    fn resume_own(&self) {
         // One that has been killed meanwhile is in another stop.
-        for tracee in self.stopped.take().into_iter().filter(is_braked) {
+        for tracee in self.released.borrow_mut().extract_if(.., |tracee| tracee.is_own()).filter(is_braked) {
             let _ = tracee.resume_to_trap(0);
         }
     }
@@ -59,6 +82,11 @@ impl Brake {
     /// Sees each status first. Returns true if it is the brake's own.
     pub(crate) fn intercept(&self, tracee: &Tracee, status: Status) -> bool {
         let Some(meter) = &*self.meter.borrow() else { return false };
+        // Only a SIGCONT causes a trap that nobody has asked for. If it came during the fault, the brake's signal has discarded it.
+        if !tracee.take_trap_asked() && status == Status::Trap && tracee.queued_signals().any(|info| is_brakes(&info)) {
+            meter.allow(u64::MAX);
+            let _ = tracee.signal_process(libc::SIGCONT);
+        }
         match status {
             Status::Signal(libc::SIGSTOP) if is_braked(tracee) => {
                 self.stopped.borrow_mut().push(tracee.clone());
@@ -76,9 +104,13 @@ impl Brake {
     }
 }
 
-/// Nothing else sends SIGSTOP in the kernel's name.
 fn is_braked(tracee: &Tracee) -> bool {
-    tracee.signal_info().is_ok_and(|info| (info.signal(), info.code()) == (libc::SIGSTOP, libc::SI_KERNEL))
+    tracee.signal_info().is_ok_and(|info| is_brakes(&info))
+}
+
+/// Nothing else sends SIGSTOP in the kernel's name.
+fn is_brakes(info: &SignalInfo) -> bool {
+    (info.signal(), info.code()) == (libc::SIGSTOP, libc::SI_KERNEL)
 }
 
 /// One that is pending only because the tracer hides it would natively have been dropped.
@@ -107,9 +139,9 @@ mod tests {
     const PROGRAM: &str = "import os, signal; signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals()); \
         print(flush=True); input(); taken = b'x' * (100 << 20); os._exit(signal.SIGCONT in signal.sigpending())";
 
-    fn start(tracer: &Tracer) -> (Child, Tracee) {
+    fn start(tracer: &Tracer, program: &str) -> (Child, Tracee) {
         let mut python = Command::new("python3");
-        let mut python = python.args(["-c", PROGRAM]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut python = python.args(["-c", program]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         BufReader::new(python.stdout.as_mut().unwrap()).lines().next();
         let tracee = tracer.seize(python.id() as i32, &Wakeup::default()).unwrap();
         tracer.brake.fit(&tracee).unwrap();
@@ -128,7 +160,7 @@ mod tests {
     #[tokio::test]
     async fn a_tracee_waits_when_it_has_taken_its_allowance() {
         let tracer = Tracer::new().unwrap();
-        let (python, tracee) = start(&tracer);
+        let (python, tracee) = start(&tracer, PROGRAM);
         let resident_bytes = || Stat::of_process(tracee.tid()).unwrap().resident_bytes();
         let before = resident_bytes();
         tracer.brake.allow_half_of(40 * MB);
@@ -146,12 +178,30 @@ mod tests {
     #[tokio::test]
     async fn a_sigcont_that_is_blocked_stays_pending() {
         let tracer = Tracer::new().unwrap();
-        let (python, tracee) = start(&tracer);
+        let (python, tracee) = start(&tracer, PROGRAM);
         tracee.signal_process(libc::SIGCONT).unwrap();
         assert_eq!(next_status(&tracer, &tracee), Some(Status::Trap));
         tracer.brake.allow_half_of(40 * MB);
         tracee.resume(0).unwrap();
         python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         assert!(matches!(next_status(&tracer, &tracee), Some(Status::Ended { code: 1, .. })));
+    }
+
+    /// A traced thread that waits inside a call stands in for one inside a fault, and sends the brake's signal itself.
+    #[tokio::test]
+    async fn a_sigcont_that_the_brake_discards_is_sent_again() {
+        const PROGRAM: &str = "import ctypes, os, signal; signal.pthread_sigmask(signal.SIG_BLOCK, [18]); \
+            call, pid = ctypes.CDLL(None).syscall, os.getpid(); print(flush=True); input(); \
+            call(297, pid, pid, 19, (ctypes.c_int * 32)(19, 0, 128)); os._exit(18 in signal.sigpending())";
+        let tracer = Tracer::new().unwrap();
+        let (python, tracee) = start(&tracer, PROGRAM);
+        tracee.interrupt().unwrap();
+        python.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        while next_status(&tracer, &tracee).is_some() && tracee.registers().unwrap().call() != Some(297) {
+            tracee.resume_to_call(0).unwrap();
+        }
+        tracee.signal_process(libc::SIGCONT).unwrap();
+        let mut statuses = std::iter::from_fn(|| tracee.resume(0).ok().and_then(|()| next_status(&tracer, &tracee)));
+        assert!(matches!(statuses.find(|status| status.is_final()), Some(Status::Ended { code: 1, .. })));
     }
 }

@@ -26,9 +26,12 @@ pub(super) struct Mask {
 impl Tracee {
     /// Inside `ppoll` and its kin, this is the mask to be restored and not the call's own.
     pub fn mask(&self) -> io::Result<u64> {
+        Ok(self.real_mask()? & !self.added_signals())
+    }
+
+    pub(crate) fn real_mask(&self) -> io::Result<u64> {
         // SAFETY: the kernel writes as many bytes as it is told: those of a `u64`.
-        let real: u64 = unsafe { self.get(GET_SIGNAL_MASK, size_of::<u64>()) }?;
-        Ok(real & !self.added_signals())
+        unsafe { self.get(GET_SIGNAL_MASK, size_of::<u64>()) }
     }
 
     pub fn set_mask(&self, own: u64) -> io::Result<()> {
@@ -98,16 +101,23 @@ impl Tracee {
 
     /// For a stopped thread: those that are queued for it or for its process.
     pub fn pending_signals(&self) -> io::Result<u64> {
-        let has_any = |flags: u32| {
-            let (request, mut first) = (libc::ptrace_peeksiginfo_args { off: 0, flags, nr: 1 }, SignalInfo::default());
-            // SAFETY: the kernel reads `request`, and writes at most one `siginfo_t`, whose 128 bytes `first` has.
-            unsafe { self.request(libc::PTRACE_PEEKSIGINFO, &raw const request as usize, &raw mut first as usize) }?;
-            io::Result::Ok(first.signal() != 0)
-        };
+        let has_any = |flags: u32| self.queued_signal(flags, 0).map(|first| first.is_some());
         // Nearly always both queues are empty, which is far quicker to learn than the sets are to read.
         if !has_any(0)? && !has_any(libc::PTRACE_PEEKSIGINFO_SHARED)? {
             return Ok(0);
         }
         Fields::of(self.tid(), "status").map(|status| status.number("SigPnd", 16) | status.number("ShdPnd", 16))
+    }
+
+    /// For a stopped thread: those that are queued for it alone.
+    pub(crate) fn queued_signals(&self) -> impl Iterator<Item = SignalInfo> {
+        (0..).map_while(|place| self.queued_signal(0, place).ok()?)
+    }
+
+    fn queued_signal(&self, flags: u32, place: u64) -> io::Result<Option<SignalInfo>> {
+        let (request, mut info) = (libc::ptrace_peeksiginfo_args { off: place, flags, nr: 1 }, SignalInfo::default());
+        // SAFETY: the kernel reads `request`, and writes at most one `siginfo_t`, whose 128 bytes `info` has.
+        unsafe { self.request(libc::PTRACE_PEEKSIGINFO, &raw const request as usize, &raw mut info as usize) }?;
+        Ok((info.signal() != 0).then_some(info))
     }
 }

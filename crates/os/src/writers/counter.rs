@@ -35,7 +35,9 @@ pub fn is_mapped_for_stores(file: BorrowedFd) -> bool {
 
 fn run(program: &io::Result<OwnedFd>, file: BorrowedFd) -> io::Result<i32> {
     let program = program.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
-    Some(bpf::run(program, file.as_raw_fd() as u64)?).filter(|count| *count != FAILED).ok_or(io::ErrorKind::InvalidData.into())
+    Some(bpf::run(program, file.as_raw_fd() as u64)?)
+        .filter(|count| *count != FAILED)
+        .ok_or(io::ErrorKind::InvalidData.into())
 }
 
 /// A program that returns the counter to which these fields lead from an open file.
@@ -65,8 +67,12 @@ fn load(from_file: [Field; 2]) -> io::Result<OwnedFd> {
 fn instructions(fields: &[Field]) -> (Vec<Instruction>, Vec<u32>) {
     // r3 = *r3
     let follow = [&read_word_or_return(FAILED)[..], &[op(LOAD, 3, STACK, -8, 0)]].concat();
-    let mut code =
-        vec![op(LOAD, 6, 1, 0, 0), op(MULTIPLY, 6, 0, 0, 8), op(CALL, 0, 0, 0, GET_CURRENT_TASK), op(COPY, 3, RESULT, 0, 0)];
+    let mut code = vec![
+        op(LOAD, 6, 1, 0, 0),
+        op(MULTIPLY, 6, 0, 0, 8),
+        op(CALL, 0, 0, 0, GET_CURRENT_TASK),
+        op(COPY, 3, RESULT, 0, 0),
+    ];
     let mut relocations = Vec::new();
     for (_, field) in fields {
         relocations.push(size_of_val(&code[..]) as u32);

@@ -250,14 +250,18 @@ impl Process {
         self.job.cpus.iter().for_each(|cpus| cpus.forget(tid));
         self.job.servers.forking.borrow_mut().remove(&tid.0);
         if self.threads.remove(&tid).is_none_or(|thread| thread.group != tid) {
+            self.job.accounts.settle(tid);
             return Ok(());
         }
         self.job.reports.count(|totals| totals.finished += 1);
         if tid != self.pid {
+            self.job.accounts.settle(tid);
             return self.take_back_memory(tid).await;
         }
         self.placing.ended(cpu_ns);
         self.job.reports.ended(&self.record, cpu_ns, code);
+        let _accounts = self.job.accounts.lock();
+        self.job.accounts.settle(tid);
         if self.job.has_own_subreaper.get() {
             self.collect_legacies(&self.record);
         }
@@ -284,6 +288,7 @@ impl Process {
             deputy.copies = Default::default();
         }
         self.record.facts.borrow_mut().recovering = None;
+        let _accounts = self.job.accounts.lock();
         let body = self.record.copies.borrow_mut().end()?;
         let reported = body.report.get().usage;
         let since_ns = self.threads.slots().map(|slot| slot.cpu_ns).max().unwrap_or(0).saturating_sub(reported.cpu_ns);

@@ -61,7 +61,7 @@ impl Process {
         self.job.reports.count(|totals| totals.processes -= 1);
         self.stop_other_threads().await;
         let signal = (flags & libc::CSIGNAL as u64) as i32;
-        let siblings = self.states_of_children(Pid(child.tid()));
+        let siblings = self.states_of_children(Pid(child.tid())).await;
         let pending = Fields::of(parent.live_tid()?, "status")?.number("ShdPnd", 16);
         self.end_unborn(child).await?;
 
@@ -74,7 +74,7 @@ impl Process {
         script.attempt(libc::SYS_rt_sigtimedwait, &[set, taken, no_time, 8]);
         let taken = SignalInfo(script.run(parent).await?.words(taken));
         // Another's signal may have come first, or have merged with the child's.
-        let now = self.states_of_children(Pid(child.tid()));
+        let now = self.states_of_children(Pid(child.tid())).await;
         let owed = match siblings.into_iter().find(|before| !now.contains(before)) {
             _ if taken.signal() != 0 && taken.sender() != child.tid() => taken,
             Some((sibling, _)) if signal == libc::SIGCHLD => news_of(parent, sibling).await?,
@@ -84,9 +84,10 @@ impl Process {
     }
 
     /// Those that live, other than this one, and whether each is stopped.
-    fn states_of_children(&self, unborn: Pid) -> Vec<(Pid, bool)> {
+    async fn states_of_children(&self, unborn: Pid) -> Vec<(Pid, bool)> {
         let (tracer, all) = (&self.job.tracer, self.job.processes.all());
-        tracer.collect_all();
+        let job = self.job.clone();
+        self.job.tracers.on_each(move || job.tracer.collect_all()).await;
         let own = all.iter().filter(|child| child.reaper.get() == Some(self.pid)).map(|child| child.pid);
         let own = own.chain(self.record.facts.borrow().vfork_children.clone());
         own.filter(|pid| *pid != unborn && !tracer.has_died(pid.0))

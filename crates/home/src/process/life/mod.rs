@@ -3,9 +3,7 @@
 pub mod births;
 pub mod deaths;
 mod failed_births;
+mod handover;
 pub mod hangs;
 pub mod strays;
 mod true_status;
-
-/// A process can go to another tracing thread.
-const _: fn(super::Process) -> Box<dyn Send> = |process| Box::new(process);

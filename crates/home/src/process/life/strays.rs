@@ -3,6 +3,7 @@
 //! That thread's exit stop names the child: see `on_exiting`. But Linux skips this stop too if the thread is killed a second time
 //! on its way there, and older kernels do while another thread dumps core. Such a *stray* is found here, a second or two late.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,16 +18,21 @@ use crate::process::thread::Thread;
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
 
-pub async fn adopt_strays(job: Arc<Job>) {
+/// Each tracing thread does this for its own.
+pub async fn adopt_strays(job: &Arc<Job>) -> Infallible {
+    let mut earlier = Vec::new();
     loop {
-        let earlier: Vec<_> = job.tracer.strays().iter().map(Tracee::tid).collect();
         tokio::time::sleep(LOOK_GAP).await;
-        job.processes.all().iter().for_each(|record| job.tracer.check_leader(record.pid.0));
-        for stray in job.tracer.strays().iter().filter(|stray| earlier.contains(&stray.tid())) {
-            if !job.tracer.is_announced(stray.tid()) && !may_have_maker(&job, stray.tid()) {
-                adopt(&job, stray);
+        if job.tracers.first().is_here() {
+            job.processes.all().iter().for_each(|record| job.tracer.check_leader(record.pid.0));
+        }
+        let strays: Vec<_> = job.tracer.strays().into_iter().filter(Tracee::is_own).collect();
+        for stray in strays.iter().filter(|stray| earlier.contains(&stray.tid())) {
+            if !job.tracer.is_announced(stray.tid()) && !may_have_maker(job, stray.tid()) {
+                adopt(job, stray);
             }
         }
+        earlier = strays.iter().map(Tracee::tid).collect();
     }
 }
 

@@ -24,11 +24,12 @@ impl Process {
     /// For a task that is about to sleep.
     pub fn lend_slots(&mut self) -> Option<Lent> {
         let body = self.record.live().filter(|body| self.record.copies.borrow().admits(body.epoch))?;
+        let inbox = self.record.inbox.borrow();
         let is_quiet = !self.record.is_held_here()
             && !self.record.is_recovering()
             && !self.ctrl_c.is_delayed()
             && !self.placing.shuffles_at_calls()
-            && self.record.inbox.borrow().is_empty()
+            && inbox.is_empty()
             && self.threads.values().all(|thread| thread.slot.is_some() && !thread.is_parked())
             && self.threads.values().all(|thread| thread.kept_file.is_none());
         let change_count = self.job.files.watches.change_count().filter(|_| is_quiet)?;

@@ -13,6 +13,7 @@ use roam_protocol::link::LastReadings;
 use roam_protocol::usage::{Rusage, Usage};
 use roam_protocol::views::View;
 
+use crate::job::Job;
 use crate::process::Process;
 use crate::process::thread::Thread;
 use crate::record::{Legacy, Mail, Record};
@@ -190,6 +191,7 @@ impl Process {
     }
 
     fn process_away(&self, pid: Pid) -> Usage {
+        let _accounts = self.job.accounts.lock();
         let dead =
             self.job.tracer.has_died(pid.0).then(|| self.legacy_of_child(pid).or_else(|| self.legacy_of_zombie(pid)));
         dead.flatten().map(|legacy| legacy.own).or_else(|| Some(self.job.record(pid)?.away())).unwrap_or_default()
@@ -197,6 +199,7 @@ impl Process {
 
     /// With its own children's, as `wait4` reports it.
     fn child_away(&self, pid: Pid) -> Usage {
+        let _accounts = self.job.accounts.lock();
         let dead = self.legacy_of_child(pid);
         let legacy = dead.or_else(|| self.job.record(pid).map(|child| self.legacy_of(&child))).unwrap_or_default();
         legacy.own + legacy.children
@@ -211,14 +214,16 @@ impl Process {
         self.pass_on_zombies(record);
         let facts = record.facts.borrow();
         let (shown, first_thread) = (facts.shown, facts.threads_shown.get(&record.pid).copied().unwrap_or_default());
+        drop(facts);
         Legacy { own: record.away(), children: record.children.borrow_mut().waited_for(), shown, first_thread }
     }
 
     /// `None` also if it had used nothing away.
     pub fn legacy_of_zombie(&self, pid: Pid) -> Option<Legacy> {
+        let _accounts = self.job.accounts.lock();
         let stat = Stat::of_thread(pid.0).ok().filter(|stat| stat.state == 'Z')?;
         let of_parent = self.job.record(Pid(stat.parent())).and_then(|parent| parent.children.borrow().legacy(pid));
-        of_parent.or_else(|| self.job.zombies.borrow().legacy(pid))
+        of_parent.or_else(|| self.job.accounts.zombies.borrow().legacy(pid))
     }
 
     /// For a thread that is entering a watched `prctl`.
@@ -240,6 +245,7 @@ impl Process {
 
     /// The same for a wait that has named this child. A look at each of its zombies would make reaping many of them quadratic.
     fn note_reaping(&self, child: Pid) {
+        let _accounts = self.job.accounts.lock();
         self.adopt_zombies();
         self.collect_legacies(&self.record);
         self.record.children.borrow_mut().note_wait(child);
@@ -280,6 +286,7 @@ impl Process {
 
     /// This process has ended, and the kernel has found other parents for its children.
     pub fn note_orphans(&self) {
+        let _accounts = self.job.accounts.lock();
         let all = if self.job.has_subreaper.get() { self.job.processes.all() } else { Vec::new() };
         for orphan in all.iter().filter(|child| child.reaper.get() == Some(self.pid)) {
             orphan.reaper.set(Stat::of_thread(orphan.pid.0).ok().map(|stat| Pid(stat.parent())));
@@ -288,6 +295,7 @@ impl Process {
 
     /// What the children that a process has waited for had used away.
     pub fn children_away(&self, parent: &Record) -> Usage {
+        let _accounts = self.job.accounts.lock();
         self.adopt_zombies();
         self.collect_legacies(parent);
         parent.children.borrow_mut().waited_for()
@@ -295,12 +303,17 @@ impl Process {
 
     /// The task of a child that was in a move may not have heard of its death yet.
     pub fn collect_legacies(&self, parent: &Record) {
-        let children = self.job.processes.all().into_iter().filter(|child| child.reaper.get() == Some(parent.pid));
-        children.filter(|child| self.job.tracer.has_died(child.pid.0)).for_each(|child| self.bequeath_usage(&child));
+        let (Job { accounts, tracer, .. }, record) = (&*self.job, |pid| self.job.record(pid));
+        let _accounts = accounts.lock();
+        tracer.collect_exits();
+        let dead =
+            accounts.unsettled(|pid| record(pid).is_some() && tracer.has_died(pid.0)).into_iter().filter_map(record);
+        dead.filter(|child| child.reaper.get() == Some(parent.pid)).for_each(|child| self.bequeath_usage(&child));
     }
 
     /// Hands the account of a dead process to its parent.
     pub fn bequeath_usage(&self, dead: &Record) {
+        let _accounts = self.job.accounts.lock();
         let legacy = self.legacy_of(dead);
         if (legacy.own + legacy.children).cpu_ns > 0 {
             self.hand_over(dead.pid, legacy, dead.reaper.get());
@@ -309,7 +322,7 @@ impl Process {
 
     fn hand_over(&self, dead: Pid, legacy: Legacy, parent: Option<Pid>) {
         let Some(parent) = parent.and_then(|parent| self.job.record(parent)) else {
-            return self.job.zombies.borrow_mut().add(dead, legacy);
+            return self.job.accounts.zombies.borrow_mut().add(dead, legacy);
         };
         let ignored = Fields::of(parent.pid.0, "status").map_or(0, |status| status.number("SigIgn", 16));
         let wants_no_zombies = parent.facts.borrow().wants_no_zombies || ignored & signal_bit(libc::SIGCHLD) != 0;
