@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use roam_abi::cpu::{PAGE, USER_END, words_of};
 
@@ -53,7 +53,7 @@ pub fn detailed(tid: i32) -> io::Result<Vec<Region>> {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
     }
-    Ok(parse(&String::from_utf8_lossy(&text)))
+    Ok(parse(&procfs::to_text(text)))
 }
 
 fn parse(text: &str) -> Vec<Region> {
@@ -91,13 +91,17 @@ fn parse_heading(line: &str) -> Option<Region> {
 /// Looks regions up by address.
 pub struct Index {
     tid: i32,
-    maps: File,
+    maps: Arc<File>,
     pagemap: OnceLock<File>,
 }
 
 impl Index {
     pub fn open(tid: i32) -> io::Result<Self> {
-        Ok(Self { tid, maps: procfs::open(tid, "maps")?, pagemap: OnceLock::new() })
+        Ok(Self::new(tid, procfs::open(tid, "maps")?.into()))
+    }
+
+    pub(crate) fn new(tid: i32, maps: Arc<File>) -> Self {
+        Self { tid, maps, pagemap: OnceLock::new() }
     }
 
     /// The region that holds `address`, or else the next one above it.

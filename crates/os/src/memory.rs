@@ -4,44 +4,22 @@
 //! its guests cannot give their PIDs away. The kernel refuses them to a keeper, which goes through /proc/PID/mem instead:
 //! that is tied to the memory for which it was opened. That file ignores protections, so the mappings are looked up first.
 
+mod kept;
+
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::LazyLock;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
 
 use roam_abi::cpu::{PAGE, bytes_of, words_of};
 use roam_stub::layout::ZONE;
 use rustix::fs::OFlags;
-use rustix::process::{Resource, getrlimit};
 
+pub(crate) use self::kept::OpenMemory;
 use crate::credentials::{Privilege, is_acting_for_user};
-use crate::locked::Locked;
 use crate::maps::{self, Index, Region};
+use crate::procfs;
 use crate::tracee::{Tracee, gone};
-
-/// Beyond this many, a tracee's memory is opened for each use.
-static MOST_KEPT_OPEN: LazyLock<u64> = LazyLock::new(|| getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8);
-static KEPT_OPEN: AtomicU64 = AtomicU64::new(0);
-
-/// A tracee's /proc/PID/mem, from its first use until the next exec.
-#[derive(Default)]
-pub(crate) struct OpenMemory(Locked<Option<File>>);
-
-impl OpenMemory {
-    pub(crate) fn close(&self) {
-        if self.0.take().is_some() {
-            KEPT_OPEN.fetch_sub(1, Relaxed);
-        }
-    }
-}
-
-impl Drop for OpenMemory {
-    fn drop(&mut self) {
-        self.close();
-    }
-}
 
 /// The processor cannot forbid reading a page that may be written.
 const READABLE: i32 = libc::PROT_READ | libc::PROT_WRITE;
@@ -70,8 +48,18 @@ impl Tracee {
     /// Reads whatever the protection is: for instructions, and for bytes that matter only if a call turns out to have used them.
     pub fn peek(&self, address: u64, len: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; len];
-        self.whole(self.through_file(|memory| memory.read_at(&mut bytes, address)), len)?;
+        self.whole(self.peek_some(address, &mut bytes), len)?;
         Ok(bytes)
+    }
+
+    /// Returns how many bytes came before the first that is not mapped.
+    pub fn peek_some(&self, address: u64, into: &mut [u8]) -> usize {
+        self.through_file(|memory| memory.read_at(into, address))
+    }
+
+    pub fn regions(&self) -> io::Result<Index> {
+        let maps = self.open_memory().maps.or_open(|| procfs::open(self.tid(), "maps"))?;
+        Ok(Index::new(self.tid(), maps))
     }
 
     /// Writes whatever the protection is: for instructions.
@@ -146,10 +134,11 @@ impl Tracee {
     pub async fn fault_in(&self, address: u64, len: u64) {
         let (tid, range) = (self.tid(), address / PAGE * PAGE..address.saturating_add(len + PAGE - 1) / PAGE * PAGE);
         let is_of_file = |index: Index| index.overlapping(range.clone()).any(|region| region.inode != 0);
-        let is_present = |pagemap: File| Ok(maps::frames(&pagemap, &range)?.iter().all(|frame| frame.is_present()));
+        let is_present =
+            |pagemap: Arc<File>| Ok(maps::frames(&pagemap, &range)?.iter().all(|frame| frame.is_present()));
         if !ZONE.contains(&address)
-            && !crate::procfs::open(tid, "pagemap").and_then(is_present).unwrap_or(true)
-            && Index::open(tid).is_ok_and(is_of_file)
+            && !self.open_memory().pagemap.or_open(|| procfs::open(tid, "pagemap")).and_then(is_present).unwrap_or(true)
+            && self.regions().is_ok_and(is_of_file)
             && let Ok(task) = self.task()
         {
             let _ = tokio::task::spawn_blocking(move || task.fault_in(range)).await;
@@ -162,7 +151,7 @@ impl Tracee {
         if ZONE.start <= range.start && range.end <= ZONE.end {
             return len;
         }
-        let Ok(index) = Index::open(self.tid()) else { return 0 };
+        let Ok(index) = self.regions() else { return 0 };
         let protected = index.overlapping(range).find(|region| region.protection & access == 0);
         protected.map_or(len, |region| region.range.start.saturating_sub(address) as usize)
     }
@@ -182,17 +171,7 @@ impl Tracee {
     }
 
     fn through_file(&self, transfer: impl FnOnce(&File) -> io::Result<usize>) -> usize {
-        let mut kept = self.open_memory().0.borrow_mut();
-        if let Some(memory) = &*kept {
-            return transfer(memory).unwrap_or(0);
-        }
-        let Ok(memory) = self.memory() else { return 0 };
-        let done = transfer(&memory).unwrap_or(0);
-        if KEPT_OPEN.load(Relaxed) < *MOST_KEPT_OPEN {
-            KEPT_OPEN.fetch_add(1, Relaxed);
-            *kept = Some(memory);
-        }
-        done
+        self.open_memory().mem.or_open(|| self.memory()).and_then(|memory| transfer(&memory)).unwrap_or(0)
     }
 
     fn whole(&self, done: usize, len: usize) -> io::Result<()> {

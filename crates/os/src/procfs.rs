@@ -227,9 +227,13 @@ pub fn auxiliary_value(tid: i32, key: u64) -> Option<u64> {
     std::iter::from_fn(|| words.next().zip(words.next())).find(|(found, _)| *found == key).map(|(_, value)| value)
 }
 
-/// Names and arguments need not be UTF-8.
 pub fn read(tid: i32, name: &str) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&read_to_end(&open(tid, name)?, LONGEST_BYTES)?).into_owned())
+    read_to_end(&open(tid, name)?, LONGEST_BYTES).map(to_text)
+}
+
+/// Names and arguments need not be UTF-8.
+pub(crate) fn to_text(bytes: Vec<u8>) -> String {
+    String::from_utf8(bytes).unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into_owned())
 }
 
 pub(crate) fn open(tid: i32, name: &str) -> io::Result<File> {

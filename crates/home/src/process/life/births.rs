@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Context;
-use roam_abi::cpu::Registers;
+use roam_abi::cpu::{Registers, words_of};
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_faults::point;
 use roam_image::script::{Script, is_error};
@@ -327,9 +327,10 @@ impl Process {
 
 /// The start of the command line of a program that has yet to run. Its stack is much cheaper to read than its /proc.
 fn first_words(thread: &Tracee) -> Option<String> {
-    let [count, first] = thread.read_words(thread.registers().ok()?.rsp).ok()?;
+    let start = thread.peek(thread.registers().ok()?.rsp, 16).ok()?;
+    let [count, first] = Vec::from_iter(words_of(&start))[..] else { return None };
     let mut bytes = [0; TEXT_LIMIT_BYTES];
-    let len @ 1.. = thread.read_some(first, &mut bytes) else { return None };
+    let len @ 1.. = thread.peek_some(first, &mut bytes) else { return None };
     let words: Vec<_> = bytes[..len].split(|byte| *byte == 0).take(count as usize).collect();
     Some(String::from_utf8_lossy(&words.join(&b' ')).into_owned())
 }

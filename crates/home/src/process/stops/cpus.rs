@@ -23,7 +23,7 @@ use crate::process::at_exit::AtExit;
 use crate::trace::substitution::Substitution;
 
 /// A longer path is none of those that matter here.
-const PATH_BYTES: usize = 64;
+pub const PATH_BYTES: usize = 64;
 /// A native process that opens a status, or another file with counters, is followed for this many calls, and again after each read of it.
 pub const CALLS_TO_READ: u32 = 32;
 /// Tells the files that the keeper has filled from a program's own.

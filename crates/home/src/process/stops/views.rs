@@ -4,6 +4,7 @@
 //! it at each call. That is dear, so it follows one for a few calls after it has opened a file that shows counters, which
 //! a filter tells. If the file stays open, another filter shows its reads. Beyond that, it follows only those that have computed away or have opened such a file, and within a budget.
 
+use std::ffi::CStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::Registers;
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs::{Fields, Stat, TICK_NS};
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{Amendment, Counts, ProcSample, State, View};
@@ -18,7 +20,7 @@ use roam_stub::code;
 use roam_stub::layout::{MAX_THREADS, ZONE, deputy_bytes};
 use tokio::sync::oneshot;
 
-use super::cpus::{CALLS_TO_READ, short_path};
+use super::cpus::{CALLS_TO_READ, PATH_BYTES};
 use crate::process::Process;
 use crate::process::serving::mapped_files::maps_for_stores;
 use crate::process::thread::Thread;
@@ -60,6 +62,15 @@ fn view_of_zombie(reader: Pid, file: &ProcFile, view: View, legacy: Legacy) -> a
     Ok(view.compose(text, None, &amendment, &ZONE))
 }
 
+/// The one that the path at this address would name under /proc. If the thread may not read there, its open fails anyway.
+async fn view_at(thread: &Tracee, address: u64) -> Option<View> {
+    thread.fault_in(address, PATH_BYTES as u64).await;
+    let mut bytes = [0; PATH_BYTES];
+    let len = thread.peek_some(address, &mut bytes);
+    let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
+    View::named(str::from_utf8(path.rsplit(|byte| *byte == b'/').next()?).ok()?)
+}
+
 /// Whether the thread sleeps at home, and not for the keeper's sake or in the stub's wait for the next call.
 fn waits_in_own_call(tid: Pid) -> bool {
     BlockedCall::of(tid).is_some_and(|call| call.returns_to == code::served() || !ZONE.contains(&call.returns_to))
@@ -92,8 +103,7 @@ impl Process {
             _ => return Ok(()),
         };
         let thread = self.thread(tid)?;
-        let path = short_path(&thread.tracee, address).await;
-        let view = path.and_then(|path| View::named(path.file_name()?.to_str()?));
+        let view = view_at(&thread.tracee, address).await;
         thread.at_exit.stop_if(view.is_some_and(View::has_counters));
         Ok(())
     }
