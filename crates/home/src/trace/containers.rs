@@ -2,10 +2,14 @@
 //!
 //! The deputy stays in the namespace and makes the calls there, so only what the keeper reads or sends for it needs care.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs;
 use std::io;
+use std::path::PathBuf;
 
 use anyhow::ensure;
+use parking_lot::Mutex;
 use roam_os::procfs::{self, Fields};
 use roam_os::task::Task;
 use roam_protocol::Pid;
@@ -30,8 +34,15 @@ impl IdMap {
 }
 
 /// `kind` is a name in /proc/PID/ns.
-pub fn has_own_namespace(task: &Task, kind: &str) -> bool {
-    task.read_link(&format!("ns/{kind}")).ok() != fs::read_link(format!("/proc/self/ns/{kind}")).ok()
+pub fn has_own_namespace(task: &Task, kind: &'static str) -> bool {
+    static KEEPERS: Mutex<BTreeMap<&str, PathBuf>> = Mutex::new(BTreeMap::new());
+    let own = task.read_link(&format!("ns/{kind}")).ok();
+    match KEEPERS.lock().entry(kind) {
+        Entry::Occupied(known) => own.as_ref() != Some(known.get()),
+        Entry::Vacant(place) => {
+            own != fs::read_link(format!("/proc/self/ns/{kind}")).ok().map(|it| place.insert(it).clone())
+        }
+    }
 }
 
 /// An error completes "it stays because".
