@@ -76,6 +76,9 @@ impl Delays {
 
 /// Those of the timers' signals that are pending for the thread's process, as a mask.
 pub fn pending_signals(thread: &Tracee) -> io::Result<u64> {
+    if thread.pending_signals()? == 0 {
+        return Ok(0);
+    }
     let pending = Fields::of(thread.live_tid()?, "status")?.number("ShdPnd", 16);
     Ok(SIGNALS.into_iter().map(|signal| pending & signal_bit(signal)).sum())
 }

@@ -3,13 +3,13 @@
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
-use rustix::fs::{MemfdFlags, OFlags, Statx, fstat, memfd_create};
+use rustix::fs::{MemfdFlags, OFlags, fstat, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::thread::futex;
 
@@ -26,10 +26,8 @@ impl SharedWords {
     pub fn of_tracee(tracee: &Tracee, range: Range<u64>) -> io::Result<Self> {
         // Whoever can trace it can have put another file there, so nothing is opened before it is known.
         let (handle, len) = (tracee.task()?.mapped_file(&range)?, range.end - range.start);
-        let device = |status: Statx| (status.stx_dev_major, status.stx_dev_minor);
         let is_anonymous = fs::read_link(path_of(&handle))? == Path::new("/dev/zero (deleted)") && {
-            let (status, internal) = (cached_status(&handle, "")?, memfd_create("roam", MemfdFlags::CLOEXEC)?);
-            device(status) == device(cached_status(internal, "")?) && fstat(&handle)?.st_size as u64 == len
+            device_of(&handle)? == device_of_anonymous_memory()? && fstat(&handle)?.st_size as u64 == len
         };
         if !is_anonymous {
             return Err(io::Error::other("its shared memory has been replaced"));
@@ -95,6 +93,18 @@ impl Drop for SharedWords {
     fn drop(&mut self) {
         // SAFETY: no reference into the mapping outlives `self`.
         let _ = unsafe { rustix::mm::munmap(self.start as *mut _, self.len) };
+    }
+}
+
+fn device_of(file: impl AsFd) -> io::Result<(u32, u32)> {
+    cached_status(file, "").map(|status| (status.stx_dev_major, status.stx_dev_minor))
+}
+
+fn device_of_anonymous_memory() -> io::Result<(u32, u32)> {
+    static DEVICE: OnceLock<(u32, u32)> = OnceLock::new();
+    match DEVICE.get() {
+        Some(device) => Ok(*device),
+        None => device_of(memfd_create("roam", MemfdFlags::CLOEXEC)?).map(|device| *DEVICE.get_or_init(|| device)),
     }
 }
 

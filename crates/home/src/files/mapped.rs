@@ -29,6 +29,8 @@ pub struct Mapped {
     pub is_writer: bool,
     /// Whether its name is that of a shared library.
     is_library: bool,
+    /// Whether it was under /usr when it was found.
+    is_installed: bool,
 }
 
 /// Tells one file from another.
@@ -63,7 +65,11 @@ impl Mapped {
         let is_writer = statat(&task, link, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|link| link.st_mode & 0o200 != 0);
         let (identity, is_library) =
             (Identity::of(&place)?, region.name.ends_with(".so") || region.name.contains(".so."));
-        Ok(Self { place, server: servers.of(identity.device), identity, is_writer, is_library })
+        let is_installed = match region.name.as_str() {
+            "" => std::fs::read_link(path_of(&place)).is_ok_and(|name| name.starts_with("/usr")),
+            name => name.starts_with("/usr/"),
+        };
+        Ok(Self { place, server: servers.of(identity.device), identity, is_writer, is_library, is_installed })
     }
 
     /// Whether it is on a server, and neither a library nor a running program. A process has hundreds of those, and would
@@ -148,7 +154,7 @@ impl Mapped {
 
     /// Whether a shared mapping of it can be a copy. Installed files are replaced by renaming, never rewritten.
     pub fn is_constant(&self, version: &Version) -> bool {
-        self.name().starts_with("/usr") && version.owner == 0 && version.mode & 0o022 == 0 && version.is_settled()
+        self.is_installed && version.owner == 0 && version.mode & 0o022 == 0 && version.is_settled()
     }
 }
 

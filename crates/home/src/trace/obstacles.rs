@@ -1,8 +1,7 @@
 //! What keeps a process at home: state that a body could not have exactly. Each error completes "it stays because".
 
 use anyhow::{bail, ensure};
-use roam_image::memory::overlaps;
-use roam_os::maps::{self, Region};
+use roam_os::maps::{Index, Region};
 use roam_os::procfs::{self, Fields, Stat};
 use roam_os::task::Task;
 use roam_protocol::Pid;
@@ -25,11 +24,8 @@ const MAPPING_FLAGS: [(&str, &str); 6] = [
 
 /// What can be seen without stopping the process.
 pub fn at_a_glance(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<()> {
-    let (task, regions) = (Task::of(pid)?, maps::list(pid)?);
-    ensure!(
-        !regions.iter().any(|region| overlaps(&region.range, &ZONE) && region.range.start < ZONE.start),
-        ZONE_TAKEN
-    );
+    let task = Task::of(pid)?;
+    ensure!(Index::open(pid)?.at(ZONE.start).is_none_or(|region| region.range.start == ZONE.start), ZONE_TAKEN);
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
     for (kind, name) in NAMESPACES {
         // A confined job has that one from its start.

@@ -26,8 +26,11 @@ pub fn check_first(Pid(pid): Pid, uid: u32) -> anyhow::Result<()> {
 
 /// Whether a thread has no more rights and no more secrets than the job's user. An error completes "it stays because".
 pub fn check(Pid(tid): Pid, uid: u32) -> anyhow::Result<()> {
-    let status = Fields::of(tid, "status")?;
-    ensure!(uids(&status) == [uid; 4], "it runs as another user than its job");
+    check_status(tid, &Fields::of(tid, "status")?, uid)
+}
+
+fn check_status(tid: i32, status: &Fields, uid: u32) -> anyhow::Result<()> {
+    ensure!(uids(status) == [uid; 4], "it runs as another user than its job");
     if uid != ROOT {
         ensure!(status.number("CapPrm", 16) == 0, "it has capabilities");
         // The kernel gives these files to root if the process has asked for that, or its program cannot be read.
@@ -39,9 +42,11 @@ pub fn check(Pid(tid): Pid, uid: u32) -> anyhow::Result<()> {
 
 /// For a process all of whose known threads are parked.
 pub fn check_all(tids: &[Pid], uid: u32) -> anyhow::Result<()> {
-    let count = tids.first().map_or(Ok(0), |tid| Fields::of(tid.0, "status").map(|it| it.number("Threads", 10)))?;
-    ensure!(count <= tids.len() as u64, "it has a thread that cannot be traced");
-    tids.iter().try_for_each(|tid| check(*tid, uid))
+    tids.iter().try_for_each(|tid| {
+        let status = Fields::of(tid.0, "status")?;
+        ensure!(status.number("Threads", 10) <= tids.len() as u64, "it has a thread that cannot be traced");
+        check_status(tid.0, &status, uid)
+    })
 }
 
 /// Whether the call can turn a thread that passes [`check`] into one that does not.

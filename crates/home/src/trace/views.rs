@@ -40,9 +40,12 @@ pub struct ProcFile {
 
 impl ProcFile {
     pub fn behind(reader: Pid, descriptor: i32) -> Option<Self> {
-        let task = Task::of(reader.0).ok()?;
+        Self::of(&Task::of(reader.0).ok()?, descriptor)
+    }
+
+    fn of(task: &Task, descriptor: i32) -> Option<Self> {
         let file = Self::at(task.read_link(&format!("fd/{descriptor}")).ok()?)?;
-        is_proc(&task, task.descriptor_status(descriptor).ok()?.stx_mnt_id).then_some(file)
+        is_proc(task, task.descriptor_status(descriptor).ok()?.stx_mnt_id).then_some(file)
     }
 
     /// The home kernel's text, as `reader` would get it.
@@ -186,7 +189,7 @@ impl Views {
     pub fn take_over(&mut self, pid: Pid) -> io::Result<()> {
         let task = Task::of(pid.0)?;
         for descriptor in task.descriptors()? {
-            let Some(ProcFile { path, tid, view: Some(view), .. }) = ProcFile::behind(pid, descriptor) else {
+            let Some(ProcFile { path, tid, view: Some(view), .. }) = ProcFile::of(&task, descriptor) else {
                 continue;
             };
             self.is_reader = true;
