@@ -9,7 +9,7 @@ use roam_os::tracee::Tracee;
 use roam_protocol::image::ProcessState;
 
 use crate::cpu_timers;
-use crate::script::Script;
+use crate::script::{Results, Script};
 
 const MEMBARRIER_GET_REGISTRATIONS: u64 = 1 << 9;
 /// The fields of /proc/PID/stat that make up the bounds. It has none for the end of the heap.
@@ -23,16 +23,21 @@ const ENVIRONMENT_END: usize = 10;
 /// Stops the kernel's CPU timers.
 pub async fn capture(thread: &Tracee) -> io::Result<ProcessState> {
     let mut script = Script::default();
-    let timers = cpu_timers::take(&mut script);
-    let heap_end = script.call(libc::SYS_brk, &[0]);
-    let membarriers = script.attempt(libc::SYS_membarrier, &[MEMBARRIER_GET_REGISTRATIONS]);
-    let results = script.run(thread).await?;
+    let state = ask(thread, &mut script)?;
+    Ok(state(&script.run(thread).await?))
+}
 
+/// The same as a part of a script. Returns what finds the state among its results.
+pub fn ask(thread: &Tracee, script: &mut Script) -> io::Result<impl FnOnce(&Results) -> ProcessState + use<>> {
     let stat = Stat::with_addresses(&thread.task()?)?;
     let mut bounds = BOUNDS.map(|field| stat.field(field));
-    bounds[HEAP_END] = results.result(heap_end) as u64;
-    let membarriers = results.result(membarriers).max(0) as u64;
-    Ok(ProcessState { bounds, cpu_timers: timers(&results), membarriers })
+    let timers = cpu_timers::take(script);
+    let heap_end = script.call(libc::SYS_brk, &[0]);
+    let membarriers = script.attempt(libc::SYS_membarrier, &[MEMBARRIER_GET_REGISTRATIONS]);
+    Ok(move |results: &Results| {
+        bounds[HEAP_END] = results.result(heap_end) as u64;
+        ProcessState { bounds, cpu_timers: timers(results), membarriers: results.result(membarriers).max(0) as u64 }
+    })
 }
 
 pub fn restore(script: &mut Script, state: &ProcessState) {

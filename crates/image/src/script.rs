@@ -27,6 +27,8 @@ pub struct Results {
     data: Vec<u64>,
     /// The last thread or process that the script made, by its ID as the tracer sees it.
     pub born: Option<i32>,
+    /// The number and the result of the first call that should not have failed.
+    failure: Option<(u64, i64)>,
 }
 
 impl Script {
@@ -67,17 +69,23 @@ impl Script {
     }
 
     /// Puts a further seccomp filter on every thread of the process.
-    pub fn wear(&mut self, filter: &[Instruction]) {
+    pub fn wear(&mut self, filter: &[Instruction]) -> Asked {
         let words: Vec<_> = filter.iter().map(Instruction::word).collect();
         let program = [words.len() as u64, self.data(&words)];
         let (flags, program) =
             (libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW, self.data(&program));
-        self.call(libc::SYS_seccomp, &[libc::SECCOMP_SET_MODE_FILTER.into(), flags, program]);
+        self.call(libc::SYS_seccomp, &[libc::SECCOMP_SET_MODE_FILTER.into(), flags, program])
     }
 
     /// Leaves the thread parked, with the registers and mask that it had.
-    pub async fn run(mut self, thread: &Tracee) -> io::Result<Results> {
-        let mut done = Results { results: Vec::new(), data: Vec::new(), born: None };
+    pub async fn run(self, thread: &Tracee) -> io::Result<Results> {
+        let results = self.run_unchecked(thread).await?;
+        results.check().map(|()| results)
+    }
+
+    /// For a caller that has to know what the other calls have done, even if one has failed.
+    pub async fn run_unchecked(mut self, thread: &Tracee) -> io::Result<Results> {
+        let mut done = Results { results: Vec::new(), data: Vec::new(), born: None, failure: None };
         if !self.data.is_empty() {
             thread.write_words(SCRIPT_DATA, &self.data)?;
         }
@@ -99,9 +107,8 @@ impl Script {
         if !self.data.is_empty() {
             done.data = roam_abi::cpu::words_of(&thread.read(SCRIPT_DATA, 8 * self.data.len())?).collect();
         }
-        for ((call, result), _) in self.calls.iter().zip(&done.results).zip(self.may_fail).filter(|(_, may)| !may) {
-            checked(call[0], *result)?;
-        }
+        let outcomes = self.calls.iter().map(|call| call[0]).zip(done.results.iter().copied());
+        done.failure = outcomes.zip(self.may_fail).find(|((_, result), may)| !may && is_error(*result)).map(|it| it.0);
         Ok(done)
     }
 
@@ -114,6 +121,10 @@ impl Script {
 }
 
 impl Results {
+    pub fn check(&self) -> io::Result<()> {
+        self.failure.map_or(Ok(()), |(nr, result)| checked(nr, result).map(drop))
+    }
+
     pub fn result(&self, asked: Asked) -> i64 {
         self.results[asked.0]
     }
@@ -136,6 +147,18 @@ pub async fn call_at(thread: &Tracee, site: u64, nr: i64, args: [u64; 6]) -> io:
         thread.set_registers(registers)?;
         run_through_call(thread).await?;
         Ok(thread.registers()?.result())
+    });
+    checked(nr as u64, result.await?)
+}
+
+/// The same in one stop instead of two, for a process that has the stub but no memory for scripts yet.
+pub async fn call_in_stub(thread: &Tracee, nr: i64, args: [u64; 6]) -> io::Result<u64> {
+    let result = borrow(thread, async |own| {
+        let mut registers = Registers { rax: nr as u64, ..own.at(code::call()) };
+        registers.set_args(args);
+        thread.set_registers(registers)?;
+        run_to_halt(thread, &mut None).await?;
+        Ok(thread.registers()?.r12 as i64)
     });
     checked(nr as u64, result.await?)
 }

@@ -17,25 +17,32 @@ const RSEQ_SECTION: u64 = 8;
 
 /// Runs `script` too, which saves a stop. Leaves `wait` and `usage` for the tracer to fill in.
 pub async fn capture(thread: &Tracee, tid: Pid, mut script: Script) -> io::Result<(ThreadImage, Results)> {
+    let image = ask(&mut script);
+    let results = script.run(thread).await?;
+    Ok((image(thread, tid, &results)?, results))
+}
+
+/// The same for a script that the caller runs. Returns what makes the image from its results.
+pub fn ask(script: &mut Script) -> impl FnOnce(&Tracee, Pid, &Results) -> io::Result<ThreadImage> + use<> {
     let (stack, robust, clear) = (script.room(3), script.room(2), script.room(1));
     script.call(libc::SYS_sigaltstack, &[0, stack]);
     script.call(libc::SYS_get_robust_list, &[0, robust, robust + 8]);
     script.call(libc::SYS_prctl, &[libc::PR_GET_TID_ADDRESS as u64, clear]);
-    let results = script.run(thread).await?;
-    let image = ThreadImage {
-        tid,
-        registers: thread.registers()?,
-        vector_state: thread.vector_state()?,
-        signal_stack: results.words(stack),
-        robust_list: results.words::<1>(robust)[0],
-        clear_tid: results.words::<1>(clear)[0],
-        rseq: thread.rseq()?,
-        wait: None,
-        awaits_timer_signal: false,
-        failed_frame: None,
-        usage: Default::default(),
-    };
-    Ok((image, results))
+    move |thread, tid, results| {
+        Ok(ThreadImage {
+            tid,
+            registers: thread.registers()?,
+            vector_state: thread.vector_state()?,
+            signal_stack: results.words(stack),
+            robust_list: results.words::<1>(robust)[0],
+            clear_tid: results.words::<1>(clear)[0],
+            rseq: thread.rseq()?,
+            wait: None,
+            awaits_timer_signal: false,
+            failed_frame: None,
+            usage: Default::default(),
+        })
+    }
 }
 
 /// Runs `script` too, which saves a stop. The rseq area is left out: only home registers it.

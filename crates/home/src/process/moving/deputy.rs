@@ -2,14 +2,15 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use anyhow::{Context, bail, ensure};
 use roam_abi::cpu::{PAGE, signal_bit};
+use roam_abi::filter::{self, Instruction};
 use roam_abi::table::{self, Duty, Route};
 use roam_image::cpu_timers::{self, Delays};
 use roam_image::memory::{self, overlaps, span};
-use roam_image::script::{self, Script};
+use roam_image::script::{self, Results, Script};
 use roam_image::{guard_regions, precopy, process, thread};
 use roam_net::pages::Memory;
 use roam_os::maps::{self, Region};
@@ -17,8 +18,9 @@ use roam_os::overcommit::Policy;
 use roam_os::procfs::{self, Fields};
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
-use roam_protocol::image::{Backing, CpuTimers, Image, Limits, Mapping, ThreadImage, Trait, Vdso, Wait};
+use roam_protocol::image::{Backing, CpuTimers, Image, Limits, Mapping, ProcessState, ThreadImage, Trait, Vdso, Wait};
 use roam_protocol::ranges::{self, Ranges};
+use roam_protocol::usage::Usage;
 use roam_stub::layout::{MAX_THREADS, SCRATCH, SCRIPT, ZONE};
 use roam_stub::vdso;
 
@@ -41,6 +43,9 @@ use crate::trace::transfer::Transfer;
 const MOST_STEPS: usize = 5000;
 /// The keeper holds on to what an interrupted read has got, which can be far more than the process has memory.
 const MOST_RECEIVED_BYTES: u64 = 64 << 20;
+
+/// Until a process first leaves, the kernel is right about its own CPU time.
+static OWN_USAGE: LazyLock<Vec<Instruction>> = LazyLock::new(filter::own_usage);
 
 #[derive(Clone)]
 pub struct Deputy {
@@ -104,20 +109,13 @@ impl Process {
             covered: Ranges::new(),
             clock_at_exec_ns: 0,
         }));
-        let deputy = self.role.deputy_mut().context("no deputy")?;
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
         let args = [SCRIPT.start, SCRIPT.end - SCRIPT.start, protection as u64, flags as u64, u64::MAX, 0];
-        script::call_at(&leader, site, libc::SYS_mmap, args).await?;
+        script::call_in_stub(&leader, libc::SYS_mmap, args).await?;
 
-        if !self.shows_own_usage {
-            accounting::show_own_usage(&leader).await.context("watching its CPU time")?;
-            self.shows_own_usage = true;
-        }
-        let mut state = process::capture(&leader).await?;
-        deputy.cpu_timers = Some(state.cpu_timers).filter(|timers| *timers != CpuTimers::default());
-        self.past_moves.timer_delays.make_up(&mut state.cpu_timers);
-        let timer_signals = cpu_timers::pending_signals(&leader)?;
+        let (state, mut threads, usage) = self.capture_threads().await?;
+        let deputy = self.role.deputy_mut().context("no deputy")?;
         deputy.arguments = process::argument_pages(&state);
         let mut regions = memory::regions(&leader)?;
         regions.retain(|region| !overlaps(&region.range, &vdso.range));
@@ -134,7 +132,15 @@ impl Process {
         }
         mappings.sort_by_key(|mapping| mapping.range.start);
 
-        let (usage, last_readings) = (self.record.away(), self.job.links.stamp());
+        let timer_signals = cpu_timers::pending_signals(&leader)?;
+        for captured in &mut threads {
+            captured.wait = self.wait_to_carry(captured.tid, &mappings)?;
+            let tracee = &self.thread(captured.tid)?.tracee;
+            sharing::check_thread(tracee, captured, &mappings)?;
+            captured.awaits_timer_signal = timer_signals != 0 && timer_signals & !tracee.mask()? != 0;
+        }
+
+        let last_readings = self.job.links.stamp();
         let mut image = Image {
             pid: self.pid,
             mappings,
@@ -143,27 +149,11 @@ impl Process {
             revision: None,
             vdso,
             state,
-            threads: Vec::new(),
+            threads,
             usage,
             last_readings,
         };
         ensure!(guard_regions::can_travel(&image), "it has guard regions in a mapped file or in locked memory");
-        // The leader goes last, so that the process's time includes all that this has cost the other threads.
-        for tid in
-            self.threads.tids().into_iter().filter(|tid| *tid != image.pid).chain([image.pid]).collect::<Vec<_>>()
-        {
-            let wait = self.wait_to_carry(tid, &image.mappings)?;
-            let mut script = Script::default();
-            self.give_slot(tid, &mut script)?;
-            let (thread, used_at_home) = (self.thread(tid)?, accounting::ask_at_home(&mut script));
-            let (captured, results) = thread::capture(&thread.tracee, tid, script).await?;
-            sharing::check_thread(&thread.tracee, &captured, &image.mappings)?;
-            let [own, whole] = used_at_home(&results);
-            let awaits_timer_signal = timer_signals & !thread.tracee.mask()? != 0;
-            let usage_of_thread = own + thread.used_away;
-            image.threads.insert(0, ThreadImage { wait, usage: usage_of_thread, awaits_timer_signal, ..captured });
-            image.usage = usage + whole;
-        }
         let mut pages = memory::own_pages(&leader, &image, &regions)?;
         let whole = self.job.store.get().map(|_| (pages.ranges.clone(), pages.blank.clone()));
         if let Some(precopy) = &self.transit().precopy {
@@ -178,6 +168,47 @@ impl Process {
             self.transit().pages_to_save = Some(Memory { blank, ..Memory::new(pages.file.try_clone()?, own) });
         }
         Ok((image, pages))
+    }
+
+    /// Runs one script in each thread, which also gives it its slot. Returns the process's usage too.
+    async fn capture_threads(&mut self) -> anyhow::Result<(ProcessState, Vec<ThreadImage>, Usage)> {
+        let (pid, mut threads) = (self.pid, Vec::new());
+        for tid in self.threads.tids().into_iter().filter(|tid| *tid != pid) {
+            threads.push(self.capture_thread(tid, Script::default(), |_, _| ()).await?.0);
+        }
+        // The leader goes last, so that the process's time includes all that this has cost the other threads.
+        let mut script = Script::default();
+        let worn = (!self.shows_own_usage).then(|| script.wear(&OWN_USAGE));
+        let state = process::ask(&self.thread(pid)?.tracee, &mut script)?;
+        let note_effects = |process: &mut Self, results: &Results| {
+            process.shows_own_usage |= worn.is_some_and(|worn| !script::is_error(results.result(worn)));
+            let state = state(results);
+            if let Some(deputy) = process.role.deputy_mut() {
+                deputy.cpu_timers = Some(state.cpu_timers).filter(|timers| *timers != CpuTimers::default());
+            }
+            state
+        };
+        let (leader, at_home, mut state) = self.capture_thread(pid, script, note_effects).await?;
+        self.past_moves.timer_delays.make_up(&mut state.cpu_timers);
+        threads.push(leader);
+        threads.reverse();
+        Ok((state, threads, self.record.away() + at_home))
+    }
+
+    /// Runs `script` too, whose results go to `note_effects` even if a call has failed. Returns the process's usage at home as well.
+    async fn capture_thread<T>(
+        &mut self,
+        tid: Pid,
+        mut script: Script,
+        note_effects: impl FnOnce(&mut Self, &Results) -> T,
+    ) -> anyhow::Result<(ThreadImage, Usage, T)> {
+        self.give_slot(tid, &mut script)?;
+        let (used_at_home, image) = (accounting::ask_at_home(&mut script), thread::ask(&mut script));
+        let results = script.run_unchecked(&self.thread(tid)?.tracee).await?;
+        let noted = note_effects(self, &results);
+        results.check()?;
+        let (thread, [own, whole]) = (self.thread(tid)?, used_at_home(&results));
+        Ok((ThreadImage { usage: own + thread.used_away, ..image(&thread.tracee, tid, &results)? }, whole, noted))
     }
 
     /// Takes the stub away again.
@@ -197,17 +228,20 @@ impl Process {
 
     /// The move is committed: the process gives its memory back, and its threads start to serve.
     pub async fn become_deputy(&mut self, image: &Image) -> anyhow::Result<()> {
-        for captured in &image.threads {
+        self.role.deputy_mut().context("no deputy")?.cpu_timers = None;
+        for (index, captured) in image.threads.iter().enumerate() {
             let thread = self.thread(captured.tid)?;
             let (slot, mut script) = (thread.slot.as_mut().context("no slot")?, Script::default());
             let interrupted = thread.interrupted.take().filter(|_| captured.wait.is_none());
             slot.saved_call =
                 interrupted.map(|interrupted| SavedCall::take(interrupted, &thread.tracee)).transpose()?;
             captured.rseq.inspect(|rseq| thread::unregister_rseq(&mut script, *rseq));
-            start_serving(&thread.tracee, slot, script).await?;
+            let tracee = thread.tracee.clone();
+            if index + 1 == image.threads.len() {
+                self.add_emptying(&mut script, image)?;
+            }
+            start_serving(&tracee, self.threads.slot(captured.tid)?, script).await?;
         }
-        self.role.deputy_mut().context("no deputy")?.cpu_timers = None;
-        self.empty(image).await?;
         self.make_spare(&self.any_thread()?).await
     }
 
@@ -319,18 +353,24 @@ impl Process {
 
     /// Drops every page but the arguments. Files stay mapped, as `lsof` expects and as a return needs.
     pub async fn empty(&self, image: &Image) -> anyhow::Result<()> {
-        let (deputy, mut script) = (self.role.deputy().context("no deputy")?, Script::default());
+        let mut script = Script::default();
+        self.add_emptying(&mut script, image)?;
+        script.run(&self.any_thread()?).await?;
+        Ok(())
+    }
+
+    fn add_emptying(&self, script: &mut Script, image: &Image) -> anyhow::Result<()> {
+        let deputy = self.role.deputy().context("no deputy")?;
         let files = image
             .mappings
             .iter()
             .filter(|mapping| mapping.backing != Backing::Anonymous)
             .map(|mapping| mapping.range.clone());
-        memory::unmap_all_but(&mut script, files.clone().chain([deputy.vdso.clone(), deputy.arguments.clone()]));
+        memory::unmap_all_but(script, files.clone().chain([deputy.vdso.clone(), deputy.arguments.clone()]));
         for range in files.filter(|range| !overlaps(range, &deputy.vdso)) {
             script.attempt(libc::SYS_madvise, &[range.start, range.end - range.start, libc::MADV_DONTNEED as u64]);
         }
-        image.mappings.iter().for_each(|mapping| memory::take_back_advice(&mut script, mapping));
-        script.run(&self.any_thread()?).await?;
+        image.mappings.iter().for_each(|mapping| memory::take_back_advice(script, mapping));
         Ok(())
     }
 

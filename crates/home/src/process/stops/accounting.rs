@@ -35,13 +35,6 @@ pub fn is_wait(nr: u64) -> bool {
     matches!(nr as i64, libc::SYS_wait4 | libc::SYS_waitid)
 }
 
-/// Has a parked process stop from now on whenever it asks for its own CPU time. Until it leaves, the kernel's answer is right.
-pub async fn show_own_usage(thread: &Tracee) -> io::Result<()> {
-    let mut script = Script::default();
-    script.wear(&roam_abi::filter::own_usage());
-    script.run(thread).await.map(drop)
-}
-
 /// Asks what the home kernel has counted for the thread that runs the script, and for its process.
 pub fn ask_at_home(script: &mut Script) -> impl Fn(&Results) -> [Usage; 2] + use<> {
     let asked =
