@@ -127,7 +127,10 @@ impl Slot {
     /// The memory that is on its way here: from another node, which no pause can hold back, or from the disk.
     pub fn bytes_to_come(&self) -> u64 {
         let from_disk = if self.pause.get().is_none() { self.disk_bytes() } else { 0 };
-        self.arrival.get().map_or(from_disk, |arrival| arrival.bytes.saturating_sub(self.bytes()))
+        // Each arrival has all the others asked, and to see how much of a small one has come would cost more than to build it.
+        const SMALL_BYTES: u64 = 1 << 20;
+        let rest = |bytes: u64| if bytes <= SMALL_BYTES { bytes } else { bytes.saturating_sub(self.bytes()) };
+        self.arrival.get().map_or(from_disk, |arrival| rest(arrival.bytes))
     }
 
     pub fn is_growing(&self) -> bool {

@@ -461,8 +461,22 @@ const NO_VDSO: &str = "it has no usable vDSO";
 
 /// A `syscall` instruction in a process that has no stub.
 pub fn call_site(thread: &Tracee) -> anyhow::Result<u64> {
-    let (code, bytes) = read_vdso(thread, &maps::list(thread.live_tid()?)?)?;
-    Ok(code + vdso::call_site(&bytes).context(NO_VDSO)?)
+    static USUAL_OFFSET: OnceLock<u64> = OnceLock::new();
+    let tid = thread.live_tid()?;
+    // The process may have moved its vDSO, or put something else there.
+    let is_usable = |site: &u64| {
+        let region = thread.regions().ok().and_then(|regions| regions.at(*site));
+        region.is_some_and(|it| it.inode == 0 && it.protection == libc::PROT_READ | libc::PROT_EXEC)
+            && thread.peek(*site, 2).is_ok_and(|bytes| vdso::call_site(&bytes).is_some())
+    };
+    let usual = USUAL_OFFSET.get().and_then(|it| procfs::auxiliary_value(tid, libc::AT_SYSINFO_EHDR)?.checked_add(*it));
+    if let Some(site) = usual.filter(is_usable) {
+        return Ok(site);
+    }
+    let (code, bytes) = read_vdso(thread, &maps::list(tid)?)?;
+    let offset = vdso::call_site(&bytes).context(NO_VDSO)?;
+    let _ = USUAL_OFFSET.set(offset);
+    Ok(code + offset)
 }
 
 fn read_vdso(thread: &Tracee, regions: &[Region]) -> anyhow::Result<(u64, Vec<u8>)> {

@@ -18,7 +18,9 @@ impl Process {
         let deadline = Instant::now() + 2 * queues::BRIEF;
         while self.threads.slots().any(is_queued) && self.wait_for_wakeup(Some(deadline)).await {}
         for tid in self.threads.tids().into_iter().filter(|_| self.role.is_native()) {
-            if let Some(call) = BlockedCall::of(tid).filter(|call| queues::is_epoll_wait(call.nr as u64)) {
+            if !self.threads[&tid].is_held()
+                && let Some(call) = BlockedCall::of(tid).filter(|call| queues::is_epoll_wait(call.nr as u64))
+            {
                 obstacles::descriptor(self.pid, &Task::of(tid.0)?, call.first_argument as i32)?;
             }
         }
