@@ -211,7 +211,8 @@ impl Listener {
             ToHome::Seen { id, sample } => self.host.seen(id, sample),
             ToHome::ImageKept(image, answer) => self.host.holder.on_image_kept(image, answer),
             ToHome::Life(life) => self.host.holder.on_life(life),
-            ToHome::Renew { .. } | ToHome::Log { .. } | ToHome::WantsRoom(_) => {
+            ToHome::Passed(revocations) => self.host.cache.set_passed(revocations),
+            ToHome::Ask(..) | ToHome::Renew { .. } | ToHome::Log { .. } | ToHome::WantsRoom(_) => {
                 unreachable!("the link's own thread takes these")
             }
         }
@@ -219,8 +220,8 @@ impl Listener {
 
     fn on_cache_message(&self, record: Option<Arc<Record>>, message: FromCache) {
         match (message, record) {
-            (FromCache::CacheRequest(tid, request), record) => {
-                self.job.cache.answer(&self.host.cache, record.map(|record| record.pid), tid, request)
+            (FromCache::CacheRequest(request), record) => {
+                self.job.cache.answer(&self.host.cache, record.map(|record| record.pid), request)
             }
             (FromCache::Fetch(file, blocks), record) => {
                 let bytes = blocks.end.saturating_sub(blocks.start).min(MOST_BLOCKS) * BLOCK_BYTES;
@@ -265,7 +266,10 @@ impl Listener {
     /// are read side by side, so that one whose server hangs holds up no other.
     async fn send_pieces(&self) -> std::io::Error {
         let send = async |file, offset| {
-            let bytes = self.job.files.piece(file, offset).await;
+            let bytes = match self.job.cache.piece(file) {
+                Some(blob) => blob.piece(offset).map(Into::into).map_err(|error| error.to_string()),
+                None => self.job.files.piece(file, offset).await,
+            };
             self.host.outbox.send(ToHost::Delivery(file, Delivery::Piece { offset, bytes }));
             self.host.outbox.passed().await;
             file

@@ -117,6 +117,7 @@ impl Recipient for LinkReader {
         match message {
             ToHost::Renewed { asked_ns, token } => session.on_renewal(asked_ns, token),
             ToHost::ToCache(message) => session.cache.borrow_mut().receive(message),
+            ToHost::Viewed(number, reply) => session.on_viewed(number, reply),
             ToHost::Delivery(id, delivery) => session.fetcher.arrived(id, delivery),
             ToHost::CopyImage { image, file, from } => {
                 let session = session.clone();

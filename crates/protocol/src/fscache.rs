@@ -11,7 +11,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::Pid;
 use crate::marshal::Packet;
 
 pub const BLOCK_BYTES: u64 = 16 << 10;
@@ -29,7 +28,7 @@ pub struct CacheLease(pub u64);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromCache {
     /// Answered by `Granted`, in order.
-    CacheRequest(Pid, CacheRequest),
+    CacheRequest(CacheRequest),
     /// Answered by `Blocks`.
     Fetch(CacheLease, Range<u64>),
     /// Where the reads and seeks that the runner has answered have left these descriptors.
@@ -42,13 +41,6 @@ pub enum FromCache {
 pub enum CacheRequest {
     /// For the file behind a descriptor.
     File(i32),
-    /// For leases on all that decides where the path leads, and on the status of what it leads to.
-    Path {
-        path: ByteBuf,
-        follows_link: bool,
-        /// From the thread's last [`LookupContext`], if that still holds.
-        rights: Option<u32>,
-    },
     /// For a lease that the process keeps its parent.
     Parent,
 }
@@ -65,7 +57,6 @@ pub enum ToCache {
 pub struct Grant {
     /// None if the request is refused.
     pub leases: Vec<CacheLease>,
-    pub lookup_context: Option<LookupContext>,
     pub file: Option<Box<CachedFile>>,
 }
 
@@ -79,7 +70,7 @@ pub struct LookupContext {
 }
 
 /// A plain file that is open only for reading, here and everywhere.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CachedFile {
     pub lease: CacheLease,
     pub len: u64,

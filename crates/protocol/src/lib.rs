@@ -9,6 +9,7 @@ pub mod ids;
 pub mod image;
 pub mod job_file;
 pub mod lease;
+pub mod leased_view;
 pub mod lift;
 pub mod link;
 pub mod listing;

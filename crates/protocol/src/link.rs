@@ -9,6 +9,7 @@ use crate::clock::Stamp;
 use crate::cpu::Cpu;
 use crate::fscache::{FromCache, Grant, ToCache};
 use crate::image::{FailedFrame, FileId, Image, Limits, Rights};
+use crate::leased_view::{Ask, Reply};
 use crate::marshal::{Outputs, Packet};
 use crate::replay::{Entries, ImageKey, Progress, ReplayPlan};
 use crate::usage::Usage;
@@ -57,6 +58,8 @@ pub enum ToHost {
         token: u64,
     },
     Order(Epoch, Order),
+    /// Answers the `Ask` that has this number.
+    Viewed(u64, Reply),
     Delivery(FileId, Delivery),
     ToCache(ToCache),
     /// Answered by `ImageKept`. An image is named by the epoch of the freeze in which it was taken.
@@ -88,6 +91,9 @@ pub enum ToHome {
         offset: u64,
     },
     Holding(FileId, Holding),
+    Ask(Epoch, Ask),
+    /// Home has been told of every call that was answered from the view before so many revocations had come.
+    Passed(u64),
     Seen {
         id: u64,
         sample: Option<Box<ProcSample>>,

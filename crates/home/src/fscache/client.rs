@@ -1,30 +1,62 @@
 //! One host as the cache's server sees it.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roam_net::channel::Outbox;
 use roam_protocol::fscache::{CacheLease, ToCache};
 use roam_protocol::link::ToHost;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
+
+const MOST_READS_AT_ONCE: usize = 4;
+/// With more messages than this waiting for the link, no contents are added.
+const SHORT_QUEUE: usize = 64;
+/// A link that has ended takes nothing more.
+const LINK_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct CacheClient {
     pub(super) outbox: Outbox<ToHost>,
     revocations: AtomicU64,
+    /// See `ToHome::Passed`.
+    passed: AtomicU64,
+    /// The kinds of rights that its guests have had. It is told nothing that was learnt with others.
+    pub(super) rights: Mutex<HashSet<u32>>,
+    /// Each ask that has no reply yet holds a reference.
+    pub(super) asks: Arc<()>,
+    pub(super) reading: Semaphore,
     fetches: Mutex<VecDeque<(CacheLease, Range<u64>)>>,
     has_fetch: Notify,
 }
 
 impl CacheClient {
     pub fn new(outbox: Outbox<ToHost>) -> Self {
-        Self { outbox, revocations: 0.into(), fetches: Mutex::default(), has_fetch: Notify::new() }
+        let (revocations, passed, rights, asks, fetches, has_fetch) = Default::default();
+        let reading = Semaphore::new(MOST_READS_AT_ONCE);
+        Self { outbox, revocations, passed, rights, asks, reading, fetches, has_fetch }
     }
 
     /// The messages that wait to be sent to it, or to be answered.
     pub fn backlog(&self) -> usize {
-        self.outbox.len() + self.fetches.lock().len()
+        self.outbox.len() + self.fetches.lock().len() + Arc::strong_count(&self.asks) - 1
+    }
+
+    pub fn set_passed(&self, revocations: u64) {
+        self.passed.store(revocations, SeqCst);
+    }
+
+    pub(super) fn passed(&self) -> u64 {
+        self.passed.load(SeqCst)
+    }
+
+    pub(super) async fn wait_while_behind(&self) -> anyhow::Result<()> {
+        if self.outbox.len() > SHORT_QUEUE {
+            tokio::time::timeout(LINK_PATIENCE, self.outbox.passed()).await?;
+        }
+        Ok(())
     }
 
     pub fn fetch(&self, file: CacheLease, blocks: Range<u64>) {

@@ -64,11 +64,11 @@ pub fn lend(watcher: &mut Watcher, host: &Arc<CacheClient>, process: &Task, desc
         .filter(|_| !watcher.leases.is_held_by(lease, host) && host.backlog() < SHORT_QUEUE)
         .and_then(|file| read_cached(&file, 0, if len <= SMALL_BYTES { len } else { BLOCK_BYTES }));
     let file = CachedFile { lease, len, position, status, start: start.unwrap_or_default().into() };
-    Ok(Grant { leases: vec![lease], file: Some(Box::new(file)), lookup_context: None })
+    Ok(Grant { leases: vec![lease], file: Some(Box::new(file)) })
 }
 
 /// Until when a read leaves no mark on the file. One that would has to be made at home.
-fn unmarked_until_s(atime: Atime, file: impl AsFd) -> anyhow::Result<u64> {
+pub fn unmarked_until_s(atime: Atime, file: impl AsFd) -> anyhow::Result<u64> {
     let status = fstat(file)?;
     let changed = (status.st_mtime, status.st_mtime_nsec).max((status.st_ctime, status.st_ctime_nsec));
     let until_s = (status.st_atime.max(0) as u64).saturating_add(ATIME_LASTS_S);

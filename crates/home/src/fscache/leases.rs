@@ -1,6 +1,6 @@
 //! Who has been given which lease.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
 use roam_protocol::fscache::CacheLease;
@@ -10,50 +10,60 @@ use super::client::CacheClient;
 #[derive(Default)]
 pub struct CacheLeases {
     last: u64,
-    holders: HashMap<CacheLease, Vec<Weak<CacheClient>>>,
+    standing: HashSet<CacheLease>,
+    /// By the address of the client, which the weak reference keeps from being used again.
+    holders: HashMap<usize, (Weak<CacheClient>, HashSet<CacheLease>)>,
 }
 
 impl CacheLeases {
     pub fn make(&mut self) -> CacheLease {
         self.last += 1;
-        self.holders.insert(CacheLease(self.last), Vec::new());
+        self.standing.insert(CacheLease(self.last));
         CacheLease(self.last)
     }
 
     pub fn count(&self) -> usize {
-        self.holders.len()
+        self.standing.len()
     }
 
-    pub fn is_any_held(&self) -> bool {
-        self.holders.values().flatten().any(|host| host.strong_count() > 0)
+    /// How many have been revoked so far.
+    pub fn revoked(&self) -> u64 {
+        self.last - self.standing.len() as u64
+    }
+
+    pub fn stand(&self, leases: &[CacheLease]) -> bool {
+        leases.iter().all(|lease| self.standing.contains(lease))
+    }
+
+    /// Those that have been given any, and are still linked.
+    pub fn hosts(&mut self) -> Vec<Arc<CacheClient>> {
+        self.holders.retain(|_, (host, _)| host.strong_count() > 0);
+        self.holders.values().filter_map(|(host, _)| host.upgrade()).collect()
     }
 
     pub fn is_held_by(&self, lease: CacheLease, host: &Arc<CacheClient>) -> bool {
-        self.holders.get(&lease).is_some_and(|hosts| hosts.iter().any(|holder| holder.as_ptr() == Arc::as_ptr(host)))
+        self.holders.get(&Arc::as_ptr(host).addr()).is_some_and(|(_, held)| held.contains(&lease))
     }
 
-    pub fn give(&mut self, lease: CacheLease, host: &Arc<CacheClient>) {
-        if !self.is_held_by(lease, host)
-            && let Some(hosts) = self.holders.get_mut(&lease)
-        {
-            hosts.retain(|holder| holder.strong_count() > 0);
-            hosts.push(Arc::downgrade(host));
-        }
+    pub fn give(&mut self, leases: &[CacheLease], host: &Arc<CacheClient>) {
+        let new = || (Arc::downgrade(host), HashSet::new());
+        self.holders.entry(Arc::as_ptr(host).addr()).or_insert_with(new).1.extend(leases);
     }
 
     pub fn revoke(&mut self, leases: impl IntoIterator<Item = CacheLease>) {
-        let mut news = HashMap::new();
-        for lease in leases {
-            for host in self.holders.remove(&lease).iter().flatten().filter_map(Weak::upgrade) {
-                news.entry(Arc::as_ptr(&host)).or_insert_with(|| (host, Vec::new())).1.push(lease);
-            }
+        let leases: Vec<_> = leases.into_iter().filter(|lease| self.standing.remove(lease)).collect();
+        if leases.is_empty() {
+            return;
         }
-        for (host, leases) in news.into_values() {
-            host.revoke(leases);
+        for (host, held) in self.holders.values_mut() {
+            let own: Vec<_> = leases.iter().copied().filter(|lease| held.remove(lease)).collect();
+            if let Some(host) = host.upgrade().filter(|_| !own.is_empty()) {
+                host.revoke(own);
+            }
         }
     }
 
     pub fn revoke_all(&mut self) {
-        self.revoke(self.holders.keys().copied().collect::<Vec<_>>());
+        self.revoke(self.standing.clone());
     }
 }

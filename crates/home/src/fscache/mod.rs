@@ -1,6 +1,6 @@
 //! Home's side of the file cache (`protocol::fscache`): grants leases on what can be watched, and revokes them when it changes.
 //!
-//! The tracing thread grants, and every link thread looks for changes before a batch leaves. One lock covers both, and a
+//! Paths are leased on the cache's own thread, and every link thread looks for changes before a batch leaves. One lock covers all, and a
 //! grant or a revocation is queued for its host under that lock, so each host hears of them in their true order.
 
 mod client;
@@ -11,13 +11,14 @@ mod mounts;
 mod paths;
 mod reading;
 mod shared_files;
+mod view;
 mod watcher;
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -27,6 +28,7 @@ use roam_protocol::fscache::{CacheLease, CacheRequest, Grant, MOST_DESCRIPTORS, 
 use roam_protocol::link::{Order, ToHost};
 use roam_protocol::{Epoch, Pid};
 use tokio::io::unix::AsyncFd;
+use tokio::runtime::{Builder, Handle};
 use tokio::time::MissedTickBehavior;
 
 pub use self::client::CacheClient;
@@ -36,6 +38,7 @@ use self::mounts::Inode;
 use self::paths::Rights;
 pub use self::reading::Reading;
 pub use self::shared_files::{SharedFiles, SurveyBudget};
+use self::view::Entries;
 use self::watcher::Watcher;
 use crate::files::inotify::{Client, Inotify, PAUSE};
 
@@ -47,6 +50,8 @@ const ROUND: Duration = Duration::from_millis(250);
 pub struct CacheServer {
     inotify: Arc<Inotify>,
     state: Mutex<State>,
+    /// Started at the first request.
+    thread: OnceLock<Option<Handle>>,
 }
 
 #[derive(Default)]
@@ -54,27 +59,31 @@ struct State {
     /// Made at the first request.
     watcher: Option<Watcher>,
     rights: Vec<Rights>,
+    entries: Entries,
     is_stopped: bool,
+    /// A process of the job has Landlock rules, so that only its deputy can tell whether it may open a file.
+    has_own_rules: bool,
     /// Set if the job's processes may have to be replayed.
     kept: Option<KeptFiles>,
 }
 
 impl CacheServer {
     pub fn new(inotify: Arc<Inotify>, is_logged: bool) -> Self {
-        Self { inotify, state: State { kept: is_logged.then(KeptFiles::default), ..State::default() }.into() }
+        let state = State { kept: is_logged.then(KeptFiles::default), ..State::default() };
+        Self { inotify, state: state.into(), thread: OnceLock::new() }
     }
 
     /// `pid` is that of the process whose thread asks, if its live body is on `host`.
-    pub fn answer(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, tid: Pid, request: CacheRequest) {
+    pub fn answer(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, request: CacheRequest) {
         let mut state = self.state.lock();
-        let grant = pid.and_then(|pid| self.grant(&mut state, host, pid, tid, request).ok());
+        let grant = pid.and_then(|pid| self.grant(&mut state, host, pid, request).ok());
         host.send(ToCache::Granted(grant.unwrap_or_default()));
     }
 
     /// Grants a file that has just been opened, without waiting for the request that most opens are followed by.
     pub fn offer(self: &Arc<Self>, host: &Arc<CacheClient>, body: Epoch, (pid, tid): (Pid, Pid), descriptor: i32) {
         let mut state = self.state.lock();
-        if let Ok(grant) = self.grant(&mut state, host, pid, pid, CacheRequest::File(descriptor)) {
+        if let Ok(grant) = self.grant(&mut state, host, pid, CacheRequest::File(descriptor)) {
             host.outbox.send(ToHost::Order(body, Order::Offer(tid, Box::new(grant))));
         }
     }
@@ -109,6 +118,14 @@ impl CacheServer {
         state.watcher.iter_mut().for_each(Watcher::forget_all);
     }
 
+    /// A process of the job has Landlock rules, or is about to have.
+    pub fn note_own_rules(&self) {
+        let mut state = self.state.lock();
+        if !std::mem::replace(&mut state.has_own_rules, true) {
+            state.watcher.iter_mut().for_each(Watcher::forget_all);
+        }
+    }
+
     /// Answers the host's fetches for ever, no faster than its link takes them.
     pub async fn serve(&self, host: &Arc<CacheClient>) -> io::Error {
         loop {
@@ -125,32 +142,52 @@ impl CacheServer {
         state: &mut State,
         host: &Arc<CacheClient>,
         pid: Pid,
-        tid: Pid,
         request: CacheRequest,
     ) -> anyhow::Result<Grant> {
-        anyhow::ensure!(!state.is_stopped);
         let process = Task::of(pid.0)?;
+        let watcher = self.watcher_for(state, &process)?;
+        let grant = match request {
+            CacheRequest::File(descriptor) => files::lend(watcher, host, &process, descriptor)?,
+            CacheRequest::Parent => Grant { leases: vec![watcher.lease_parent(pid)?], ..Grant::default() },
+        };
+        let State { watcher: Some(watcher), kept, .. } = state else { unreachable!("it has just been made") };
+        if let Some((kept, file)) = kept.as_mut().zip(grant.file.as_ref()) {
+            kept.keep(file.lease, watcher.contents(file.lease).context("not held")?)?;
+        }
+        watcher.leases.give(&grant.leases, host);
+        Ok(grant)
+    }
+
+    /// Ready for the leases of one request of the process.
+    fn watcher_for<'a>(self: &Arc<Self>, state: &'a mut State, process: &Task) -> anyhow::Result<&'a mut Watcher> {
+        anyhow::ensure!(!state.is_stopped, "the cache has stopped");
         let watcher = match &mut state.watcher {
             Some(watcher) => watcher,
             none => {
+                let _there = self.thread().context("no thread")?.enter();
                 let (new, deaths) = Watcher::new(self.inotify.clone())?;
                 tokio::spawn(self.clone().listen(deaths));
                 none.insert(new)
             }
         };
-        watcher.prepare(&process)?;
-        let grant = match request {
-            CacheRequest::File(descriptor) => files::lend(watcher, host, &process, descriptor)?,
-            CacheRequest::Path { path, follows_link, rights } => {
-                paths::Asker::new(&process, tid, rights, &mut state.rights)?.cover(watcher, &path, follows_link)
-            }
-            CacheRequest::Parent => Grant { leases: vec![watcher.lease_parent(pid)?], ..Grant::default() },
+        watcher.prepare(process)?;
+        Ok(watcher)
+    }
+
+    fn thread(&self) -> Option<&Handle> {
+        let start = || {
+            let runtime = Builder::new_current_thread().enable_all().build().ok()?;
+            let handle = runtime.handle().clone();
+            let run = move || runtime.block_on(std::future::pending::<()>());
+            std::thread::Builder::new().name("roam-cache".to_owned()).spawn(run).ok().map(|_| handle)
         };
-        if let Some((kept, file)) = state.kept.as_mut().zip(grant.file.as_ref()) {
-            kept.keep(file.lease, watcher.contents(file.lease).context("not held")?)?;
-        }
-        grant.leases.iter().for_each(|lease| watcher.leases.give(*lease, host));
-        Ok(grant)
+        self.thread.get_or_init(start).as_ref()
+    }
+
+    fn make_round(&self) {
+        let State { watcher: Some(watcher), entries, .. } = &mut *self.state.lock() else { return };
+        watcher.expire();
+        entries.sweep(&mut watcher.leases);
     }
 
     async fn listen(self: Arc<Self>, deaths: AsyncFd<OwnedFd>) {
@@ -159,7 +196,7 @@ impl CacheServer {
         loop {
             let has_suspects = self.state.lock().watcher.as_ref().is_some_and(Watcher::has_suspects);
             tokio::select! {
-                _ = rounds.tick() => self.state.lock().watcher.iter_mut().for_each(Watcher::expire),
+                _ = rounds.tick() => self.make_round(),
                 () = self.inotify.filled(Client::Cache) => {}
                 Ok(mut ready) = deaths.readable() => ready.clear_ready(),
                 () = async {}, if has_suspects => {}

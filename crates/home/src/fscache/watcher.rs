@@ -29,7 +29,7 @@ use super::mounts::{Atime, Inode, Mounts};
 use crate::files::inotify::{Client, Event, Inotify};
 
 /// At either limit everything is revoked, and hosts request again for what they still need.
-const MOST_WATCHES: u64 = 4096;
+const MOST_WATCHES: u64 = 1 << 14;
 const MOST_LEASES: usize = 1 << 16;
 
 const ITSELF: WatchFlags = WatchFlags::ATTRIB.union(WatchFlags::MOVE_SELF).union(WatchFlags::DELETE_SELF);
@@ -44,7 +44,7 @@ pub enum Aspect {
     Name(Vec<u8>),
     AllNames,
     Status,
-    /// A plain file's bytes as well. Only these may be fetched.
+    /// As well: a plain file's bytes, a folder's listing or a link's target. Only these may be fetched.
     Contents,
 }
 
@@ -158,7 +158,7 @@ impl Watcher {
                 continue;
             };
             if was_opened && may_have_writers(file) || status_of(file).ok().as_ref() != Some(status) {
-                self.forget(id);
+                self.revoke(id, &[Aspect::Status, Aspect::Contents]);
             }
         }
         // A writer that had gone again by the time of that look has left an event.
@@ -167,12 +167,12 @@ impl Watcher {
 
     /// Revokes the files whose next read has to be made at home, and lets go of all when the last host has gone.
     pub fn expire(&mut self) {
-        if !self.leases.is_any_held() {
+        if self.leases.hosts().is_empty() {
             return self.forget_all();
         }
         let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let due: HashSet<_> = self.lent.values().filter(|(_, until_s)| *until_s <= now_s).map(|(id, _)| *id).collect();
-        due.into_iter().for_each(|id| self.forget(id));
+        due.into_iter().for_each(|id| self.revoke(id, &[Aspect::Status, Aspect::Contents]));
     }
 
     pub fn forget_all(&mut self) {
@@ -219,7 +219,9 @@ impl Watcher {
         if event.contains(ReadFlags::QUEUE_OVERFLOW) {
             return self.forget_all();
         }
-        let Some(watched) = self.watched.get_mut(&id) else { return };
+        if !self.watched.contains_key(&id) {
+            return;
+        }
         let changed = match name {
             None if event == ReadFlags::OPEN || event == ReadFlags::ACCESS => {
                 return *self.suspects.entry(id).or_default() |= event == ReadFlags::OPEN;
@@ -228,12 +230,19 @@ impl Watcher {
             Some(_) if event == ReadFlags::ACCESS || event == ReadFlags::MODIFY => return,
             // The owner of a symbolic link decides who may follow it.
             Some(name) if event == ReadFlags::ATTRIB => vec![name],
-            Some(name) => {
-                watched.held = None;
-                vec![name, Aspect::AllNames, Aspect::Status]
-            }
+            Some(name) => vec![name, Aspect::AllNames, Aspect::Status, Aspect::Contents],
         };
-        self.leases.revoke(changed.iter().filter_map(|aspect| watched.leases.remove(aspect)));
+        self.revoke(id, &changed);
+    }
+
+    /// A folder keeps the leases of its other names, on which all that is below it depends.
+    fn revoke(&mut self, id: i32, aspects: &[Aspect]) {
+        let Some(watched) = self.watched.get_mut(&id) else { return };
+        if aspects.contains(&Aspect::Contents) {
+            watched.held = None;
+            watched.leases.get(&Aspect::Contents).map(|lease| self.lent.remove(lease));
+        }
+        self.leases.revoke(aspects.iter().filter_map(|aspect| watched.leases.remove(aspect)));
         if watched.leases.is_empty() {
             self.forget(id);
         }

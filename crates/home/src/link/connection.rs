@@ -197,6 +197,7 @@ impl Recipient for Connection {
                 asked_ns.inspect(|_| note_lease(&self.host));
                 self.host.outbox.send_urgently(ToHost::Renewed { asked_ns, token: round_trips.token() })
             }
+            ToHome::Ask(epoch, ask) => self.shared.cache.ask(&self.host.cache, self.host.direct.pid_of(epoch), ask),
             ToHome::WantsRoom(bytes) => self.is_flooded.store(!self.ask_for_room(bytes), Relaxed),
             ToHome::News(epoch, News::Call(mut call)) => {
                 call.room = self.room.lock().take().map(|(room, _)| Occupancy(Box::new(room)).into());

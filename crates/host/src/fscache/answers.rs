@@ -1,7 +1,8 @@
 //! Answers that home has given, for calls that are made again in just the same way.
 
 use std::collections::HashMap;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
+use std::rc::Rc;
 
 use roam_protocol::fscache::{CacheLease, LookupContext};
 use roam_protocol::marshal::{Outputs, Packet};
@@ -19,7 +20,7 @@ pub enum Scope {
 
 #[derive(PartialEq, Eq, Hash)]
 pub struct Question {
-    pub scope: Option<Scope>,
+    pub scope: Scope,
     pub packet: Packet,
 }
 
@@ -31,35 +32,35 @@ pub struct Answer {
 
 #[derive(Default)]
 pub struct Answers {
-    known: HashMap<Question, Answer>,
-    /// How often each packet has gone home lately, by its hash.
+    known: HashMap<Question, Rc<Answer>>,
+    /// How often each question has been missed lately, by its hash.
     misses: HashMap<u64, u32>,
     last_thread: u64,
 }
 
 impl Answers {
-    pub fn get(&self, question: &Question) -> Option<&Answer> {
-        self.known.get(question)
+    pub fn get(&self, question: &Question) -> Option<Rc<Answer>> {
+        self.known.get(question).cloned()
     }
 
     pub fn remember(&mut self, question: Question, answer: Answer) {
         if self.known.len() >= MOST {
             self.known.clear();
         }
-        self.known.insert(question, answer);
+        self.known.insert(question, Rc::new(answer));
     }
 
     /// Returns the misses before this one.
-    pub fn count_miss(&mut self, packet: &Packet) -> u32 {
+    pub fn count_miss(&mut self, question: &impl Hash) -> u32 {
         if self.misses.len() >= MOST {
             self.misses.clear();
         }
-        let misses = self.misses.entry(self.known.hasher().hash_one(packet)).or_default();
+        let misses = self.misses.entry(self.known.hasher().hash_one(question)).or_default();
         std::mem::replace(misses, misses.wrapping_add(1))
     }
 
-    pub fn count_hit(&mut self, packet: &Packet) {
-        self.misses.entry(self.known.hasher().hash_one(packet)).and_modify(|misses| *misses = (*misses / 2).max(1));
+    pub fn count_hit(&mut self, question: &impl Hash) {
+        self.misses.entry(self.known.hasher().hash_one(question)).and_modify(|misses| *misses = (*misses / 2).max(1));
     }
 
     pub fn new_thread_scope(&mut self) -> Scope {

@@ -2,6 +2,7 @@
 
 mod answers;
 mod blocks;
+mod view;
 
 use std::cell::OnceCell;
 use std::collections::{HashSet, VecDeque};
@@ -21,6 +22,8 @@ use rustix::fs::OFlags;
 use self::answers::Answers;
 pub use self::answers::{Answer, Question, Scope};
 pub use self::blocks::Blocks;
+use self::view::View;
+pub use self::view::{Awaited, Hold, Known, ViewFile, Viewed};
 
 /// Home's answer to a request, once it has come.
 pub type Requested = Rc<OnceCell<Grant>>;
@@ -28,6 +31,7 @@ pub type Requested = Rc<OnceCell<Grant>>;
 pub struct FileCache {
     pub blocks: Blocks,
     pub answers: Answers,
+    view: View,
     /// Counts what has come, so that a call which waits knows when to look again.
     pub news: u64,
     /// What the bodies' stubs see of it.
@@ -51,6 +55,7 @@ impl FileCache {
         let cache = Self {
             blocks,
             answers,
+            view: View::default(),
             news,
             published,
             standing,

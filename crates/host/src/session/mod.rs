@@ -6,6 +6,7 @@ mod meter;
 mod pace;
 mod slot;
 mod title;
+mod view;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -276,6 +277,7 @@ impl Session {
                 self.tell(Epoch(epoch), News::Died("so it says".to_owned()));
             }
             self.outbox.send_urgently(ToHome::Renew { asked_ns, token: self.token.get() });
+            self.cache.borrow_mut().newly_passed().inspect(|passed| self.outbox.send(ToHome::Passed(*passed)));
             let reports = self.reports();
             if !reports.is_empty() && !self.is_lapsed() {
                 self.outbox.send(ToHome::Reports(reports));

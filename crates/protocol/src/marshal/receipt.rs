@@ -52,6 +52,16 @@ impl Receipt {
         }
     }
 
+    /// The outputs of a call that has written these bytes at the start of its one buffer, if they fit.
+    pub fn outputs_of(&self, bytes: &[u8]) -> Option<Outputs> {
+        let spans = match self.targets[..] {
+            _ if bytes.is_empty() => return Some(Outputs::default()),
+            [Target { span, .. }] if bytes.len() <= span.len as usize => [Span { len: bytes.len() as u32, ..span }],
+            _ => return None,
+        };
+        Some(Outputs(Pieces { spans: spans.into_iter().collect(), bytes: bytes.to_vec() }))
+    }
+
     /// What `unpack` would write, and where.
     pub fn pieces<'a>(&self, Outputs(outputs): &'a Outputs) -> Option<Vec<(u64, &'a [u8])>> {
         outputs.is_whole().then_some(())?;

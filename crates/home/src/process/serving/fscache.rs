@@ -63,6 +63,7 @@ impl Process {
         match exposure(nr, args) {
             Some(Exposure::Descriptors) => self.shared_files = SharedFiles::default(),
             Some(Exposure::ToCache) => self.job.cache.stop(),
+            None if nr == libc::SYS_landlock_restrict_self as u64 => self.job.cache.note_own_rules(),
             None => {}
         }
     }

@@ -13,6 +13,7 @@ pub(super) mod repeats;
 mod segments;
 pub(super) mod sleeps;
 pub(super) mod time;
+pub(super) mod view;
 
 use super::log::Log;
 use std::ops::Range;
@@ -387,7 +388,7 @@ impl Body {
             (Then::Learn(receipt, cacheable), Outcome::Done { result, outputs }) => {
                 let is_unpacked = receipt.unpack(&outputs, &memory);
                 if is_sure {
-                    self.learn(tid, *cacheable, result, outputs);
+                    self.learn(*cacheable, result, outputs);
                 }
                 Some(if is_unpacked { result } else { EFAULT })
             }

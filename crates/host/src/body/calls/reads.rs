@@ -108,14 +108,17 @@ impl Body {
         let mut has_fetched = stall.as_ref().is_some_and(|stall| stall.has_fetched);
         match self.use_cached_file(tid, &notice, &mut has_fetched).unwrap_or(Verdict::Forward) {
             Verdict::Answer(result) if stall.is_some() => Ok(Verdict::LateAnswer(result)),
-            Verdict::Stall => {
-                self.session.cache.borrow_mut().wake_at_news(&self.handle.wakeup);
-                let news = self.session.cache.borrow().news;
-                self.thread(tid)?.state = State::Stalled(Stall { notice, news, has_fetched });
-                Ok(Verdict::Stall)
-            }
+            Verdict::Stall => self.stall(tid, notice, has_fetched).map(|()| Verdict::Stall),
             verdict => Ok(verdict),
         }
+    }
+
+    /// The call is looked at again when the cache has news.
+    pub fn stall(&mut self, tid: Pid, notice: Notice, has_fetched: bool) -> anyhow::Result<()> {
+        self.session.cache.borrow_mut().wake_at_news(&self.handle.wakeup);
+        let news = self.session.cache.borrow().news;
+        self.thread(tid)?.state = State::Stalled(Stall { notice, news, has_fetched });
+        Ok(())
     }
 
     fn use_cached_file(&mut self, tid: Pid, notice: &Notice, has_fetched: &mut bool) -> Option<Verdict> {
@@ -130,7 +133,7 @@ impl Body {
             let mut opening = shared.borrow_mut();
             opening.misses = opening.misses.wrapping_add(1);
             (fscache::is_due(opening.misses) && !self.is_table_changing() && !self.is_in_use(&shared)).then_some(())?;
-            opening.cached = Some(Cached::new(self.request(tid, CacheRequest::File(descriptor)), descriptor));
+            opening.cached = Some(Cached::new(self.request(CacheRequest::File(descriptor)), descriptor));
             return Some(Verdict::Stall);
         };
         let Some(grant) = requested.get() else { return Some(Verdict::Stall) };

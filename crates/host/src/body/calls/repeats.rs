@@ -1,20 +1,22 @@
-//! Calls that only ask, about a path or about the caller. Once home has answered one under leases, the runner gives the
-//! same answer to the same packet.
+//! Calls that only ask, about a path or about the caller. The runner answers them from the leased view, or else repeats what the
+//! deputy has said to the same packet under leases.
 
 use roam_abi::table::{self, Arg};
 use roam_image::window::Window;
 use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
-use roam_protocol::fscache::{CacheRequest, FromCache, LONGEST_PATH, LookupContext};
+use roam_protocol::fscache::{CacheLease, CacheRequest, FromCache};
+use roam_protocol::leased_view::{Query, Topic, Want};
 use roam_protocol::link::Request;
 use roam_protocol::marshal::{Outputs, Packet, Receipt};
 use roam_protocol::replay::{Digest, Value};
 use roam_stub::answer::Kind;
 
 use super::Then;
+use super::view::{Lookup, Viewer};
 use crate::body::Body;
 use crate::body::in_process::{self, Call};
-use crate::fscache::{self, Answer, Question, Requested, Scope};
+use crate::fscache::{self, Answer, Known, Question, Requested, Scope};
 
 /// The errors that say something of the path, not of the moment.
 const LASTING_ERRORS: [i32; 4] = [libc::ENOENT, libc::EACCES, libc::EINVAL, libc::EROFS];
@@ -23,42 +25,68 @@ const LASTING_ERRORS: [i32; 4] = [libc::ENOENT, libc::EACCES, libc::EINVAL, libc
 #[derive(Default)]
 pub struct Scopes {
     own: Option<Scope>,
-    lookup_context: Option<LookupContext>,
-    has_asked_lookup_context: bool,
+    pub viewer: Viewer,
 }
 
 /// An answer that is worth remembering when it comes.
 pub struct Cacheable {
     question: Question,
-    /// None is needed for what only the thread itself can change.
+    /// Those that stood before the call left, and those that were requested just before it.
+    leases: Vec<CacheLease>,
     requested: Option<Requested>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Subject {
-    Path { folder: i32, follows_link: bool },
+    Path { folder: i32, follows_link: bool, want: Want },
+    WorkingFolder,
     Itself,
     Parent,
 }
 
 impl Subject {
     fn of(nr: u64, args: &[u64; 6]) -> Option<Self> {
-        let path = |follows_link| Self::Path { folder: libc::AT_FDCWD, follows_link };
-        let path_at = |flags: u64| Self::Path { folder: args[0] as i32, follows_link: flags & NO_FOLLOW == 0 };
-        const NO_FOLLOW: u64 = libc::AT_SYMLINK_NOFOLLOW as u64;
+        const NO_FOLLOW: i32 = libc::AT_SYMLINK_NOFOLLOW;
+        /// They make no difference to a path that can be leased.
+        const IDLE: i32 = libc::AT_NO_AUTOMOUNT | libc::AT_EMPTY_PATH;
+        let [first, second, third, fourth, ..] = args.map(|arg| arg as i32);
+        let path = |follows_link, want| Self::Path { folder: libc::AT_FDCWD, follows_link, want };
+        let path_at = |flags: i32, idle: i32, want| {
+            let follows_link = flags & NO_FOLLOW == 0;
+            (flags & !(idle | NO_FOLLOW) == 0).then_some(Self::Path { folder: first, follows_link, want })
+        };
+        let access = |mode: i32| (0..=0o7).contains(&mode).then_some(Want::Access(mode as u32));
         Some(match nr as i64 {
-            libc::SYS_stat | libc::SYS_access => path(true),
-            libc::SYS_lstat | libc::SYS_readlink => path(false),
-            libc::SYS_newfstatat | libc::SYS_faccessat2 => path_at(args[3]),
-            libc::SYS_statx => path_at(args[2]),
-            libc::SYS_faccessat => path_at(0),
-            libc::SYS_readlinkat => path_at(NO_FOLLOW),
+            libc::SYS_stat => path(true, Want::Status),
+            libc::SYS_lstat => path(false, Want::Status),
+            libc::SYS_newfstatat => path_at(fourth, IDLE, Want::Status)?,
+            libc::SYS_statx if fourth >= 0 => {
+                path_at(third, IDLE | libc::AT_STATX_DONT_SYNC, Want::ExtendedStatus(fourth as u32))?
+            }
+            libc::SYS_access => path(true, access(second)?),
+            libc::SYS_faccessat => path_at(0, 0, access(third)?)?,
+            libc::SYS_faccessat2 => path_at(fourth, libc::AT_EACCESS, access(third)?)?,
+            libc::SYS_readlink if third > 0 => path(false, Want::Target),
+            libc::SYS_readlinkat if fourth > 0 => path_at(NO_FOLLOW, 0, Want::Target)?,
+            libc::SYS_getcwd => Self::WorkingFolder,
             libc::SYS_getuid | libc::SYS_geteuid | libc::SYS_getgid | libc::SYS_getegid => Self::Itself,
             libc::SYS_getresuid | libc::SYS_getresgid => Self::Itself,
-            libc::SYS_clock_getres if (0..=libc::CLOCK_BOOTTIME).contains(&(args[0] as i32)) => Self::Itself,
+            libc::SYS_clock_getres if (0..=libc::CLOCK_BOOTTIME).contains(&first) => Self::Itself,
             libc::SYS_getppid => Self::Parent,
             _ => return None,
         })
+    }
+
+    fn topic(self, packet: &Packet) -> Option<Topic> {
+        match self {
+            Self::Path { folder, follows_link, want } => {
+                let path = packet.inputs().strip_suffix(&[0])?;
+                let has_origin = *path.first()? == b'/' || folder == libc::AT_FDCWD;
+                has_origin.then(|| Topic::Path { path: path.to_vec().into(), follows_link, want })
+            }
+            Self::WorkingFolder => Some(Topic::WorkingFolder),
+            Self::Itself | Self::Parent => None,
+        }
     }
 }
 
@@ -71,18 +99,9 @@ pub fn changes_lookup_context(nr: i64) -> bool {
     PLACES.iter().chain(&USERS).chain(&GROUPS).any(|call| *call == nr)
 }
 
-/// An absolute path leads to the same place from any working directory.
-fn scope_of_path(lookup_context: LookupContext, packet: &Packet) -> Scope {
-    Scope::LookupContext(if packet.inputs().starts_with(b"/") {
-        LookupContext { folder: [0; 3], ..lookup_context }
-    } else {
-        lookup_context
-    })
-}
-
 impl Body {
-    pub fn request(&self, tid: Pid, request: CacheRequest) -> Requested {
-        self.session.tell_cache(self.handle.epoch, FromCache::CacheRequest(tid, request));
+    pub fn request(&self, request: CacheRequest) -> Requested {
+        self.session.tell_cache(self.handle.epoch, FromCache::CacheRequest(request));
         self.session.cache.borrow_mut().expect_grant()
     }
 
@@ -100,95 +119,118 @@ impl Body {
         if self.log.is_replayed() {
             return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt)).map(|()| None);
         }
-        let question = Question { scope: self.scope(tid, subject, &packet)?, packet };
-        if let Some(result) = self.repeat(tid, &question, &receipt) {
-            self.publish_answer(tid, notice, &question);
-            let cache = self.session.cache.borrow();
-            self.log.add_answer(tid, notice, || {
-                let outputs = cache.answers.get(&question).map(|answer| answer.outputs.clone()).unwrap_or_default();
-                Value::Repeated { digest: Digest::of(&question.packet.essence()), result, outputs }
-            });
-            return Ok(Some(result));
+        let topic = subject.topic(&packet);
+        let (scope, leases) = match topic.clone().map(|topic| self.look_in_view(tid, notice, topic)) {
+            Some(Lookup::Stalled) => return Ok(None),
+            Some(Lookup::Known(viewed)) => match &viewed.known {
+                Known::Answer(result, bytes) => {
+                    // If the buffer is too short, the deputy says what comes of that.
+                    let outputs = receipt.outputs_of(bytes);
+                    let answer =
+                        outputs.map(|outputs| Answer { result: *result, outputs, leases: viewed.leases.clone() });
+                    if answer.is_some_and(|answer| self.give_answer(tid, notice, (&packet, &receipt), &answer, true)) {
+                        return Ok(Some(*result));
+                    }
+                    Default::default()
+                }
+                Known::Covered => {
+                    let query =
+                        self.thread(tid)?.scopes.viewer.context.zip(topic).map(|(it, topic)| Query::new(it, topic));
+                    (query.map(|query| Scope::LookupContext(query.context)), viewed.leases.clone())
+                }
+                _ => Default::default(),
+            },
+            None if matches!(subject, Subject::Itself | Subject::Parent) => (Some(self.own_scope(tid)?), Vec::new()),
+            Some(Lookup::Unknown) | None => Default::default(),
+        };
+        let Some(scope) = scope else {
+            return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt)).map(|()| None);
+        };
+        let question = Question { scope, packet };
+        let known =
+            self.session.cache.borrow().answers.get(&question).filter(|it| self.session.may_rely_on(&it.leases));
+        if let Some(answer) = known
+            && self.give_answer(tid, notice, (&question.packet, &receipt), &answer, subject != Subject::Itself)
+        {
+            self.session.cache.borrow_mut().answers.count_hit(&question.packet);
+            return Ok(Some(answer.result));
         }
         let packet = question.packet.clone();
-        let then = match self.cacheable(tid, subject, question) {
+        let then = match self.cacheable(subject, question, leases) {
             Some(cacheable) => Then::Learn(receipt, Box::new(cacheable)),
             None => Then::Unpack(receipt),
         };
         self.ask(tid, Request::Packet(packet), then).map(|()| None)
     }
 
-    fn scope(&mut self, tid: Pid, subject: Subject, packet: &Packet) -> anyhow::Result<Option<Scope>> {
+    fn own_scope(&mut self, tid: Pid) -> anyhow::Result<Scope> {
         let session = self.session.clone();
-        let scopes = &mut self.thread(tid)?.scopes;
-        Ok(match subject {
-            Subject::Path { .. } => scopes.lookup_context.map(|lookup_context| scope_of_path(lookup_context, packet)),
-            _ => Some(*scopes.own.get_or_insert_with(|| session.cache.borrow_mut().answers.new_thread_scope())),
-        })
+        Ok(*self.thread(tid)?.scopes.own.get_or_insert_with(|| session.cache.borrow_mut().answers.new_thread_scope()))
     }
 
-    fn repeat(&self, tid: Pid, question: &Question, receipt: &Receipt) -> Option<i64> {
-        let memory = Window { thread: self.threads.get(&tid)?.tracee(), regions: None };
-        let cache = self.session.cache.borrow();
-        let answer = cache.answers.get(question).filter(|answer| self.session.may_rely_on(&answer.leases))?;
-        let result = receipt.unpack(&answer.outputs, &memory).then_some(answer.result)?;
-        drop(cache);
-        self.session.cache.borrow_mut().answers.count_hit(&question.packet);
-        Some(result)
+    /// Writes its outputs, and logs it. Returns false if the buffers do not take them.
+    fn give_answer(
+        &mut self,
+        tid: Pid,
+        notice: &Notice,
+        (packet, receipt): (&Packet, &Receipt),
+        answer: &Answer,
+        is_leased: bool,
+    ) -> bool {
+        let memory = self.threads.get(&tid).map(|thread| Window { thread: thread.tracee(), regions: None });
+        if !memory.is_some_and(|memory| receipt.unpack(&answer.outputs, &memory)) {
+            return false;
+        }
+        self.publish_answer(tid, notice, packet, answer, is_leased);
+        self.log.add_answer(tid, notice, || Value::Repeated {
+            digest: Digest::of(&packet.essence()),
+            result: answer.result,
+            outputs: answer.outputs.clone(),
+        });
+        true
     }
 
     /// The stub can repeat an answer that fills one buffer from its start, or none.
-    fn publish_answer(&mut self, tid: Pid, notice: &Notice, question: &Question) -> Option<()> {
-        let (table, cache) = (self.in_process.table_for(notice)?, self.session.cache.borrow());
-        let (answer, mut output) = (cache.answers.get(question)?, None);
+    fn publish_answer(
+        &mut self,
+        tid: Pid,
+        notice: &Notice,
+        packet: &Packet,
+        answer: &Answer,
+        is_leased: bool,
+    ) -> Option<()> {
+        (notice.nr != libc::SYS_getcwd as u64).then_some(())?;
+        let (table, cache, mut output) = (self.in_process.table_for(notice)?, self.session.cache.borrow(), None);
         let mut call = Call { tid, nr: notice.nr, args: [None; 6], path: None };
         for (index, arg) in table::shape(notice.nr, &notice.args)?.iter().enumerate() {
             match arg {
                 Arg::Int | Arg::Fd => call.args[index] = Some(notice.args[index]),
-                Arg::Path => call.path = Some((index, question.packet.inputs().to_vec())),
+                Arg::Path => call.path = Some((index, packet.inputs().to_vec())),
                 Arg::Out(..) if output.is_none() && notice.args[index] != 0 => output = Some(index),
                 _ => return None,
             }
         }
-        let (data, generation) = (answer.outputs.bytes(), (!answer.leases.is_empty()).then(|| cache.generation()));
+        let (data, generation) = (answer.outputs.bytes(), is_leased.then(|| cache.generation()));
         let (result, output) = (answer.result, (output.unwrap_or(0), data.len()));
         table.publish(call, &in_process::Answer { kind: Kind::Fixed, result, output, data, generation });
         Some(())
     }
 
-    /// Leases cost home more than a call does, so none is asked for until the host has seen the question before.
-    fn cacheable(&mut self, tid: Pid, subject: Subject, question: Question) -> Option<Cacheable> {
-        let is_due = |body: &Self| {
-            let misses = body.session.cache.borrow_mut().answers.count_miss(&question.packet);
-            (misses > 0).then(|| fscache::is_due(misses))
-        };
-        let request = match subject {
-            Subject::Itself => None,
-            Subject::Parent => is_due(self)?.then_some(Some(CacheRequest::Parent))?,
-            Subject::Path { folder, follows_link } => {
-                let path = question.packet.inputs().strip_suffix(&[0]).filter(|path| path.len() <= LONGEST_PATH)?;
-                (*path.first()? == b'/' || folder == libc::AT_FDCWD).then_some(())?;
-                let (is_due, scopes) = (is_due(self)?, &mut self.threads.get_mut(&tid)?.scopes);
-                (!std::mem::replace(&mut scopes.has_asked_lookup_context, true) || is_due).then_some(())?;
-                let rights = scopes.lookup_context.map(|lookup_context| lookup_context.rights);
-                Some(CacheRequest::Path { path: path.to_vec().into(), follows_link, rights })
-            }
-        };
-        Some(Cacheable { question, requested: request.map(|request| self.request(tid, request)) })
+    /// A lease costs home more than a call does, so none is requested until the host has seen the question before.
+    fn cacheable(&mut self, subject: Subject, question: Question, leases: Vec<CacheLease>) -> Option<Cacheable> {
+        let mut requested = None;
+        if subject == Subject::Parent {
+            let misses = self.session.cache.borrow_mut().answers.count_miss(&question.packet);
+            requested = Some((misses > 0 && fscache::is_due(misses)).then(|| self.request(CacheRequest::Parent))?);
+        }
+        Some(Cacheable { question, leases, requested })
     }
 
     /// Home has answered, and no other thread has changed its lookup context meanwhile.
-    pub fn learn(&mut self, tid: Pid, Cacheable { mut question, requested }: Cacheable, result: i64, outputs: Outputs) {
-        let grant = requested.as_ref().and_then(|requested| requested.get());
-        if let (Some(lookup_context), Some(thread)) =
-            (grant.and_then(|grant| grant.lookup_context), self.threads.get_mut(&tid))
-        {
-            thread.scopes.lookup_context = Some(lookup_context);
-            question.scope = Some(scope_of_path(lookup_context, &question.packet));
-        }
-        let leases = grant.map(|grant| grant.leases.clone()).unwrap_or_default();
+    pub fn learn(&mut self, Cacheable { question, mut leases, requested }: Cacheable, result: i64, outputs: Outputs) {
+        leases.extend(requested.iter().filter_map(|requested| requested.get()).flat_map(|grant| &grant.leases));
         let is_lasting = result >= 0 || LASTING_ERRORS.contains(&(result.wrapping_neg() as i32));
-        if is_lasting && question.scope.is_some() && (requested.is_none() || !leases.is_empty()) {
+        if is_lasting && (requested.is_none() || !leases.is_empty()) {
             self.session.cache.borrow_mut().answers.remember(question, Answer { result, outputs, leases });
         }
     }

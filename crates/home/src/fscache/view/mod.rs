@@ -1,0 +1,202 @@
+//! Home's side of the leased view (`protocol::leased_view`). Hosts' queries are answered on the cache's own thread.
+
+mod entries;
+mod facts;
+
+use std::fs::File;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use roam_net::blob::{Blob, Place};
+use roam_os::disk::HeldFile;
+use roam_os::task::Task;
+use roam_protocol::Pid;
+use roam_protocol::fscache::{CacheLease, LookupContext};
+use roam_protocol::image::{Audience, FileId};
+use roam_protocol::leased_view::{Ask, Entry, FOLLOWS_FROM, Fact, HeldId, Query, Reply, encode_piece};
+use roam_protocol::link::ToHost;
+use rustix::fs::{MemfdFlags, memfd_create};
+use tokio::task::spawn_blocking;
+
+pub use self::entries::Entries;
+use self::entries::{Piece, Slot};
+use self::facts::{Finding, Inquiry};
+use super::leases::CacheLeases;
+use super::mounts::Inode;
+use super::paths::{Origins, Rights};
+use super::{CacheClient, CacheServer, State};
+use crate::files::sources::Source;
+use crate::files::watches::Watches;
+
+/// A host that follows waits so long for more entries, for each of its run. That is more than the first process takes
+/// for one, so the pieces grow, while a host that follows by chance loses little.
+const PATIENCE_FOR_EACH: Duration = Duration::from_millis(6);
+const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
+const MOST_KINDS_OF_RIGHTS: usize = 256;
+
+impl CacheServer {
+    /// For a link thread. `pid` is that of the body whose thread asks.
+    pub fn ask(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, ask: Ask) {
+        let (server, host, counted) = (self.clone(), host.clone(), host.asks.clone());
+        let Some(thread) = self.thread() else { return host.outbox.send(ToHost::Viewed(ask.number, Reply::Refused)) };
+        thread.spawn(async move {
+            if let Err(error) = server.reply(&host, pid, &ask).await {
+                tracing::trace!(?ask.query, "not in the view: {error:#}");
+                host.outbox.send(ToHost::Viewed(ask.number, Reply::Refused));
+            }
+            drop(counted);
+        });
+    }
+
+    /// A file that a host has opened in the view. It is kept after a change, until the host has passed the revocation.
+    pub fn held(&self, HeldId(place): HeldId) -> Option<Arc<HeldFile>> {
+        self.state.lock().entries.get(place)?.file.clone()
+    }
+
+    /// The same for one that it has mapped.
+    pub fn source(&self, lease: CacheLease) -> Option<Arc<Source>> {
+        self.state.lock().entries.source(lease)
+    }
+
+    /// A deputy has mapped this descriptor, and its body is given `source`. Hosts may do the same from now on.
+    pub fn note_mapped(
+        &self,
+        process: &Task,
+        descriptor: i32,
+        source: Arc<Source>,
+        may_share: bool,
+        watches: &Watches,
+    ) {
+        let (Ok(status), Ok(mapped)) = (process.descriptor_status(descriptor), Inode::of(&source.file().place)) else {
+            return;
+        };
+        let file = [mapped.device, mapped.number];
+        let Some(opening) = self.state.lock().entries.lacks_copy(file).filter(|_| mapped == status.into()) else {
+            return;
+        };
+        // The hash has to be true at some moment at which the lease stands.
+        watches.catch_up();
+        let State { watcher: Some(watcher), entries, .. } = &mut *self.state.lock() else { return };
+        if !source.has_changed() && watcher.leases.stand(&[opening.0]) && entries.lacks_copy(file) == Some(opening) {
+            entries.add_copy(opening, source, may_share);
+        }
+    }
+
+    /// If it is a piece of the view.
+    pub fn piece(&self, id: FileId) -> Option<Arc<Blob>> {
+        self.state.lock().entries.blob(id)
+    }
+
+    async fn reply(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, ask: &Ask) -> anyhow::Result<()> {
+        let (pid, send) = (pid.context("no such body")?, |reply| host.outbox.send(ToHost::Viewed(ask.number, reply)));
+        let Some(query) = &ask.query else {
+            return self.context_of(host, pid, ask.tid).map(|context| send(Reply::Context(context)));
+        };
+        ensure!(host.rights.lock().contains(&query.context.rights), "none of its guests has those rights");
+        let known = self.with_view(|entries, leases| entries.find(query, leases).cloned());
+        if let Some(slot) = known.as_ref().filter(|_| ask.run >= FOLLOWS_FROM)
+            && let Some((piece, id)) = self.piece_for(slot, ask.run).await
+        {
+            let give = |_: &mut Entries, leases: &mut CacheLeases| {
+                let standing: Vec<_> = piece.leases.iter().copied().filter(|lease| leases.stand(&[*lease])).collect();
+                leases.give(&standing, host);
+                send(Reply::Piece(id, standing));
+                Some(())
+            };
+            return self.with_view(give).context("the cache has stopped");
+        }
+        let is_new = known.is_none();
+        let slot = known.map_or_else(|| self.inquire(pid, ask.tid, query), Ok)?;
+        let entry = if slot.file.is_some() {
+            // A few bytes from the host ask for a great many, so these are read no faster than its link takes them.
+            let _turn = host.reading.acquire().await?;
+            host.wait_while_behind().await?;
+            spawn_blocking(|| filled(slot)).await?
+        } else {
+            slot.entry
+        };
+        let give = |_: &mut Entries, leases: &mut CacheLeases| {
+            leases.stand(&entry.leases).then(|| {
+                leases.give(&entry.leases, host);
+                send(Reply::Entry { entry: Box::new(entry), is_new })
+            })
+        };
+        self.with_view(give).context("it has changed again")
+    }
+
+    fn with_view<T>(&self, work: impl FnOnce(&mut Entries, &mut CacheLeases) -> Option<T>) -> Option<T> {
+        let State { watcher, entries, .. } = &mut *self.state.lock();
+        work(entries, &mut watcher.as_mut()?.leases)
+    }
+
+    fn context_of(&self, host: &CacheClient, pid: Pid, tid: Pid) -> anyhow::Result<LookupContext> {
+        let origins = Origins::of(&Task::of(pid.0)?, tid)?;
+        let rights = Rights::of(tid, &origins)?;
+        let State { rights: known, is_stopped, .. } = &mut *self.state.lock();
+        ensure!(!*is_stopped, "the cache has stopped");
+        if !known.contains(&rights) && known.len() < MOST_KINDS_OF_RIGHTS {
+            known.push(rights.clone());
+        }
+        let rights = known.iter().position(|other| *other == rights).context("too many kinds of rights")? as u32;
+        host.rights.lock().insert(rights);
+        Ok(LookupContext { rights, folder: origins.folder_id() })
+    }
+
+    /// Adds the entry for a query that is new to the job.
+    fn inquire(self: &Arc<Self>, pid: Pid, tid: Pid, query: &Query) -> anyhow::Result<Slot> {
+        let process = Task::of(pid.0)?;
+        let origins = Origins::of(&process, tid)?;
+        let state = &mut *self.state.lock();
+        let rights = state.rights[query.context.rights as usize].clone();
+        // Other hosts will get this entry, so the asker's word is not enough.
+        let true_context = LookupContext { folder: origins.folder_id(), ..query.context };
+        ensure!(rights.fit(&origins) && *query == Query::new(true_context, query.topic.clone()), "it is elsewhere");
+        let (is_full, held, is_alike) = (state.entries.is_full(), state.entries.next_id(), rights.is_plain);
+        let opens_alike = is_alike && !state.has_own_rules;
+        let watcher = self.watcher_for(state, &process)?;
+        if is_full {
+            watcher.forget_all();
+            anyhow::bail!("the view is full");
+        }
+        let inquiry = Inquiry { watcher, origins: &origins, is_alike, opens_alike, held };
+        let Finding { leases, fact, file } = rights.files.exercise(|| inquiry.find(&query.topic))??;
+        Ok(state.entries.add(Entry { query: query.clone(), leases, fact }, file).clone())
+    }
+
+    /// A host that is close behind the first process waits for it to get ahead.
+    async fn piece_for(&self, slot: &Slot, run: u32) -> Option<(Arc<Piece>, FileId)> {
+        if slot.piece.is_none() {
+            tokio::time::sleep_until(slot.made + LONGEST_PATIENCE.min(PATIENCE_FOR_EACH * run)).await;
+        }
+        let piece = self.with_view(|entries, leases| entries.piece_with(&slot.entry.query, leases))?;
+        let make = async || {
+            let slots = |entries: &mut Entries, _: &mut _| {
+                Some(piece.slots.iter().filter_map(|place| entries.get(*place).cloned()).collect())
+            };
+            let slots = self.with_view(slots)?;
+            spawn_blocking(|| write_piece(slots).ok().map(Arc::new)).await.ok()?
+        };
+        let id = piece.blob.get_or_init(make).await.as_ref()?.id;
+        Some((piece, id))
+    }
+}
+
+/// With its contents or its listing. This can wait for a disk.
+fn filled(Slot { mut entry, file, .. }: Slot) -> Entry {
+    if file.is_some_and(|file| facts::fill_in(&mut entry.fact, &file).is_err()) {
+        entry.fact = Fact::Unwatched;
+    }
+    entry
+}
+
+/// Its name has a secret in it, so only the hosts that home tells can ask anybody for it.
+fn write_piece(slots: Vec<Slot>) -> std::io::Result<Blob> {
+    let bytes = encode_piece(&slots.into_iter().map(filled).collect::<Vec<_>>());
+    let mut file = File::from(memfd_create("roam-view", MemfdFlags::CLOEXEC)?);
+    file.write_all(&bytes)?;
+    let audience = Audience::Job(roam_net::random_bytes());
+    let id = FileId { hash: blake3::hash(&bytes).into(), len: bytes.len() as u64, audience };
+    Ok(Blob::whole(id, Place::file(file, id.len)))
+}

@@ -1,0 +1,49 @@
+//! Takes in what home says of the leased view, and fetches its pieces.
+
+use std::os::unix::fs::FileExt;
+use std::rc::Rc;
+
+use anyhow::{Context, ensure};
+use roam_protocol::image::FileId;
+use roam_protocol::leased_view::{Entry, Reply, decode_piece};
+
+use super::Session;
+
+/// Well above what an honest keeper makes.
+const LARGEST_PIECE_BYTES: u64 = 32 << 20;
+
+impl Session {
+    pub fn on_viewed(self: &Rc<Self>, number: u64, reply: Reply) {
+        let mut cache = self.cache.borrow_mut();
+        match reply {
+            Reply::Refused => cache.end_ask(number, None),
+            Reply::Context(context) => cache.end_ask(number, Some(context)),
+            Reply::Entry { entry, is_new } => {
+                cache.take_entry(*entry, is_new);
+                cache.end_ask(number, None);
+            }
+            Reply::Piece(id, leases) => {
+                if cache.expect_piece(number, id, leases) {
+                    tokio::task::spawn_local(self.clone().take_piece(id));
+                }
+            }
+        }
+    }
+
+    /// If it cannot be had, the calls that wait for it go home.
+    async fn take_piece(self: Rc<Self>, id: FileId) {
+        let entries = self.read_piece(id).await.inspect_err(|error| tracing::debug!("a piece of the view: {error:#}"));
+        self.cache.borrow_mut().take_piece(id, entries.unwrap_or_default());
+    }
+
+    async fn read_piece(&self, id: FileId) -> anyhow::Result<Vec<Entry>> {
+        ensure!(id.len <= LARGEST_PIECE_BYTES, "it is too large");
+        let file = self.files.open(&self.fetcher, id).await?;
+        let read = move || {
+            let mut bytes = vec![0; id.len as usize];
+            file.read_exact_at(&mut bytes, 0)?;
+            decode_piece(&bytes).context("it is garbled")
+        };
+        tokio::task::spawn_blocking(read).await?
+    }
+}
