@@ -1,6 +1,6 @@
 # A read through an io_uring lacks the CPU time used away
 
-What follows is the earlier state: see [cause-time-that-home-lacks](cause-time-that-home-lacks.md).
+What follows is the earlier state: see [cause-time-that-home-lacks](cause-time-that-home-lacks.md) and [cause-rings-read-unseen](cause-rings-read-unseen.md).
 
 **Open.**
 

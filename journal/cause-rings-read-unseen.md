@@ -1,0 +1,20 @@
+# Why a ring's read of `/proc/PID/stat` is not amended
+
+`tests/cases/ring-read-time` stays marked. [An earlier entry](cause-time-that-home-lacks.md) shows that a polled ring cannot be amended, and leaves two doubts:
+whether a narrow refusal would do, and whether a plain submission should be caught. This is reasoning only; nothing was built.
+
+## No refusal is narrow enough
+Take two programs that are alike up to `io_uring_setup` with `IORING_SETUP_SQPOLL`, and whose children have computed away. One then has the ring open and read a data file, and the other
+`/proc/PID/stat`. Neither makes another call before it uses the bytes. So the keeper must treat both alike, at the setup at the latest. It can let both go on, and one is wrong.
+Or it refuses both, and breaks what `docs/compatibility.md` has promised since 6ea925e: a guest that makes a ring comes home and goes on.
+
+Refusing only polled rings is not enough. A plain ring takes a linked chain in one `io_uring_enter`: read a pipe, open a path into a fixed slot, read the slot. The last two
+run when somebody writes to the pipe, by which time the path may be a link to anything, and the program may spin on the queue of results. Holding it from the submission to the
+result would hang it if it is the pipe's writer.
+
+## What could be caught
+A lone read of a descriptor that is already known to be such a file, as in the case. It takes a further filter that stops each `io_uring_enter`, a copy of the layout of each ring,
+and a way to park all threads until a kernel worker has posted the result. **So this one form is possible, and is not built.** It would turn the case green and leave the
+stated limit as it is, since the forms above would still be wrong.
+
+To refute this, show a stop between such a chain's last read and the program's load of the bytes.
