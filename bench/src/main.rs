@@ -20,6 +20,7 @@ mod no_slower;
 mod peers;
 mod scale;
 mod shift;
+mod starts;
 mod swamped;
 mod timed;
 mod workload;
@@ -86,6 +87,8 @@ enum Part {
     Move,
     /// An 800 MB parent's children reaching every host, beside one bare copy
     FanOut,
+    /// What a start of Python with numpy and scipy on a host costs home, with each host's first apart
+    Starts,
     /// Short tasks, beside GNU parallel over ssh and Slurm
     Peers,
     /// Children forked from one large table
@@ -211,6 +214,7 @@ fn main() -> Result<()> {
             Part::CpuTime => cpu_time::measure(size.runs)?,
             Part::Move => moves::measure(&size.link, size.runs),
             Part::FanOut => fanout::measure(&size)?,
+            Part::Starts => starts::measure(&size)?,
             Part::Peers => peers::compare(&size)?,
             Part::Farm => measure(Case::of(Program::Farm, 500))?,
             Part::Pool => measure(Case::of(Program::Pool, 500))?,
