@@ -13,6 +13,7 @@ mod exits;
 pub mod file_facts;
 pub mod huge;
 pub mod inherit;
+pub mod landlocked;
 pub mod locked;
 pub mod maps;
 pub mod memory;

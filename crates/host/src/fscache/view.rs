@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 
 use roam_protocol::Pid;
-use roam_protocol::fscache::{CacheLease, Grant, LookupContext};
+use roam_protocol::fscache::{BLOCK_BYTES, CacheLease, Grant, LookupContext, MOST_BLOCKS};
 use roam_protocol::image::FileId;
 use roam_protocol::leased_view::{Ask, Entry, FOLLOWS_FROM, Fact, HeldId, MOST_ENTRIES, Query};
 
@@ -120,7 +120,7 @@ impl FileCache {
 
     /// The bytes of a mapped file, if they came with the view.
     pub fn contents_of(&self, id: FileId) -> Option<Vec<u8>> {
-        let lease = *self.view.copies.get(&id)?;
+        let lease = *self.view.copies.get(&id).filter(|_| id.len <= MOST_BLOCKS * BLOCK_BYTES)?;
         self.blocks.has(lease, &(0..id.len)).then(|| self.blocks.read(lease, 0..id.len))?
     }
 

@@ -35,7 +35,7 @@ use crate::fscache::FileCache;
 use crate::limits::Backlog;
 use crate::runner::Runner;
 use crate::sandbox::{OpenFile, Published, Sandbox};
-use crate::transfer::{Fetcher, Images, MappedFiles, Templates};
+use crate::transfer::{Fetcher, Hint, Images, MappedFiles, Templates};
 
 pub struct Session {
     pub runner: Rc<Runner>,
@@ -186,7 +186,11 @@ impl Session {
 
     /// Opens a copy of one of home's files in the sandbox.
     pub async fn open_file(&self, id: FileId) -> anyhow::Result<OpenFile> {
-        self.sandbox.open_file(id, self.files.open(&self.fetcher, id)).await
+        let opening = async {
+            let hint = self.cache.borrow().contents_of(id).map(Hint::Bytes);
+            self.fetcher.with_hint(id, hint, self.files.open(&self.fetcher, id)).await
+        };
+        self.sandbox.open_file(id, opening).await
     }
 
     /// While this holds, no body may run: home may be about to declare them lost.

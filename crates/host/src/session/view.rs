@@ -8,9 +8,12 @@ use roam_protocol::image::FileId;
 use roam_protocol::leased_view::{Entry, Reply, decode_piece};
 
 use super::Session;
+use crate::transfer::Hint;
 
 /// Well above what an honest keeper makes.
 const LARGEST_PIECE_BYTES: u64 = 32 << 20;
+/// Up to here, asking where else to get it would cost home about as much as sending it.
+const TINY_PIECE_BYTES: u64 = 16 << 10;
 
 impl Session {
     pub fn on_viewed(self: &Rc<Self>, number: u64, reply: Reply) {
@@ -38,7 +41,8 @@ impl Session {
 
     async fn read_piece(&self, id: FileId) -> anyhow::Result<Vec<Entry>> {
         ensure!(id.len <= LARGEST_PIECE_BYTES, "it is too large");
-        let file = self.files.open(&self.fetcher, id).await?;
+        let hint = (id.len > TINY_PIECE_BYTES).then_some(Hint::Popular);
+        let file = self.fetcher.with_hint(id, hint, self.files.open(&self.fetcher, id)).await?;
         let read = move || {
             let mut bytes = vec![0; id.len as usize];
             file.read_exact_at(&mut bytes, 0)?;

@@ -23,18 +23,46 @@ const WINDOW: u64 = 4;
 const MOST_FEEDERS: usize = 8;
 const GONE: &str = "the link to home is gone";
 
+/// What the caller knows of a blob.
+pub enum Hint {
+    /// These are likely to be its bytes.
+    Bytes(Vec<u8>),
+    /// So many hosts want it that it is worth relaying even if it is small.
+    Popular,
+}
+
 pub struct Fetcher {
     runner: Rc<Runner>,
     outbox: Outbox<ToHome>,
     /// Until one has given a wrong copy.
     trusts_relays: Cell<bool>,
+    hints: RefCell<HashMap<FileId, Hint>>,
     /// `None` once the link is gone.
     fetches: RefCell<Option<HashMap<FileId, mpsc::Sender<Delivery>>>>,
 }
 
 impl Fetcher {
     pub fn new(runner: Rc<Runner>, outbox: Outbox<ToHome>) -> Self {
-        Self { runner, outbox, trusts_relays: Cell::new(true), fetches: RefCell::new(Some(HashMap::new())) }
+        Self {
+            runner,
+            outbox,
+            trusts_relays: Cell::new(true),
+            hints: RefCell::default(),
+            fetches: RefCell::new(Some(HashMap::new())),
+        }
+    }
+
+    /// The hint holds while `opening` lasts. One caller at a time for each ID.
+    pub async fn with_hint<T>(&self, id: FileId, hint: Option<Hint>, opening: impl Future<Output = T>) -> T {
+        struct Hinted<'a>(&'a Fetcher, FileId);
+        impl Drop for Hinted<'_> {
+            fn drop(&mut self) {
+                self.0.hints.borrow_mut().remove(&self.1);
+            }
+        }
+        self.hints.borrow_mut().extend(hint.map(|hint| (id, hint)));
+        let _hinted = Hinted(self, id);
+        opening.await
     }
 
     /// Other hosts may be fed from the blob meanwhile, and again once it is offered. One caller at a time for each ID.
@@ -73,7 +101,13 @@ impl Fetcher {
     }
 
     async fn fetch(&self, blob: &Arc<Blob>, mut deliveries: mpsc::Receiver<Delivery>) -> anyhow::Result<()> {
-        if is_relayed(blob) && self.trusts_relays.get() {
+        let at_hand = match self.hints.borrow().get(&blob.id) {
+            Some(Hint::Bytes(bytes)) if blake3::hash(bytes) == blob.id.hash => Some(bytes.clone()),
+            _ => None,
+        };
+        if let Some(bytes) = at_hand {
+            return Ok(blob.store(0, bytes).await?);
+        } else if self.is_relayed(blob) && self.trusts_relays.get() {
             self.draw(blob, &mut deliveries).await?;
         }
         let mut asked = blob.filled();
@@ -127,8 +161,12 @@ impl Fetcher {
         Ok(())
     }
 
+    fn is_relayed(&self, blob: &Blob) -> bool {
+        is_relayed(blob) || matches!(self.hints.borrow().get(&blob.id), Some(Hint::Popular))
+    }
+
     fn tell(&self, blob: &Blob, holding: Holding) {
-        if is_relayed(blob) {
+        if self.is_relayed(blob) {
             self.outbox.send(ToHome::Holding(blob.id, holding));
         }
     }

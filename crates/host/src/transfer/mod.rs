@@ -7,7 +7,7 @@ mod holdings;
 mod images;
 mod templates;
 
-pub use self::fetcher::Fetcher;
+pub use self::fetcher::{Fetcher, Hint};
 pub use self::files::{MappedFiles, open_for_guests};
 pub use self::images::Images;
 pub use self::templates::{Template, Templates};
