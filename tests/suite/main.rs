@@ -15,6 +15,7 @@ mod fscache;
 mod host_limits;
 mod host_loss;
 mod lab;
+mod leased_view;
 mod membership;
 mod mixed_cpus;
 mod moves;
