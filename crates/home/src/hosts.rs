@@ -135,7 +135,7 @@ impl Listener {
     async fn listen(&self, mut link: Link) -> anyhow::Error {
         loop {
             match link.next().await {
-                Ok(Incoming::Message(message)) => self.on_message(message),
+                Ok(Incoming::Message(message)) => self.on_message(message).await,
                 Ok(Incoming::Doubt) => self.fail_arrivals(),
                 Err(error) => return error,
             }
@@ -189,7 +189,7 @@ impl Listener {
         self.host.direct.list().into_iter().filter_map(|(epoch, pid)| Some((epoch, self.job.record(pid)?)))
     }
 
-    fn on_message(&self, message: ToHome) {
+    async fn on_message(&self, message: ToHome) {
         match message {
             ToHome::News(epoch, news) => {
                 if let Some(record) = self.guest(epoch) {
@@ -198,7 +198,7 @@ impl Listener {
                 self.host.direct.note_taken(epoch);
             }
             ToHome::FromCache(epoch, message) => {
-                self.on_cache_message(self.guest(epoch).filter(|record| record.is_live(epoch)), message);
+                self.on_cache_message(self.guest(epoch).filter(|record| record.is_live(epoch)), message).await;
                 self.host.direct.note_taken(epoch);
             }
             ToHome::Reports(reports) => reports.into_iter().for_each(|(epoch, report)| self.on_report(epoch, report)),
@@ -218,10 +218,10 @@ impl Listener {
         }
     }
 
-    fn on_cache_message(&self, record: Option<Arc<Record>>, message: FromCache) {
+    async fn on_cache_message(&self, record: Option<Arc<Record>>, message: FromCache) {
         match (message, record) {
             (FromCache::CacheRequest(request), record) => {
-                self.job.cache.answer(&self.host.cache, record.map(|record| record.pid), request)
+                self.job.cache.answer(&self.host.cache, record.map(|record| record.pid), request).await
             }
             (FromCache::Fetch(file, blocks), record) => {
                 let bytes = blocks.end.saturating_sub(blocks.start).min(MOST_BLOCKS) * BLOCK_BYTES;

@@ -1,6 +1,6 @@
 //! Home's side of the file cache (`protocol::fscache`): grants leases on what can be watched, and revokes them when it changes.
 //!
-//! Paths are leased on the cache's own thread, and every link thread looks for changes before a batch leaves. One lock covers all, and a
+//! Leases are granted on the cache's own thread, and every link thread looks for changes before a batch leaves. One lock covers all, and a
 //! grant or a revocation is queued for its host under that lock, so each host hears of them in their true order.
 
 mod client;
@@ -25,6 +25,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use roam_os::task::{Task, borrow_descriptor};
 use roam_protocol::fscache::{CacheLease, CacheRequest, Grant, MOST_DESCRIPTORS, ToCache};
+use roam_protocol::lease::LOST_AFTER_NS;
 use roam_protocol::link::{Order, ToHost};
 use roam_protocol::{Epoch, Pid};
 use tokio::io::unix::AsyncFd;
@@ -46,6 +47,7 @@ use crate::files::inotify::{Client, Inotify, PAUSE};
 const LONGEST_READ_BYTES: u64 = 64 << 20;
 /// For what raises no event.
 const ROUND: Duration = Duration::from_millis(250);
+const LETTING_GO_POLL: Duration = Duration::from_millis(20);
 
 pub struct CacheServer {
     inotify: Arc<Inotify>,
@@ -74,18 +76,28 @@ impl CacheServer {
     }
 
     /// `pid` is that of the process whose thread asks, if its live body is on `host`.
-    pub fn answer(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, request: CacheRequest) {
-        let mut state = self.state.lock();
-        let grant = pid.and_then(|pid| self.grant(&mut state, host, pid, request).ok());
-        host.send(ToCache::Granted(grant.unwrap_or_default()));
+    pub async fn answer(self: &Arc<Self>, host: &Arc<CacheClient>, pid: Option<Pid>, request: CacheRequest) {
+        let answer = move |server: &Arc<Self>, state: &mut State, host: &Arc<CacheClient>| {
+            let grant = pid.and_then(|pid| server.grant(state, host, pid, request).ok());
+            host.send(ToCache::Granted(grant.unwrap_or_default()));
+        };
+        self.on_own_thread(host, answer).await
     }
 
     /// Grants a file that has just been opened, without waiting for the request that most opens are followed by.
-    pub fn offer(self: &Arc<Self>, host: &Arc<CacheClient>, body: Epoch, (pid, tid): (Pid, Pid), descriptor: i32) {
-        let mut state = self.state.lock();
-        if let Ok(grant) = self.grant(&mut state, host, pid, CacheRequest::File(descriptor)) {
-            host.outbox.send(ToHost::Order(body, Order::Offer(tid, Box::new(grant))));
-        }
+    pub async fn offer(
+        self: &Arc<Self>,
+        host: &Arc<CacheClient>,
+        body: Epoch,
+        (pid, tid): (Pid, Pid),
+        descriptor: i32,
+    ) {
+        let offer = move |server: &Arc<Self>, state: &mut State, host: &Arc<CacheClient>| {
+            if let Ok(grant) = server.grant(state, host, pid, CacheRequest::File(descriptor)) {
+                host.outbox.send(ToHost::Order(body, Order::Offer(tid, Box::new(grant))));
+            }
+        };
+        self.on_own_thread(host, offer).await
     }
 
     /// Revokes whatever a call that has returned by now has changed. Returns how many revocations `host` has been sent.
@@ -116,6 +128,17 @@ impl CacheServer {
         let mut state = self.state.lock();
         state.is_stopped = true;
         state.watcher.iter_mut().for_each(Watcher::forget_all);
+    }
+
+    /// After `stop`, returns when the view's files are closed. They would keep a file system busy, or a file from being leased.
+    pub async fn let_go(&self) {
+        for _ in 0..LOST_AFTER_NS / LETTING_GO_POLL.as_nanos() as u64 {
+            self.make_round();
+            if !self.state.lock().entries.holds_files() {
+                break;
+            }
+            tokio::time::sleep(LETTING_GO_POLL).await;
+        }
     }
 
     /// A process of the job has Landlock rules, or is about to have.
@@ -182,6 +205,19 @@ impl CacheServer {
             std::thread::Builder::new().name("roam-cache".to_owned()).spawn(run).ok().map(|_| handle)
         };
         self.thread.get_or_init(start).as_ref()
+    }
+
+    async fn on_own_thread(
+        self: &Arc<Self>,
+        host: &Arc<CacheClient>,
+        work: impl FnOnce(&Arc<Self>, &mut State, &Arc<CacheClient>) + Send + 'static,
+    ) {
+        let (server, host) = (self.clone(), host.clone());
+        let work = async move { work(&server, &mut server.state.lock(), &host) };
+        match self.thread() {
+            Some(thread) => thread.spawn(work).await.expect("a panic ends the process"),
+            None => work.await,
+        }
     }
 
     fn make_round(&self) {

@@ -52,17 +52,20 @@ impl Process {
     }
 
     /// Goes just before the reply to an `open`.
-    pub fn offer_file(&self, tid: Pid, open: &Packet, descriptor: i32) {
+    pub async fn offer_file(&self, tid: Pid, open: &Packet, descriptor: i32) {
         let is_wanted = opens_input(open) && self.recall.is_none() && self.threads[&tid].group == self.pid;
         let Some(body) = self.record.live().filter(|_| is_wanted) else { return };
-        self.job.cache.offer(&body.host.cache, body.epoch, (self.pid, tid), descriptor);
+        self.job.cache.offer(&body.host.cache, body.epoch, (self.pid, tid), descriptor).await;
     }
 
     /// A thread is entering a call that the job's filter shows.
-    pub fn handle_exposure(&mut self, nr: u64, args: &[u64; 6]) {
+    pub async fn handle_exposure(&mut self, nr: u64, args: &[u64; 6]) {
         match exposure(nr, args) {
             Some(Exposure::Descriptors) => self.shared_files = SharedFiles::default(),
-            Some(Exposure::ToCache) => self.job.cache.stop(),
+            Some(Exposure::ToCache) => {
+                self.job.cache.stop();
+                Box::pin(self.job.cache.let_go()).await
+            }
             None if nr == libc::SYS_landlock_restrict_self as u64 => self.job.cache.note_own_rules(),
             None => {}
         }

@@ -251,7 +251,7 @@ impl Process {
             }
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
                 self.recall_for(obstacles::descriptor(self.pid, &tracee.task()?, result as i32));
-                self.offer_file(tid, &packet, result as i32);
+                self.offer_file(tid, &packet, result as i32).await;
             }
             nr if privileges::may_change(nr as u64, &args) => {
                 self.recall_for(privileges::check(tid, self.job.spec.uid))

@@ -205,7 +205,7 @@ impl Process {
             Purpose::RecallTimed => self.before_timing(nr, &args).await,
             Purpose::TranslateDeadline => self.translate_deadline(tid, *call).await?,
             Purpose::KeepBaseline => self.note_for_baseline(tid, nr, &args),
-            Purpose::GuardCache => self.handle_exposure(nr, &args),
+            Purpose::GuardCache => self.handle_exposure(nr, &args).await,
             Purpose::RecallReached => self.before_reach(tid, nr, &args).await,
             Purpose::Shield if self.needs_shield(tid, nr, &args).await? => {
                 return self.shield_call(tid, nr, &args).map(|()| Then::Done);
