@@ -128,7 +128,7 @@ impl Inquiry<'_> {
             Want::Open if fstatvfs(file)?.f_flag.contains(StatVfsMountFlags::NOEXEC) => Fact::Unwatched,
             Want::Open => {
                 let file = opened.insert(Arc::new(reopen(file, OFlags::RDONLY | OFlags::NONBLOCK)?.into()));
-                let status = status_of(&file)?;
+                let status = status_of(file)?;
                 let len = if place.inode.is_file() { status[6] } else { 0 };
                 let file = Box::new(CachedFile { lease, len, position: 0, status, start: Default::default() });
                 Fact::Opened { held: self.held, file, listing: (!place.inode.is_file()).then(Default::default) }

@@ -13,6 +13,7 @@ pub(super) mod repeats;
 mod segments;
 pub(super) mod sleeps;
 pub(super) mod time;
+#[expect(dead_code, reason = "no open is answered from the view yet")]
 pub(super) mod view;
 
 use super::log::Log;
