@@ -105,6 +105,14 @@ impl Packet {
         (is_whole && self.inputs.is_whole()).then_some((&self.inputs.bytes, offset))
     }
 
+    /// The path of a call that has one and no other input, without its NUL, if it could be read.
+    pub fn as_path(&self) -> Option<&[u8]> {
+        let shape = roam_abi::table::shape(self.nr, &self.args)?;
+        let arg = shape.iter().position(|arg| matches!(arg, roam_abi::table::Arg::Path))?;
+        let path = std::ffi::CStr::from_bytes_with_nul(&self.inputs.bytes).ok()?;
+        (self.relative_args & 1 << arg != 0).then(|| path.to_bytes())
+    }
+
     /// Its buffers, one after the other.
     pub fn inputs(&self) -> &[u8] {
         &self.inputs.bytes

@@ -80,7 +80,7 @@ impl Subject {
     fn topic(self, packet: &Packet) -> Option<Topic> {
         match self {
             Self::Path { folder, follows_link, want } => {
-                let path = packet.inputs().strip_suffix(&[0])?;
+                let path = packet.as_path()?;
                 let has_origin = *path.first()? == b'/' || folder == libc::AT_FDCWD;
                 has_origin.then(|| Topic::Path { path: path.to_vec().into(), follows_link, want })
             }
