@@ -78,6 +78,7 @@ impl Saturation {
         match process.meter.measured_cost_of_calls() {
             _ if self.callers.is_empty() || !process.is_home() => false,
             Some(cost) if cost < FEW_CALLS * self.cost_of_calls => false,
+            _ if process.kind == KindId::UNKNOWN || self.callers.contains(&KindId::UNKNOWN) => true,
             _ => self.callers.contains(&process.kind) || process.is_io_bound(),
         }
     }
