@@ -167,7 +167,7 @@ async fn send_off(job: Arc<Job>, pid: Pid, place: Destination, reason: Reason) {
     let to = async {
         let Destination::Node(node) = &place else { return Ok(None) };
         if !record.is_away() {
-            obstacles::at_a_glance(pid, &job.spec)
+            obstacles::foresee(pid, record.is_held_here(), &job.spec)
                 .inspect_err(|_| job.balancer.consult(|scheduler, _| scheduler.must_stay(pid)))?;
         }
         let host = job.balancer.address_of(node).context("its host's address is unknown")?;

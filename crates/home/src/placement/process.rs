@@ -405,7 +405,7 @@ async fn seek(job: &Arc<Job>, record: &Record) -> MoveOrder {
 }
 
 async fn leave_home(job: &Arc<Job>, record: &Record) -> anyhow::Result<ReservedHost> {
-    obstacles::at_a_glance(record.pid, &job.spec)?;
+    obstacles::foresee(record.pid, record.is_held_here(), &job.spec)?;
     let to = hosts::reserve(job, wanted_on(job).cloned(), None, record.resident_bytes()).await;
     job.balancer.is_room_refused.set(to.is_err());
     to

@@ -1,5 +1,8 @@
 //! What keeps a process at home: state that a body could not have exactly. Each error completes "it stays because".
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use anyhow::{bail, ensure};
 use roam_os::maps::{Index, Region};
 use roam_os::procfs::{self, Fields, Stat};
@@ -22,8 +25,22 @@ const MAPPING_FLAGS: [(&str, &str); 6] = [
     ("um", "it handles its own page faults"),
 ];
 
+/// Once so many looks in a row have found no obstacle, the job's next process is taken to have none either.
+const CONVINCING_STREAK: u64 = 64;
+
+static STREAK: AtomicU64 = AtomicU64::new(0);
+
+/// Spares a move that would be refused. The move itself looks again, and one that is held loses nothing by the attempt.
+pub fn foresee(pid: Pid, is_held: bool, job: &KeeperSpec) -> anyhow::Result<()> {
+    if is_held && STREAK.load(Relaxed) >= CONVINCING_STREAK { Ok(()) } else { at_a_glance(pid, job) }
+}
+
 /// What can be seen without stopping the process.
-pub fn at_a_glance(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<()> {
+pub fn at_a_glance(pid: Pid, job: &KeeperSpec) -> anyhow::Result<()> {
+    look(pid, job).inspect(|()| _ = STREAK.fetch_add(1, Relaxed)).inspect_err(|_| STREAK.store(0, Relaxed))
+}
+
+fn look(Pid(pid): Pid, job: &KeeperSpec) -> anyhow::Result<()> {
     let task = Task::of(pid)?;
     ensure!(Index::open(pid)?.at(ZONE.start).is_none_or(|region| region.range.start == ZONE.start), ZONE_TAKEN);
     ensure!(Stat::of_thread(pid)?.state != 'Z', "its first thread has ended");
