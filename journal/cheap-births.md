@@ -1,0 +1,48 @@
+# What a birth and a script cost their home
+
+## The problem
+At 6ea925e one home could start, send away and reap about 250 small programs a second, or 50 scripts of eight commands around a simulation. Its keeper's one tracing thread was over 95% busy.
+The targets for a home with eight cores are 2,000 and 300, which allow it 4 ms for a birth and 27 ms for a script. Without roam they take 0.8 and 16 ms.
+
+## Measuring it
+`roam-bench births` and `script-rate` run a launcher for each of home's cores, with more and more children at once, and check every result.
+
+- Placement sends away only what computes for 30 ms, so 2,000 a second would need 60 cores. The programs of `births` therefore sleep, and `--shuffle` sends each away at its exec.
+  That adds a reservation for each, 0.3 to 0.4 ms of the daemon's, and leaves out most of the scheduler's work. With `--seconds` they compute, and are placed as usual.
+- The simulations of `script-rate` compute for 45 ms and are placed as usual, so some run at home. The rate counts all scripts, and those that left are given beside it.
+
+## Where the time went
+The first guess was that a few dear steps would stand out. None did. The tracing thread made 1,170 system calls for a birth, at about 4 µs each with the code around them, since most touch a process or a file under `/proc` for the first time.
+For a script it made 8,860, most of them in some 340 stops, of which 270 were for opens.
+
+## The changes
+Each gain is that of the functions concerned, in µs of the tracing threads, from `perf` on a busy machine: one profile before and one after, of 300 to 400 births or about 60 scripts. Functions that did not change differ by up to a fifth between the two.
+Whole runs varied too much there to show any one change.
+
+| change | a birth | a script |
+|---|---|---|
+| `maps` and `pagemap` stay open beside `mem`, and an open's path is read without a look at its protection | 78 → 47 | 9,000 → 4,630 |
+| a new program's arguments are read in the same way | 75 → 26 | 430 → 280 |
+| an exit lists mounts only if FUSE is mounted, or the process has its own. The keeper's table is kept until `poll` says that it has changed | 276 → 92 | 2,850 → 1,090 |
+| the look for obstacles asks for one address instead of all mappings, and remembers the keeper's own namespaces | 487 → 297 | 390 → 290 |
+| a held process gets that look once instead of twice, after 64 looks in a row have found nothing | 297 → 151 | |
+| one script captures a thread and its process, and one empties it: five stops instead of nine | 458 → about 290 | 425 → about 240 |
+| whether a mapped file is under `/usr` is settled once, and not by a `readlink` at each question | 446 → 369 | |
+| a hold finds the vDSO by `auxv` | 146 → 65 | 130 → 80 |
+| the check of a new segment makes no `memfd`; `status` is read once for privileges; the overcommit settings stay open | 215 → 125 | |
+
+Open files used to be kept first come, first served, so a few thousand sleepers left none for those that ran. Now the oldest is closed.
+
+On a host, each arrival read the size of every other body that was arriving, which took 0.5 of a runner's 6 ms. One of under 1 MB now counts in full until it runs.
+
+With one script, a call can fail after the CPU timers have been stopped. `Script::run_unchecked` still gives their settings, and `timer-after-refusal` fails without it.
+
+## What did not work, or was not done
+- **No stops for opens.** They looked like most of a script's overhead. A build that simply did not watch them, and so gave wrong counters under `/proc`, saved only about a fifth of home's time: 36 to 58 ms against 46 to 73, in six runs each on two busy cores.
+- **Hearing of opens under `/proc` from the kernel.** A BPF program on the hook `file_open` could queue a signal for just the threads that open a file of counters. It is on the branch `opens-unwatched`, and has never run, since the test machine's kernel refused it with EPERM.
+  It would also miss a thread that blocks the signal.
+- **Seccomp's notifications in the place of those stops** would be cheaper, but a process can have only one listener, so programs that want their own would fail. Not built.
+- **Exempting the loader's and the locales' opens in the filter.** It can see only flags and addresses, which other callers share. Not built.
+- **Letting the loader finish at home.** Its calls are most of the 17 that a small program sends home, and those cost home about 3 ms. But the image would have more files and, by estimate, some 100 kB, of which 1 Gbit/s carries 1,200 a second. Not built.
+- **Reusing segments.** Making one takes 0.15 ms. It is safe because it has no name or descriptor, so a second process cannot be given it.
+- **Knowing a mapped file by the device and inode in `maps`.** It would save 0.03 ms for each mapping, but subvolumes of btrfs share both.
