@@ -60,8 +60,8 @@ programs! {
     files: appends, changing_answers, descriptors, directories, file_io, file_locks ["has changed"], hot_calls,
         large_transfers ["pread64"], pipes, positions, readiness, steady_writes ["clone"], whole_transfers,
         terminal;
-    signals: alternate_stack, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"], handler_flags,
-        handlers, ignored_flood, ignored_signals, pending_signals, restarts, signal_stream,
+    signals: alternate_stack, changed_actions, core_dumps ["dump core"], fatal_signals, handled_faults ["breakpoint"],
+        handler_flags, handlers, ignored_flood, ignored_signals, pending_signals, restarts, signal_stream,
         signals_from_writes, signals_to_self, stop_and_continue, waiting_for_signals;
     time: causal_time, children_ticks, clocks, cpu_accounts ["on a CPU clock", "in the middle of clock_nanosleep"],
         cpu_limit, cpu_timers ["on a CPU clock"], cpu_usage,

@@ -8,6 +8,7 @@ use roam_protocol::Pid;
 use roam_protocol::image::ThreadImage;
 
 use crate::script::{Results, Script};
+use crate::signal_stack;
 
 const ROBUST_LIST_HEAD_LEN: u64 = 24;
 const RSEQ_UNREGISTER: u64 = 1;
@@ -24,8 +25,7 @@ pub async fn capture(thread: &Tracee, tid: Pid, mut script: Script) -> io::Resul
 
 /// The same for a script that the caller runs. Returns what makes the image from its results.
 pub fn ask(script: &mut Script) -> impl FnOnce(&Tracee, Pid, &Results) -> io::Result<ThreadImage> + use<> {
-    let (stack, robust, clear) = (script.room(3), script.room(2), script.room(1));
-    script.call(libc::SYS_sigaltstack, &[0, stack]);
+    let (stack, robust, clear) = (signal_stack::Question::ask(script), script.room(2), script.room(1));
     script.call(libc::SYS_get_robust_list, &[0, robust, robust + 8]);
     script.call(libc::SYS_prctl, &[libc::PR_GET_TID_ADDRESS as u64, clear]);
     move |thread, tid, results| {
@@ -33,7 +33,7 @@ pub fn ask(script: &mut Script) -> impl FnOnce(&Tracee, Pid, &Results) -> io::Re
             tid,
             registers: thread.registers()?,
             vector_state: thread.vector_state()?,
-            signal_stack: results.words(stack),
+            signal_stack: stack.answer(results),
             robust_list: results.words::<1>(robust)[0],
             clear_tid: results.words::<1>(clear)[0],
             rseq: thread.rseq()?,
@@ -47,8 +47,7 @@ pub fn ask(script: &mut Script) -> impl FnOnce(&Tracee, Pid, &Results) -> io::Re
 
 /// Runs `script` too, which saves a stop. The rseq area is left out: only home registers it.
 pub async fn restore(thread: &Tracee, image: &ThreadImage, mut script: Script) -> io::Result<()> {
-    let stack = script.data(&image.signal_stack);
-    script.call(libc::SYS_sigaltstack, &[stack, 0]);
+    signal_stack::restore(&mut script, image.signal_stack);
     script.call(libc::SYS_set_robust_list, &[image.robust_list, ROBUST_LIST_HEAD_LEN]);
     script.call(libc::SYS_set_tid_address, &[image.clear_tid]);
     script.run(thread).await?;

@@ -111,6 +111,13 @@ impl Fields {
         self.0.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':')).unwrap_or("").split_whitespace()
     }
 
+    /// The numbers of the last line with this key, and of the lines after it.
+    pub fn numbers_from<const N: usize>(&self, key: &str, radix: u32) -> [u64; N] {
+        let mut lines = self.0.rfind(key).map_or("", |at| &self.0[at..]).lines();
+        let mut next = || u64::from_str_radix(lines.next()?.split_once(':')?.1.trim_ascii(), radix).ok();
+        std::array::from_fn(|_| next().unwrap_or(0))
+    }
+
     pub fn number(&self, key: &str, radix: u32) -> u64 {
         self.all(key).next().and_then(|word| u64::from_str_radix(word, radix).ok()).unwrap_or(0)
     }

@@ -108,6 +108,9 @@ fn exec(program: &File, descriptors: &[BorrowedFd], is_repeatable: bool) -> io::
         if is_repeatable {
             crate::check(libc::personality(libc::ADDR_NO_RANDOMIZE as u64).into())?;
         }
+        // The exec then leaves an empty signal stack, which no call could give to a guest that needs it.
+        let stack = libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: 0, ss_size: 1 << 20 };
+        crate::check(libc::sigaltstack(&stack, std::ptr::null_mut()).into())?;
         let idle = libc::sched_param { sched_priority: 0 };
         crate::check(libc::sched_setscheduler(0, libc::SCHED_IDLE, &idle).into())?;
         for (number, descriptor) in (0..).zip(descriptors) {

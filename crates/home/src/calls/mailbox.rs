@@ -4,12 +4,12 @@
 //! only way in is through the deputy's address space, which the kernel opens only to those who may trace it.
 
 use std::io;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use roam_abi::cpu::{Registers, words_of};
+use roam_abi::cpu::{Registers, signal_bit, words_of};
 use roam_image::script;
 use roam_os::locked::Locked;
 use roam_os::shared::{SharedWords, WaitSet};
@@ -35,6 +35,8 @@ pub struct Segment {
     listener: Mutex<Option<Listener>>,
     /// The doorbell's count when somebody was last told.
     answered: AtomicU32,
+    /// The signals for which a `sigaction` has been posted, by the task or by a link thread.
+    changed_actions: AtomicU64,
     group: Arc<Group>,
 }
 
@@ -72,7 +74,14 @@ impl Mailboxes {
             words.word(offset).store(word, Relaxed);
         }
         let (group, wakeup) = (self.group_with_room()?, wakeup.clone());
-        let segment = Arc::new(Segment { words, wakeup, listener: Mutex::default(), answered: 0.into(), group });
+        let segment = Arc::new(Segment {
+            words,
+            wakeup,
+            listener: Mutex::default(),
+            answered: 0.into(),
+            changed_actions: 0.into(),
+            group,
+        });
         segment.group.members.lock().push(Arc::downgrade(&segment));
         segment.group.doorbells.insert(segment.words.clone());
         Ok(segment)
@@ -114,6 +123,10 @@ impl Segment {
         mailbox
     }
 
+    pub fn take_changed_actions(&self) -> u64 {
+        self.changed_actions.swap(0, Relaxed)
+    }
+
     /// Whoever listens from now on has to look for the calls that have finished already.
     pub fn set_listener(&self, listener: Option<Listener>) {
         *self.listener.lock() = listener;
@@ -138,6 +151,10 @@ impl Mailbox {
         }
         self.state().store(mailbox::POSTED, Release);
         self.segment.words.wake(self.offset() + mailbox::STATE);
+    }
+
+    pub fn note_changed_action(&self, signal: i32) {
+        self.segment.changed_actions.fetch_or(signal_bit(signal), Relaxed);
     }
 
     /// Whoever turns this off has to look for the result once more.

@@ -25,10 +25,10 @@ use super::kept_writes::KeptWrite;
 use super::mailbox::Mailbox;
 use crate::trace::interrupted::{Interrupted, SavedCall};
 
-/// Scratch memory starts with two stacks, each with room for one signal frame: see `process::serving::signals`.
-const STACK_BYTES: u64 = 16 << 10;
+/// Scratch memory starts with a stack.
+const STACK_BYTES: u64 = 32 << 10;
 /// Buffers up to this size need no mapping of their own. It is touched only as far as it is used.
-const USUAL_BUFFER_BYTES: u64 = USUAL_SCRATCH_BYTES - 2 * STACK_BYTES;
+const USUAL_BUFFER_BYTES: u64 = USUAL_SCRATCH_BYTES - STACK_BYTES;
 
 /// The zero flag, after a `cmpxchg`.
 const EXCHANGED: u64 = 1 << 6;
@@ -198,6 +198,9 @@ impl Slot {
         {
             *overtakings = overtakings.saturating_add(1);
         }
+        if packet.nr() == libc::SYS_rt_sigaction as u64 && args[1] != 0 {
+            self.mailbox.note_changed_action(args[0] as i32);
+        }
         let began_ns = monotonic_ns();
         self.mailbox.post(packet.nr(), args);
         self.posted = Some(PostedCall { sequence, packet, args, began_ns, kept: None, cut_to_bytes: None });
@@ -221,12 +224,8 @@ impl Slot {
         }
     }
 
-    pub fn signal_stack(&self) -> Range<u64> {
-        self.start() + STACK_BYTES..self.buffers()
-    }
-
     fn buffers(&self) -> u64 {
-        self.start() + 2 * STACK_BYTES
+        self.start() + STACK_BYTES
     }
 
     pub fn map_scratch(&self, script: &mut Script) {
@@ -236,11 +235,6 @@ impl Slot {
     /// All the addresses that its scratch memory may take.
     pub fn scratch(&self) -> Range<u64> {
         self.start()..self.start() + SCRATCH_STRIDE
-    }
-
-    pub fn use_signal_stack(&self, script: &mut Script) {
-        let stack = script.data(&[self.signal_stack().start, 0, STACK_BYTES]);
-        script.call(libc::SYS_sigaltstack, &[stack, 0]);
     }
 
     pub fn is_oversized(&self) -> bool {

@@ -7,6 +7,9 @@ use roam_abi::cpu::signal_bit;
 use roam_os::procfs::Fields;
 use roam_os::tracee::Tracee;
 
+/// The signals that an instruction can raise.
+pub const FAULTS: u64 = (1 << SIGBUS | 1 << SIGFPE | 1 << SIGILL | 1 << SIGSEGV | 1 << SIGSYS | 1 << SIGTRAP) >> 1;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Handle,
@@ -20,10 +23,11 @@ pub enum Action {
 impl Action {
     /// `status` is a thread's file of that name.
     pub fn of(status: &Fields, signal: i32) -> Self {
-        let is_in = |set| status.number(set, 16) & signal_bit(signal) != 0;
+        SignalSets::from_status(status).action(signal)
+    }
+
+    pub fn by_default(signal: i32) -> Self {
         match signal {
-            _ if is_in("SigCgt") => Self::Handle,
-            _ if is_in("SigIgn") => Self::Ignore,
             libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH => Self::Ignore,
             libc::SIGSTOP | libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU => Self::Stop,
             SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGQUIT | SIGSEGV | SIGSYS | SIGTRAP | SIGXCPU | SIGXFSZ => {
@@ -36,13 +40,13 @@ impl Action {
 
 /// The signals that the kernel would drop, were the thread not traced. `status` is its file of that name.
 pub fn ignored_signals(status: &Fields) -> u64 {
-    (1..=64).filter(|signal| Action::of(status, *signal) == Action::Ignore).map(signal_bit).sum()
+    let sets = SignalSets::from_status(status);
+    (1..=64).filter(|signal| sets.action(*signal) == Action::Ignore).map(signal_bit).sum()
 }
 
 /// Those of them that can be kept blocked. A fault unblocks its signal by force, and wakes nobody else.
 pub fn hideable_signals(status: &Fields) -> u64 {
-    ignored_signals(status)
-        & ![SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP].into_iter().map(signal_bit).sum::<u64>()
+    ignored_signals(status) & !FAULTS
 }
 
 #[derive(Clone, Copy)]
@@ -54,8 +58,44 @@ pub struct Disposition {
 
 impl Disposition {
     pub fn of(thread: &Tracee, signal: i32) -> io::Result<Self> {
-        let status = Fields::of(thread.live_tid()?, "status")?;
-        let is_in = |set| status.number(set, 16) & signal_bit(signal) != 0;
-        Ok(Self { action: Action::of(&status, signal), is_pending: is_in("SigPnd") || is_in("ShdPnd") })
+        SignalSets::of(thread).map(|sets| sets.disposition(signal))
+    }
+}
+
+/// What a thread's `status` file says of signals, all as of one moment.
+#[derive(Clone, Copy)]
+pub struct SignalSets {
+    pending_for_thread: u64,
+    pub pending_for_process: u64,
+    /// Inside a wait that has a mask of its own, that one.
+    pub blocked: u64,
+    ignored: u64,
+    handled: u64,
+}
+
+impl SignalSets {
+    pub fn of(thread: &Tracee) -> io::Result<Self> {
+        Fields::of(thread.live_tid()?, "status").map(|status| Self::from_status(&status))
+    }
+
+    fn from_status(status: &Fields) -> Self {
+        let [pending_for_thread, pending_for_process, blocked, ignored, handled] = status.numbers_from("SigPnd", 16);
+        Self { pending_for_thread, pending_for_process, blocked, ignored, handled }
+    }
+
+    pub fn pending(&self) -> u64 {
+        self.pending_for_thread | self.pending_for_process
+    }
+
+    pub fn action(&self, signal: i32) -> Action {
+        match signal_bit(signal) {
+            bit if self.handled & bit != 0 => Action::Handle,
+            bit if self.ignored & bit != 0 => Action::Ignore,
+            _ => Action::by_default(signal),
+        }
+    }
+
+    pub fn disposition(&self, signal: i32) -> Disposition {
+        Disposition { action: self.action(signal), is_pending: self.pending() & signal_bit(signal) != 0 }
     }
 }

@@ -35,6 +35,8 @@ pub(super) struct Thread {
     pub is_repeating: bool,
     /// Its sleeps since a move, a signal or the setting of a timer.
     pub calm_sleeps: u32,
+    /// The signal stack whose flags its deputy thread has been given for an exec.
+    pub told_signal_stack: Option<[u64; 3]>,
     pub scopes: Scopes,
     pub job_stopped: bool,
     /// A CPU timer has expired, and the thread asks home for its signals before it goes on.
@@ -85,6 +87,7 @@ impl Thread {
             withdrawn_at: None,
             is_repeating: false,
             calm_sleeps: 0,
+            told_signal_stack: None,
             scopes: Scopes::default(),
             job_stopped: false,
             awaits_timer_signal: false,

@@ -31,6 +31,7 @@ use crate::calls::slot::Slot;
 use crate::files::copies::MappedCopies;
 use crate::memory::sharing;
 use crate::process::Process;
+use crate::process::serving::handlers::Handlers;
 use crate::process::states::Role;
 use crate::process::stops::accounting;
 use crate::process::thread::State;
@@ -69,11 +70,12 @@ pub struct Deputy {
     pub covered: Ranges,
     /// The monotonic clock on its host when it last called `exec` there.
     pub clock_at_exec_ns: u64,
+    pub handlers: Handlers,
 }
 
 impl Deputy {
     pub fn fork(&self) -> Self {
-        Self { covered: Ranges::new(), clock_at_exec_ns: 0, ..self.clone() }
+        Self { covered: Ranges::new(), clock_at_exec_ns: 0, handlers: Handlers::default(), ..self.clone() }
     }
 }
 
@@ -108,6 +110,7 @@ impl Process {
             former_limits,
             covered: Ranges::new(),
             clock_at_exec_ns: 0,
+            handlers: Handlers::default(),
         }));
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED);
@@ -154,6 +157,8 @@ impl Process {
             last_readings,
         };
         ensure!(guard_regions::can_travel(&image), "it has guard regions in a mapped file or in locked memory");
+        let can_travel = image.threads.iter().all(|thread| roam_image::signal_stack::can_travel(thread.signal_stack));
+        ensure!(can_travel, "it has inherited flags for its signal stack that no call can set");
         let mut pages = memory::own_pages(&leader, &image, &regions)?;
         let whole = self.job.store.get().map(|_| (pages.ranges.clone(), pages.blank.clone()));
         if let Some(precopy) = &self.transit().precopy {
@@ -491,8 +496,7 @@ pub fn limits(thread: &Tracee) -> io::Result<Limits> {
     Ok(Limits { stack, data, address_space, largest_bytes, map_count, has_guard_regions: maps::has_guard_regions() })
 }
 
-async fn start_serving(thread: &Tracee, slot: &Slot, mut script: Script) -> io::Result<()> {
-    slot.use_signal_stack(&mut script);
+async fn start_serving(thread: &Tracee, slot: &Slot, script: Script) -> io::Result<()> {
     script.run(thread).await?;
     thread.hold_at_exit(true);
     slot.reset(thread)

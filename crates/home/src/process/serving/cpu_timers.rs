@@ -6,7 +6,6 @@ use roam_image::cpu_timers::SIGNALS;
 use roam_protocol::Pid;
 use roam_protocol::link::{News, Outcome};
 
-use super::signals::deliver_pending;
 use crate::process::Process;
 use crate::record::Mail;
 
@@ -36,11 +35,11 @@ impl Process {
 
     /// Answers `Request::TakeSignals` for a parked thread. One that is about to resume a call gets its signals in that call.
     pub(super) async fn hand_over_signals(&mut self, tid: Pid, sequence: u64) -> anyhow::Result<()> {
-        let (tracee, slot) = (self.thread(tid)?.tracee.clone(), self.threads.slot(tid)?);
+        let slot = self.threads.slot(tid)?;
         slot.stop_awaiting_repeat();
         let signals = match slot.saved_call {
             Some(_) => Vec::new(),
-            None => deliver_pending(&tracee, slot, Vec::new()).await?,
+            None => self.deliver_pending(tid, Vec::new()).await?,
         };
         self.send_reply(tid, sequence, Outcome::Done { result: 0, outputs: Default::default() }, signals);
         Ok(())

@@ -7,6 +7,7 @@ pub mod ctrl_c;
 mod direct;
 pub mod forks;
 mod fscache;
+pub mod handlers;
 mod large_reads;
 mod large_writes;
 pub mod mapped_files;
@@ -126,7 +127,7 @@ impl Process {
             slot.stop_awaiting_repeat();
             return match request {
                 Request::Fault(info) => self.on_fault(tid, info).await,
-                Request::NoRoomForFrame(failed) => self.force_segv(tid, failed).await,
+                Request::NoRoomForFrame(failed) => Ok(self.force_segv(tid, failed).await?),
                 Request::Clone { flags } => {
                     self.count(|tally| tally.add(libc::SYS_clone as u64));
                     self.clone_deputy(tid, sequence, flags).await
@@ -264,8 +265,8 @@ impl Process {
         }
         self.ask_servers_of_copies().await;
         match packet.nr() as i64 {
-            // A runner asks this on the way to `shmat`, which a move at every answer would never let it reach.
-            libc::SYS_shmctl => self.send_reply(tid, sequence, outcome, signals),
+            // A runner asks these on the way to `shmat` or an exec, which a move at every answer would never let it reach.
+            libc::SYS_shmctl | libc::SYS_sigaltstack => self.send_reply(tid, sequence, outcome, signals),
             _ => self.reply(tid, sequence, outcome, signals),
         }
         Ok(())

@@ -1,32 +1,28 @@
 //! Signals for a process that is away.
 //!
-//! The keeper never decides what a signal does. It lets the home kernel deliver it to the deputy thread, and traps before
-//! the first instruction of a handler that is not there. The kernel has by then ignored, stopped or killed, or else
-//! changed the mask and pushed a frame, from which the keeper reads all that the body needs to do the same.
+//! They are sent to the deputy, so the home kernel chooses the thread, cuts its call short, and stops it for the keeper. A signal
+//! that is ignored, stops or kills is then left to the kernel. One that has a handler goes to the body: see `handlers`.
 
 use std::io;
 
-use roam_abi::cpu::{Registers, SignalInfo, frame, signal_bit};
-use roam_abi::errno::ERESTARTSYS;
+use roam_abi::cpu::{SignalInfo, signal_bit};
 use roam_faults::Bug;
-use roam_image::interrupted::{EINTR, after_handler};
+use roam_image::interrupted::after_handler;
 use roam_image::script::Script;
 use roam_os::procfs::{self, Fields};
-use roam_os::tracee::{Status, Tracee};
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use roam_protocol::image::FailedFrame;
 use roam_protocol::link::{Order, Request, Signal};
 use roam_stub::code;
 
-use crate::calls::slot::{Progress, Slot};
+use crate::calls::slot::Progress;
 use crate::process::Process;
 use crate::process::life::deaths::FatalSignal;
 use crate::process::moving::Recall;
-use crate::process::stops;
 use crate::process::thread::State;
 use crate::record::Mail;
-use crate::trace::discard::discard;
-use crate::trace::disposition::{Action, Disposition};
+use crate::trace::disposition::Action;
 
 /// Handlers that are nested in one go. More simply come in the next.
 pub const MOST_AT_ONCE: usize = 64;
@@ -40,7 +36,8 @@ impl Process {
             tracee.set_mask(u64::MAX)?;
             return Ok(tracee.resume_to_trap(0)?);
         }
-        let disposition = Disposition::of(&tracee, signal)?;
+        let sets = self.settled_signal_sets(tid).await?;
+        let disposition = sets.disposition(signal);
         if self.record.is_away() && disposition.action == Action::DumpCore && may_dump_core(tid)? {
             return self.take_signal_home(tid, signal, CORE).await;
         }
@@ -60,14 +57,7 @@ impl Process {
         if (code::access()..code::access_end()).contains(&registers.rip) && tracee.signal_info()?.is_fault() {
             return self.on_access_fault(tid);
         }
-        let is_handled = signal != 0 && disposition.action == Action::Handle;
-        let mask_before_wait = if is_handled { self.thread(tid)?.leaving.narrow_mask(&tracee)? } else { None };
-        let mut first = deliver(&tracee, self.threads.slot(tid)?, signal).await?;
-        match (&mut first, mask_before_wait) {
-            (Some(first), Some(mask)) => first.mask = mask,
-            (None, Some(mask)) => tracee.set_mask(mask)?,
-            (_, None) => {}
-        }
+        let first = self.take_signal(tid, signal, sets).await?;
         // A SIGCONT may have come meanwhile, and an orphaned process group is not stopped from the terminal.
         if is_stopping && !tracee.is_job_stopped() {
             self.threads.tids().into_iter().try_for_each(|tid| self.tell_job_control(tid))?;
@@ -81,11 +71,15 @@ impl Process {
         let result = match progress {
             _ if slot.posted.is_none() => None,
             Progress::NotBegun => None,
-            Progress::Interrupted(code) => after_handler(code, first.restarts),
+            Progress::Interrupted(code) => after_handler(code, first.signal.restarts),
             Progress::Done(result) => Some(result),
         };
-        let signals = deliver_pending(&tracee, slot, vec![first]).await?;
-        self.review_actions(tid)?;
+        let signals = if first.has_next {
+            Box::pin(self.deliver_pending(tid, vec![first.signal])).await?
+        } else {
+            slot.mailbox.clear();
+            vec![first.signal]
+        };
         let slot = self.threads.slot(tid)?;
         let is_stuck = slot.waiting.as_ref().is_some_and(|call| !matches!(call.request, Request::TakeSignals))
             || slot
@@ -135,7 +129,7 @@ impl Process {
             self.recall = Some(Recall { reason, native_call: None });
         } else if handled & signal_bit(signal) != 0 {
             raise(&tracee, group, info, Script::default()).await?;
-            let signals = deliver_pending(&tracee, self.threads.slot(tid)?, Vec::new()).await?;
+            let signals = self.deliver_pending(tid, Vec::new()).await?;
             self.send_signals(tid, signals)?;
         } else if !may_dump_core(tid)? {
             self.fatal_signal = Some(FatalSignal(group, signal));
@@ -146,7 +140,7 @@ impl Process {
     }
 
     /// Does to a parked thread what Linux does when a handler's frame does not fit. It takes the signal once it is released.
-    pub async fn force_segv(&mut self, tid: Pid, FailedFrame { is_fatal, mask }: FailedFrame) -> anyhow::Result<()> {
+    pub async fn force_segv(&mut self, tid: Pid, FailedFrame { is_fatal, mask }: FailedFrame) -> io::Result<()> {
         let (thread, segv, mut script) = (self.thread(tid)?, signal_bit(libc::SIGSEGV), Script::default());
         let mask = mask.map_or_else(|| thread.tracee.mask(), Ok)?;
         if is_fatal || (mask | Fields::of(tid.0, "status")?.number("SigIgn", 16)) & segv != 0 {
@@ -154,7 +148,7 @@ impl Process {
             script.call(libc::SYS_rt_sigaction, &[libc::SIGSEGV as u64, default_action, 0, 8]);
         }
         raise(&thread.tracee, thread.group, SignalInfo::from_kernel(libc::SIGSEGV), script).await?;
-        Ok(thread.tracee.set_mask(mask & !segv)?)
+        thread.tracee.set_mask(mask & !segv)
     }
 
     /// Any call of the thread's that has not been answered is withdrawn by this, on both sides.
@@ -178,58 +172,4 @@ async fn raise(thread: &Tracee, group: Pid, info: SignalInfo, mut script: Script
     let args = [group.0 as u64, thread.tid() as u64, info.signal() as u64, script.data(&info.0)];
     script.call(libc::SYS_rt_tgsigqueueinfo, &args);
     script.run(thread).await.map(drop)
-}
-
-/// Takes a thread from a signal's stop to a trap. Returns the signal if a handler is to run.
-async fn deliver(thread: &Tracee, slot: &Slot, signal: i32) -> io::Result<Option<Signal>> {
-    stops::disguise_cpu_timer(thread, signal)?;
-    stops::recipients::restore_details(thread)?;
-    let info = thread.signal_info()?;
-    // The thread poses as being in a restartable call, so that the frame shows whether the handler has SA_RESTART.
-    let idle = slot.idle(thread.registers()?);
-    thread.set_registers(Registers { orig_rax: 0, rax: -ERESTARTSYS as u64, ..idle })?;
-    // The frame has to get the program's own mask.
-    thread.lift_mask()?;
-    thread.resume_to_trap(signal)?;
-    thread.stop().await?;
-    discard(thread, thread.settle_mask()? & thread.hidden_signals()).await?;
-    let entered = thread.registers()?;
-    if entered.rsp == idle.rsp {
-        thread.set_registers(idle)?;
-        return Ok(None);
-    }
-    let word = |offset| thread.read_words::<1>(entered.rsp + offset).map(|[word]| word);
-    Ok(Some(Signal {
-        info,
-        handler: entered.rip,
-        restorer: word(frame::RESTORER)?,
-        mask: word(frame::MASK)?,
-        restarts: word(frame::RAX)? != EINTR as u64,
-        on_signal_stack: slot.signal_stack().contains(&entered.rsp),
-    }))
-}
-
-/// Natively, no instruction runs while an unblocked signal is pending, so all such signals must travel together.
-/// Leaves the thread parked, with an empty mailbox.
-pub(super) async fn deliver_pending(thread: &Tracee, slot: &Slot, mut signals: Vec<Signal>) -> io::Result<Vec<Signal>> {
-    // Those that have come to nothing are blocked while the thread looks for the next, or a flood would hide the others.
-    let mut dropped = 0;
-    for _ in (signals.len()..MOST_AT_ONCE).take_while(|_| !thread.is_job_stopped()) {
-        thread.set_registers(slot.idle(thread.registers()?).at(code::halt()))?;
-        let mask = (dropped != 0).then(|| thread.mask()).transpose()?;
-        mask.map_or(Ok(()), |mask| thread.set_mask(mask | dropped))?;
-        thread.resume(0)?;
-        let status = thread.stop().await?;
-        mask.map_or(Ok(()), |mask| thread.set_mask(mask))?;
-        match status {
-            Status::Signal(signal) => match deliver(thread, slot, signal).await? {
-                Some(handled) => signals.push(handled),
-                None => dropped |= signal_bit(signal),
-            },
-            Status::Seccomp => break,
-            _ => {}
-        }
-    }
-    slot.reset(thread)?;
-    Ok(signals)
 }

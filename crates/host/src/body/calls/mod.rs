@@ -3,6 +3,7 @@
 pub(super) mod allocations;
 mod births;
 pub(super) mod descriptors;
+mod execs;
 pub(super) mod futex;
 mod large;
 mod limits;
@@ -22,7 +23,7 @@ use std::ops::Range;
 use anyhow::bail;
 use roam_abi::table::{self, Duty, Route};
 use roam_abi::{queues, waits};
-use roam_faults::{Bug, point};
+use roam_faults::Bug;
 use roam_image::window::Window;
 use roam_os::clock::monotonic_ns;
 use roam_os::seccomp::Notice;
@@ -73,7 +74,7 @@ impl Outstanding {
             | Then::Detach(_)
             | Then::Access(_)
             | Then::Clone(_) => true,
-            Then::Nothing | Then::Result | Then::Unpack(_) | Then::Learn(..) | Then::Times(..) => false,
+            Then::Nothing | Then::Result | Then::Unpack(_) | Then::Learn(..) | Then::Times(..) | Then::Exec(_) => false,
             Then::Exit | Then::ReturnFromSignal | Then::TakeSignals | Then::Carry(..) | Then::AnsweredEarly => false,
         }
     }
@@ -101,6 +102,8 @@ pub(super) enum Then {
     Detach(u64),
     Access(Box<Pending>),
     Clone(Birth),
+    /// The call gives the deputy the flags of this signal stack, and the thread is parked before its exec.
+    Exec([u64; 3]),
     Exit,
     ReturnFromSignal,
     /// The thread is in no call, and only the signals in the reply matter.
@@ -184,16 +187,7 @@ impl Body {
             Duty::Exec if self.is_own_thread(tid) && self.cpu_timers.is_any_set() => {
                 self.refuse(tid, nr, "has to keep its CPU timers")
             }
-            Duty::Exec => {
-                if self.threads.len() > 1 && self.threads[&tid].group == self.pid {
-                    self.park_all().await?;
-                    self.execing = Some(tid);
-                }
-                self.measure(tid).await?;
-                self.tell_last_readings(tid)?;
-                point("exec-called", self.pid).await;
-                self.forward(tid, nr, args, Then::Unpack)
-            }
+            Duty::Exec => self.on_exec(tid, nr, args).await,
             Duty::SetLimit => self.on_set_limit(tid, nr, args),
             Duty::Exit => self.on_exit(tid, args),
             Duty::ExitGroup => {
@@ -422,6 +416,14 @@ impl Body {
                 self.is_too_large_for_home = true;
                 let Some((packet, receipt)) = self.try_packing(tid, nr, args, true)? else { return Ok(()) };
                 return self.ask(tid, Request::Packet(packet), Then::Unpack(receipt));
+            }
+            (Then::Exec(stack), _) => {
+                self.thread(tid)?.told_signal_stack = Some(stack);
+                if signals.is_empty() {
+                    let registers = tracee.registers()?;
+                    return self.send_exec(tid, registers.rax, registers.args()).await;
+                }
+                None
             }
             (Then::AnsweredEarly, _) => None,
             (Then::TakeSignals, _) => {

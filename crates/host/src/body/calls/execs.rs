@@ -1,0 +1,52 @@
+//! An exec, which the deputy makes once it has all of the body's state that the new program is to keep.
+
+use roam_abi::cpu::bytes_of;
+use roam_faults::point;
+use roam_image::signal_stack::{self, EMPTY};
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use roam_protocol::link::Request;
+use roam_protocol::marshal::Packet;
+
+use super::Then;
+use crate::body::Body;
+
+impl Body {
+    /// An exec keeps the flags of the thread's signal stack, so the deputy thread is given them first.
+    pub(super) async fn on_exec(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
+        self.park(tid).await?;
+        let mut stack = self.signal_stack_of(self.threads[&tid].tracee()).await?;
+        // An empty one has been so since the last exec, and so has the deputy's.
+        if stack == EMPTY {
+            return self.send_exec(tid, nr, args).await;
+        }
+        // Unlike a real vfork child, one that is made here has not inherited its parent's.
+        let parent = self.threads.values().find(|thread| thread.vfork_child == Some(tid));
+        if let Some(parent) = parent.filter(|_| stack == signal_stack::DISABLED) {
+            stack = self.signal_stack_of(parent.tracee()).await?;
+        }
+        // A replay may begin between two tries, and has to make the same calls.
+        let is_told = !self.log.is_on() && self.thread(tid)?.told_signal_stack == Some(stack);
+        if is_told {
+            return self.send_exec(tid, nr, args).await;
+        }
+        let words = signal_stack::with_flags_of(stack);
+        let packet = Packet::with_input(libc::SYS_sigaltstack as u64, [0; 6], 0, &bytes_of(&words));
+        self.ask(tid, Request::Packet(packet), Then::Exec(stack))
+    }
+
+    async fn signal_stack_of(&self, thread: &Tracee) -> anyhow::Result<signal_stack::Stack> {
+        self.session.runner.watchdog.hurry_in(thread, async { Ok(signal_stack::of(thread).await?) }).await
+    }
+
+    pub(super) async fn send_exec(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
+        if self.threads.len() > 1 && self.threads[&tid].group == self.pid {
+            self.park_all().await?;
+            self.execing = Some(tid);
+        }
+        self.measure(tid).await?;
+        self.tell_last_readings(tid)?;
+        point("exec-called", self.pid).await;
+        self.forward(tid, nr, args, Then::Unpack)
+    }
+}
