@@ -120,9 +120,14 @@ pub fn home(halt: u64) -> Vec<Instruction> {
         let exposing = Decision::of(exposure::rule(nr), &|exposure| if exposure.is_some() { TRACE } else { ALLOW });
         let exposing =
             Decision::of(waits::whole_rule(nr), &|is_whole| if *is_whole { TRACE } else { exposing.clone() });
+        let spoilt =
+            Decision::of(waits::spoilt_rule(nr.into()), &|fails| if *fails { TRACE } else { exposing.clone() });
         let waiting = Decision::of(waits::rule(nr.into()), &|timeout| match timeout {
-            Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => TRACE,
-            _ => Decision::of(waits::spoilt_rule(nr.into()), &|fails| if *fails { TRACE } else { exposing.clone() }),
+            // The keeper knows when it has given a deputy its call.
+            Some(Timeout { form: Form::Millis | Form::Timespec, .. }) => {
+                Decision::called_from(stub.clone(), spoilt.clone(), TRACE)
+            }
+            _ => spoilt.clone(),
         });
         let by_row = Decision::of(&table::row(nr.into()).rule, &|entry| match entry.route {
             Route::Pin(_) | Route::Runner(Duty::CpuClock | Duty::Times) => TRACE,

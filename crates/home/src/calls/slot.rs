@@ -12,7 +12,7 @@ use roam_os::clock::monotonic_ns;
 use roam_os::tracee::Tracee;
 use roam_protocol::access::KnownWords;
 use roam_protocol::link::Call;
-use roam_protocol::marshal::{Outputs, Packet};
+use roam_protocol::marshal::{Memory, Outputs, Packet};
 use roam_protocol::sequence::SequenceCheck;
 use roam_protocol::usage::Usage;
 use roam_stub::code;
@@ -23,7 +23,7 @@ use super::budget::Room;
 use super::duplicate::WrittenDescriptors;
 use super::kept_writes::KeptWrite;
 use super::mailbox::Mailbox;
-use crate::trace::interrupted::{Interrupted, SavedCall};
+use crate::trace::interrupted::{Entry, Interrupted, SavedCall};
 
 /// Scratch memory starts with a stack.
 const STACK_BYTES: u64 = 32 << 10;
@@ -66,6 +66,8 @@ pub struct PostedCall {
     /// As the deputy has them.
     pub args: [u64; 6],
     pub began_ns: u64,
+    /// Set for a wait with a timeout, until its thread has taken note.
+    pub entry: Option<Box<Entry>>,
     /// Set for a large write that may wait for its reader.
     pub kept: Option<Arc<KeptWrite>>,
     /// That is to keep only so many bytes, once the thread is parked.
@@ -185,9 +187,9 @@ impl Slot {
 
     /// Gives the thread a call. Returns its arguments, or `None` if it is malformed or the memory is not there.
     pub fn post(&mut self, sequence: u64, mut packet: Packet, thread: Option<&Tracee>) -> Option<[u64; 6]> {
-        let args = match self.mailbox.buffer_for(packet.size()) {
-            Some(buffer) => packet.lay_out(buffer, &self.mailbox),
-            None => packet.lay_out(self.buffers(), &Window { thread: thread?, regions: None }),
+        let (args, entry) = match self.mailbox.buffer_for(packet.size()) {
+            Some(buffer) => lay_out(&packet, buffer, &self.mailbox),
+            None => lay_out(&packet, self.buffers(), &Window { thread: thread?, regions: None }),
         }?;
         // The call may block for good, as on a pipe, and one copy is all that it would have natively.
         if packet.input_bytes() > USUAL_BUFFER_BYTES {
@@ -203,7 +205,7 @@ impl Slot {
         }
         let began_ns = monotonic_ns();
         self.mailbox.post(packet.nr(), args);
-        self.posted = Some(PostedCall { sequence, packet, args, began_ns, kept: None, cut_to_bytes: None });
+        self.posted = Some(PostedCall { sequence, packet, args, began_ns, entry, kept: None, cut_to_bytes: None });
         Some(args)
     }
 
@@ -302,6 +304,17 @@ impl Slot {
     fn start(&self) -> u64 {
         SCRATCH + self.mailbox.number() * SCRATCH_STRIDE
     }
+}
+
+fn lay_out(packet: &Packet, address: u64, memory: &impl Memory) -> Option<([u64; 6], Option<Box<Entry>>)> {
+    let args = packet.lay_out(address, memory)?;
+    // A bad pointer of the program's is handed on as one that is outside the packet.
+    let read = |at: u64| {
+        let mut bytes = [0; size_of::<libc::timespec>()];
+        let is_inside = at.checked_sub(address)?.saturating_add(bytes.len() as u64) <= packet.size();
+        (is_inside && memory.read(at, &mut bytes) == bytes.len()).then_some(bytes)
+    };
+    Some((args, Entry::of_posted(packet.nr(), &args, read).map(Box::new)))
 }
 
 fn map(script: &mut Script, start: u64, len: u64) {

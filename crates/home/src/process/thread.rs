@@ -237,6 +237,14 @@ impl Thread {
         Ok(())
     }
 
+    /// For a deputy thread that may have been given a call.
+    pub fn note_posted_call(&mut self) {
+        if let Some(entry) = self.slot.as_mut().and_then(|slot| slot.posted.as_mut()?.entry.take()) {
+            let began_ns = std::mem::replace(&mut self.entry, *entry).began_ns;
+            self.entry.began_ns = began_ns;
+        }
+    }
+
     /// For a parked thread that has rivals. If it has been taken out of a write, one of them may close the descriptor next.
     pub fn keep_written_file(&mut self) {
         let write = self.interrupted.and_then(|interrupted| interrupted.plain).filter(|call| !call.is_read);

@@ -79,6 +79,17 @@ impl Entry {
         }
     }
 
+    /// The same for a call with a timeout that is being given to a deputy thread, which does not stop as it enters that.
+    pub fn of_posted(
+        nr: u64,
+        args: &[u64; 6],
+        read: impl Fn(u64) -> Option<[u8; TIMESPEC_LEN]> + Copy,
+    ) -> Option<Self> {
+        let deadline_ns = Some(span_ns(nr, args, read)?.saturating_add(monotonic_ns()));
+        let time_left = waits::time_left(nr, args).and_then(read);
+        Some(Self { deadline_ns, time_left, call: Some((nr, *args)), ..Self::default() })
+    }
+
     /// Names the call that a stopped thread is in. A wait goes on as `restart_syscall` if another thread took the signal that woke it.
     pub fn name_call(&self, stopped: Registers) -> Registers {
         let is_restarted = |args| stopped.call() == Some(libc::SYS_restart_syscall as u64) && stopped.args() == args;
@@ -148,18 +159,22 @@ fn now_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> u64 {
 
 /// When the relative timeout of the call that a thread is entering ends.
 fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
+    let span_ns = span_ns(nr, args, |address| thread.peek(address, TIMESPEC_LEN).ok()?.try_into().ok())?;
+    Some(now_ns(thread, nr, args).saturating_add(span_ns))
+}
+
+fn span_ns(nr: u64, args: &[u64; 6], read: impl Fn(u64) -> Option<[u8; TIMESPEC_LEN]>) -> Option<u64> {
     let timeout = waits::timeout(nr, args)?;
-    let span_ns = match (timeout.form, args[timeout.arg]) {
+    Some(match (timeout.form, args[timeout.arg]) {
         (Form::Millis, ms) => u64::from(ms as u32) * NS_PER_MS,
         (form, address) => {
-            let bytes = thread.peek(address, TIMESPEC_LEN).ok()?;
+            let bytes = read(address)?;
             let mut words = words_of(&bytes);
             let (seconds, fraction) = words.next().zip(words.next())?;
             let unit_ns = if form == Form::UpdatedTimeval { NS_PER_US } else { 1 };
             seconds.saturating_mul(NS_PER_S).saturating_add(fraction.saturating_mul(unit_ns))
         }
-    };
-    Some(now_ns(thread, nr, args).saturating_add(span_ns))
+    })
 }
 
 fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {

@@ -18,6 +18,7 @@ use roam_stub::{answer, vdso};
 use super::calls::{Then, futex};
 use super::thread::{State, Unfinished};
 use super::{Body, Phase};
+use crate::sandbox::PROXY_SIGNAL;
 use crate::session::Meter;
 
 /// Why a thread stopped by itself. Each happens again if the thread is simply let go.
@@ -72,6 +73,12 @@ impl Body {
         }
     }
 
+    /// The same for a thread that is to run a handler. From a signal's stop, its frame takes one stop less.
+    pub(super) async fn park_for_handler(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.ask_to_stop(tid, |thread| thread.signal(PROXY_SIGNAL))?;
+        self.await_parking(tid).await.map(drop)
+    }
+
     fn is_access(&self, info: &SignalInfo) -> bool {
         info.signal() == libc::SIGBUS && self.is_shared(info.address())
     }
@@ -118,9 +125,13 @@ impl Body {
     }
 
     fn ask_to_park(&mut self, tid: Pid) -> anyhow::Result<()> {
+        self.ask_to_stop(tid, Tracee::interrupt)
+    }
+
+    fn ask_to_stop(&mut self, tid: Pid, stop: fn(&Tracee) -> std::io::Result<()>) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         if !thread.is_parked() {
-            thread.tracee().interrupt()?;
+            stop(thread.tracee())?;
         }
         // A thread whose call has been received does not stop until it is answered.
         if let Some(id) = thread.unblock() {

@@ -36,8 +36,10 @@ impl Body {
                 tracee.set_registers(registers.after_call(EINTR))?;
             }
             let proxy = if signal.on_signal_stack { PROXY_SIGNAL_ON_SIGNAL_STACK } else { PROXY_SIGNAL };
-            tracee.signal(proxy)?;
-            self.run_to_signal(tid, proxy).await?;
+            if tracee.signal_info()?.signal() != PROXY_SIGNAL {
+                tracee.signal(PROXY_SIGNAL)?;
+                self.run_to_signal(tid, PROXY_SIGNAL).await?;
+            }
             tracee.resume_to_trap(proxy)?;
             tracee.stop().await?;
             let entered = tracee.registers()?;
@@ -103,8 +105,17 @@ impl Body {
         let tracee = self.tracee(tid)?;
         tracee.set_mask(u64::MAX)?;
         let frame = ForeignFrame::of(&tracee).inspect(|frame| frame.hide(&tracee));
-        tracee.set_registers(tracee.registers()?.at(code::call()))?;
-        script::run_through_call(&tracee).await?;
+        let registers = tracee.registers()?;
+        // As a rule it is still in the stop at the call's entry, from which it takes one stop rather than three.
+        if tracee.signal_info()?.code() == libc::SIGTRAP | libc::PTRACE_EVENT_SECCOMP << 8 {
+            tracee
+                .set_registers(Registers { orig_rax: libc::SYS_rt_sigreturn as u64, ..registers.at(code::called()) })?;
+            tracee.resume_to_call(0)?;
+            tracee.stop().await?;
+        } else {
+            tracee.set_registers(registers.at(code::call()))?;
+            script::run_through_call(&tracee).await?;
+        }
         frame.map_or(Ok(()), |frame| vectors::restore(&tracee, &frame.area))?;
         Ok(tracee.set_mask(0)?)
     }

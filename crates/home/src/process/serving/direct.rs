@@ -66,6 +66,7 @@ impl Process {
                 thread.entry.began_ns = Some(call.began_ns);
             }
             thread.slot = Some(slot);
+            thread.note_posted_call();
             match write {
                 Some(Write::Done { sequence, result }) => {
                     self.reply(tid, sequence, Outcome::Done { result, outputs: Default::default() }, Vec::new())

@@ -170,6 +170,7 @@ impl Process {
             let rest = slot.saved_call.take().map(|rest| rest.give(&thread.tracee)).transpose()?;
             thread.interrupted = Some(rest.unwrap_or_default());
         }
+        thread.note_posted_call();
         if !is_resumed {
             thread.entry.began_ns = Some(began_ns);
             self.count(|tally| tally.add(nr));

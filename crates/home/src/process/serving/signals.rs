@@ -4,6 +4,7 @@
 //! that is ignored, stops or kills is then left to the kernel. One that has a handler goes to the body: see `handlers`.
 
 use std::io;
+use std::sync::Arc;
 
 use roam_abi::cpu::{SignalInfo, signal_bit};
 use roam_faults::Bug;
@@ -15,7 +16,9 @@ use roam_protocol::Pid;
 use roam_protocol::image::FailedFrame;
 use roam_protocol::link::{Order, Request, Signal};
 use roam_stub::code;
+use tokio::sync::Semaphore;
 
+use crate::calls::duplicate::Affected;
 use crate::calls::slot::Progress;
 use crate::process::Process;
 use crate::process::life::deaths::FatalSignal;
@@ -26,6 +29,9 @@ use crate::trace::disposition::Action;
 
 /// Handlers that are nested in one go. More simply come in the next.
 pub const MOST_AT_ONCE: usize = 64;
+/// So many new signals are taken on between two looks at all else. They take under a millisecond.
+const MOST_IN_A_ROUND: usize = 16;
+
 const CORE: &str = "it is about to dump core";
 
 impl Process {
@@ -36,8 +42,15 @@ impl Process {
             tracee.set_mask(u64::MAX)?;
             return Ok(tracee.resume_to_trap(0)?);
         }
+        // One that a call has raised or let through belongs to work that has begun.
+        if !self.halting && !matches!(self.threads.slot(tid)?.progress(&tracee.registers()?), Progress::Done(_)) {
+            await_turn().await;
+        }
         let sets = self.settled_signal_sets(tid).await?;
         let disposition = sets.disposition(signal);
+        if disposition.action != Action::Handle {
+            self.close_duplicates(Affected::All);
+        }
         if self.record.is_away() && disposition.action == Action::DumpCore && may_dump_core(tid)? {
             return self.take_signal_home(tid, signal, CORE).await;
         }
@@ -161,6 +174,17 @@ impl Process {
         self.order(Order::Signals { tid, signals });
         Ok(())
     }
+}
+
+/// Timers fire however little gets done. When they are more than a tracing thread can serve, they wait here, in order, and merge
+/// as on a busy machine. Otherwise all else would wait behind them, and each handler would return only to the next tick.
+async fn await_turn() {
+    thread_local!(static TURNS: Arc<Semaphore> = Arc::new(Semaphore::new(MOST_IN_A_ROUND)));
+    let turn = TURNS.with(Arc::clone).acquire_owned().await;
+    tokio::task::spawn_local(async move {
+        tokio::task::yield_now().await;
+        drop(turn);
+    });
 }
 
 pub fn may_dump_core(tid: Pid) -> io::Result<bool> {

@@ -45,8 +45,10 @@ impl Process {
             tracee.set_registers(tracee.registers()?.outside_call())?;
             return Ok(Box::pin(self.deliver_fatal_signal(&tracee, signal)).await?);
         }
-        // A stop comes before a death, a move, and all else that is out of the ordinary.
-        self.close_duplicates(Affected::All);
+        // A stop comes before a death, a move, and all else that is out of the ordinary. A signal's stop sees to this itself.
+        if !matches!(status, Status::Signal(_)) {
+            self.close_duplicates(Affected::All);
+        }
         let (has_rivals, thread) = (self.threads.len() > 1, self.threads.at(tid)?);
         let before = std::mem::replace(&mut thread.state, State::Running);
         if !status.is_final() {

@@ -13,6 +13,7 @@ use roam_protocol::link::{News, Order};
 use roam_protocol::{Pid, lease};
 use tokio::time::Instant;
 
+use crate::calls::duplicate::Affected;
 use crate::process::Process;
 use crate::process::serving::signals::MOST_AT_ONCE;
 use crate::process::thread::{State, Thread};
@@ -41,6 +42,7 @@ impl Process {
 
     fn begin_halt(&mut self) {
         self.halting = true;
+        self.close_duplicates(Affected::All);
         self.threads.interrupt(|thread| !thread.is_parked());
     }
 

@@ -450,7 +450,11 @@ impl Body {
             self.session.sandbox.listener.answer(id, result);
             return Ok(());
         }
-        self.park(tid).await?;
+        if signals.is_empty() {
+            self.park(tid).await?
+        } else {
+            self.park_for_handler(tid).await?
+        }
         if let Some(result) = result {
             let tracee = self.tracee(tid)?;
             tracee.set_registers(tracee.registers()?.after_call(result))?;
@@ -466,6 +470,7 @@ impl Body {
             then,
             None | Some(Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing | Then::Carry(..))
         );
+        self.park_for_handler(tid).await?;
         self.withdraw(tid).await?;
         if is_in_call {
             self.leave_stub(tid)?;
