@@ -20,6 +20,7 @@ mod no_slower;
 mod peers;
 mod scale;
 mod shift;
+mod signals;
 mod starts;
 mod swamped;
 mod timed;
@@ -67,6 +68,8 @@ enum Part {
     Fairness,
     /// Such a job left to spread by itself
     Budget,
+    /// Guests with timers: signals handled a second, their cost, and overload
+    Signals,
     /// The memory of 2,000 held newborns
     Held,
     /// Small programs that one home starts, sends away and reaps a second. --cpus is home's, --processes the most at once
@@ -204,6 +207,7 @@ fn main() -> Result<()> {
             Part::Appends => swamped::appends(&size)?,
             Part::Fairness => swamped::fairness(&size)?,
             Part::Budget => swamped::budget(&size)?,
+            Part::Signals => signals::measure(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::Births => births::programs(&size)?,
             Part::ScriptRate => births::scripts(&size)?,
