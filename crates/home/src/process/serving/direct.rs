@@ -28,6 +28,7 @@ impl Process {
         let is_quiet = !self.record.is_held_here()
             && !self.record.is_recovering()
             && !self.ctrl_c.is_delayed()
+            && !self.reaping.is_under_way()
             && !self.placing.shuffles_at_calls()
             && inbox.is_empty()
             && self.threads.values().all(|thread| thread.slot.is_some() && !thread.is_parked())

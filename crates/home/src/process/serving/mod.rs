@@ -43,6 +43,7 @@ impl Process {
         if matches!(&call.request, Request::Packet(packet) if packet.nr() == libc::SYS_execve as u64) {
             point("exec-asked", self.pid).await;
         }
+        self.review_deputys_niceness(&call);
         let (tid, is_held) = (call.tid, self.record.is_held_here());
         match &call.request {
             Request::Packet(packet) if spare::shows_own(packet) => self.record.dismiss_spare().await?,

@@ -39,7 +39,9 @@ use crate::trace::interrupted::Entry;
 impl Process {
     pub async fn on_status(&mut self, tid: Pid, status: Status) -> anyhow::Result<()> {
         tracing::trace!(%tid, ?status);
-        self.take_niceness_back();
+        if self.role.is_native() {
+            self.take_niceness_back();
+        }
         if let Some(signal) = Box::pin(self.await_mappings(tid, status)).await {
             let tracee = self.thread(tid)?.tracee.clone();
             tracee.set_registers(tracee.registers()?.outside_call())?;

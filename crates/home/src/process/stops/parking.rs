@@ -42,6 +42,7 @@ impl Process {
 
     fn begin_halt(&mut self) {
         self.halting = true;
+        self.take_niceness_back();
         self.close_duplicates(Affected::All);
         self.threads.interrupt(|thread| !thread.is_parked());
     }

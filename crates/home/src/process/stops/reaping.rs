@@ -3,13 +3,14 @@
 //! A wait that stops uses several times the CPU time of one that does not, and among hundreds of programs that compute, the parent
 //! has to sit out each microsecond of that hundreds of times. So once it has been kept from a core since the loss, it gets
 //! a lower niceness from a stop in a wait to its next stop. That comes before any call, so it can neither see this nor pass it on.
-//! A parent that is away is looked after by its runner.
+//! A deputy keeps it from a wait until it is given any other call, and its body is looked after by its runner.
 
 use std::io;
 
 use roam_os::procfs::CoreTimes;
+use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
-use roam_protocol::link::Order;
+use roam_protocol::link::{Call, Order, Request};
 
 use super::accounting::is_wait;
 use crate::process::Process;
@@ -28,6 +29,12 @@ pub struct Reaping {
     lent: Option<[i32; 2]>,
 }
 
+impl Reaping {
+    pub fn is_under_way(&self) -> bool {
+        self.queued_ns.is_some()
+    }
+}
+
 impl Process {
     pub fn begin_reaping(&mut self) {
         self.reaping.queued_ns.get_or_insert_with(|| CoreTimes::of(self.pid.0).map_or(0, |times| times.queued_ns));
@@ -43,13 +50,26 @@ impl Process {
 
     /// For a thread that is about to be resumed. If this returns true, it has to stop at its next entry to or exit from a call.
     pub(super) fn lend_niceness(&mut self, tid: Pid) -> bool {
+        let is_waiting =
+            |thread: &Tracee| Ok(thread.registers()?.call().is_some_and(is_wait) && thread.is_in_native_call()?);
+        self.role.is_native() && self.lend_if(tid, is_waiting)
+    }
+
+    /// For each call that comes from its body.
+    pub fn review_deputys_niceness(&mut self, call: &Call) {
+        match &call.request {
+            Request::Packet(packet) if is_wait(packet.nr()) => _ = self.lend_if(call.tid, |_| Ok(true)),
+            _ => self.take_niceness_back(),
+        }
+    }
+
+    fn lend_if(&mut self, tid: Pid, is_waiting: impl Fn(&Tracee) -> io::Result<bool>) -> bool {
         // Another thread could ask for this one's niceness.
-        let is_alone = tid == self.pid && self.threads.len() == 1 && self.role.is_native();
+        let is_alone = tid == self.pid && self.threads.len() == 1;
         let Some(before_ns) = self.reaping.queued_ns.filter(|_| is_alone) else { return false };
         let lend = || -> io::Result<Option<[i32; 2]>> {
             let tracee = &self.threads.get(&tid).ok_or_else(roam_os::tracee::gone)?.tracee;
-            let is_waiting = tracee.registers()?.call().is_some_and(is_wait) && tracee.is_in_native_call()?;
-            if !is_waiting || CoreTimes::of(tid.0)?.queued_ns < before_ns + KEPT_WAITING_NS {
+            if !is_waiting(tracee)? || CoreTimes::of(tid.0)?.queued_ns < before_ns + KEPT_WAITING_NS {
                 return Ok(None);
             }
             let task = tracee.task()?;
