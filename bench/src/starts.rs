@@ -1,4 +1,4 @@
-//! What it costs home when programs start on hosts: each host's first start, all at one moment, and then the later ones.
+//! What it costs home when programs start on hosts.
 
 use std::time::{Duration, Instant};
 
@@ -8,9 +8,11 @@ use roam_tests::{Job, Lab, Node, wait_until};
 use crate::timed::check_interrupt;
 use crate::{Size, machine};
 
-const COMMAND: &str = "/usr/bin/python3 start.py";
+const IMPORTS: &str = "import numpy, scipy.stats\nassert scipy.stats.norm.cdf(0) == 0.5\n";
+/// Lets the benchmark put the process on a host of its choice first.
+const GATE: &str = "import os\nos.write(1, b'%d\\n' % os.getpid())\nos.read(0, 1)\n";
 const SETTINGS: &str = "PYTHONPATH=$PWD/packages OPENBLAS_NUM_THREADS=1";
-const LATER_STARTS: usize = 3;
+const LATER_STARTS: usize = 4;
 const LONGEST_ROUND: Duration = Duration::from_secs(900);
 
 /// Running totals.
@@ -24,7 +26,7 @@ struct Costs {
 
 pub fn measure(size: &Size) -> Result<()> {
     let home_cores = (machine::cores() / 4).clamp(1, 8);
-    let hosts = size.nodes.map_or(machine::cores() - home_cores, |nodes| nodes - 1).max(1);
+    let hosts = size.nodes.map_or(machine::cores() - home_cores, |nodes| nodes - 1).max(2);
     println!(
         "starts: Python with numpy and scipy.stats on {hosts} hosts with cold caches; lab, {} links, {} added",
         size.link, size.delay
@@ -34,45 +36,77 @@ pub fn measure(size: &Size) -> Result<()> {
         let lab = machine::with_delay(lab, &size.delay).up();
         let home = lab.node(0);
         machine::install_workloads(home);
-        home.write("start.py", "import numpy, scipy.stats\nassert scipy.stats.norm.cdf(0) == 0.5\n");
+        home.write("start.py", IMPORTS);
+        home.write("gated.py", format!("{GATE}{IMPORTS}"));
         // As an installation that is in use: settled, and read since it last changed.
-        home.shell(&format!("./copy_packages.sh && {SETTINGS} {COMMAND} && sleep 3 && {SETTINGS} {COMMAND}")).ok();
-        let job = home.spawn(&format!("{SETTINGS} exec roam run ./starters {hosts} {COMMAND}"));
-        for (host, pid) in job.next_line().split(' ').enumerate() {
-            home.move_to(pid.parse()?, &format!("n{}", 1 + host));
-        }
-        println!("  run {run}, home with {home_cores} cores:");
-        for (name, times) in [("first", 1), ("second", 1), ("later", LATER_STARTS)] {
-            let (before, began) = (Costs::of(home)?, Instant::now());
-            run_round(&job, times)?;
-            let (seconds, count) = (began.elapsed().as_secs_f64(), (hosts * times) as f64);
-            let after = Costs::of(home)?;
-            let each = |cost: fn(Costs) -> f64| (cost(after) - cost(before)) / count;
-            let (home_seconds, tracing_seconds) = (each(|it| it.home_seconds), each(|it| it.tracing_seconds));
-            println!(
-                "    {name:6} {:5.1} a second; each {:4.0} trips, {:5.1} ms of home, {:5.1} ms of its first tracing thread, {:5.2} MB; \
-                 those allow {:.0} a second",
-                count / seconds,
-                each(|it| it.trips),
-                home_seconds * 1e3,
-                tracing_seconds * 1e3,
-                each(|it| it.sent_bytes) / 1e6,
-                (home_cores as f64 / home_seconds).min(1.0 / tracing_seconds),
-            );
-        }
-        job.close_input();
-        job.wait().ok();
-        ensure!(home.last_travel().share_away() > 0.3, "the programs did not start on the hosts");
+        let natively = format!("{SETTINGS} /usr/bin/python3 start.py");
+        home.shell(&format!("./copy_packages.sh && {natively} && sleep 3 && {natively}")).ok();
+        println!("  run {run}, home with {home_cores} cores. The imports alone, once on each host at one moment:");
+        imports_everywhere(home, hosts, home_cores)?;
+        println!("  Whole starts from a shell, with the fork, the exec and the move, in a new job on one host:");
+        whole_starts(home, home_cores)?;
     }
     Ok(())
 }
 
-fn run_round(job: &Job, times: usize) -> Result<()> {
+/// The first half of the hosts make the job's first starts, and the others follow.
+fn imports_everywhere(home: Node, hosts: usize, home_cores: usize) -> Result<()> {
+    let script = "while read count; do for ((; count > 0; count--)); do /usr/bin/python3 gated.py <&0 & done; \
+                  for child in $(jobs -p); do wait $child || exit; done; echo done; done";
+    let job = home.spawn(&format!("{SETTINGS} exec roam run bash -c '{script}'"));
+    let half = hosts.div_ceil(2);
+    for (name, hosts) in [("job's first", 0..half), ("host's first", half..hosts), ("later", 0..half)] {
+        job.send(format!("{}\n", hosts.len()));
+        for host in hosts.clone() {
+            home.move_to(job.next_line().parse()?, &format!("n{}", 1 + host));
+        }
+        report(name, hosts.len(), (home, home_cores), || run_round(&job, &"x".repeat(hosts.len())))?;
+    }
+    finish(home, job)
+}
+
+fn whole_starts(home: Node, home_cores: usize) -> Result<()> {
+    let script = "echo done; while read count; do for ((; count > 0; count--)); do /usr/bin/python3 start.py || exit; done; echo done; done";
+    let job = home.spawn(&format!("{SETTINGS} exec roam run --on n1 bash -c '{script}'"));
+    job.next_line();
+    for (name, count) in [("job's first", 1), ("second", 1), ("later", LATER_STARTS)] {
+        report(name, count, (home, home_cores), || run_round(&job, &format!("{count}\n")))?;
+    }
+    finish(home, job)
+}
+
+fn report(name: &str, count: usize, (home, cores): (Node, usize), round: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (before, began) = (Costs::of(home)?, Instant::now());
+    round()?;
+    let (seconds, after) = (began.elapsed().as_secs_f64(), Costs::of(home)?);
+    let each = |cost: fn(Costs) -> f64| (cost(after) - cost(before)) / count as f64;
+    let (home_seconds, tracing_seconds) = (each(|it| it.home_seconds), each(|it| it.tracing_seconds));
+    println!(
+        "    {name:12} {count:3} in {seconds:5.1} s; each {:4.0} trips, {:5.1} ms of home ({:5.1} on its first tracing thread), {:5.2} MB; \
+         home's cores allow {:.0} a second",
+        each(|it| it.trips),
+        home_seconds * 1e3,
+        tracing_seconds * 1e3,
+        each(|it| it.sent_bytes) / 1e6,
+        cores as f64 / home_seconds,
+    );
+    Ok(())
+}
+
+fn run_round(job: &Job, input: &str) -> Result<()> {
     let rounds = || job.stdout().matches("done").count();
     let before = rounds();
-    job.send(format!("{times}\n"));
+    job.send(input);
     wait_until("the starts", LONGEST_ROUND, || rounds() > before || !job.is_running() || check_interrupt().is_err());
     ensure!(rounds() > before, "a start failed: {}", job.stderr());
+    job.next_line();
+    Ok(())
+}
+
+fn finish(home: Node, job: Job) -> Result<()> {
+    job.close_input();
+    job.wait().ok();
+    ensure!(home.last_travel().share_away() > 0.3, "the programs did not start on the hosts");
     Ok(())
 }
 
