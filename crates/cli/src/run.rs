@@ -119,6 +119,7 @@ impl Run {
             memory_bytes: self.memory,
             max_cores: self.max_cores,
             patches_libc: self.patch_libc,
+            lacks_landlock: !roam_os::landlocked::may_be_landlocked(),
         };
         // The keeper insists on it. A user namespace's root, to whom / does not belong, is an ordinary user.
         if !rustix::process::geteuid().is_root() || rustix::fs::stat("/")?.st_uid != 0 {

@@ -88,6 +88,9 @@ fn new_runtime() -> io::Result<Runtime> {
 }
 
 async fn keep(job: &Arc<Job>, daemon: commands::Receiver) -> anyhow::Result<()> {
+    if !job.spec.options.lacks_landlock {
+        job.cache.note_own_rules();
+    }
     let uid = job.spec.key.uid();
     std::thread::Builder::new().spawn(move || join_users_cgroup(uid))?;
     tokio::task::spawn_local(commands::answer(job.clone(), daemon));

@@ -42,6 +42,9 @@ pub struct RunOptions {
     pub relays_pipe: Option<i32>,
     /// The caller's descriptors for the input pipes of a confined job that others can read too.
     pub shared_pipes: Vec<i32>,
+    /// The caller is known to have no Landlock rules.
+    #[serde(default)]
+    pub lacks_landlock: bool,
 }
 
 impl RunOptions {
