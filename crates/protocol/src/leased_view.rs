@@ -71,8 +71,8 @@ pub enum Reply {
         entry: Box<Entry>,
         is_new: bool,
     },
-    /// With those of its leases that still stand. They are the host's from now on.
-    Piece(FileId, Vec<CacheLease>),
+    /// The piece with the entry and some that follow it, with those of their leases that still stand. These are the host's from now on.
+    Pieces(Vec<FileId>, Vec<CacheLease>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

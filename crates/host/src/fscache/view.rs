@@ -11,6 +11,11 @@ use roam_protocol::leased_view::{Ask, Entry, FOLLOWS_FROM, Fact, HeldId, MOST_EN
 
 use super::{FileCache, Requested};
 
+const MOST_PIECES: usize = 512;
+
+/// Set when a piece has been taken in, or could not be had.
+pub type Fetched = Rc<tokio::sync::OnceCell<()>>;
+
 /// Set when home has answered an ask: to the lookup context, if it was for that.
 pub type Awaited = Rc<OnceCell<Option<LookupContext>>>;
 
@@ -27,8 +32,8 @@ pub struct View {
     copies: HashMap<FileId, CacheLease>,
     asks: HashMap<u64, (Option<Query>, Awaited)>,
     last_ask: u64,
-    /// The pieces that are being fetched, and the asks that each will end.
-    coming: HashMap<FileId, Vec<u64>>,
+    /// The pieces that are being fetched, or have been taken in.
+    pieces: HashMap<FileId, Fetched>,
     /// See `Ask::run`.
     run: u32,
     /// The revocations that had been heard when each was taken.
@@ -99,17 +104,17 @@ impl FileCache {
         self.add_entry(entry, !is_in_order);
     }
 
-    /// The same for the leases of a piece. Returns whether it has yet to be fetched.
-    pub fn expect_piece(&mut self, ask: u64, id: FileId, leases: Vec<CacheLease>) -> bool {
+    /// The same for the leases of pieces. The first has an entry that is missing, and so is fetched again if it has been before.
+    pub fn expect_pieces(&mut self, ids: &[FileId], leases: Vec<CacheLease>) -> Vec<Fetched> {
         self.standing.extend(leases);
-        self.view.run = 0;
-        let asks = self.view.coming.entry(id).or_default();
-        asks.push(ask);
-        asks.len() == 1
+        let View { run, pieces, .. } = &mut self.view;
+        let is_full = pieces.len() >= MOST_PIECES;
+        pieces.retain(|id, fetched| !fetched.initialized() || !is_full && Some(id) != ids.first());
+        *run = 0;
+        ids.iter().map(|id| pieces.entry(*id).or_default().clone()).collect()
     }
 
-    pub fn take_piece(&mut self, id: FileId, entries: Vec<Entry>) {
-        self.view.coming.remove(&id).into_iter().flatten().for_each(|ask| self.end_ask(ask, None));
+    pub fn take_piece(&mut self, entries: Vec<Entry>) {
         for entry in entries {
             if self.stand(&entry.leases) {
                 let is_used = self.view.entries.get(&entry.query).is_some_and(|(_, is_used)| *is_used);

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use anyhow::{Context, ensure};
 use roam_protocol::image::FileId;
 use roam_protocol::leased_view::{Entry, Reply, decode_piece};
+use tokio::task::JoinSet;
 
 use super::Session;
 use crate::transfer::Hint;
@@ -25,18 +26,25 @@ impl Session {
                 cache.take_entry(*entry, is_new);
                 cache.end_ask(number, None);
             }
-            Reply::Piece(id, leases) => {
-                if cache.expect_piece(number, id, leases) {
-                    tokio::task::spawn_local(self.clone().take_piece(id));
+            Reply::Pieces(ids, leases) => {
+                let mut takings = JoinSet::new();
+                for (fetched, id) in cache.expect_pieces(&ids, leases).into_iter().zip(ids) {
+                    let session = self.clone();
+                    takings.spawn_local(async move { *fetched.get_or_init(|| session.take_piece(id)).await });
                 }
+                let session = self.clone();
+                tokio::task::spawn_local(async move {
+                    takings.join_all().await;
+                    session.cache.borrow_mut().end_ask(number, None);
+                });
             }
         }
     }
 
     /// If it cannot be had, the calls that wait for it go home.
-    async fn take_piece(self: Rc<Self>, id: FileId) {
+    async fn take_piece(&self, id: FileId) {
         let entries = self.read_piece(id).await.inspect_err(|error| tracing::debug!("a piece of the view: {error:#}"));
-        self.cache.borrow_mut().take_piece(id, entries.unwrap_or_default());
+        self.cache.borrow_mut().take_piece(entries.unwrap_or_default());
     }
 
     async fn read_piece(&self, id: FileId) -> anyhow::Result<Vec<Entry>> {

@@ -19,6 +19,9 @@ use crate::fscache::leases::CacheLeases;
 
 /// A piece takes 35 ms of a gigabit link at most, which is what a host loses if it needs only the first entry.
 const PIECE_BYTES: u64 = 4 << 20;
+/// Of the pieces that come unasked with one.
+const AHEAD_BYTES: u64 = 12 << 20;
+const MOST_AHEAD: usize = 15;
 const ENTRIES_IN_PIECE: std::ops::RangeInclusive<usize> = 4..=1024;
 /// About what an entry takes without contents.
 const ENTRY_BYTES: u64 = 256;
@@ -67,6 +70,12 @@ struct Retiring {
     slots: Vec<u64>,
     /// With the revocations that each has to pass first.
     hosts: Vec<(Weak<CacheClient>, u64)>,
+}
+
+impl Piece {
+    pub fn id(&self) -> Option<FileId> {
+        Some(self.blob.get()?.as_ref()?.id)
+    }
 }
 
 impl Entries {
@@ -162,6 +171,26 @@ impl Entries {
             self.slots.entry(*place).and_modify(|slot| slot.piece = Some(piece.clone()));
         }
         Some(piece)
+    }
+
+    /// Finished pieces that were cut from the entries after this one's, with so many entries at most.
+    pub fn pieces_after(&self, piece: &Arc<Piece>, rights: u32, most_entries: usize) -> Vec<Arc<Piece>> {
+        let mut pieces: Vec<Arc<Piece>> = Vec::new();
+        let (mut entries, mut bytes) = (0, 0);
+        let ahead = self.slots.range(piece.slots[0]..).take(piece.slots.len() + most_entries);
+        for next in ahead
+            .filter(|(_, slot)| slot.entry.query.context.rights == rights)
+            .filter_map(|(_, slot)| slot.piece.as_ref())
+        {
+            if next.id().is_some() && !pieces.iter().chain([piece]).any(|other| Arc::ptr_eq(other, next)) {
+                (entries, bytes) = (entries + next.slots.len(), bytes + next.bytes);
+                if entries > most_entries || bytes > AHEAD_BYTES || pieces.len() == MOST_AHEAD {
+                    break;
+                }
+                pieces.push(next.clone());
+            }
+        }
+        pieces
     }
 
     /// Lets go of the slots that are void, once no host can need them.

@@ -34,6 +34,9 @@ use crate::files::watches::Watches;
 /// for one, so the pieces grow, while a host that follows by chance loses little.
 const PATIENCE_FOR_EACH: Duration = Duration::from_millis(6);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(250);
+/// With a piece, a host gets so many further entries for each of its run, if they are in pieces already.
+const AHEAD_FOR_EACH: usize = 8;
+const LONGEST_RUN: u32 = 128;
 const MOST_KINDS_OF_RIGHTS: usize = 256;
 
 impl CacheServer {
@@ -97,12 +100,19 @@ impl CacheServer {
         ensure!(host.rights.lock().contains(&query.context.rights), "none of its guests has those rights");
         let known = self.with_view(|entries, leases| entries.find(query, leases).cloned());
         if let Some(slot) = known.as_ref().filter(|_| ask.run >= FOLLOWS_FROM)
-            && let Some((piece, id)) = self.piece_for(slot, ask.run).await
+            && let Some(piece) = self.piece_for(slot, ask.run).await
         {
-            let give = |_: &mut Entries, leases: &mut CacheLeases| {
-                let standing: Vec<_> = piece.leases.iter().copied().filter(|lease| leases.stand(&[*lease])).collect();
+            let give = |entries: &mut Entries, leases: &mut CacheLeases| {
+                let ahead = entries.pieces_after(
+                    &piece,
+                    query.context.rights,
+                    AHEAD_FOR_EACH * ask.run.min(LONGEST_RUN) as usize,
+                );
+                let pieces = || [&piece].into_iter().chain(&ahead);
+                let standing: Vec<_> =
+                    pieces().flat_map(|it| it.leases.clone()).filter(|lease| leases.stand(&[*lease])).collect();
                 leases.give(&standing, host);
-                send(Reply::Piece(id, standing));
+                send(Reply::Pieces(pieces().filter_map(|piece| piece.id()).collect(), standing));
                 Some(())
             };
             return self.with_view(give).context("the cache has stopped");
@@ -166,7 +176,7 @@ impl CacheServer {
     }
 
     /// A host that is close behind the first process waits for it to get ahead.
-    async fn piece_for(&self, slot: &Slot, run: u32) -> Option<(Arc<Piece>, FileId)> {
+    async fn piece_for(&self, slot: &Slot, run: u32) -> Option<Arc<Piece>> {
         if slot.piece.is_none() {
             tokio::time::sleep_until(slot.made + LONGEST_PATIENCE.min(PATIENCE_FOR_EACH * run)).await;
         }
@@ -178,8 +188,7 @@ impl CacheServer {
             let slots = self.with_view(slots)?;
             spawn_blocking(|| write_piece(slots).ok().map(Arc::new)).await.ok()?
         };
-        let id = piece.blob.get_or_init(make).await.as_ref()?.id;
-        Some((piece, id))
+        piece.blob.get_or_init(make).await.is_some().then_some(piece)
     }
 }
 
