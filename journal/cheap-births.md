@@ -16,7 +16,7 @@ The first guess was that a few dear steps would stand out. None did. The tracing
 For a script it made 8,860, most of them in some 340 stops, of which 270 were for opens.
 
 ## The changes
-Each gain is that of the functions concerned, in µs of the tracing threads, from `perf` on a busy machine: one profile before and one after, of 300 to 400 births or about 60 scripts. Functions that did not change differ by up to a fifth between the two.
+Each gain is that of the functions concerned, in µs of the tracing threads, from `perf` on a busy machine: one profile before and one after, of 300 to 400 births or about 60 scripts. Functions that did not change differ by up to a third between the two.
 Whole runs varied too much there to show any one change.
 
 | change | a birth | a script |
@@ -36,6 +36,23 @@ Open files used to be kept first come, first served, so a few thousand sleepers 
 On a host, each arrival read the size of every other body that was arriving, which took 0.5 of a runner's 6 ms. One of under 1 MB now counts in full until it runs.
 
 With one script, a call can fail after the CPU timers have been stopped. `Script::run_unchecked` still gives their settings, and `timer-after-refusal` fails without it.
+
+## The result
+A quiet machine with 32 cores: a home with eight, ten hosts with two, 1 Gbit/s and 1 ms. Each run's peak, a second, and home's CPU time for each task there.
+
+| | births | ms of home | scripts | ms of home |
+|---|---|---|---|---|
+| without roam, and with no work | 9,400 to 9,900 | 0.8 | 435 to 460 | 17 |
+| 6ea925e | 257, 261, 271 | 7.4 to 8.0 | 47, 49, 52 | 47 to 53 |
+| several tracing threads (2ad83d5) | 543, 580, 597 | 9.6 to 10.6 | 94, 102, 102 | 63 to 68 |
+| with the changes above, but for the single look (2b64a91) | 623, 628, 652 | 8.6 to 9.0 | 103, 113, 115 | 56 to 61 |
+| with that, and placement and the cache on threads of their own (29d573f) | 695, 696, 723 | 8.9 to 9.3 | 97, 104, 110 | 59 to 70 |
+
+So these changes give about a tenth, and the threads the rest. At twice the saturating load, the last row keeps 93 to 100% of its peak. About 85% of its scripts' simulations left home.
+
+**Both targets are missed, by a factor of three.** The bound is home's CPU time: its cores are about 80% busy, and no thread of the keeper is over 57%. Each task costs home *more* than at 6ea925e, since the threads added more than was saved.
+Of a birth's 9 ms, roughly 3 are the calls sent home, 3 the birth, move and exit, 0.8 the native cost, and the rest the reservation, the handover between threads, placement and wake-ups.
+The next step is for a small program's loader to make no call home. After it, an image taken at an exec could be described from the last one of that program.
 
 ## What did not work, or was not done
 - **No stops for opens.** They looked like most of a script's overhead. A build that simply did not watch them, and so gave wrong counters under `/proc`, saved only about a fifth of home's time: 36 to 58 ms against 46 to 73, in six runs each on two busy cores.
