@@ -1,6 +1,6 @@
 # A signal for one thread goes to the first, if its sender is outside the job
 
-**Open.**
+**Mended:** see [its cause](cause-unseen-senders.md). What follows is from before that.
 
 ## How it shows
 `kill` with a thread's ID, made outside the job, runs the handler on the first thread. Natively that thread runs it.

@@ -1,6 +1,6 @@
 # A threaded process that was killed from outside its job could still change files
 
-For what is done now, and why no more can be, see [its cause](cause-fatal-signals-wait-for-the-tracer.md). What follows is from before that.
+**The stores are [mended](cause-unseen-senders.md) from Linux 6.13 on.** For what is done otherwise, and why no more can be, see [its cause](cause-fatal-signals-wait-for-the-tracer.md). What follows is from before that.
 
 **Mended for the calls that change files. Stores to shared memory cannot be stopped.**
 

@@ -45,6 +45,7 @@ Gone: the following of calls, the doubting of results, the review of terminals' 
 `kept_file.rs` stayed, which we had hoped to delete. A write that was cut to save home's memory goes on by its descriptor's number, and six of those do not fit the home of `closed-in-write`.
 
 ## What is left
+The first three have since been [mended](cause-bare-sigcont.md), and so has [the last](cause-unseen-senders.md).
 - SIGCONT wakes every thread of a seized process, whatever its mask. Calls are resumed as after a move, but a shielded one returns what it has, or starts its timeout again, as it does natively after a stop.
 - `/proc/PID/status` shows hidden signals as blocked, wherever it also shows the tracer.
 - Signals for which the process has a signalfd are not hidden, or it would find them. A thread that does not block such a signal can still be woken by it.

@@ -25,10 +25,15 @@ pub enum Form {
     UpdatedTimespec,
     /// The same with a `timeval`.
     UpdatedTimeval,
+    /// A pointer to a `timespec`, into which the kernel writes the time that is left at each message.
+    PerMessage,
+    /// A pointer to an `io_uring_getevents_arg`, whose last word points to a `timespec`, or is null.
+    RingOptions,
 }
 
 // From linux/io_uring.h.
 const IORING_ENTER_EXT_ARG: u32 = 1 << 3;
+const IORING_ENTER_ABS_TIMER: u32 = 1 << 5;
 const IORING_ENTER_EXT_ARG_REG: u32 = 1 << 6;
 
 const NONE: Rule<Option<Timeout>> = Rule::Always(None);
@@ -81,6 +86,21 @@ pub fn takes_timeout(nr: u64) -> bool {
 /// The relative timeout of a call. There is none if it is absent, null, zero milliseconds, infinite or absolute.
 pub fn timeout(nr: u64, args: &[u64; 6]) -> Option<Timeout> {
     *rule(nr).decide(args)
+}
+
+/// The same, or that of a call which [`is_for_all`] and so is made only at home.
+pub fn timeout_at_home(nr: u64, args: &[u64; 6]) -> Option<Timeout> {
+    const MESSAGES: Rule<Option<Timeout>> = pointer!(4, PerMessage);
+    const RING: Rule<Option<Timeout>> = cases! {
+        has!(3: IORING_ENTER_ABS_TIMER, IORING_ENTER_EXT_ARG_REG) => NONE,
+        has!(3: IORING_ENTER_EXT_ARG) => pointer!(4, RingOptions),
+        else NONE,
+    };
+    match nr as u32 {
+        nr if nr == __NR_recvmmsg => *MESSAGES.decide(args),
+        nr if nr == __NR_io_uring_enter => *RING.decide(args),
+        _ => timeout(nr, args),
+    }
 }
 
 /// Whether any wake-up has the call fail with EINTR, even if no handler runs.

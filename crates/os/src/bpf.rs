@@ -140,7 +140,7 @@ impl Request {
     }
 
     pub fn make(&mut self, command: u32) -> io::Result<i64> {
-        // SAFETY: the request names no output, so the kernel writes only to the request itself.
+        // SAFETY: the kernel writes only to the request, and for a look-up to the plain numbers of the value that it names.
         crate::check(unsafe { libc::syscall(libc::SYS_bpf, command, self.0.as_mut_ptr(), size_of_val(&self.0)) })
     }
 

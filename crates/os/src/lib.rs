@@ -25,6 +25,7 @@ pub mod procfs;
 pub mod puppet;
 pub mod sandbox;
 pub mod seccomp;
+pub mod sendings;
 pub mod shared;
 pub mod sockets;
 pub mod task;

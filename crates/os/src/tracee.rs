@@ -83,6 +83,8 @@ struct Shared {
     interrupted: Locked<bool>,
     /// It has been interrupted since its last stop began.
     is_trap_asked: Locked<bool>,
+    /// If its last stop is a `Trap`, whether that may have been asked for.
+    asked_trap: Locked<Option<bool>>,
     shielded: Locked<bool>,
     mask: mask::Mask,
     memory: OpenMemory,
@@ -116,6 +118,7 @@ impl Tracee {
         self.0.dumping_core.set(false);
         self.0.shielded.set(false);
         self.0.stopped.set(true);
+        self.0.asked_trap.update(|asked| asked.filter(|_| status == Status::Trap));
         match status {
             Status::Trap => self.0.job_stopped.set(false),
             Status::GroupStop => self.0.job_stopped.set(true),
@@ -344,12 +347,20 @@ impl Tracee {
 
     /// For each stop as it is collected: whether an interrupt could be its cause. One that has crossed the stop causes the next.
     pub(crate) fn take_trap_asked(&self) -> bool {
-        self.0.is_trap_asked.replace(self.may_be_interrupted())
+        let is_asked = self.0.is_trap_asked.replace(self.may_be_interrupted());
+        self.0.asked_trap.set(Some(is_asked));
+        is_asked
     }
 
     /// Whether a stopped thread may have an interrupt waiting, which would wake the call that it is entering.
     pub fn may_be_interrupted(&self) -> bool {
         self.0.interrupted.get()
+    }
+
+    /// Nothing else makes a thread trap unasked. One trap can also stand for both.
+    pub fn has_trapped_for_sigcont(&self) -> bool {
+        let is_pending = || self.all_queued_signals().any(|info| info.signal() == libc::SIGCONT);
+        self.0.asked_trap.get().is_some_and(|is_asked| !is_asked || is_pending())
     }
 
     /// A thread that is shielded gets no interrupts until its next stop.

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use roam_abi::cpu::signal_bit;
 use roam_os::procfs::{Fields, Stat};
+use roam_os::sendings;
 use roam_protocol::Pid;
 use tokio::time::Instant;
 
+use super::Process;
 use super::thread::{Thread, Threads};
 use crate::job::Job;
 use crate::trace::disposition::Action;
@@ -57,6 +59,18 @@ impl Kill {
         let Some(next_look) = &mut self.next_look else { return false };
         *next_look = Instant::now() + POLL;
         Instant::now() >= self.deadline || self.victims.iter().all(|pid| job.record(*pid).is_none())
+    }
+}
+
+impl Process {
+    /// For a parked thread that is about to go on. If a fatal signal has made it trap, the process is dealt that instead.
+    pub fn dies_at_trap(&mut self, tid: Pid) -> bool {
+        let can_run = |thread: &Thread| thread.slot.is_none() && !thread.tracee.is_job_stopped();
+        self.threads.len() > 1
+            && sendings::may_be_doomed(self.pid.0)
+            && self.threads.get(&tid).is_some_and(can_run)
+            && !(self.catch_up.is_under_way() || self.is_behind_for(Action::Terminate))
+            && self.dies_instead(tid, libc::SYS_exit_group as u64)
     }
 }
 

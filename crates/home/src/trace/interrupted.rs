@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use roam_abi::cpu::{CpuClock, Registers, words_of};
+use roam_abi::cpu::{CpuClock, Registers, bytes_of, words_of};
 use roam_abi::errno::ERESTARTNOINTR;
 use roam_abi::waits::{self, Form, MaskArgument};
 use roam_image::interrupted::{EINTR, is_restart};
@@ -18,6 +18,7 @@ use roam_os::tracee::Tracee;
 use super::kept_file::{KeptFile, Relay};
 use super::spare_memory::Borrowed;
 use super::transfer::{PlainTransfer, Transfer};
+use super::whole::WholeCall;
 
 const NS_PER_S: u64 = 1_000_000_000;
 const NS_PER_MS: u64 = 1_000_000;
@@ -34,6 +35,8 @@ pub struct Interrupted {
     /// The one that it waits on.
     pub descriptor: Option<i32>,
     pub plain: Option<PlainTransfer>,
+    /// Set if it was shielded, and a SIGCONT has cut it.
+    pub whole: Option<WholeCall>,
 }
 
 /// What is known of the time at which a thread entered its call.
@@ -49,15 +52,22 @@ pub struct Entry {
     time_left: Option<[u8; TIMESPEC_LEN]>,
     /// The latest watched call, with its arguments.
     call: Option<(u64, [u64; 6])>,
+    /// The latest shielded one.
+    pub whole: Option<WholeCall>,
 }
 
 impl Entry {
     /// Has the pages read in that `note` will look at. A constant lies in the program's file, whose server may hang.
     pub async fn fault_in(thread: &Tracee, nr: u64, registers: &Registers) {
         let args = registers.args();
-        let timeout = waits::timeout(nr, &args).filter(|timeout| timeout.form != Form::Millis);
+        let timeout = waits::timeout_at_home(nr, &args).filter(|timeout| timeout.form != Form::Millis);
         let addresses = timeout.map(|timeout| args[timeout.arg]).into_iter().chain(waits::time_left(nr, &args));
         for address in addresses {
+            Self::fault_in_far(thread, registers, address).await;
+        }
+        if let Some(timeout) = timeout.filter(|timeout| timeout.form == Form::RingOptions)
+            && let Some([.., address]) = ring_options(thread, args[timeout.arg])
+        {
             Self::fault_in_far(thread, registers, address).await;
         }
     }
@@ -129,6 +139,8 @@ pub struct Resumed {
     /// Where the length of a message is, to which its result is to be added.
     length: Option<u64>,
     borrowed: Borrowed,
+    /// Given back only if the call gets nothing more.
+    provisional: Borrowed,
     relay: Option<Relay>,
     pub wider_mask: Option<WiderMask>,
 }
@@ -164,21 +176,37 @@ fn deadline_ns(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Option<u64> {
 }
 
 fn span_ns(nr: u64, args: &[u64; 6], read: impl Fn(u64) -> Option<[u8; TIMESPEC_LEN]>) -> Option<u64> {
-    let timeout = waits::timeout(nr, args)?;
+    let timeout = waits::timeout_at_home(nr, args)?;
     Some(match (timeout.form, args[timeout.arg]) {
         (Form::Millis, ms) => u64::from(ms as u32) * NS_PER_MS,
         (form, address) => {
-            let bytes = read(address)?;
+            let last_option = || words_of(&read(address.wrapping_add(8))?).last();
+            let bytes = read(if form == Form::RingOptions { last_option()? } else { address })?;
             let mut words = words_of(&bytes);
             let (seconds, fraction) = words.next().zip(words.next())?;
             let unit_ns = if form == Form::UpdatedTimeval { NS_PER_US } else { 1 };
-            seconds.saturating_mul(NS_PER_S).saturating_add(fraction.saturating_mul(unit_ns))
+            // Most calls refuse a negative part, but a ring adds the two up as they are.
+            let ns = |count: u64, unit_ns: u64| i128::from(count as i64) * i128::from(unit_ns);
+            (ns(seconds, NS_PER_S) + ns(fraction, unit_ns)).max(0).try_into().unwrap_or(u64::MAX)
         }
     })
 }
 
+/// An `io_uring_getevents_arg` that has a timeout: a signal mask, its size beside the microseconds to wait for a whole batch, and that.
+fn ring_options(thread: &Tracee, address: u64) -> Option<[u64; 3]> {
+    thread.read_words(address).ok().filter(|[.., timeout]: &[u64; 3]| *timeout != 0)
+}
+
+/// Makes a copy of those options with the time that is left, and returns its address.
+fn shorten_ring_wait(thread: &Tracee, registers: &Registers, borrowed: &mut Borrowed, left_ns: u64) -> Option<u64> {
+    let [mask, size_and_batch, _] = ring_options(thread, registers.args()[4])?;
+    let batch_us = (size_and_batch >> 32).min(left_ns.div_ceil(NS_PER_US));
+    let timeout = borrowed.constant(thread, registers, [left_ns / NS_PER_S, left_ns % NS_PER_S, 0])?;
+    borrowed.constant(thread, registers, [mask, batch_us << 32 | u64::from(size_and_batch as u32), timeout])
+}
+
 fn can_read_timeout(thread: &Tracee, nr: u64, args: &[u64; 6]) -> bool {
-    waits::timeout(nr, args).is_some_and(|timeout| thread.read(args[timeout.arg], TIMESPEC_LEN).is_ok())
+    waits::timeout_at_home(nr, args).is_some_and(|timeout| thread.read(args[timeout.arg], TIMESPEC_LEN).is_ok())
 }
 
 impl Interrupted {
@@ -195,6 +223,7 @@ impl Interrupted {
         let descriptor = waits::descriptor(nr, &args);
         let expiry_ns =
             |done| Some(entry.began_ns.filter(|_| file.is_none())?.saturating_add(transfer.timeout_ns(done)?));
+        let whole = entry.whole.filter(|whole| whole.has_met_sigcont(thread, registers));
         if result > 0 {
             let done = result as u64;
             let is_short = || match file.filter(|file| !file.is_refused()) {
@@ -202,8 +231,10 @@ impl Interrupted {
                 None => transfer.is_short(done),
             };
             // A 32-bit program's numbers mean other calls.
-            return (registers.is_64_bit() && is_short()).then(|| Self {
-                deadline_ns: None,
+            let whole = whole.filter(|whole| whole.is_short(thread, done));
+            return (registers.is_64_bit() && (whole.is_some() || is_short())).then(|| Self {
+                deadline_ns: whole.and(entry.deadline_ns),
+                whole,
                 done,
                 expiry_ns: expiry_ns(done),
                 descriptor,
@@ -216,11 +247,11 @@ impl Interrupted {
             || result == EINTR && nr != libc::SYS_close as u64
             || result == -i64::from(libc::EFAULT) && is_sleep_cut();
         is_interrupted.then(|| {
-            let deadline_ns = waits::timeout(nr, &args).and_then(|timeout| match timeout.form {
-                Form::Millis | Form::Timespec => entry.deadline_ns,
+            let deadline_ns = waits::timeout_at_home(nr, &args).and_then(|timeout| match timeout.form {
+                Form::Millis | Form::Timespec | Form::PerMessage | Form::RingOptions => entry.deadline_ns,
                 Form::UpdatedTimespec | Form::UpdatedTimeval => deadline_ns(thread, nr, &args),
             });
-            Self { deadline_ns, done: 0, expiry_ns: expiry_ns(0), descriptor, plain }
+            Self { deadline_ns, done: 0, expiry_ns: expiry_ns(0), descriptor, plain, whole }
         })
     }
 
@@ -242,12 +273,16 @@ impl Interrupted {
     pub fn enter(self, thread: &Tracee, file: Option<Arc<KeptFile>>) -> io::Result<Resumed> {
         let mut registers = thread.registers()?;
         let (nr, mut args) = (registers.orig_rax, registers.args());
-        let (done, expiry_ns, borrowed) = (self.done, self.expiry_ns, Borrowed::default());
+        let (done, expiry_ns, (borrowed, provisional)) = (self.done, self.expiry_ns, Default::default());
         let relay = file.and_then(|file| file.relay(Transfer::new(thread, nr, args), done));
         let (length, wider_mask) = (None, None);
-        let mut resumed = Resumed { nr, args, done, expiry_ns, is_expired: false, length, borrowed, relay, wider_mask };
+        let mut resumed =
+            Resumed { nr, args, done, expiry_ns, is_expired: false, length, borrowed, provisional, relay, wider_mask };
         if resumed.relay.is_some() {
             registers.orig_rax = libc::SYS_pause as u64;
+        } else if let Some(whole) = self.whole.filter(|_| done > 0) {
+            let rest = whole.rest(thread, done, &mut resumed.borrowed, &mut resumed.provisional);
+            (registers.orig_rax, args) = rest.map_or((libc::SYS_sched_yield as u64, args), |args| (nr, args));
         } else if self.done > 0 {
             let whole = Transfer::new(thread, nr, args);
             let rest = whole.rest(done).map(|rest| rest.continuing(done));
@@ -256,7 +291,7 @@ impl Interrupted {
             let is_in_message = whole.nr == libc::SYS_sendmmsg && rest.is_some_and(|rest| rest.nr != whole.nr);
             resumed.length = whole.last_length(done).filter(|_| is_in_message);
         }
-        if let (Some(deadline_ns), Some(timeout)) = (self.deadline_ns, waits::timeout(nr, &args)) {
+        if let (Some(deadline_ns), Some(timeout)) = (self.deadline_ns, waits::timeout_at_home(nr, &args)) {
             let (left_ns, arg) = (deadline_ns.saturating_sub(now_ns(thread, nr, &args)), &mut args[timeout.arg]);
             let (seconds, ns) = (left_ns / NS_PER_S, left_ns % NS_PER_S);
             // If the program's memory refuses the new value, the old timeout is late but never early.
@@ -265,6 +300,10 @@ impl Interrupted {
                 Form::Millis => *arg = left_ns.div_ceil(NS_PER_MS),
                 Form::Timespec => {
                     *arg = resumed.borrowed.constant(thread, &registers, [seconds, ns, 0]).unwrap_or(*arg)
+                }
+                Form::PerMessage => drop(resumed.provisional.replace(thread, *arg, &bytes_of(&[seconds, ns]))),
+                Form::RingOptions => {
+                    *arg = shorten_ring_wait(thread, &registers, &mut resumed.borrowed, left_ns).unwrap_or(*arg)
                 }
                 Form::UpdatedTimespec => drop(put(*arg, ns)),
                 Form::UpdatedTimeval => drop(put(*arg, ns.div_ceil(NS_PER_US))),
@@ -335,6 +374,9 @@ impl Resumed {
             registers.rax = self.done;
         }
         self.borrowed.give_back(thread);
+        if result <= 0 {
+            self.provisional.give_back(thread);
+        }
         // Later stops must not take such a transfer up again.
         let has_ended = self.done > 0 && result <= 0 && !is_restart(result) && result != EINTR;
         thread.set_registers(if has_ended { registers.outside_call() } else { registers })
@@ -353,6 +395,9 @@ pub struct SavedCall {
 impl SavedCall {
     /// From a thread that is wound back to before the call.
     pub fn take(interrupted: Interrupted, thread: &Tracee) -> io::Result<Self> {
+        if interrupted.whole.is_some() && interrupted.done > 0 {
+            return Err(io::Error::other("it is in a call that has to end at home"));
+        }
         let registers = thread.registers()?;
         Ok(Self {
             interrupted,

@@ -19,3 +19,4 @@ pub mod substitution;
 pub mod terminal;
 pub mod transfer;
 pub mod views;
+pub mod whole;

@@ -20,6 +20,7 @@ pub struct Borrowed {
     cells: Vec<u64>,
     /// With the bytes that were there before.
     below_stack: Vec<(u64, Vec<u8>)>,
+    replaced: Vec<(u64, Vec<u8>)>,
 }
 
 impl Borrowed {
@@ -47,7 +48,16 @@ impl Borrowed {
         thread.write_words(address, &words).ok().map(|()| address)
     }
 
+    /// Changes a part of what the program has handed to the call.
+    pub fn replace(&mut self, thread: &Tracee, address: u64, bytes: &[u8]) -> Option<()> {
+        self.replaced.push((address, thread.peek(address, bytes.len()).ok()?));
+        thread.poke(address, bytes).ok()
+    }
+
     pub fn give_back(&self, thread: &Tracee) {
+        for (address, bytes) in &self.replaced {
+            let _ = thread.poke(*address, bytes);
+        }
         for cell in &self.cells {
             let _ = thread.poke(*cell, &[0; CELL_BYTES]);
         }

@@ -408,7 +408,7 @@ impl<'a> Transfer<'a> {
     }
 
     /// A duplicate of the call's descriptor, if it is a socket.
-    fn socket(self) -> Option<OwnedFd> {
+    pub fn socket(self) -> Option<OwnedFd> {
         self.file().ok().filter(|file| kind_of(*file).is_socket()).and_then(|_| self.duplicate())
     }
 

@@ -81,9 +81,10 @@ impl Brake {
 
     /// Sees each status first. Returns true if it is the brake's own.
     pub(crate) fn intercept(&self, tracee: &Tracee, status: Status) -> bool {
+        let is_asked = tracee.take_trap_asked();
         let Some(meter) = &*self.meter.borrow() else { return false };
         // Only a SIGCONT causes a trap that nobody has asked for. If it came during the fault, the brake's signal has discarded it.
-        if !tracee.take_trap_asked() && status == Status::Trap && tracee.queued_signals().any(|info| is_brakes(&info)) {
+        if !is_asked && status == Status::Trap && tracee.queued_signals().any(|info| is_brakes(&info)) {
             meter.allow(u64::MAX);
             let _ = tracee.signal_process(libc::SIGCONT);
         }

@@ -58,6 +58,11 @@ impl Tracee {
         if self.is_mask_lifted() { 0 } else { self.0.mask.added.get() }
     }
 
+    /// Those of these signals that the program is not known to block in this thread, which may be running.
+    pub fn unblocked_among(&self, signals: u64) -> u64 {
+        signals & !self.0.mask.own.get()
+    }
+
     /// Takes effect when the mask is next set or settled, so the thread may be running.
     pub fn hide(&self, signals: u64) {
         // While nothing is hidden, the program may change its mask unseen.
@@ -112,6 +117,12 @@ impl Tracee {
     /// For a stopped thread: those that are queued for it alone.
     pub(crate) fn queued_signals(&self) -> impl Iterator<Item = SignalInfo> {
         (0..).map_while(|place| self.queued_signal(0, place).ok()?)
+    }
+
+    /// The same, and then those for its process.
+    pub(crate) fn all_queued_signals(&self) -> impl Iterator<Item = SignalInfo> {
+        self.queued_signals()
+            .chain((0..).map_while(|place| self.queued_signal(libc::PTRACE_PEEKSIGINFO_SHARED, place).ok()?))
     }
 
     fn queued_signal(&self, flags: u32, place: u64) -> io::Result<Option<SignalInfo>> {

@@ -279,7 +279,7 @@ impl Process {
         Some(owed.min(LONGEST_TURN))
     }
 
-    fn is_behind_for(&self, action: Action) -> bool {
+    pub fn is_behind_for(&self, action: Action) -> bool {
         let Some(owed) = self.time_owed(action) else { return false };
         let Debt::Released { at, cpu_ns: before, .. } = self.catch_up.debt else { return true };
         let (longest, most_ns) = if is_fatal(action) { (LONGEST_DELAY, UNREADY_NS) } else { (owed, STARTED_NS) };

@@ -15,6 +15,7 @@ use roam_abi::cpu::{Registers, SignalInfo, signal_bit};
 use roam_abi::waits;
 use roam_image::interrupted::{EINTR, is_restart};
 use roam_os::procfs::Fields;
+use roam_os::sendings;
 use roam_os::tracee::{Status, Tracee};
 use roam_protocol::Pid;
 use tokio::time::Instant;
@@ -37,6 +38,8 @@ pub struct Masks {
     ignored: u64,
     /// Those for which it has made a signalfd. They are not hidden, or that would find them.
     read: u64,
+    /// Those of them that it ignores.
+    exposed: u64,
     /// Threads that have changed either. Each stays parked until the others have their new masks, and have discarded old signals.
     setters: Vec<Pid>,
     next_look: Option<Instant>,
@@ -59,6 +62,11 @@ impl Process {
             return Ok(());
         }
         self.program.masks.are_wanted = true;
+        // Under /proc, the kernel shows the hidden signals as blocked.
+        self.watch_views();
+        if let Err(error) = sendings::watch() {
+            tracing::debug!(%error, "signals from outside the job are seen only once they arrive");
+        }
         self.review_actions(tid)
     }
 
@@ -67,12 +75,19 @@ impl Process {
         if self.is_own_thread(tid) && self.filters.sees_masks() { self.program.masks.ignored } else { 0 }
     }
 
+    /// Whether an ignored signal can wake the thread and then be taken by another. Only a stop at each call's exit shows that.
+    pub fn may_wake_unseen(&self, tid: Pid) -> bool {
+        self.threads.get(&tid).is_some_and(|thread| thread.tracee.unblocked_among(self.program.masks.exposed) != 0)
+    }
+
     /// For a thread that is stopped, and may have changed what its process ignores.
     pub fn review_actions(&mut self, tid: Pid) -> io::Result<()> {
         if !self.program.masks.are_wanted || !self.is_own_thread(tid) {
             return Ok(());
         }
-        self.program.masks.ignored = hideable_signals(&Fields::of(tid.0, "status")?) & !self.program.masks.read;
+        let ignored = hideable_signals(&Fields::of(tid.0, "status")?);
+        (self.program.masks.ignored, self.program.masks.exposed) =
+            (ignored & !self.program.masks.read, ignored & self.program.masks.read);
         let (hidden, pid) = (self.hidden_in(tid), self.pid);
         let is_behind = |thread: &Thread| thread.group == pid && thread.tracee.hidden_signals() != hidden;
         self.threads.interrupt(|thread| {
@@ -189,6 +204,9 @@ impl Process {
 
     /// For a parked thread that is about to go on.
     pub async fn settle_mask(&mut self, tid: Pid) -> io::Result<()> {
+        if self.thread(tid)?.interrupted.is_some_and(|call| call.whole.is_some()) {
+            self.keep_cut_call(tid)?;
+        }
         let (hidden, tracee) = (self.hidden_in(tid), self.thread(tid)?.tracee.clone());
         tracee.hide(hidden);
         let revealed = tracee.settle_mask()? & !hidden;
@@ -275,7 +293,7 @@ impl Process {
             return Ok(());
         }
         let details = thread.tracee.read_words(registers.rsi).ok().map(SignalInfo);
-        let recipient = details.and_then(|details| self.recipient(thread.group, &details));
+        let recipient = details.and_then(|details| self.recipient(tid, &details));
         let recipients = recipient.filter(|it| self.threads.contains_key(it)).map_or([tid, thread.group], |it| [it; 2]);
         let is_blocked = recipients.iter().filter_map(|it| self.threads.get(it)).any(|it| blocks(&it.tracee, signal));
         if is_blocked || Action::of(&Fields::of(tid.0, "status")?, signal) != Action::Ignore {

@@ -228,7 +228,8 @@ impl Process {
             self.catch_up.follows(tid) || self.wakes.follows(tid) || self.record.children.borrow().awaits_doomed();
         let is_followed = self.is_followed() || has_cause && !self.thread(tid)?.is_held();
         let is_followed = is_followed | (signal == 0 && !self.thread(tid)?.is_held() && self.lend_niceness(tid));
-        let (is_followed_for_masks, thread) = (self.is_followed_for_masks(tid), self.thread(tid)?);
+        let (is_followed_for_masks, thread) =
+            (self.is_followed_for_masks(tid) || self.may_wake_unseen(tid), self.thread(tid)?);
         let needs_finishing = !thread.at_exit.is_empty() || thread.tracee.is_mask_lifted();
         // No filter shows the wait that follows the attaching of a leak check.
         let is_traced =

@@ -119,7 +119,7 @@ impl Process {
         self.finish_passing(|passing| passing.to == tid)?;
         let (is_kept, thread) =
             (self.catch_up.keeps_parked(tid) || self.program.masks.keeps_parked(tid), self.thread(tid)?);
-        if thread.lent_to.is_some() || thread.is_attaching || self.halting || is_kept {
+        if thread.lent_to.is_some() || thread.is_attaching || self.halting || is_kept || self.dies_at_trap(tid) {
             return Ok(());
         }
         self.review_room(tid)?;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use libc::{SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGTSTP, SIGTTIN, SIGTTOU, SIGWINCH};
 use roam_abi::cpu::{CpuClock, SignalInfo, signal_bit};
 use roam_os::procfs::Fields;
+use roam_os::sendings;
 use roam_os::tracee::Tracee;
 use roam_protocol::Pid;
 use tokio::time::Instant;
@@ -49,7 +50,7 @@ impl Process {
         let (group, info) = (self.thread(tid)?.group, self.thread(tid)?.tracee.signal_info()?);
         let is_rival = |to: &Pid| *to != tid && self.threads.get(to).is_some_and(|thread| thread.group == group);
         let Some(to) =
-            self.recipient(group, &info).filter(|to| is_rival(to) && can_take(&self.threads[to].tracee, signal))
+            self.recipient(tid, &info).filter(|to| is_rival(to) && can_take(&self.threads[to].tracee, signal))
         else {
             return Ok(signal);
         };
@@ -76,7 +77,8 @@ impl Process {
         Ok(())
     }
 
-    /// For a thread that is entering a watched call. A signal's details will not show that it was meant for one thread.
+    /// For a thread that is entering a watched call. A signal's details will not show that it was meant for one thread, and
+    /// without BPF nothing else does.
     pub fn note_aim(&self, nr: u64, args: &[u64; 6]) {
         let group_of = |tid: i32| Fields::of(tid, "status").ok().map(|status| status.number("Tgid", 10) as i32);
         let (group, signal) = match (nr as i64, args[0] as i32) {
@@ -90,7 +92,8 @@ impl Process {
     }
 
     /// `None` if the signal may have been sent to one thread, or is for whichever was running, or has been passed once already.
-    pub fn recipient(&self, group: Pid, info: &SignalInfo) -> Option<Pid> {
+    pub fn recipient(&self, taker: Pid, info: &SignalInfo) -> Option<Pid> {
+        let group = self.threads.get(&taker)?.group;
         let (signal, is_own) = (info.signal(), info.sender() == group.0);
         let is_aimed = self.record.facts.borrow().aimed_signals & signal_bit(signal) != 0;
         let is_for_process = match info.code() {
@@ -100,10 +103,13 @@ impl Process {
             _ if tells_of_end(info) => {
                 return self.child_ends.forker_of(Pid(info.sender()));
             }
-            libc::SI_USER | libc::SI_QUEUE if is_aimed => false,
             // A write raises these two as if its own process had sent them. Details that found no room name no sender.
-            libc::SI_USER => info.sender() != 0 && !(is_own && matches!(signal, libc::SIGPIPE | libc::SIGXFSZ)),
-            libc::SI_QUEUE | libc::SI_MESGQ => true,
+            libc::SI_USER if info.sender() == 0 || is_own && matches!(signal, libc::SIGPIPE | libc::SIGXFSZ) => false,
+            libc::SI_USER | libc::SI_QUEUE => match self.take_named(taker, info) {
+                Some(named) => return Some(named),
+                None => !is_aimed,
+            },
+            libc::SI_MESGQ => true,
             libc::SI_TIMER => is_wall_timer_of_process(group, info.sender()),
             libc::SI_KERNEL => {
                 matches!(signal, SIGALRM | SIGHUP | SIGINT | SIGQUIT | SIGWINCH | SIGTSTP | SIGTTIN | SIGTTOU)
@@ -111,6 +117,14 @@ impl Process {
             _ => false,
         };
         is_for_process.then_some(group)
+    }
+
+    /// The thread that the sender has named. If that was in a stop, another takes a `kill` for it. A queued signal may be in its own queue.
+    fn take_named(&self, taker: Pid, info: &SignalInfo) -> Option<Pid> {
+        let others = self.threads.keys().copied().filter(|_| info.code() == libc::SI_USER);
+        let named = [taker].into_iter().chain(others).find(|tid| sendings::is_owed(tid.0, info.signal()))?;
+        sendings::note_taken(named.0, info.signal());
+        Some(named)
     }
 }
 

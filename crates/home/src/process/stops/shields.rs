@@ -13,7 +13,9 @@ use crate::process::Process;
 use crate::process::at_exit::AtExit;
 use crate::trace::disposition::hideable_signals;
 use crate::trace::fuse;
+use crate::trace::interrupted::{Entry, Resumed};
 use crate::trace::transfer::Transfer;
+use crate::trace::whole::WholeCall;
 
 impl Process {
     /// For a thread that is entering a watched call.
@@ -25,6 +27,7 @@ impl Process {
         let read = |address, len| thread.tracee.peek(address, len).ok();
         if thread.slot.is_none() && (waits::is_for_all(nr, args) || queues::may_await_semaphore(nr, args, read)) {
             thread.has_native_call = true;
+            Entry::fault_in(&thread.tracee, nr, &thread.tracee.registers()?).await;
             self.stop_precopy();
             return Ok(true);
         }
@@ -47,6 +50,13 @@ impl Process {
         }
     }
 
+    /// For a thread that a SIGCONT has taken out of a shielded call. That signal is still pending, and must not cut the rest too.
+    pub fn keep_cut_call(&mut self, tid: Pid) -> io::Result<()> {
+        let thread = self.thread(tid)?;
+        thread.has_native_call |= thread.slot.is_none();
+        self.want_masks(tid)
+    }
+
     /// Lets a thread make the call that it is entering.
     pub fn shield_call(&mut self, tid: Pid, nr: u64, args: &[u64; 6]) -> anyhow::Result<()> {
         let (must_trap, hidden, thread) = (self.must_trap(tid), self.hidden_in(tid), self.thread(tid)?);
@@ -57,6 +67,13 @@ impl Process {
         if is_woken || thread.resumed.is_none() && (must_trap || tracee.may_be_interrupted()) {
             thread.has_native_call = false;
             return self.step_back(tid, nr);
+        }
+        if thread.resumed.is_none() {
+            thread.entry.note(&tracee, nr, args);
+        }
+        if thread.resumed.as_ref().is_none_or(|resumed| resumed.done == 0) {
+            let (nr, args) = thread.resumed.as_ref().map_or((nr, *args), Resumed::call);
+            thread.entry.whole = Some(WholeCall::entered(&tracee, nr, args));
         }
         tracee.hide(ignored);
         tracee.settle_mask()?;

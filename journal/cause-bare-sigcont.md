@@ -1,0 +1,35 @@
+# What hidden masks had left
+
+[Hidden masks](cause-vain-wakes.md) left three wrong answers. Each has a program in `tests/programs/regressions`, which fails at f980341.
+
+## A SIGCONT with no stop before it (`bare-sigcont`)
+Linux makes every seized thread trap for it, whatever its mask. All six shielded calls of the test came up short or started their timeout again.
+
+| option | verdict |
+|---|---|
+| attach without seizing, for which SIGCONT wakes nobody | such a tracee can be stopped only by a signal, and cannot be left in a job-control stop |
+| change over for each shielded call | the attach sends SIGSTOP, which discards a pending SIGCONT, and the thread is untraced meanwhile |
+| call it a stop's effect | no native run of the same programs gives it |
+| **take the call up again, but only after that trap** | chosen (`home/src/trace/whole.rs`) |
+
+The repairs that were deleted had to guess from a short result that there had been a wake-up. Here there is proof: a trap that the keeper has not asked for. So a call that ends short by itself is not doubted.
+A `recvmsg` goes on through its own header, so that descriptors and several buffers need no care.
+
+**Wrong guesses.** That the pending SIGCONT could be taken as usual: the shield stepped the resumed call back for it, and so lost its count. A copy within one file then never ended. Such a process now gets hidden masks.
+And that a call is new only if it is not being resumed: one for which a guest has come home is entered as a resumed one.
+
+**What is left.** A call other than a plain transfer, whose descriptor another thread has closed, still looks it up again after a SIGCONT. So does a FUSE server still hear of the wake-up. A `recvmsg` with `MSG_PEEK`,
+or a message of a `recvmmsg` with `MSG_WAITALL`, can still be short, and a ring's timeout in a registered region starts again. None of these is argued to be impossible.
+
+## An ignored signal that has a signalfd (`ignored-beside-signalfd`)
+It cannot be hidden, or the signalfd would find it. So it woke one thread while another took it, and 27 of 30 long writes came up short.
+A thread that does not block such a signal now stops at each call's exit, where a cut call is taken up again as after a move. That costs it two stops for each call: the test takes 6 s, against 2.
+A program that uses a signalfd as intended blocks the signal everywhere, and pays nothing.
+
+**What is left.** The signalfd can still be read in the moment before a thread takes the signal. Linux queues it because the thread that is named is traced, and wakes the signalfd's readers in the same step, so a tracer comes too late.
+Only a stop at every read and poll could hide that. Such a signal can also still cut a shielded call.
+
+## The mask under `/proc` (`shown-mask`)
+A job's reads of `/proc` were amended only once it had spread or been held. Its first hidden mask now starts that too. **The cost** is a stop at each open for reading, some 100 µs, in a job with threads that never spreads.
+
+A reader outside the job wears no filter, and sees the kernel's text, with the tracer and the real mask. Only a mount over `/proc/PID` in the owner's namespace could change that.
