@@ -4,6 +4,8 @@
 // PAST is a checksum of its previous line. An answer that is wrong by itself gives a line of the kind `wrong`.
 #define _GNU_SOURCE
 #include <cpuid.h>
+#include <ctype.h>
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <fenv.h>
@@ -355,6 +357,57 @@ static void renamed(void) { // of a file that is replaced, and of one that never
   }
 }
 
+// The user's `shelf` changes a step at a time, and each step is announced in `shelved`. Book n goes through six:
+enum { MADE, REWRITTEN, BARRED, ALLOWED, RENAMED, REMOVED, FATES };
+static long shelved(void) {
+  static int file;
+  long steps;
+  file = file ?: MUST(open("shelved", O_RDONLY));
+  return WHOLE(pread(file, &steps, 8, 0), 8), steps;
+}
+// Each look gives the set of fates that would explain it. One of them must have been the book's between two readings of the news.
+static int open_book(long book, int is_renamed) {
+  const int present = is_renamed ? 1 << RENAMED : (1 << RENAMED) - 1, way = below(5);
+  char name[60];
+  struct stat status;
+  sprintf(name, "shelf/%ld.%s", book, is_renamed ? "old" : "new");
+  int file = way == 0 ? stat(name, &status) : way == 1 ? access(name, R_OK) : open(name, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return errno == ENOENT ? ~present : errno == EACCES && way ? present & 1 << BARRED : 0;
+  if (way < 2) return present & (way || status.st_mode & S_IRUSR ? ~(1 << BARRED) : 1 << BARRED);
+  word *words = way == 2 ? (word *)MUST(mmap(0, 3 * PAGE, PROT_READ, MAP_PRIVATE, file, 0)) : me.buffer;
+  MUST(fstat(file, &status));
+  if (way != 2) WHOLE(read(file, words, 4 * PAGE), 3 * PAGE);
+  MUST(close(file)), CHECK("F3", status.st_size == 3 * PAGE && words[2 * WORDS] == book, "%s holds another book", name);
+  int fates = present & (words[0] ? ~(1 << MADE | 1 << BARRED) : 1 << MADE);
+  return way == 2 && munmap(words, 3 * PAGE), fates;
+}
+static int list_shelf(long book) {
+  int folder = MUST(open("shelf", O_RDONLY | O_DIRECTORY | O_CLOEXEC)), fates = 1 << REMOVED, fixed = 0;
+  for (long size; (size = MUST(getdents64(folder, me.buffer, 32768)));)
+    for (struct dirent64 *entry = (void *)me.buffer; (char *)entry < (char *)me.buffer + size; entry = (void *)entry + entry->d_reclen) {
+      fixed += entry->d_name[0] == '.' || !strcmp(entry->d_name, "lasting");
+      if (isdigit(entry->d_name[0]) && atol(entry->d_name) == book) fates = strstr(entry->d_name, "old") ? 1 << RENAMED : (1 << RENAMED) - 1;
+    }
+  return MUST(close(folder)), fixed == 3 ? fates : 0;
+}
+static void browses(void) { // as an interpreter does at its start
+  for (int round = 0; round < 3; round++, beat(4)) {
+    char name[60];
+    long number = below(8), before = shelved(), book = before / FATES + !below(4), looks[8];
+    sprintf(name, "shelf/lasting/%ld", number);
+    int kept = MUST(open(name, O_RDONLY)); // across calls that only home can answer
+    WHOLE(read(kept, me.buffer, 8), 8);
+    for (int i = 0; i < 8; i++) looks[i] = i % 4 ? open_book(book, !below(3)) : list_shelf(book);
+    long after = shelved() + 1, fates = 0;
+    for (long step = before; step <= after; step++) fates |= 1 << (step / FATES == book ? step % FATES : REMOVED);
+    for (int i = 0; i < 8; i++) CHECK("F1", looks[i] & fates, "look %d at book %ld fits the fates %#lx, between steps %ld and %ld", i, book, looks[i] & 63, before, after);
+    int twin = MUST(dup(kept));
+    CHECK("P10", twin > kept && fcntl(kept, F_GETFD) == 0, "descriptor %d has the duplicate %d, or other flags", kept, twin);
+    WHOLE(read(twin, me.buffer, 8), 8), CHECK("F3", *me.buffer == number + 1, "%s goes on with %lu", name, *me.buffer), close(twin), close(kept);
+  }
+  if (me.step % 10 == 9) for (spawn("+browses:0:2"); reap();) {}
+}
+
 static void grow(void) { grow_to(me.step < 10 ? pages : pages + 6000 < goal ? pages + 6000 : goal), compute(); }
 static void populate(void) { // all at once, in one call
   if (me.step == 15 && goal > pages)
@@ -573,7 +626,7 @@ static const struct { const char *name; void (*act)(void); } HABITS[] = {
     HABIT(compute), HABIT(chatty), HABIT(bulk), HABIT(source), HABIT(sink), HABIT(checkpoint), HABIT(locks), HABIT(shared), HABIT(handler), HABIT(sigwaits),
     HABIT(timers), HABIT(clocks), HABIT(sleeps), HABIT(reader), HABIT(renamed), HABIT(grow), HABIT(populate), HABIT(threads), HABIT(forks), HABIT(execs),
     HABIT(spawns), HABIT(ticking), HABIT(heap), HABIT(memmap), HABIT(team), HABIT(looks), HABIT(entropy),
-    HABIT(rain), HABIT(pidfds), HABIT(doomed), HABIT(guarded), HABIT(large)};
+    HABIT(rain), HABIT(pidfds), HABIT(doomed), HABIT(guarded), HABIT(large), HABIT(browses)};
 
 static void work(const char *spec) {
   char name[20], state[200];

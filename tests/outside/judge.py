@@ -374,7 +374,7 @@ def what_can_be_recovered_is(r):
         r.tried["V1"] += len(process.events("recovered"))
         for event in process.events("lost"):
             why, start = event.reason.partition("could not be recovered")[2], process.job.at
-            is_listed = (process.habit in ("handler", "timers", "reader", "entropy", "unknown") and re.search("replay|timer|changed", why) or "3 times" in why
+            is_listed = (process.habit in ("handler", "timers", "reader", "browses", "entropy", "unknown") and re.search("replay|timer|changed", why) or "3 times" in why
                          or re.search("storage|disk|log|image", why) and r.struck("full", process.home, start, event.time)
                          or "image" in why and sum(bool(r.harms(node, process.home, start, event.time)) for node in r.run.nodes if node != process.home) > 1)
             r.check("V1", why and is_listed, process, f"{r.when(event.time)}: {event.reason}")

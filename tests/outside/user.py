@@ -37,6 +37,22 @@ def change_inputs():
     os.pwrite(news_file, struct.pack("Q", news), 0)
 
 
+def change_shelf(step):
+    """See `shelved` in client.c."""
+    book, fate = divmod(step, 6)
+    new, old = f"shelf/{book}.new", f"shelf/{book}.old"
+    if fate == 0:
+        put("book", bytes(8192) + struct.pack("Q", book) * 512), os.rename("book", new)
+    elif fate == 1:
+        with open(new, "r+b") as file:
+            file.write(b"\1")
+    elif fate < 4:
+        os.chmod(new, 0o644 * (fate - 2))
+    else:
+        os.rename(new, old) if fate == 4 else os.unlink(old)
+    os.pwrite(shelved_file, struct.pack("Q", step), 0)
+
+
 def look(pid):
     try:
         status = dict(line.split(":\t", 1) for line in open(f"/proc/{pid}/status") if ":\t" in line)
@@ -98,10 +114,15 @@ def tend_gates():
             os.open(f"{name}.gate", os.O_RDWR), gates.pop(name)
 
 
-for name in "news", "rained", "flock-counter", "shared-counter":
+for name in "news", "shelved", "rained", "flock-counter", "shared-counter":
     put(name, bytes(4096))
 news_file = os.open("news", os.O_WRONLY)
 change_inputs()
+os.makedirs("shelf/lasting")
+for number in range(8):
+    put(f"shelf/lasting/{number}", struct.pack("2Q", number, number + 1))
+shelved_file, shelf_steps = os.open("shelved", os.O_WRONLY), itertools.count()
+change_shelf(next(shelf_steps))
 libc.prctl(36, 1)  # PR_SET_CHILD_SUBREAPER
 pipe, far_end = os.pipe()
 errors = os.open("errors", os.O_WRONLY | os.O_CREAT, 0o644)
@@ -136,4 +157,6 @@ while True:
     if dice.random() < 0.05:
         news += 1
         change_inputs()
+    if dice.random() < 0.08:
+        change_shelf(next(shelf_steps))
 say("over")
