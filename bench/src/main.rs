@@ -13,6 +13,7 @@ mod efficiency;
 mod fanout;
 mod machine;
 mod machines;
+mod mixed;
 mod moves;
 mod night;
 mod no_gain;
@@ -70,6 +71,8 @@ enum Part {
     Budget,
     /// Guests with timers: signals handled a second, their cost, and overload
     Signals,
+    /// 2,000 processes on 250 hosts that each make 5,000 mixed calls a second, and then more
+    Mixed,
     /// The memory of 2,000 held newborns
     Held,
     /// Small programs that one home starts, sends away and reaps a second. --cpus is home's, --processes the most at once
@@ -208,6 +211,7 @@ fn main() -> Result<()> {
             Part::Fairness => swamped::fairness(&size)?,
             Part::Budget => swamped::budget(&size)?,
             Part::Signals => signals::measure(&size)?,
+            Part::Mixed => mixed::measure(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::Births => births::programs(&size)?,
             Part::ScriptRate => births::scripts(&size)?,
