@@ -81,6 +81,8 @@ struct Lanes<T> {
     /// How many ordinary messages have been queued, and how many written.
     queued: u64,
     written: u64,
+    /// How many urgent ones have been queued.
+    urgents: u64,
     /// How many are about to be queued.
     promised: usize,
     /// For each closed gate, how many ordinary messages come before it.
@@ -112,7 +114,7 @@ impl<T> Lanes<T> {
 impl<T> Default for Outbox<T> {
     fn default() -> Self {
         let (ordinary, gates) = Default::default();
-        let lanes = Mutex::new(Lanes { ordinary, urgent: None, queued: 0, written: 0, promised: 0, gates });
+        let lanes = Mutex::new(Lanes { ordinary, urgent: None, queued: 0, written: 0, urgents: 0, promised: 0, gates });
         Self(Arc::new(Shared { lanes, filled: Notify::new(), progressed: Notify::new() }))
     }
 }
@@ -172,8 +174,16 @@ impl<T: Message> Outbox<T> {
 
     /// Overtakes everything else, and replaces an urgent message that has not left yet.
     pub fn send_urgently(&self, message: T) {
-        self.0.lanes.lock().urgent = Some(message);
+        let mut lanes = self.0.lanes.lock();
+        (lanes.urgent, lanes.urgents) = (Some(message), lanes.urgents + 1);
+        drop(lanes);
         self.0.filled.notify_one();
+    }
+
+    /// Of all the messages that have ever been queued.
+    pub fn count(&self) -> u64 {
+        let lanes = self.0.lanes.lock();
+        lanes.queued + lanes.urgents
     }
 
     pub fn len(&self) -> usize {

@@ -13,7 +13,7 @@
 use std::collections::HashMap;
 use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roam_abi::table;
@@ -95,7 +95,8 @@ pub enum Write {
 /// What has been begun for one batch of messages, until that ends.
 #[derive(Default)]
 pub struct Batch {
-    writes: Vec<(Arc<Duplicate>, Epoch, Call)>,
+    /// For writer threads. Each has to be followed by `finish_write`.
+    pub writes: Vec<(Arc<Duplicate>, Epoch, Call)>,
     posted: Vec<Epoch>,
 }
 
@@ -205,19 +206,14 @@ impl DirectCalls {
         None
     }
 
-    /// Hands its writes to their writer threads, which answer them, and sees to it that its other calls are heard of.
-    pub fn end_batch(self: &Arc<Self>, Batch { mut writes, posted }: Batch) {
+    /// Sees to it that the calls which it has given to deputies are heard of.
+    pub fn end_batch(&self, batch: &mut Batch) {
+        let posted = mem::take(&mut batch.posted);
         if posted.len() >= POLLED_FROM {
             self.polled.lock().extend(posted);
             self.has_polled.notify_one();
         } else if !posted.is_empty() {
             self.stop_polling(posted);
-        }
-        self.outbox.promise(writes.len());
-        while let Some(writer) = writes.first().map(|(duplicate, ..)| duplicate.writer.clone()) {
-            let batch: Vec<_> = writes.extract_if(.., |(other, ..)| Arc::ptr_eq(&other.writer, &writer)).collect();
-            let direct = self.clone();
-            writer.run(move |is_able| direct.write(batch, is_able));
         }
     }
 
@@ -273,22 +269,12 @@ impl DirectCalls {
         self.has_finished.notify_one();
     }
 
-    /// On a writer thread. Each duplicate is let go of before its process can be told that its write is over.
-    fn write(&self, batch: Vec<(Arc<Duplicate>, Epoch, Call)>, is_able: bool) {
-        let now = Instant::now();
-        let write = |(duplicate, epoch, call): (Arc<Duplicate>, Epoch, Call)| match &call.request {
-            Request::Packet(packet) if is_able => (duplicate.write(call.tid, packet, now), epoch, call),
-            _ => (None, epoch, call),
-        };
-        let done: Vec<_> = batch.into_iter().map(write).collect();
-        let (current, mut bodies) = (self.changes.current(), self.bodies.lock());
-        self.outbox.redeem(done.len());
-        for (result, epoch, call) in done {
-            let loan = bodies.get_mut(&epoch).and_then(|body| body.loan.as_mut());
-            let (tid, sequence) = (call.tid, call.sequence);
-            if let Some(result) = loan.and_then(|loan| loan.finish_write(call, result, current)) {
-                self.send(bodies.get(&epoch), epoch, reply(tid, sequence, result, Outputs::default()));
-            }
+    /// `current` is the count of changed files, from after the write.
+    pub fn finish_write(&self, epoch: Epoch, call: Call, result: Option<i64>, current: Option<u64>) {
+        let (tid, sequence, mut bodies) = (call.tid, call.sequence, self.bodies.lock());
+        let loan = bodies.get_mut(&epoch).and_then(|body| body.loan.as_mut());
+        if let Some(result) = loan.and_then(|loan| loan.finish_write(call, result, current)) {
+            self.send(bodies.get(&epoch), epoch, reply(tid, sequence, result, Outputs::default()));
         }
     }
 

@@ -69,7 +69,7 @@ pub struct Duplicates {
 }
 
 pub struct Duplicate {
-    pub(super) writer: Arc<Writer>,
+    pub writer: Arc<Writer>,
     file: OwnedFd,
     is_pipe: bool,
     limit_read: Mutex<Instant>,

@@ -73,7 +73,7 @@ impl CacheClient {
         }
     }
 
-    pub(super) fn revocations(&self) -> u64 {
+    pub fn revocations(&self) -> u64 {
         self.revocations.load(SeqCst)
     }
 

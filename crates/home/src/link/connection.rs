@@ -11,22 +11,19 @@ use parking_lot::Mutex;
 use roam_faults::Bug;
 use roam_net::channel::{self, Recipient};
 use roam_net::frame;
-use roam_net::identity::Identity;
 use roam_net::link::{self, Door, Stream};
 use roam_os::clock::monotonic_ns;
-use roam_protocol::JobKey;
-use roam_protocol::cpu::{Class, Cpu};
+use roam_protocol::cpu::Class;
 use roam_protocol::fscache::FromCache;
 use roam_protocol::lease::{LOST_AFTER_NS, RENEWAL_NS, RoundTripTimer, STOPPED_AFTER_NS, SilenceTimer};
 use roam_protocol::link::{News, Occupancy, Preface, Purpose, ToHome, ToHost};
 use tokio::sync::{mpsc, oneshot};
 
 use super::host::Host;
-use super::stamp::Stamper;
+use super::pass::Passes;
+use super::shared::Shared;
 use crate::calls::budget::Room;
 use crate::calls::direct::Batch;
-use crate::files::watches::Changes;
-use crate::fscache::CacheServer;
 
 /// No honest runner lets this many messages pile up in either direction: each thread has one call at a time.
 pub const BACKLOG_LIMIT: usize = 1 << 16;
@@ -35,20 +32,6 @@ const WELCOME_LIMIT_BYTES: usize = 4096;
 const WELCOME_PATIENCE: Duration = Duration::from_secs(20);
 /// A large call that is not in its deputy's memory by then belongs to a process that is stopped or busy.
 const ROOM_PATIENCE: Duration = Duration::from_secs(1);
-
-/// All that link threads have of the job.
-pub struct Shared {
-    pub identity: Identity,
-    pub key: JobKey,
-    /// The CPU that the job is shown, and that of home.
-    pub shown: Cpu,
-    pub own: Class,
-    pub is_logged: bool,
-    pub patches_libc: bool,
-    pub stamper: Mutex<Stamper>,
-    pub cache: Arc<CacheServer>,
-    pub changes: Arc<Changes>,
-}
 
 /// What a link thread passes on to the tracing thread.
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
@@ -60,6 +43,7 @@ pub enum Incoming {
 
 struct Connection {
     shared: Arc<Shared>,
+    passes: Arc<Passes>,
     host: Arc<Host>,
     incoming: mpsc::Sender<Incoming>,
     silence: Mutex<SilenceTimer>,
@@ -72,7 +56,13 @@ struct Connection {
 }
 
 /// Returns why the link has ended.
-pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mpsc::Sender<Incoming>) -> anyhow::Error {
+pub async fn run(
+    shared: Arc<Shared>,
+    passes: Arc<Passes>,
+    host: Arc<Host>,
+    number: u64,
+    incoming: mpsc::Sender<Incoming>,
+) -> anyhow::Error {
     let node = host.peer.node.clone();
     let (reader, writer) = match tokio::time::timeout(WELCOME_PATIENCE, dial(&shared, &host, number)).await {
         Ok(Ok(stream)) => tokio::io::split(stream),
@@ -81,7 +71,7 @@ pub async fn run(shared: Arc<Shared>, host: Arc<Host>, number: u64, incoming: mp
     };
     let (silence, round_trips) = (SilenceTimer::new(monotonic_ns()).into(), RoundTripTimer::new(monotonic_ns()).into());
     let (batch, room, is_flooded) = Default::default();
-    let connection = Connection { shared, host, incoming, silence, round_trips, batch, room, is_flooded };
+    let connection = Connection { shared, passes, host, incoming, silence, round_trips, batch, room, is_flooded };
     let error = tokio::select! {
         biased;
         error = connection.keep_lease() => return error,
@@ -131,10 +121,11 @@ fn note_lease(host: &Host) {
 }
 
 impl Connection {
-    /// The stamp comes first, so that no clock reading that it allows is later than a change that is missed.
+    /// That of the last pass will do, unless a message has been queued since.
     fn preface(&self) -> Preface {
-        let stamp = self.shared.stamper.lock().stamp();
-        Preface { stamp, revocations: self.shared.cache.catch_up_for(&self.host.cache) }
+        let ready = self.host.ready_stamp.lock().take().filter(|(count, _)| *count == self.host.outbox.count());
+        let stamp = ready.map_or_else(|| self.shared.stamp_and_catch_up(&self.host), |(_, stamp)| stamp);
+        Preface { stamp, revocations: self.host.cache.revocations() }
     }
 
     /// Returns when the host is lost.
@@ -216,7 +207,9 @@ impl Recipient for Connection {
     }
 
     fn batch_ended(&self) -> io::Result<()> {
-        self.host.direct.end_batch(std::mem::take(&mut self.batch.lock()));
+        let mut batch = self.batch.lock();
+        self.passes.add(&self.host, &mut batch.writes);
+        self.host.direct.end_batch(&mut batch);
         if self.is_flooded.load(Relaxed) { Err(QuotaExceeded.into()) } else { Ok(()) }
     }
 }

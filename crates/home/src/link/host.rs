@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use roam_net::channel::Outbox;
 use roam_os::clock::monotonic_ns;
 use roam_os::locked::Locked;
+use roam_protocol::clock::Stamp;
 use roam_protocol::link::{Order, Report, ToHost};
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{ProcSample, View};
@@ -28,6 +29,8 @@ pub struct Host {
     pub peer: Peer,
     pub outbox: Outbox<ToHost>,
     pub cache: Arc<CacheClient>,
+    /// One that was taken, and changes looked for, when the outbox had this count.
+    pub(super) ready_stamp: Mutex<Option<(u64, Stamp)>>,
     /// It also lists the bodies that the host has been given.
     pub direct: Arc<DirectCalls>,
     /// For large calls on their way home, and for large replies.
@@ -92,6 +95,7 @@ impl Host {
             peer,
             outbox,
             cache,
+            ready_stamp: Mutex::default(),
             direct,
             call_budget,
             reply_budget,

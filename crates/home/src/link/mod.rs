@@ -7,6 +7,8 @@ mod connection;
 mod holder;
 mod host;
 mod images;
+mod pass;
+mod shared;
 mod stamp;
 
 use std::collections::HashMap;
@@ -20,14 +22,16 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-pub use self::connection::{BACKLOG_LIMIT, Incoming, Shared};
+pub use self::connection::{BACKLOG_LIMIT, Incoming};
 pub use self::holder::{Holder, Verdict};
 pub use self::host::{Host, RemoteBody, ReservedHost};
 pub use self::images::{ImageCopy, StoredPages};
+use self::pass::Passes;
+pub use self::shared::Shared;
 pub use self::stamp::Stamper;
 use crate::calls::budget::{Budget, Overflow};
 
-const MOST_THREADS: usize = 4;
+const MOST_THREADS: usize = 8;
 
 pub struct Links {
     shared: Arc<Shared>,
@@ -35,15 +39,20 @@ pub struct Links {
     budgets: [Budget; 2],
     pub overflow: Arc<Overflow>,
     holders: Locked<HashMap<NodeId, Arc<Holder>>>,
-    /// Each link holds a reference to its thread's handle.
-    threads: Locked<Vec<Arc<Handle>>>,
+    /// Each link holds a reference to its thread.
+    threads: Locked<Vec<Arc<LinkThread>>>,
 }
 
 /// The tracing thread's end of a link. Dropping it closes the link.
 pub struct Link {
     incoming: mpsc::Receiver<Incoming>,
     connection: JoinSet<anyhow::Error>,
-    _thread: Arc<Handle>,
+    _thread: Arc<LinkThread>,
+}
+
+struct LinkThread {
+    runtime: Handle,
+    passes: Arc<Passes>,
 }
 
 impl Links {
@@ -64,12 +73,15 @@ impl Links {
         let (host, thread) =
             (Arc::new(Host::new(peer, holder, self.shared.changes.clone(), budgets)), self.least_used_thread()?);
         let ((sender, incoming), mut connection) = (mpsc::channel(BACKLOG_LIMIT), JoinSet::new());
-        connection.spawn_on(connection::run(self.shared.clone(), host.clone(), number, sender), &thread);
+        connection.spawn_on(
+            connection::run(self.shared.clone(), thread.passes.clone(), host.clone(), number, sender),
+            &thread.runtime,
+        );
         Ok((host, Link { incoming, connection, _thread: thread }))
     }
 
     /// A core is left to the tracing thread, and to home's user.
-    fn least_used_thread(&self) -> io::Result<Arc<Handle>> {
+    fn least_used_thread(&self) -> io::Result<Arc<LinkThread>> {
         let mut threads = self.threads.borrow_mut();
         let most = (rustix::thread::sched_getaffinity(None)?.count() as usize - 1).clamp(1, MOST_THREADS);
         let least_used = threads.iter().min_by_key(|thread| Arc::strong_count(thread));
@@ -77,11 +89,12 @@ impl Links {
             return Ok(thread.clone());
         }
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let handle = Arc::new(runtime.handle().clone());
+        let thread = Arc::new(LinkThread { runtime: runtime.handle().clone(), passes: Arc::default() });
+        runtime.spawn(thread.passes.clone().run(self.shared.clone()));
         let run = move || runtime.block_on(std::future::pending::<()>());
         std::thread::Builder::new().name("roam-link".to_owned()).spawn(run)?;
-        threads.push(handle.clone());
-        Ok(handle)
+        threads.push(thread.clone());
+        Ok(thread)
     }
 }
 
