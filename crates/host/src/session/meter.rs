@@ -1,8 +1,8 @@
 //! Measures what a body and its threads use, on top of what they had used before they came.
 //!
 //! The kernel splits CPU time into user and system time so that neither part ever falls, but gives the exact parts only to
-//! the process itself. So whatever the program is told comes from a real `getrusage` of the body's, be it the stub's or one that
-//! the runner has it make. From outside the parts can only be estimated, which is good enough for reports.
+//! the process itself. From outside the runner splits it by the same rule and the same ticks. Whichever way the program has
+//! been told, no later part is lower.
 
 use roam_os::clock::{Cpu, monotonic_ns, process_cpu_ns};
 use roam_os::procfs::{self, CoreTimes, Fields, Stat};
@@ -31,7 +31,7 @@ pub struct Meter {
 #[derive(Clone, Copy, Default)]
 pub struct Tally {
     before: Usage,
-    /// Its user and system time are those of the last `getrusage` that the runner has seen.
+    /// Its user and system time are the last that the program may have been told.
     here: Usage,
 }
 
@@ -116,6 +116,13 @@ impl Meter {
         self.cpu()
     }
 
+    /// The same, for a process with one thread that is to be told it.
+    pub fn tell(&mut self) -> Usage {
+        let (usage, Tally { before, here }) = (self.all(), &mut self.tally);
+        (here.user_ns, here.system_ns) = (usage.user_ns - before.user_ns, usage.system_ns - before.system_ns);
+        usage
+    }
+
     pub fn report(&mut self, per_call: CoreTimes) -> Report {
         const VIRTUAL_SIZE: usize = 23;
         let (usage, stat) = (self.cpu(), self.leader.live_tid().and_then(Stat::of_process).ok());
@@ -157,8 +164,9 @@ impl Tally {
     /// Takes in what the host's kernel has told the body, and returns what the program is to be told.
     pub fn record(&mut self, rusage: &Rusage) -> Usage {
         let (told, here) = (Usage::from_rusage(rusage, 0), &mut self.here);
-        (here.user_ns, here.system_ns) = (told.user_ns, told.system_ns);
-        here.cpu_ns = here.cpu_ns.max(told.user_ns.saturating_add(told.system_ns));
+        let total_ns = told.user_ns.saturating_add(told.system_ns).max(here.user_ns + here.system_ns);
+        here.system_ns = told.system_ns.clamp(here.system_ns, total_ns - here.user_ns);
+        (here.user_ns, here.cpu_ns) = (total_ns - here.system_ns, here.cpu_ns.max(total_ns));
         (here.minor_faults, here.major_faults) = (told.minor_faults, told.major_faults);
         (here.waits, here.preemptions) = (told.waits, told.preemptions);
         here.peak_resident_kib = told.peak_resident_kib;

@@ -81,6 +81,16 @@ impl Body {
                 let seconds = self.given_time(tid, notice, libc::CLOCK_REALTIME_COARSE)?.map(|ns| ns / NS_PER_S);
                 seconds.map(|seconds| put_unless_null(args[0], &[seconds], seconds as i64))
             }
+            // This saves two stops. But a patched call would next be told the kernel's own split, which may be lower.
+            libc::SYS_getrusage
+                if args[0] as i32 == libc::RUSAGE_SELF
+                    && self.threads.len() == 1
+                    && tid == self.pid
+                    && !self.session.patches_libc =>
+            {
+                let usage = self.given_usage(tid, notice, None, self.meter(Meter::tell))?;
+                Some(put(args[1], &usage.added_to([0; 18]), 0))
+            }
             libc::SYS_getrusage => {
                 let (is_per_thread, [process, thread]) =
                     (args[0] as i32 == libc::RUSAGE_THREAD, self.measure(tid).await?);
