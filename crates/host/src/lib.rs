@@ -46,10 +46,7 @@ const LINGER: Duration = Duration::from_secs(30);
 /// Serves the job's keeper, and returns some time after it has gone.
 pub fn runner(spec: RunnerSpec) -> anyhow::Result<()> {
     limits::confine_runner().context("limiting the runner's memory")?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(sandbox::visits::before_sleep)
-        .build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = tokio::task::LocalSet::new().block_on(&runtime, async {
         let Line { sender: daemon, mut receiver } = runner_line(&spec);
         let runner = Rc::new(Runner::new(spec, daemon)?);

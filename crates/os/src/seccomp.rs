@@ -2,11 +2,10 @@
 
 use std::cell::Cell;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use roam_abi::filter::Instruction;
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::process::{PidfdFlags, PidfdGetfdFlags};
 use tokio::io::unix::AsyncFd;
 
 const RECEIVE: u64 = 0xc050_2100;
@@ -57,61 +56,24 @@ pub struct Listener {
     pub released: Cell<usize>,
     /// The last caller, and how many calls in a row it has made.
     streak: Cell<(i32, u32)>,
-    /// The thread on whose core the listener is, and its latest call.
-    neighbour: Cell<(i32, u64)>,
-    /// The listener has just been woken on the core of the next caller.
-    has_moved: Cell<bool>,
-    wakes_in_place: Cell<bool>,
 }
 
 impl Listener {
     pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
-        let (released, streak, neighbour, has_moved, wakes_in_place) = Default::default();
-        Ok(Self { descriptor: crate::watch(descriptor)?, released, streak, neighbour, has_moved, wakes_in_place })
+        Ok(Self { descriptor: crate::watch(descriptor)?, released: Cell::new(0), streak: Cell::default() })
     }
 
-    /// Has each side wake the other on the waker's own core, which is several times faster. Kernels before 6.6 refuse.
-    fn wake_in_place(&self, is_wanted: bool) -> bool {
-        let flags = if is_wanted { SYNC_WAKE_UP } else { 0 };
-        // SAFETY: the argument is a number.
-        let set = || unsafe { libc::ioctl(self.descriptor.as_raw_fd(), SET_FLAGS, flags) } == 0;
-        if self.wakes_in_place.get() != is_wanted && set() {
-            self.wakes_in_place.set(is_wanted);
+    /// A lone caller is woken on this core, which is several times faster. Several would all end up sharing it.
+    fn heed_caller(&self, tid: i32) {
+        let (last, before) = self.streak.get();
+        let now = if tid == last { before.saturating_add(1) } else { 0 };
+        self.streak.set((tid, now));
+        if (now >= LONE_STREAK) != (before >= LONE_STREAK) {
+            let flags = if now >= LONE_STREAK { SYNC_WAKE_UP } else { 0 };
+            // Kernels before 6.6 refuse, and are only slower.
+            // SAFETY: the argument is a number.
+            unsafe { libc::ioctl(self.descriptor.as_raw_fd(), SET_FLAGS, flags) };
         }
-        self.wakes_in_place.get()
-    }
-
-    fn heed_caller(&self, tid: i32, id: u64) {
-        self.streak.update(|(last, count)| (tid, if tid == last { count.saturating_add(1) } else { 0 }));
-        if self.has_moved.take() || self.neighbour.get().0 == tid {
-            self.neighbour.set((tid, id));
-        }
-    }
-
-    /// Sleeps until there is a call or one of the others is readable, and says which of those are. A call wakes this thread on
-    /// the core that the caller is about to leave idle, which it cannot do through `epoll`. `None` if the kernel cannot either.
-    pub fn sleep_beside_callers(&self, [first, second]: [BorrowedFd; 2]) -> Option<[bool; 2]> {
-        self.wake_in_place(true).then_some(())?;
-        let mut polled = [self.descriptor.as_fd(), first, second].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
-        let core = rustix::thread::sched_getcpu();
-        let _ = rustix::event::poll(&mut polled, None);
-        let [has_call, others @ ..] = polled.map(|polled| !polled.revents().is_empty());
-        if rustix::thread::sched_getcpu() != core {
-            self.neighbour.take();
-            self.has_moved.set(has_call);
-        }
-        Some(others)
-    }
-
-    /// A duplicate of the runtime's `epoll` instance, which is known by its watching the listener.
-    pub fn find_runtime(&self) -> Option<OwnedFd> {
-        let (pid, own) = (rustix::process::getpid(), self.descriptor.as_raw_fd());
-        let is_own = |line: &str| line.split_whitespace().take(2).eq(["tfd:", &own.to_string()]);
-        let watches = |number: &i32| {
-            std::fs::read_to_string(format!("/proc/self/fdinfo/{number}")).is_ok_and(|text| text.lines().any(is_own))
-        };
-        let process = rustix::process::pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        rustix::process::pidfd_getfd(process, (0..own).find(watches)?, PidfdGetfdFlags::empty()).ok()
     }
 
     /// Returns when there may be a call, which there need not be again until `receive` has found none.
@@ -135,7 +97,7 @@ impl Listener {
                 Ok(_) => {
                     self.released.update(|count| count.saturating_sub(1));
                     let [id, tid, call, return_address, args @ ..] = raw;
-                    self.heed_caller(tid as i32, id);
+                    self.heed_caller(tid as i32);
                     let native = (call >> 32) as u32 == NATIVE_ARCHITECTURE;
                     return Ok(Some(Notice {
                         id,
@@ -165,8 +127,6 @@ impl Listener {
 
     fn send(&self, mut response: [u64; 3]) {
         self.released.update(|count| count + 1);
-        // Any other thread has a core of its own, and several would all end up sharing this one.
-        self.wake_in_place(self.streak.get().1 >= LONE_STREAK || self.neighbour.get().1 == response[0]);
         // It fails only when the caller has died, which is reported in its own way.
         // SAFETY: `response` is a whole `seccomp_notif_resp`.
         unsafe { libc::ioctl(self.descriptor.as_raw_fd(), SEND, &mut response) };

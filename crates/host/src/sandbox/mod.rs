@@ -4,7 +4,6 @@
 //! share one descriptor table, in which there are only read-only copies of the job's own mapped files.
 
 mod intake;
-pub mod visits;
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -57,7 +56,7 @@ pub struct Sandbox {
     zygote: Tracee,
     /// Held while the zygote runs a script.
     turn: Mutex<()>,
-    pub listener: Rc<Listener>,
+    pub listener: Listener,
     socket: OwnedFd,
     callers: RefCell<HashMap<i32, Weak<Caller>>>,
     open: RefCell<HashMap<FileId, Rc<OnceCell<i32>>>>,
@@ -123,17 +122,7 @@ impl Sandbox {
             tracing::warn!(%error, "only the runner's looks keep these guests within their memory");
         }
         let (turn, callers, open, names, stand_in) = Default::default();
-        Ok(Self {
-            runner: runner.clone(),
-            zygote,
-            turn,
-            listener: Rc::new(listener),
-            socket,
-            callers,
-            open,
-            names,
-            stand_in,
-        })
+        Ok(Self { runner: runner.clone(), zygote, turn, listener, socket, callers, open, names, stand_in })
     }
 
     /// The kernel kills the whole PID namespace with its first process, but not before that has been given a core.
@@ -145,7 +134,6 @@ impl Sandbox {
     }
 
     pub async fn listen(&self) -> io::Result<()> {
-        visits::allow(&self.listener).await;
         intake::run(&self.listener, |notice| {
             if let Some(caller) = self.callers.borrow().get(&notice.tid).and_then(Weak::upgrade) {
                 caller.notice.set(Some(notice));

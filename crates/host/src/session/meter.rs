@@ -11,7 +11,6 @@ use roam_protocol::link::{News, Report};
 use roam_protocol::usage::{Rusage, Usage};
 
 use super::title::Title;
-use crate::sandbox::visits;
 
 /// A call that takes longer than this is waiting for something other than home.
 const SHORT_CALL_NS: u64 = 200_000_000;
@@ -51,7 +50,6 @@ impl Meter {
     }
 
     pub fn count_local_call(&mut self) {
-        visits::note_own_answer();
         self.count_answers(1, 0, 0);
         self.new_calls += 1;
     }
