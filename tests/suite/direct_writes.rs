@@ -44,6 +44,32 @@ fn steady_writes_do_not_wake_the_deputy_and_are_still_counted() {
     assert_eq!(home.read("out").len(), 2000);
 }
 
+#[test]
+fn nor_do_they_between_cached_reads_whose_position_home_is_given() {
+    const READER: &str = r#"$| = 1;
+        for my $name ("one", "other") {
+            open INPUT, $name;
+            sysread(INPUT, $_, 1) and syswrite(STDERR, "x") or die for 1 .. 1000;
+            print "$$ ", fileno(INPUT), "\n";
+            <STDIN>;
+            close INPUT;
+        }"#;
+    let lab = Lab::with_nodes(2);
+    let home = lab.node(0);
+    home.write("reader.pl", READER);
+    home.shell("seq 1000 | tee one >other; cat one other").ok();
+    let reader = home.command(&["bash", "-c", "roam run --on n1 perl reader.pl 2>out"]).spawn();
+    for _ in 0..2 {
+        let line = reader.next_line();
+        let (pid, descriptor) = line.split_once(' ').expect("two numbers");
+        assert_eq!(home.shell(&format!("awk '/^pos/ {{ print $2 }}' /proc/{pid}/fdinfo/{descriptor}")).ok(), "1000");
+        let by_deputy = home.shell(&format!("awk '/syscw/ {{ print $2 }}' /proc/{pid}/io")).ok();
+        assert!(by_deputy.parse::<u64>().unwrap() < 500, "the deputy made {by_deputy} writes");
+        reader.send("\n");
+    }
+    reader.wait().ok();
+}
+
 /// Root's write would leave the bit, as it would pass the user's quota.
 #[test]
 fn a_users_write_clears_the_set_uid_bit() {

@@ -28,6 +28,7 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 
 use super::duplicate::{Affected, Duplicate};
+use super::inputs::Inputs;
 use super::mailbox::Segment;
 use super::slot::{PostedCall, Slot};
 use super::tally::Tally;
@@ -57,6 +58,8 @@ struct BodyEntry {
     /// Its messages that the tracing thread has yet to take.
     queued: u32,
     loan: Option<Loan>,
+    /// Empty unless there is a loan.
+    inputs: Inputs,
     log: Option<Arc<Log>>,
 }
 
@@ -109,7 +112,9 @@ impl DirectCalls {
     // What the tracing thread uses.
 
     pub fn add(&self, epoch: Epoch, pid: Pid) {
-        self.bodies.lock().insert(epoch, BodyEntry { pid, queued: 0, loan: None, log: None });
+        self.bodies
+            .lock()
+            .insert(epoch, BodyEntry { pid, queued: 0, loan: None, inputs: Inputs::default(), log: None });
     }
 
     pub fn remove(&self, epoch: Epoch) {
@@ -157,7 +162,9 @@ impl DirectCalls {
     /// Closes the loan. Returns it, unless a write is under way. The end of that wakes the task.
     pub fn take_back(&self, epoch: Epoch) -> Option<Loan> {
         let mut bodies = self.bodies.lock();
-        let loan = bodies.get_mut(&epoch)?.loan.take_if(|loan| {
+        let body = bodies.get_mut(&epoch)?;
+        body.inputs.forget(Affected::All);
+        let loan = body.loan.take_if(|loan| {
             loan.change_count = None;
             !loan.is_writing()
         });
@@ -178,11 +185,21 @@ impl DirectCalls {
         self.bodies.lock().entry(epoch).and_modify(|body| body.queued += 1);
     }
 
+    /// Returns false if they are for the tracing thread.
+    pub fn set_positions(&self, epoch: Epoch, positions: &[(i32, u64)]) -> bool {
+        let is_lent = |body: &&mut BodyEntry| {
+            body.queued == 0 && body.loan.as_ref().is_some_and(|loan| loan.change_count.is_some())
+        };
+        self.bodies.lock().get_mut(&epoch).filter(is_lent).is_some_and(|body| body.inputs.seek(body.pid, positions))
+    }
+
     /// Gives the call back if it is for the tracing thread.
     pub fn offer(&self, epoch: Epoch, call: Call, batch: &mut Batch) -> Option<Call> {
         let mut bodies = self.bodies.lock();
-        let loan = bodies.get_mut(&epoch).filter(|body| body.queued == 0).and_then(|body| body.loan.as_mut());
-        let Some((at, loan)) = loan.and_then(|loan| Some((loan.thread_for(&call)?, loan))) else { return Some(call) };
+        let Some(BodyEntry { queued: 0, loan, inputs, .. }) = bodies.get_mut(&epoch) else { return Some(call) };
+        let Some((at, loan)) = loan.as_mut().and_then(|loan| Some((loan.thread_for(&call)?, loan))) else {
+            return Some(call);
+        };
         let Request::Packet(packet) = &call.request else { return Some(call) };
         if let Some(duplicate) = loan.threads[at].slot.written.duplicate_for(packet).cloned() {
             loan.threads[at].write = Some(Write::UnderWay);
@@ -194,6 +211,7 @@ impl DirectCalls {
             return Some(call);
         };
         if affected != Affected::None {
+            inputs.forget(affected);
             loan.threads.iter_mut().for_each(|thread| thread.slot.written.forget(affected));
         }
         loan.tally.add(packet.nr());

@@ -5,6 +5,7 @@
 pub mod budget;
 pub mod direct;
 pub mod duplicate;
+mod inputs;
 pub mod kept_writes;
 pub mod mailbox;
 pub mod slot;

@@ -199,9 +199,11 @@ impl Recipient for Connection {
             ToHome::Log { epoch, entries, positions } => {
                 self.host.direct.log_of(epoch).inspect(|log| log.add_entries(&entries, &self.shared.cache));
                 if !positions.is_empty() {
-                    self.pass_on(Incoming::Message(ToHome::FromCache(epoch, FromCache::Positions(positions))));
+                    self.message(ToHome::FromCache(epoch, FromCache::Positions(positions)));
                 }
             }
+            ToHome::FromCache(epoch, FromCache::Positions(ref positions))
+                if self.host.direct.set_positions(epoch, positions) => {}
             _ => self.pass_on(Incoming::Message(message)),
         }
     }
