@@ -31,3 +31,8 @@ A set-uid helper that only adds the group would be safe, but roam has none, and 
 
 ## Test
 `tests/cases/shared-pipe-reopened`, which is expected to fail.
+
+## Second reading of the hook
+By reading; nothing was built. **It is a choice, and no proof**, as the section says. The table of what must give way holds: the writer and the job are the same user to every check that a pipe's open makes.
+One reason against the hook is weaker than it reads, since a keeper's programs for [signals](cause-unseen-senders.md) also run for the whole machine. They do go with the job, which this one could not.
+A hook that the daemon pins, and drops once the pipe has no holder, would be exact and not for good. So this is an open refusal with a likely cure, on kernels that allow such a hook.

@@ -58,3 +58,5 @@ It costs a `find` at each confined start. A folder with `node_modules`, a conda 
 The test is `a_confined_job_cannot_put_a_link_of_its_users_on_another_path`, with both rows of the table above. One job of `a_link_that_a_job_has_left...` starts beside such a link, and so now passes `--any-links`.
 
 What is left is a link that the search cannot see: one that the user, or a job with `--any-links`, makes later, or one in a folder that he has closed to himself. No rule for the job can foresee those, short of forbidding it to rename any folder or link to one.
+
+**Second reading**, with nothing built. That holds for rules that are fixed at the start. A keeper that made each rename itself could search the folder first, but the user's new link can come between the search and the rename, and no call does both at once. So a window would remain.

@@ -18,3 +18,9 @@ and a way to park all threads until a kernel worker has posted the result. **So 
 stated limit as it is, since the forms above would still be wrong.
 
 To refute this, show a stop between such a chain's last read and the program's load of the bytes.
+
+## Second reading
+By reading; nothing was built. **It holds for a tracer.** A kernel worker fills the buffer and posts the result, and the program needs no call to see either.
+
+Two ways need no stop, and the argument does not rule them out. A mount over `/proc/PID/stat`, served by FUSE in a mount namespace of the job's, would give every reader the amended text; but the job would see that mount, and lose later mounts of its user's shell unless they propagate.
+And a BPF program on the completion could stop the readers, from Linux 6.13 on, though by reading that tracepoint is not ordered before a spinning reader's load. So there is no cure that changes nothing else. The case's own form is open, not impossible.
