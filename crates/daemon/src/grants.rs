@@ -80,11 +80,16 @@ impl Daemon {
                 let mut hosts: Vec<Peer> = others.map(|member| member.peer()).collect();
                 hosts.shuffle(&mut self.gossip.random.borrow_mut());
                 let peer_reports = &self.placing.node.borrow().peer_reports;
+                let mut chosen = self.placing.chosen_for_replay.borrow_mut();
                 hosts.sort_by_key(|host| {
                     let report = peer_reports.get(&host.node);
                     let is_closed = yields_to_owner && report.is_some_and(|report| report.state != NodeState::Up);
-                    (report.is_some_and(|report| !peer_reports.may_fit(report)), is_closed)
+                    let last_chosen = chosen.get(&host.node).copied().filter(|_| yields_to_owner);
+                    (report.is_some_and(|report| !peer_reports.may_fit(report)), is_closed, last_chosen)
                 });
+                if let Some(first) = hosts.first().filter(|_| yields_to_owner) {
+                    chosen.insert(first.node.clone(), self.now());
+                }
                 hosts
             }
         };

@@ -21,6 +21,8 @@ use crate::{Daemon, Settings};
 pub struct Placing {
     pub node: RefCell<Node>,
     pub machine: RefCell<Machine>,
+    /// When each host was last the first choice for a replay. Many come at once, and should not meet on one core.
+    pub chosen_for_replay: RefCell<HashMap<NodeId, Duration>>,
     /// The node has been told something, and may have steps to take.
     stirred: Notify,
 }
@@ -32,7 +34,12 @@ impl Placing {
         let mut node = Node::new(name.clone(), machine.limits, cpu, generation, seed);
         node.ledger.set_threads_per_core(machine.cores.threads());
         node.ledger.set_drain(draining.then_some(Pressure::Drain));
-        Ok(Placing { node: node.into(), machine: machine.into(), stirred: Notify::new() })
+        Ok(Placing {
+            node: node.into(),
+            machine: machine.into(),
+            chosen_for_replay: RefCell::default(),
+            stirred: Notify::new(),
+        })
     }
 
     pub fn guests_use(&self) -> (Duration, u64) {

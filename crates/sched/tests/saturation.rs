@@ -1,4 +1,4 @@
-//! A job whose keeper never rests, and whose guests of one program do little but wait for it.
+//! A job with one large host, and a keeper that never rests. Its guests of one program do little but wait for that.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ struct Job {
     scheduler: Scheduler,
     now: Duration,
     host_cores: u32,
+    /// Each guest gets half a core.
+    is_host_shared: bool,
     /// Their PIDs begin at 1.
     processes: Vec<Process>,
 }
@@ -29,7 +31,7 @@ struct Job {
 impl Job {
     fn new() -> Job {
         let scheduler = Scheduler::new(Duration::ZERO, Pid(0), Mode::Automatic, 1, PLENTY_BYTES);
-        Job { scheduler, now: Duration::ZERO, host_cores: u32::MAX, processes: Vec::new() }
+        Job { scheduler, now: Duration::ZERO, host_cores: u32::MAX, is_host_shared: false, processes: Vec::new() }
     }
 
     /// Returns how many of them have left after five seconds.
@@ -48,7 +50,10 @@ impl Job {
         for (pid, Process { program, is_away, sample }) in (1..).map(Pid).zip(&mut self.processes) {
             let waiting = STEP.mul_f32(if *is_away && *program == CALLER { 0.98 } else { 0.0 });
             if !scheduler.is_held(pid) {
-                (sample.cpu, sample.waited) = (sample.cpu + STEP - waiting, sample.waited + waiting);
+                (sample.cpu, sample.waited) = (
+                    sample.cpu + (STEP - waiting) / if *is_away && self.is_host_shared { 2 } else { 1 },
+                    sample.waited + waiting,
+                );
                 scheduler.sampled(pid, Sample { at: now, runnable: 1, ..*sample });
             }
         }
@@ -89,6 +94,20 @@ fn a_core_that_falls_idle_is_filled_without_a_review() {
     assert!(!job.scheduler.is_review_due(job.now));
     assert_eq!(job.scheduler.top_up(job.now).iter().filter(|order| matches!(order, Order::Move(..))).count(), 8);
     assert_eq!(job.scheduler.top_up(job.now), []);
+}
+
+#[test]
+fn a_younger_sibling_waits_while_a_replay_needs_its_core() {
+    let mut job = Job { host_cores: 1, ..Job::new() };
+    job.start(1, COMPUTER);
+    (0..300).for_each(|_| job.step());
+    assert_eq!(job.start(20, COMPUTER), 1);
+    let guest = Pid(1 + job.processes.iter().position(|process| process.is_away).unwrap() as i32);
+    (job.processes[0].is_away, job.processes[0].sample.is_replaying) = (true, true);
+    job.scheduler.moved(job.now, Pid(1), Destination::Node(NodeId("host".into())), Arrival::Ordered);
+    job.is_host_shared = true;
+    (0..20).for_each(|_| job.step());
+    assert!(job.scheduler.is_held(guest) && !job.scheduler.is_held(Pid(1)));
 }
 
 #[test]

@@ -37,6 +37,7 @@ impl Record {
                 queued: time(report.queued_ns),
                 is_loading: report.is_loading,
                 is_paused: report.is_paused,
+                is_replaying: self.is_recovering(),
                 disk_bytes: report.disk_bytes,
                 ..Sample::default()
             };

@@ -190,6 +190,10 @@ impl Meter {
         self.last.runnable > 0
     }
 
+    pub fn is_replaying(&self) -> bool {
+        self.last.is_replaying
+    }
+
     pub fn is_paused(&self) -> bool {
         self.last.is_paused
     }

@@ -17,6 +17,7 @@ mod pledge;
 mod process;
 mod queue;
 mod refill;
+mod replays;
 mod room;
 mod sample;
 mod saturation;
@@ -606,6 +607,7 @@ impl Scheduler {
             let bytes = if home.pressure().is_none() { home.spare_bytes(false) } else { 0 };
             self.table.classify(now, HomeRoom { slots: self.home_slots, load: home.usage.load, bytes }, &mut orders);
             cannot_fit = holds::save_memory(now, &mut self.table, &self.sites, &mut orders);
+            replays::make_way(now, &mut self.table, &self.sites, &mut orders);
             self.core_limit = self.most_cores.map(|most| CoreLimit::enforce(now, &mut self.table, most, &mut orders));
         }
         if !orders.is_empty() {

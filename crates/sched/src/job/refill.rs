@@ -398,7 +398,12 @@ impl Refill<'_> {
             Reason::Newborn | Reason::Memory | Reason::Owner | Reason::Load => {
                 phase.is_last_wave && site.usage.sending.has_room_for(process)
             }
-            Reason::Drain | Reason::TimeSlice | Reason::NativeCall | Reason::CoreLimit | Reason::Overdue => false,
+            Reason::Drain
+            | Reason::TimeSlice
+            | Reason::NativeCall
+            | Reason::CoreLimit
+            | Reason::Overdue
+            | Reason::Replay => false,
         };
         let is_open = |place: &Destination, site: &Site| {
             self.may_go(process, reason, phase, place, site, None) && is_gain(place, site)

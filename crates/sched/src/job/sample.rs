@@ -31,6 +31,8 @@ pub struct Sample {
     pub is_loading: bool,
     /// Its host has paused it for lack of memory.
     pub is_paused: bool,
+    /// It is catching up after the loss of its host.
+    pub is_replaying: bool,
     /// The part of `resident_bytes` that its host has put on the disk.
     pub disk_bytes: u64,
 }

@@ -26,6 +26,8 @@ pub enum Reason {
     CoreLimit,
     /// It has lacked a core for long, and is moved whatever was guessed about it.
     Overdue,
+    /// It shared a core with an older sibling's replay.
+    Replay,
 }
 
 impl fmt::Display for Reason {
@@ -35,6 +37,7 @@ impl fmt::Display for Reason {
             Reason::Load => "its node had more to run than cores",
             Reason::TimeSlice => "it was ahead of a sibling that shared its core",
             Reason::CoreLimit => "its job had more to run than --max-cores allows",
+            Reason::Replay => "a sibling's replay needed its core",
             Reason::Overdue => "it had lacked a core for 20 s",
             Reason::Memory => "its node was short of memory",
             Reason::Owner => "its host's owner was at work",
