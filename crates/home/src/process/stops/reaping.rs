@@ -19,6 +19,8 @@ use crate::process::Process;
 const KEPT_WAITING_NS: u64 = 200_000_000;
 /// About ten times the weight.
 const STEPS: i32 = 10;
+/// A deputy is woken once more for each wait.
+const DEPUTY_STEPS: i32 = 20;
 const LEAST_NICENESS: i32 = -20;
 
 #[derive(Default)]
@@ -74,7 +76,7 @@ impl Process {
             }
             let task = tracee.task()?;
             let own = task.niceness()?;
-            let lent = (own - STEPS).max(LEAST_NICENESS);
+            let lent = (own - if self.role.is_deputy() { DEPUTY_STEPS } else { STEPS }).max(LEAST_NICENESS);
             task.set_niceness(lent).map(|()| Some([own, lent]))
         };
         self.reaping.lent = self.reaping.lent.or_else(|| lend().ok()?);
