@@ -57,6 +57,17 @@ impl Tracee {
         self.through_file(|memory| memory.read_at(into, address))
     }
 
+    /// Its `status` file, for a thread that is asked often.
+    pub fn status(&self) -> io::Result<procfs::Fields> {
+        let file = self.open_memory().status.or_open(|| procfs::open(self.live_tid()?, "status"))?;
+        let mut text = [0; 4096];
+        match file.read_at(&mut text, 0)? {
+            // It lists all the user's groups.
+            len if len == text.len() => procfs::Fields::of(self.live_tid()?, "status"),
+            len => Ok(procfs::Fields::from_text(&text[..len])),
+        }
+    }
+
     pub fn regions(&self) -> io::Result<Index> {
         let maps = self.open_memory().maps.or_open(|| procfs::open(self.tid(), "maps"))?;
         Ok(Index::new(self.tid(), maps))

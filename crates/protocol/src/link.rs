@@ -377,6 +377,8 @@ pub struct Signal {
     pub mask: u64,
     pub restarts: bool,
     pub on_signal_stack: bool,
+    /// For a timer's tick: the next comes no earlier than this, on home's monotonic clock.
+    pub next_tick_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

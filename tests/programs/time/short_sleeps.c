@@ -35,6 +35,19 @@ static bool is_cut_short(int go) {
     return false;
 }
 
+// A repeating timer's ticks go on cutting sleeps short, and no other sleep ends early.
+static void sleep_under_timer(long period) {
+    handle(SIGALRM, count_signal, SA_RESTART);
+    OK(setitimer(ITIMER_REAL, &(struct itimerval){timeval_of(period), timeval_of(period)}, NULL));
+    for (int cut = 0; cut < 4;) {
+        long start = now(CLOCK_MONOTONIC), before = handled;
+        int error = clock_nanosleep(CLOCK_MONOTONIC, 0, &(struct timespec){0, 7 * MS}, NULL);
+        CHECK(error ? error == EINTR && handled > before : now(CLOCK_MONOTONIC) >= start + 7 * MS);
+        cut += error != 0;
+    }
+    OK(setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL));
+}
+
 int main(void) {
     int go[2];
     pid_t parent = getpid();
@@ -45,6 +58,7 @@ int main(void) {
     });
     for (int cut = 0; cut < 3;) cut += is_cut_short(go[1]);
     end_child(child);
+    sleep_under_timer(100 * MS);
     form_habit();
     FAILS(nanosleep(&(struct timespec){0, SECOND}, NULL), EINVAL);
     FAILS(nanosleep(&(struct timespec){-1, 0}, NULL), EINVAL);

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ pub struct Segment {
     answered: AtomicU32,
     /// The signals for which a `sigaction` has been posted, by the task or by a link thread.
     changed_actions: AtomicU64,
+    /// The same for a call that sets `ITIMER_REAL`.
+    has_set_timer: AtomicBool,
     group: Arc<Group>,
 }
 
@@ -80,6 +82,7 @@ impl Mailboxes {
             listener: Mutex::default(),
             answered: 0.into(),
             changed_actions: 0.into(),
+            has_set_timer: false.into(),
             group,
         });
         segment.group.members.lock().push(Arc::downgrade(&segment));
@@ -127,6 +130,10 @@ impl Segment {
         self.changed_actions.swap(0, Relaxed)
     }
 
+    pub fn take_timer_change(&self) -> bool {
+        self.has_set_timer.swap(false, Relaxed)
+    }
+
     /// Whoever listens from now on has to look for the calls that have finished already.
     pub fn set_listener(&self, listener: Option<Listener>) {
         *self.listener.lock() = listener;
@@ -146,6 +153,11 @@ impl Mailbox {
     }
 
     pub fn post(&self, nr: u64, args: [u64; 6]) {
+        match nr as i64 {
+            libc::SYS_rt_sigaction if args[1] != 0 => self.note_changed_action(args[0] as i32),
+            libc::SYS_alarm | libc::SYS_setitimer => self.segment.has_set_timer.store(true, Relaxed),
+            _ => {}
+        }
         for (offset, word) in (self.offset() + mailbox::CALL..).step_by(8).zip([nr].into_iter().chain(args)) {
             self.segment.words.word(offset).store(word, Relaxed);
         }

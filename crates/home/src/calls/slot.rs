@@ -200,9 +200,6 @@ impl Slot {
         {
             *overtakings = overtakings.saturating_add(1);
         }
-        if packet.nr() == libc::SYS_rt_sigaction as u64 && args[1] != 0 {
-            self.mailbox.note_changed_action(args[0] as i32);
-        }
         let began_ns = monotonic_ns();
         self.mailbox.post(packet.nr(), args);
         self.posted = Some(PostedCall { sequence, packet, args, began_ns, entry, kept: None, cut_to_bytes: None });

@@ -75,7 +75,7 @@ pub struct SignalSets {
 
 impl SignalSets {
     pub fn of(thread: &Tracee) -> io::Result<Self> {
-        Fields::of(thread.live_tid()?, "status").map(|status| Self::from_status(&status))
+        thread.status().map(|status| Self::from_status(&status))
     }
 
     fn from_status(status: &Fields) -> Self {

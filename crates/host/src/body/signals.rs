@@ -29,7 +29,7 @@ impl Body {
             self.handle.ask_to_wake(Waking::ForHandler);
             self.thread(tid)?.is_repeating = false;
             self.thread(tid)?.awaits_timer_signal &= !cpu_timers::SIGNALS.contains(&signal.info.signal());
-            self.cut_sleep(tid)?;
+            self.cut_sleep(tid, &signal)?;
             self.leave_stub(tid)?;
             let registers = tracee.registers()?;
             if self.thread(tid)?.take_wait().is_some() && !futex::restarts(&registers.args(), signal.restarts) {

@@ -35,6 +35,8 @@ pub(super) struct Thread {
     pub is_repeating: bool,
     /// Its sleeps since a move, a signal or the setting of a timer.
     pub calm_sleeps: u32,
+    /// `Signal::next_tick_ns` of its latest SIGALRM. Such a tick does not count as a signal there.
+    pub next_tick_ns: Option<u64>,
     /// The signal stack whose flags its deputy thread has been given for an exec.
     pub told_signal_stack: Option<[u64; 3]>,
     pub scopes: Scopes,
@@ -87,6 +89,7 @@ impl Thread {
             withdrawn_at: None,
             is_repeating: false,
             calm_sleeps: 0,
+            next_tick_ns: None,
             told_signal_stack: None,
             scopes: Scopes::default(),
             job_stopped: false,

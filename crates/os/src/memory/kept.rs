@@ -16,12 +16,13 @@ static MOST_KEPT: LazyLock<usize> =
     LazyLock::new(|| (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8).min(1 << 14) as usize);
 static OLDEST_FIRST: Locked<VecDeque<Weak<Place>>> = Locked::new(VecDeque::new());
 
-/// All are tied to the memory of one program.
+/// All are tied to one program.
 #[derive(Default)]
 pub(crate) struct OpenMemory {
     pub(super) mem: Kept,
     pub(super) maps: Kept,
     pub(super) pagemap: Kept,
+    pub(super) status: Kept,
 }
 
 #[derive(Default)]
@@ -29,7 +30,7 @@ pub(super) struct Kept(Arc<Place>);
 
 impl OpenMemory {
     pub(crate) fn close(&self) {
-        [&self.mem, &self.maps, &self.pagemap].into_iter().for_each(|kept| kept.0.set(None));
+        [&self.mem, &self.maps, &self.pagemap, &self.status].into_iter().for_each(|kept| kept.0.set(None));
     }
 }
 

@@ -8,6 +8,7 @@ use std::io;
 
 use roam_abi::cpu::{SignalInfo, signal_bit};
 use roam_image::script::Script;
+use roam_os::clock::monotonic_ns;
 use roam_os::tracee::{Status, Tracee, gone};
 use roam_protocol::Pid;
 use roam_protocol::image::FailedFrame;
@@ -32,6 +33,22 @@ struct Handler {
     flags: i32,
     restorer: u64,
     mask: u64,
+    /// For SIGALRM, if `ITIMER_REAL` repeats.
+    ticks: Option<Ticks>,
+}
+
+#[derive(Clone, Copy)]
+struct Ticks {
+    /// No later than one of them.
+    first_ns: u64,
+    period_ns: u64,
+}
+
+impl Ticks {
+    fn next_after(self, now_ns: u64) -> u64 {
+        let periods = now_ns.saturating_sub(self.first_ns).div_ceil(self.period_ns);
+        self.first_ns.saturating_add(periods.saturating_mul(self.period_ns))
+    }
 }
 
 /// A handler that has been started.
@@ -92,6 +109,7 @@ impl Process {
         if sets.pending_for_process & mask & !in_force != 0 {
             self.threads.interrupt(|other| other.tracee.tid() != tid.0 && !other.is_parked());
         }
+        let is_last_tick = info.code() == libc::SI_KERNEL && sets.pending() & signal_bit(number) == 0;
         let signal = Signal {
             info,
             handler: handler.address,
@@ -99,6 +117,7 @@ impl Process {
             mask: to_return_to,
             restarts: has(libc::SA_RESTART),
             on_signal_stack: has(libc::SA_ONSTACK),
+            next_tick_ns: handler.ticks.filter(|_| is_last_tick).map(|ticks| ticks.next_after(monotonic_ns())),
         };
         Ok(Some(Started { signal, has_next: sets.pending() & !mask & !tracee.hidden_signals() != 0 }))
     }
@@ -109,16 +128,27 @@ impl Process {
         let is_lasting = is_lasting && !self.threads.values().any(is_setting_action);
         let deputy = self.role.deputy_mut().ok_or_else(gone)?;
         let (changed, Handlers(known)) = (deputy.segment.take_changed_actions(), &mut deputy.handlers);
-        known.retain(|signal, _| changed & signal_bit(*signal) == 0);
+        let has_set_timer = deputy.segment.take_timer_change();
+        known.retain(|signal, it| changed & signal_bit(*signal) == 0 && !(has_set_timer && it.ticks.is_some()));
         if let Some(handler) = known.get(&signal).filter(|_| is_lasting) {
             return Ok(*handler);
         }
         let mut script = Script::default();
         let action = script.room(4);
         script.call(libc::SYS_rt_sigaction, &[signal as u64, 0, action, 8]);
-        let [address, flags, restorer, mask] = Box::pin(script.run(&self.threads.at(tid)?.tracee)).await?.words(action);
-        let handler = Handler { address, flags: flags as i32, restorer, mask };
-        if is_lasting && handler.flags & libc::SA_RESETHAND == 0 {
+        let (timer, asked_ns) = (script.room(4), monotonic_ns());
+        if signal == libc::SIGALRM {
+            script.call(libc::SYS_getitimer, &[libc::ITIMER_REAL as u64, timer]);
+        }
+        let results = Box::pin(script.run(&self.threads.at(tid)?.tracee)).await?;
+        let ns = |[seconds, us]: [u64; 2]| seconds.saturating_mul(1_000_000_000).saturating_add(us * 1000);
+        let [period_ns, left_ns] = [timer, timer + 16].map(|at| ns(results.words(at)));
+        let ticks =
+            (period_ns > 0 && left_ns > 0).then(|| Ticks { first_ns: asked_ns.saturating_add(left_ns), period_ns });
+        let [address, flags, restorer, mask] = results.words(action);
+        let handler = Handler { address, flags: flags as i32, restorer, mask, ticks };
+        // A timer stands still while its signal is pending.
+        if is_lasting && handler.flags & libc::SA_RESETHAND == 0 && ticks.is_some() == (period_ns > 0) {
             known.insert(signal, handler);
         }
         Ok(handler)

@@ -471,7 +471,7 @@ impl Body {
             None | Some(Then::ReturnFromSignal | Then::TakeSignals | Then::Access(_) | Then::Nothing | Then::Carry(..))
         );
         self.park_for_handler(tid).await?;
-        self.withdraw(tid).await?;
+        self.withdraw_call(tid, true).await?;
         if is_in_call {
             self.leave_stub(tid)?;
             let registers = self.tracee(tid)?.registers()?;
@@ -483,10 +483,16 @@ impl Body {
     /// Parks the thread as if it had not yet made its unanswered call. Home will not carry that call out.
     pub(super) async fn withdraw(&mut self, tid: Pid) -> anyhow::Result<()> {
         self.park(tid).await?;
+        self.withdraw_call(tid, false).await
+    }
+
+    async fn withdraw_call(&mut self, tid: Pid, is_for_signal: bool) -> anyhow::Result<()> {
         let thread = self.thread(tid)?;
         thread.sequence_counter.withdraw();
         // Home may have what is left of a sleep, and waits for the call to be made again.
-        thread.calm_sleeps = 0;
+        if thread.call().is_some() || !is_for_signal {
+            thread.calm_sleeps = 0;
+        }
         match thread.take_call().map(|call| call.then) {
             Some(Then::Map(mapping)) => self.cancel_map(tid, &mapping).await,
             _ => Ok(()),

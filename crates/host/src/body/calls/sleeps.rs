@@ -1,7 +1,7 @@
 //! Short sleeps of a thread that makes many, timed by the runner.
 //!
 //! Any other sleep goes home, where the kernel itself settles whether it or a timer ends first. Here a signal has to cross
-//! the link before it can cut one short.
+//! the link before it can cut one short. Home tells when a repeating timer is next due, so only the sleep that would meet that tick goes home.
 
 use roam_abi::waits;
 use roam_image::interrupted::EINTR;
@@ -9,6 +9,7 @@ use roam_os::clock::monotonic_ns;
 use roam_protocol::Pid;
 use roam_protocol::clock::host_span_ns;
 use roam_protocol::image::Wait;
+use roam_protocol::link::Signal;
 
 use super::EFAULT;
 use crate::body::Body;
@@ -42,7 +43,7 @@ impl Body {
     /// Says whether the call is a sleep that has been seen to.
     pub fn try_local_sleep(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<bool> {
         if matches!(nr as i64, libc::SYS_alarm | libc::SYS_setitimer | libc::SYS_timer_settime) {
-            self.threads.values_mut().for_each(|thread| thread.calm_sleeps = 0);
+            self.threads.values_mut().for_each(|thread| (thread.calm_sleeps, thread.next_tick_ns) = (0, None));
         }
         // In a replay, a sleep that had gone home is over at once.
         if !is_sleep(nr) || self.log.is_on() {
@@ -50,8 +51,10 @@ impl Body {
         }
         let thread = self.thread(tid)?;
         thread.calm_sleeps = thread.calm_sleeps.saturating_add(1);
+        let next_tick_ns = thread.next_tick_ns.unwrap_or(u64::MAX);
         let deadline_ns =
             (thread.calm_sleeps > SLEEPS_AT_HOME).then(|| self.deadline_of_sleep(tid, nr, args)).flatten();
+        let deadline_ns = deadline_ns.filter(|ns| *ns < next_tick_ns);
         deadline_ns.map_or(Ok(false), |deadline_ns| self.sleep_until(tid, deadline_ns).map(|()| true))
     }
 
@@ -105,8 +108,14 @@ impl Body {
     }
 
     /// A handler is about to run on this parked thread.
-    pub fn cut_sleep(&mut self, tid: Pid) -> anyhow::Result<()> {
-        self.thread(tid)?.calm_sleeps = 0;
+    pub fn cut_sleep(&mut self, tid: Pid, signal: &Signal) -> anyhow::Result<()> {
+        let thread = self.thread(tid)?;
+        if signal.info.signal() == libc::SIGALRM {
+            thread.next_tick_ns = signal.next_tick_ns;
+        }
+        if signal.next_tick_ns.is_none() {
+            thread.calm_sleeps = 0;
+        }
         let Some(sleep) = self.thread(tid)?.take_sleep() else { return Ok(()) };
         let (tracee, left_ns) = (self.tracee(tid)?, self.left_ns(sleep.deadline_ns));
         let registers = tracee.registers()?;
