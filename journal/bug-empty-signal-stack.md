@@ -1,6 +1,6 @@
 # A signal stack of all zeros is refused after a move
 
-The options are weighed in [cause-stored-stack-flags](cause-stored-stack-flags.md).
+**Mended:** see [cause-stored-stack-flags](cause-stored-stack-flags.md#the-cure). What follows is from before that.
 
 ## How it showed
 In [a sweep of all calls with odd arguments](outside-check.md#at-a224000), `sigaltstack` with an address, a size and flags of 0 succeeded natively, and gave ENOMEM away.

@@ -1,5 +1,7 @@
 # Queued signals back up on crowded nodes
 
+Still open. A later attempt is in [guest-signals](guest-signals.md#queued-signals-in-a-crowd).
+
 ## How it showed
 Seed 8006 of [the outside check](outside-check.md#at-a224000), with `--recover`, broke P11 once: a handler ran 3.7 s after its signal was sent. The process was one of some 50 in a job under `--shuffle 20`.
 Its home had 60 to 96 processes on 0.75 of a core, and each host about 30. It was sent five queued signals a second, and ran a handler about every 0.4 s, both away and at home between two moves. None was lost or out of order.

@@ -1,4 +1,6 @@
-# A `sigaltstack` of all zeros still differs after a move
+# A `sigaltstack` of all zeros differed after a move
+
+The [cure](#the-cure) is at the end. The sections before it say how things stood until then.
 
 ## The problem
 Linux stores flags of either 0 or `SS_DISABLE` for a thread without a signal stack, and shows `SS_DISABLE` for both. A `sigaltstack` of all zeros succeeds in the first state and gives ENOMEM in the second. A move leaves the second.
@@ -19,3 +21,21 @@ The last two are cures, so this is not impossible. Neither was built: the call d
 ## Second reading
 By reading. A new thread and `SS_AUTODISARM` both leave `SS_DISABLE`, and a handler's return cannot store zeros without a size, so only an exec does lead there. A filter cannot see the structure, so the stop cannot be kept to calls with zeros.
 No smaller cure was found. It is an open wrong answer, and not a proof.
+
+## The cure
+The second option, which turned out to save stops rather than add one ([guest-signals](guest-signals.md)).
+- A deputy has no signal stack of its own, so it keeps what the process had. Bodies begin with zeros. A thread that has zeros has had them since its exec, in both places, so a move to either leaves them alone.
+- A capture tries the four calls that change nothing in the four states that only an exec leaves (`image/src/signal_stack.rs`). In the three that are not zeros, the process stays at home. It takes an ancestor inside the job that used `SS_AUTODISARM` or `SS_ONSTACK` to get there.
+- Before an exec away, the runner gives the deputy the body's flags, unless they are zeros. That costs a stop on the host for each exec, and a round trip for an exec by a vfork child or a later thread.
+
+The third option was thought exact, and is not. A signal's frame shows the stored flags too, and a handler's return restores them: from `SS_DISABLE` that removes a stack which the handler has set, and from zeros it does not.
+
+`tests/cases/empty-signal-stack` now leaves three kinds of flags to new programs, by fork and by vfork, away and shuffled, and reads them by a call and from a frame.
+
+## What is still wrong
+Found by reading, and not run. Both were wrong before too.
+- **A vfork child that is born away has a disabled signal stack until its exec**, where natively it has its parent's. Linux keeps the stack only under `CLONE_VFORK`, which neither a body nor a deputy can use, since its parent could not be stopped.
+  The new program gets the parent's flags, unless the child has come home first. It also gets them if the child has disabled the stack itself, which cannot be told from its having done nothing.
+- **A stack that was set with the flag `SS_ONSTACK`** moves with flags of 0, since no query shows the difference. A frame does, and so does a call of all zeros after a later exec.
+
+Neither is impossible to cure: a vfork could be made at home, at the price of the parent's return each time, and a capture could have a frame pushed to read the flags.
