@@ -22,7 +22,7 @@ A watched call went through some 30 hooks in an order that nothing explained, an
 | One enum of native, held, deputy and moving, as first planned | wrong: they are not exclusive. A deputy can be held, and both roles can be moving while they run. Only native and deputy exclude each other |
 | A type for a hold, which owns `CatchUp` and `Wakes` | both are debts that begin when the hold ends, so they stay beside it. So does `CtrlC`, which outlasts a return. A held thread's own state was in `State::Held` already |
 | A table that stores each deadline, as quinn's does | most deadlines here hold only under a condition, such as that no move is under way. Stored, each would have to be set again wherever that changes. So the table asks the part that owns it |
-| Call numbers in every row of the watched calls | 14 rows choose by arguments or state, with rules that the filters share. A second list would drift, so those rows say `Chosen` |
+| Call numbers in every row of the watched calls | 15 rows choose by arguments or state, with rules that the filters share. A second list would drift, so those rows say `Chosen` |
 
 ## What changed in behaviour
 - Three hooks read a 32-bit call's number as a 64-bit call's. Such a call now only pins its process.
