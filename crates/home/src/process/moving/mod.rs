@@ -192,7 +192,16 @@ impl Process {
             self.transit().failure = Some(error);
             Event::Failed
         });
-        self.record.copies.borrow_mut().on(event)
+        // No other process may find the old copy gone, and its time not yet counted.
+        let _accounts = self.job.accounts.lock();
+        let action = self.record.copies.borrow_mut().on(event);
+        if let Some(Action::Commit { old }) = &action
+            && let Some(Transit { image: Some(image), resident_bytes, .. }) = self.transit.as_deref()
+        {
+            old.body().inspect(|old| self.record.add_used_away(old.used(Some(image.usage))));
+            self.record.live().inspect(|new| new.start(image.usage, *resident_bytes));
+        }
+        action
     }
 
     /// Tells everybody how a move has gone, and lets the process go on.
@@ -249,6 +258,7 @@ impl Process {
         self.past_moves.urgency.moved();
         let mut facts = self.record.facts.borrow_mut();
         (facts.moves, facts.why) = (facts.moves + 1, Some(reason.to_owned()));
+        drop(facts);
         self.job.reports.count(|totals| totals.moves += 1);
         self.job.announce(EventKind::Moved, self.pid, Some(row.from.clone()), Some(row.to.clone()), reason.to_owned());
     }

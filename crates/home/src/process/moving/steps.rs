@@ -269,11 +269,7 @@ impl Process {
     pub async fn commit(&mut self, old: Place<Arc<RemoteBody>>) -> anyhow::Result<()> {
         let (image, new, was_away) = (self.image()?, self.record.live(), old.body().is_some());
         self.raise_timer_signals_in_inbox()?;
-        if let Some(old) = old.body() {
-            self.record.add_used_away(old.used(Some(image.usage)));
-        }
         if let Some(new) = &new {
-            new.start(image.usage, self.transit().resident_bytes);
             self.past_moves.failed_to_inherit.clear();
             self.note_departure();
             let (snapshot, limits) = (self.transit().snapshot.take(), self.transit().limits.context("no limits")?);

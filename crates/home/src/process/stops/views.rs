@@ -365,7 +365,7 @@ impl Process {
     pub async fn show_as_held(&self, tid: Pid) {
         self.record.facts.borrow_mut().held.push(tid);
         if self.watch_views() {
-            tokio::task::yield_now().await;
+            self.job.tracers.on_each(|| ()).await;
         }
     }
 
