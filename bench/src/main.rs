@@ -8,6 +8,7 @@ mod births;
 mod breakdown;
 mod costs;
 mod cpu_time;
+mod crowd;
 mod demo;
 mod efficiency;
 mod fanout;
@@ -75,6 +76,8 @@ enum Part {
     Mixed,
     /// The memory of 2,000 held newborns
     Held,
+    /// 20,000 processes, 4,800 of them away and calling: listing them, a crash of a host, and their end. --cpus is home's
+    Crowd,
     /// Small programs that one home starts, sends away and reaps a second. --cpus is home's, --processes the most at once
     Births,
     /// The same for scripts of eight commands around a simulation
@@ -212,6 +215,7 @@ fn main() -> Result<()> {
             Part::Budget => swamped::budget(&size)?,
             Part::Signals => signals::measure(&size)?,
             Part::Mixed => mixed::measure(&size)?,
+            Part::Crowd => crowd::run(&size)?,
             Part::Held => swamped::held(&size)?,
             Part::Births => births::programs(&size)?,
             Part::ScriptRate => births::scripts(&size)?,

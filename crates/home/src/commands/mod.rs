@@ -3,6 +3,7 @@
 //! Some questions reach this keeper whoever has asked them, and the answers take the thread that serves the job's calls.
 //! So those are answered in rounds, with rests between them.
 
+mod listing;
 mod why;
 
 use std::sync::Arc;
@@ -10,9 +11,8 @@ use std::time::{Duration, Instant};
 
 use roam_net::local::{Incoming, LineReceiver};
 use roam_os::clock::now_ns;
-use roam_protocol::listing::{MoveRow, ProcessRow, ProcessState};
+use roam_protocol::listing::MoveRow;
 use roam_protocol::local::{Answer, Destination, FromKeeper, Question, ToKeeper};
-use roam_protocol::timeline::Doing;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::hosts;
@@ -84,11 +84,7 @@ async fn answer_in_rounds(job: Arc<Job>, mut queue: mpsc::UnboundedReceiver<(u64
 async fn consider(job: &Arc<Job>, question: Question) -> Option<Answer> {
     Some(match question {
         Question::Job => Answer::Job(job.row()),
-        Question::Processes => {
-            let mut rows: Vec<_> = job.processes.all().iter().map(|record| row(job, record)).collect();
-            ProcessRow::shorten_commands(&mut rows);
-            Answer::Processes(rows)
-        }
+        Question::Processes => Answer::Processes(listing::rows(job).await?),
         Question::Why(pid) => Answer::Why(why::place(job, &*job.record(pid)?)),
         Question::Pace(pid) => Answer::Pace(why::pace(job, &*job.record(pid)?).await),
         Question::Timeline => Answer::Timeline(job.reports.whole_timeline(&job.processes)),
@@ -102,28 +98,6 @@ async fn consider(job: &Arc<Job>, question: Question) -> Option<Answer> {
             Answer::Moved(moved.map(|row| MoveRow { total_ms: asked.elapsed().as_secs_f64() * 1e3, ..row }))
         }
     })
-}
-
-fn row(job: &Job, record: &Record) -> ProcessRow {
-    let state = match record.doing() {
-        Doing::Moving => ProcessState::Moving,
-        _ if job.tracer.is_job_stopped(record.pid.0) => ProcessState::Stopped,
-        Doing::Recovering => ProcessState::Recovering,
-        Doing::Held => ProcessState::Held,
-        _ if record.is_runnable() => ProcessState::Running,
-        _ => ProcessState::Sleeping,
-    };
-    ProcessRow {
-        pid: record.pid,
-        job: job.spec.job,
-        user: job.spec.user.clone(),
-        command: record.command_line(),
-        node: job.node_of(record),
-        state,
-        cpu_seconds: record.cpu_ns() as f64 / 1e9,
-        memory_bytes: record.resident_bytes(),
-        moves: record.facts.borrow().moves,
-    }
 }
 
 async fn move_now(job: &Arc<Job>, record: &Record, destination: Destination) -> Result<MoveRow, String> {

@@ -11,15 +11,20 @@ const PATIENCE: Duration = Duration::from_millis(200);
 
 impl Record {
     /// If its arguments cannot be read in time, the start of the command line that it began with.
-    pub fn command_line(&self) -> String {
-        self.arguments().map_or_else(|| self.timeline.borrow().command().to_owned(), |arguments| arguments.listed())
+    pub fn command_line(&self, stat: Option<&Stat>) -> String {
+        self.read_arguments(stat)
+            .map_or_else(|| self.timeline.borrow().command().to_owned(), |arguments| arguments.listed())
     }
 
     /// `None` if they cannot be read in time.
     pub fn arguments(&self) -> Option<Arguments> {
+        self.read_arguments(Stat::of_process(self.pid.0).ok().as_ref())
+    }
+
+    fn read_arguments(&self, stat: Option<&Stat>) -> Option<Arguments> {
         let (pid, earlier) = (self.pid.0, self.slow_arguments.lock().take());
         // Whoever holds that lock for long is in this state, or soon has another thread in it.
-        if Stat::of_process(pid).is_ok_and(|stat| procfs::threads_in(&['D'], pid, &stat) == 0) {
+        if stat.is_some_and(|stat| procfs::threads_in(&['D'], pid, stat) == 0) {
             return Some(Arguments::of(pid));
         }
         let patience = if earlier.is_some() { Duration::ZERO } else { PATIENCE };

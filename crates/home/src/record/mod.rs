@@ -283,10 +283,12 @@ impl Record {
     pub fn is_runnable(&self) -> bool {
         match self.live() {
             Some(body) => body.report.get().runnable > 0,
-            None => {
-                Stat::of_thread(self.pid.0).is_ok_and(|stat| procfs::threads_in(&['R', 't'], self.pid.0, &stat) > 0)
-            }
+            None => Stat::of_thread(self.pid.0).is_ok_and(|stat| self.is_runnable_at_home(&stat)),
         }
+    }
+
+    pub fn is_runnable_at_home(&self, stat: &Stat) -> bool {
+        procfs::threads_in(&['R', 't'], self.pid.0, stat) > 0
     }
 
     /// The last reading, once it has been reaped.
