@@ -50,6 +50,13 @@ impl<'lab> Subject<'lab> {
         }
     }
 
+    fn wait_at_point(&self) {
+        wait_until(&format!("{:?} to get there", self.case), PATIENCE, || {
+            let ended = self.mover.as_ref().filter(|mover| !mover.is_running());
+            self.hold.is_reached() || ended.is_some_and(|mover| panic!("{:?}: {:?}", self.case, mover.wait()))
+        });
+    }
+
     fn written(&self, home: Node) -> u64 {
         read_log(home, self.pid).unwrap_or_else(|error| panic!("{:?}: {error}", self.case)).0
     }
@@ -94,7 +101,7 @@ fn at_every_point(fault: Fault) {
     wait_until("a sight of every witness", PATIENCE, || copies() == subjects.len());
     let mut families: Vec<_> = (0..kin::POINTS.len()).map(|index| Kin::start(&lab, index)).collect();
     subjects.iter_mut().for_each(|subject| subject.set_off(&lab));
-    subjects.iter().for_each(|subject| subject.hold.wait());
+    subjects.iter().for_each(Subject::wait_at_point);
     lab.nodes().for_each(|node| _ = evidence.look_at(node));
     families.iter_mut().for_each(|family| family.set_off(&lab));
 
