@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
@@ -90,6 +91,12 @@ struct Listener {
 impl Listener {
     fn start(job: &Arc<Job>, peer: Peer) -> std::io::Result<Arc<Host>> {
         let (host, link) = job.links.open(peer, job.next_number())?;
+        let weak = Arc::downgrade(job);
+        let _ = host.post.set(Box::new(move |epoch, pid, news| {
+            if let Some(record) = weak.upgrade().and_then(|job| job.record(pid)) {
+                record.post(Mail::News(epoch, news));
+            }
+        }));
         if job.spec.recovery.is_some() {
             host.holder.link(&host.outbox);
         }
@@ -139,6 +146,7 @@ impl Listener {
                 Ok(Incoming::Doubt) => self.fail_arrivals(),
                 Err(error) => return error,
             }
+            self.host.unheard.fetch_sub(1, SeqCst);
         }
     }
 

@@ -8,6 +8,7 @@ use std::thread::{self, ThreadId};
 
 use roam_faults::Bug;
 use roam_os::locked::Locked;
+use roam_protocol::Pid;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 /// A job with no more processes than this has one thread. A further thread keeps its own newborns until it has this many above the least.
@@ -21,6 +22,8 @@ pub struct Tracers {
     /// The first is the keeper's first.
     threads: Locked<Vec<Seat>>,
     is_crowded: Notify,
+    /// Of the first thread's processes, the one that last had a child.
+    launcher: Locked<Option<Pid>>,
 }
 
 /// A process's place on a tracing thread.
@@ -66,6 +69,15 @@ impl Tracers {
             return own;
         };
         if threads[0].is_here() || own.neighbours() > least.neighbours() + FEW_PROCESSES { least.clone() } else { own }
+    }
+
+    /// For a process that has just had a child. The first thread has little else to do, so one launcher forks fastest there. Of several, all others leave.
+    pub fn for_parent(&self, parent: Pid) -> Option<Seat> {
+        let is_on_first = matches!(&self.threads.borrow()[..], [first, _, ..] if first.is_here());
+        (is_on_first && self.launcher.replace(Some(parent)).is_some_and(|last| last != parent)).then(|| {
+            self.launcher.set(None);
+            self.for_newborn()
+        })
     }
 
     /// That of the thread after the calling one.

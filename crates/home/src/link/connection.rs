@@ -3,7 +3,10 @@
 use std::io;
 use std::io::ErrorKind::{PermissionDenied, QuotaExceeded, UnexpectedEof};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -161,6 +164,12 @@ impl Connection {
     }
 
     fn pass_on(&self, incoming: Incoming) {
+        if let Some(post) = self.host.post.get().filter(|_| self.host.unheard.load(SeqCst) == 0)
+            && let Incoming::Message(ToHome::News(epoch, news)) = incoming
+        {
+            return self.host.direct.pid_of(epoch).map_or((), |pid| post(epoch, pid, news));
+        }
+        self.host.unheard.fetch_add(1, SeqCst);
         if let Incoming::Message(ToHome::News(epoch, _) | ToHome::FromCache(epoch, _)) = &incoming {
             self.host.direct.note_queued(*epoch);
         }

@@ -1,7 +1,7 @@
 //! Handles on a linked host, and on one body there.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use roam_net::channel::Outbox;
 use roam_os::clock::monotonic_ns;
 use roam_os::locked::Locked;
 use roam_protocol::clock::Stamp;
-use roam_protocol::link::{Order, Report, ToHost};
+use roam_protocol::link::{News, Order, Report, ToHost};
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{ProcSample, View};
 use roam_protocol::{Epoch, NodeId, Peer, Pid, migrate};
@@ -26,6 +26,10 @@ use crate::fscache::CacheClient;
 const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Host {
+    /// Puts a body's news into its process's inbox. The link thread does that itself while no earlier message is `unheard`.
+    pub post: OnceLock<Box<dyn Fn(Epoch, Pid, News) + Send + Sync>>,
+    /// What the link thread has passed on, and has yet to be acted on.
+    pub unheard: AtomicUsize,
     pub peer: Peer,
     pub outbox: Outbox<ToHost>,
     pub cache: Arc<CacheClient>,
@@ -92,6 +96,8 @@ impl Host {
             (CacheClient::new(outbox.clone()).into(), DirectCalls::new(outbox.clone(), changes).into());
         let (is_weaker, is_behind, stopped_by_ns, lookers, silence, users) = Default::default();
         Self {
+            post: OnceLock::new(),
+            unheard: AtomicUsize::new(0),
             peer,
             outbox,
             cache,

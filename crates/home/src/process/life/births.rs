@@ -83,6 +83,9 @@ impl Process {
         tracee.event_tid()?;
         let (child, registers) = tracee.unclaimed_child().ok_or_else(roam_os::tracee::gone)?;
         self.take_in(tid, Pid(child), registers).await?;
+        if let Some(seat) = self.job.tracers.for_parent(self.pid) {
+            self.seat = seat;
+        }
         self.proceed(tid, 0)
     }
 

@@ -17,7 +17,7 @@ impl Process {
         if Bug::RestlessTracers.strikes(8) {
             self.seat = self.job.tracers.next();
         }
-        if self.seat.is_here() {
+        if self.seat.is_here() || self.threads.has_vfork_child(self.pid) {
             return None;
         }
         let is_alone = self.threads.len() == 1 && self.record.spare.try_lock().is_ok_and(|spare| spare.is_none());
