@@ -34,9 +34,9 @@ pub fn run(size: &Size) -> Result<()> {
         let [rate, cores] = [(home.read("log").len() - appends) as f64, home.cpu_seconds() - cpu_seconds];
         let seconds = LOAD_TIME.as_secs_f64();
         println!(
-            "  {:.0} appends a second of at most {}, with {:.1} of home's cores",
+            "  {:.0} appends a second from {} callers, with {:.1} of home's cores",
             rate / seconds,
-            6 * each * hosts,
+            each * hosts,
             cores / seconds
         );
         let listing = timed("`roam ps` answers", || home.exec(&["roam", "ps"]).ok());

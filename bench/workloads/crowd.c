@@ -1,5 +1,5 @@
 // crowd ALL CALLERS: forks ALL children, and prints the PIDs of the first CALLERS. The others only sleep.
-// After a first line of input the callers append to `log` five times a second, beside a timer of 2 Hz. A second line says how many
+// After a first line of input the callers append to `log` six times a second, beside a timer of 2 Hz. A second line says how many
 // children are about to be lost. Once those are reaped it prints "seen", has the rest end, and prints how many ended well.
 #include <fcntl.h>
 #include <poll.h>

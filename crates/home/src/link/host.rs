@@ -27,7 +27,7 @@ const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Host {
     /// Puts a body's news into its process's inbox. The link thread does that itself while no earlier message is `unheard`.
-    pub post: OnceLock<Box<dyn Fn(Epoch, Pid, News) + Send + Sync>>,
+    pub post: OnceLock<Post>,
     /// What the link thread has passed on, and has yet to be acted on.
     pub unheard: AtomicUsize,
     pub peer: Peer,
@@ -65,6 +65,8 @@ enum State {
     Ended(String),
     Lost(String),
 }
+
+type Post = Box<dyn Fn(Epoch, Pid, News) + Send + Sync>;
 
 /// Room on a host that is linked and ready.
 pub struct ReservedHost {
