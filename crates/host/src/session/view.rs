@@ -6,7 +6,6 @@ use std::rc::Rc;
 use anyhow::{Context, ensure};
 use roam_protocol::image::FileId;
 use roam_protocol::leased_view::{Entry, Reply, decode_piece};
-use tokio::task::JoinSet;
 
 use super::Session;
 use crate::transfer::Hint;
@@ -27,14 +26,12 @@ impl Session {
                 cache.end_ask(number, None);
             }
             Reply::Pieces(ids, leases) => {
-                let mut takings = JoinSet::new();
-                for (fetched, id) in cache.expect_pieces(&ids, leases).into_iter().zip(ids) {
-                    let session = self.clone();
-                    takings.spawn_local(async move { *fetched.get_or_init(|| session.take_piece(id)).await });
-                }
-                let session = self.clone();
+                let (session, pieces) = (self.clone(), cache.expect_pieces(&ids, leases));
                 tokio::task::spawn_local(async move {
-                    takings.join_all().await;
+                    // One at a time, since each may take a new connection to the same feeder.
+                    for (fetched, id) in pieces.into_iter().zip(ids) {
+                        fetched.get_or_init(|| session.take_piece(id)).await;
+                    }
                     session.cache.borrow_mut().end_ask(number, None);
                 });
             }

@@ -10,6 +10,7 @@ use roam_protocol::leased_view::{Query, Topic, Want};
 use roam_protocol::link::ToHome;
 
 use crate::body::Body;
+use crate::body::thread::State;
 use crate::fscache::{self, Awaited, Known, ViewFile, Viewed};
 use crate::session::Meter;
 
@@ -80,6 +81,10 @@ impl Body {
             return Lookup::Unknown;
         }
         let Some(thread) = self.threads.get_mut(&tid) else { return Lookup::Unknown };
+        // Or a call that now goes home would be looked at again, and sent twice.
+        if matches!(thread.state, State::Stalled(_)) {
+            thread.state = State::Notified(notice.id);
+        }
         let mut viewer = std::mem::take(&mut thread.scopes.viewer);
         let lookup = self.consult(&mut viewer, tid, topic);
         self.threads.entry(tid).and_modify(|thread| thread.scopes.viewer = viewer);
