@@ -72,3 +72,15 @@ Nor can roam refuse at the start: every confined job at a terminal would be refu
 
 That leaves seccomp. A stop for the keeper would not do, since a filter of the job's own can overrule it. So every open for writing would have to be refused and then made by the keeper, with the job's rights and view, and `io_uring` refused altogether.
 That is a cure, by taking something that works from the same jobs, and it was not built. Refusing a shared pipe at the start would refuse every `prog | timeout 60 roam run --confine ...`, for the few writers that open their output by name. Those get an error, and `| cat` mends it.
+
+## Third reading of `refused-type-ahead`: the argument holds
+Four ways around step 2 were weighed, without a probe.
+
+| way | why not |
+|---|---|
+| make the job's terminal readable with a dummy line, and fetch the real one at its `read` | a polled `io_uring` reads without a call, and gets the dummy |
+| serve the job's input from FUSE or CUSE, whose server sees each poll and each read | that does part the two jobs of step 3. But it is no terminal to the kernel, so job control, `ttyname` and the confined shells that work today would go |
+| give the line back through the emulator, by a sequence that makes it type | few emulators have one, and it is the very hole that the relay closes |
+| keep the line, and hand it to the shell later | the shell reads its own terminal, and step 4 stands |
+
+The relay cannot choose by the kind of job either: whether a job will poll is known only once it does.

@@ -19,6 +19,7 @@ use roam_protocol::{Epoch, NodeId, Peer};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::calls::arrears::Owed;
 use crate::fscache;
 use crate::job::Job;
 use crate::link::{BACKLOG_LIMIT, Holder, Host, Incoming, Link, RemoteBody, ReservedHost, Verdict};
@@ -206,7 +207,7 @@ impl Listener {
                 self.host.direct.note_taken(epoch);
             }
             ToHome::FromCache(epoch, message) => {
-                self.on_cache_message(self.guest(epoch).filter(|record| record.is_live(epoch)), message).await;
+                self.on_cache_message(epoch, message).await;
                 self.host.direct.note_taken(epoch);
             }
             ToHome::Reports(reports) => reports.into_iter().for_each(|(epoch, report)| self.on_report(epoch, report)),
@@ -226,8 +227,8 @@ impl Listener {
         }
     }
 
-    async fn on_cache_message(&self, record: Option<Arc<Record>>, message: FromCache) {
-        match (message, record) {
+    async fn on_cache_message(&self, epoch: Epoch, message: FromCache) {
+        match (message, self.guest(epoch).filter(|record| record.is_live(epoch))) {
             (FromCache::CacheRequest(request), record) => {
                 self.job.cache.answer(&self.host.cache, record.map(|record| record.pid), request).await
             }
@@ -235,6 +236,12 @@ impl Listener {
                 let bytes = blocks.end.saturating_sub(blocks.start).min(MOST_BLOCKS) * BLOCK_BYTES;
                 record.inspect(|record| record.reading.borrow_mut().fetched_bytes += bytes);
                 self.host.cache.fetch(file, blocks);
+            }
+            (FromCache::Deferred(calls), Some(record)) => {
+                record.owe(epoch, Owed::new(calls, |id| self.job.cache.held(id), |lease| self.job.cache.source(lease)))
+            }
+            (FromCache::Positions(positions), Some(record)) if record.is_behind() => {
+                record.owe(epoch, Some(Owed::of_positions(positions)))
             }
             (FromCache::Positions(positions), Some(record)) => fscache::set_positions(record.pid, positions),
             (FromCache::Unshared(mut descriptors), Some(record)) => {

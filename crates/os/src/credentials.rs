@@ -123,6 +123,8 @@ pub(crate) enum Privilege {
     NameSender,
     /// Raising a tracee's hard limit.
     RaiseLimit,
+    /// Opening for reading a file that the keeper has open for reading already.
+    ReopenInput,
 }
 
 impl Privilege {
@@ -139,6 +141,7 @@ impl Privilege {
             Self::GiveAway => CapabilitySet::CHOWN,
             Self::NameSender => CapabilitySet::SYS_ADMIN | CapabilitySet::SETUID | CapabilitySet::SETGID,
             Self::RaiseLimit => CapabilitySet::SYS_RESOURCE,
+            Self::ReopenInput => CapabilitySet::DAC_READ_SEARCH,
         };
         let before = USER.get().and_then(|_| thread::capabilities(None).ok());
         let Some(before) = before.filter(|before| !before.effective.contains(needed)) else { return work() };

@@ -97,6 +97,15 @@ pub fn reopen(file: impl AsFd, flags: OFlags) -> io::Result<File> {
     Ok(rustix::fs::open(path_of(&file), flags | OFlags::CLOEXEC | OFlags::NOCTTY, Mode::empty())?.into())
 }
 
+/// The same for a file that is open for reading, whatever its mode has become since. It keeps only harmless flags.
+pub fn reopen_input(file: &File, flags: OFlags) -> io::Result<File> {
+    let open = || reopen(file, flags & (OFlags::NONBLOCK | OFlags::DIRECTORY));
+    open().or_else(|refusal| match rustix::fs::fcntl_getfl(file)?.intersects(OFlags::ACCMODE | OFlags::PATH) {
+        true => Err(refusal),
+        false => Privilege::ReopenInput.exercise(open),
+    })
+}
+
 /// A path that leads to the file, for as long as it is open.
 pub fn path_of(file: &impl AsFd) -> String {
     format!("/proc/self/fd/{}", file.as_fd().as_raw_fd())

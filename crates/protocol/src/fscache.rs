@@ -11,6 +11,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::deferred::Deferred;
+
 use crate::marshal::Packet;
 
 pub const BLOCK_BYTES: u64 = 16 << 10;
@@ -35,6 +37,8 @@ pub enum FromCache {
     Positions(Vec<(i32, u64)>),
     /// The body is about to end, and shares the positions of these descriptors with no other.
     Unshared(Vec<i32>),
+    /// Answered by `Deferral::CaughtUp`.
+    Deferred(Vec<Deferred>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 pub mod access;
 pub mod clock;
 pub mod cpu;
+pub mod deferred;
 pub mod forecast;
 pub mod fscache;
 pub mod ids;

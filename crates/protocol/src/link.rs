@@ -7,6 +7,7 @@ use serde_bytes::ByteBuf;
 use crate::access::Access;
 use crate::clock::Stamp;
 use crate::cpu::Cpu;
+use crate::deferred::Deferral;
 use crate::fscache::{FromCache, Grant, ToCache};
 use crate::image::{FailedFrame, FileId, Image, Limits, Rights};
 use crate::leased_view::{Ask, Reply};
@@ -191,6 +192,7 @@ pub enum Order {
     Unshared(Vec<i32>),
     /// For the descriptor that the thread's next reply brings.
     Offer(Pid, Box<Grant>),
+    Deferral(Deferral),
     /// Answered by `Ready` again, which shows that the host still hears home.
     Confirm,
     /// The process has something urgent to do, so a pre-copy must not slow it down for a while.

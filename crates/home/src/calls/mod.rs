@@ -2,6 +2,7 @@
 //!
 //! Nothing here needs ptrace to serve an ordinary call, so link threads do that by themselves (see `direct`).
 
+pub mod arrears;
 pub mod budget;
 pub mod direct;
 pub mod duplicate;

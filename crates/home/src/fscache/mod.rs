@@ -11,7 +11,6 @@ mod mounts;
 mod paths;
 mod reading;
 mod shared_files;
-#[expect(dead_code, reason = "no open is answered from the view yet")]
 mod view;
 mod watcher;
 

@@ -181,6 +181,9 @@ impl Process {
             self.on_timer(timer).await
         } else if let Some(tid) = self.next_attached().or_else(|| self.next_setter()) {
             self.release(tid).await
+        } else if let Some(tid) = self.next_to_catch_up() {
+            Box::pin(self.make_deferred(tid)).await;
+            Ok(())
         } else if let Some((tid, result)) = self.threads.finished_call().filter(|_| !self.ctrl_c.keeps_results()) {
             self.on_result(tid, result).await
         } else if let Some(recall) = self.recall.take_if(|_| self.transit.is_none() && !self.record.is_recovering()) {
@@ -216,6 +219,7 @@ impl Process {
                 self.stop_for_filters();
                 Ok(())
             }
+            Mail::Owed => Ok(()),
             Mail::Limited => self.handle_limits(),
             Mail::Room(tid) => self.on_room(tid).await,
             Mail::CutWrite(tid, rest_bytes) => self.on_cut_write(tid, rest_bytes).await,
@@ -242,7 +246,9 @@ impl Process {
         let mut is_behind_fork = false;
         let at = inbox.iter().position(|mail| {
             let Mail::News(_, News::Call(call)) = mail else { return !self.waits_for_move(mail) };
-            let waits = self.waits_for_move(mail) || self.waits_for_other_thread(call, is_behind_fork);
+            let waits = self.waits_for_move(mail)
+                || self.record.is_behind()
+                || self.waits_for_other_thread(call, is_behind_fork);
             is_behind_fork |= serving::forks::is_fork(call);
             !waits
         })?;

@@ -11,6 +11,7 @@ pub mod timeline;
 use crate::link::StoredPages;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use roam_os::clock::{self, Cpu};
 use roam_os::locked::Locked;
@@ -31,6 +32,7 @@ pub use self::children::Legacy;
 use self::sample::Sampler;
 pub use self::table::Processes;
 use self::timeline::{ProcessTimeline, Standing};
+use crate::calls::arrears::{Arrears, Owed};
 use crate::calls::direct::Loan;
 use crate::calls::tally::Tally;
 use crate::fscache::Reading;
@@ -44,6 +46,7 @@ pub struct Record {
     pub reaper: Locked<Option<Pid>>,
     pub wakeup: Wakeup,
     pub inbox: Locked<VecDeque<Mail>>,
+    arrears: Locked<Arrears>,
     /// Where it lives, and any move under way. Only its own task changes this.
     pub copies: Locked<Copies<Arc<RemoteBody>>>,
     pub hold: Locked<Option<Hold>>,
@@ -78,6 +81,8 @@ pub enum Hold {
 pub enum Mail {
     News(Epoch, News),
     Move(MoveOrder),
+    /// Deferred calls have come. They are kept apart, since a move needs them while mail waits.
+    Owed,
     /// Another process has changed its resource limits.
     Limited,
     /// The first of the job's processes has left home, or has become a subreaper. The others need a filter for that.
@@ -183,6 +188,7 @@ impl Record {
             reaper: Locked::new(parent),
             wakeup,
             inbox,
+            arrears: Locked::default(),
             copies,
             hold,
             has_turn,
@@ -204,6 +210,35 @@ impl Record {
         // No later call may overtake it. No loan begins once it is in the inbox.
         self.live().inspect(|body| body.host.direct.close(body.epoch));
         self.wakeup.notify_one();
+    }
+
+    /// From its live body. `None` stands for a malformed queue.
+    pub fn owe(&self, epoch: Epoch, owed: Option<Owed>) {
+        let added = owed.and_then(|owed| self.arrears.borrow_mut().add(owed));
+        let failure = || Mail::News(epoch, News::Died("its host has deferred calls that cannot be made".to_owned()));
+        self.post(added.map_or_else(failure, |()| Mail::Owed));
+    }
+
+    /// Whether its deputy has deferred calls to make.
+    pub fn is_behind(&self) -> bool {
+        !self.arrears.borrow().is_empty()
+    }
+
+    pub fn first_owed(&self) -> Option<Arc<Owed>> {
+        self.arrears.borrow().first()
+    }
+
+    pub fn note_caught_up(&self) {
+        self.arrears.borrow_mut().remove_first();
+    }
+
+    /// Returns false if the calls that have come by now are not made in time.
+    pub async fn await_catching_up(&self, patience: Duration) -> bool {
+        let (last, deadline) = (self.arrears.borrow().last(), Instant::now() + patience);
+        while last.strong_count() > 0 && Instant::now() < deadline {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        last.strong_count() == 0
     }
 
     pub async fn dismiss_spare(&self) -> std::io::Result<()> {

@@ -40,6 +40,7 @@ use roam_protocol::usage::Usage;
 use tokio::task::JoinSet;
 
 use self::calls::allocations::Allocations;
+use self::calls::deferred::Deferring;
 use self::calls::descriptors::Descriptors;
 use self::cpu_timers::Timers;
 use self::in_process::InProcess;
@@ -74,6 +75,7 @@ struct Body {
     arguments_end: ArgumentsEnd,
     cpu_timers: Timers,
     descriptors: Descriptors,
+    deferring: Deferring,
     in_process: InProcess,
     phase: Phase,
     log: Log,
@@ -131,6 +133,7 @@ impl Body {
             arguments_end: ArgumentsEnd::default(),
             cpu_timers: Timers::default(),
             descriptors: Descriptors::default(),
+            deferring: Deferring::default(),
             in_process: InProcess::default(),
             phase: Phase::Arriving,
             departure: None,
@@ -173,6 +176,7 @@ impl Body {
 
     async fn turn(&mut self) -> anyhow::Result<()> {
         self.collect_counts();
+        self.send_deferred_if_due();
         if let Some((tid, packet)) = self.uncopied.pop() {
             Box::pin(self.copy_inputs(tid, packet)).await
         } else if self.is_suspended != self.must_suspend() {
@@ -289,6 +293,7 @@ impl Body {
                 if stopped { self.park_for_home(tid).await } else { self.release(tid).await }
             }
             Order::Look { id, tid, view } => {
+                self.send_deferred();
                 let sample = self.sample(tid, view).await?.map(Box::new);
                 self.session.outbox.send(ToHome::Seen { id, sample });
                 Ok(())
@@ -300,6 +305,10 @@ impl Body {
             Order::Save { image, key } => self.save(image, key).await,
             Order::Replay(_) => anyhow::bail!("home sent a log for a body that is not being replayed"),
             Order::Offer(tid, grant) => self.take_offer(tid, *grant),
+            Order::Deferral(deferral) => {
+                self.on_deferral(deferral);
+                Ok(())
+            }
             Order::Limits(limits) => self.on_limits(limits).await,
         }
     }

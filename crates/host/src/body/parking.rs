@@ -95,9 +95,9 @@ impl Body {
         Ok(())
     }
 
-    /// The lease has lapsed, the job has no memory or few lifts left here, or a replay has been stopped.
+    /// The lease has lapsed, the job has no memory or few lifts left here, a replay has been stopped, or a copy may be stale.
     pub(super) fn must_suspend(&self) -> bool {
-        let is_stopped = matches!(&self.log, Log::Replayed(replay) if replay.is_stopped());
+        let is_stopped = matches!(&self.log, Log::Replayed(replay) if replay.is_stopped()) || self.may_map_stale_copy();
         self.session.is_lapsed() || self.session.is_resting() || self.handle.is_paused() || is_stopped
     }
 

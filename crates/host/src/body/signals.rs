@@ -27,6 +27,7 @@ impl Body {
         let mut failed = self.thread(tid)?.failed_frame;
         for signal in signals {
             self.handle.ask_to_wake(Waking::ForHandler);
+            self.deferring.actions.note_change(signal.info.signal());
             self.thread(tid)?.is_repeating = false;
             self.thread(tid)?.awaits_timer_signal &= !cpu_timers::SIGNALS.contains(&signal.info.signal());
             self.cut_sleep(tid, &signal)?;

@@ -2,7 +2,6 @@
 
 mod answers;
 mod blocks;
-#[expect(dead_code, reason = "no open is answered from the view yet")]
 mod view;
 
 use std::cell::OnceCell;
@@ -24,7 +23,6 @@ use self::answers::Answers;
 pub use self::answers::{Answer, Question, Scope};
 pub use self::blocks::Blocks;
 use self::view::View;
-#[expect(unused_imports, reason = "no open is answered from the view yet")]
 pub use self::view::{Awaited, Hold, Known, ViewFile, Viewed};
 
 /// Home's answer to a request, once it has come.

@@ -32,6 +32,7 @@ use crate::files::copies::MappedCopies;
 use crate::memory::sharing;
 use crate::process::Process;
 use crate::process::serving::handlers::Handlers;
+use crate::process::serving::deferred;
 use crate::process::states::Role;
 use crate::process::stops::accounting;
 use crate::process::thread::State;
@@ -66,6 +67,7 @@ pub struct Deputy {
     /// From the capture until the commit, during which they are stopped.
     cpu_timers: Option<CpuTimers>,
     pub former_limits: FormerLimits,
+    pub deferral: Option<deferred::Terms>,
     /// The stale copies from which its body is kept during the return that is under way.
     pub covered: Ranges,
     /// The monotonic clock on its host when it last called `exec` there.
@@ -108,6 +110,7 @@ impl Process {
             refused_bytes: 0,
             cpu_timers: None,
             former_limits,
+            deferral: None,
             covered: Ranges::new(),
             clock_at_exec_ns: 0,
             handlers: Handlers::default(),

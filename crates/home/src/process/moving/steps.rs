@@ -86,6 +86,10 @@ impl Process {
                     image.threads.retain(|thread| self.threads.contains_key(&thread.tid));
                     image.state.cpu_timers = Default::default();
                 }
+                if let Some(tid) = self.next_to_catch_up() {
+                    self.make_deferred(tid).await;
+                    ensure!(self.record.is_away(), "it has been lost");
+                }
                 return self.on_image(*image, bytes).await;
             }
             Step::Precopying(is_running) => {

@@ -27,6 +27,7 @@ impl Process {
         let inbox = self.record.inbox.borrow();
         let is_quiet = !self.record.is_held_here()
             && !self.record.is_recovering()
+            && !self.record.is_behind()
             && !self.ctrl_c.is_delayed()
             && !self.reaping.is_under_way()
             && !self.placing.shuffles_at_calls()

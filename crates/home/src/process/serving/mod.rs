@@ -4,6 +4,7 @@
 
 mod cpu_timers;
 pub mod ctrl_c;
+pub mod deferred;
 mod direct;
 pub mod forks;
 mod fscache;
@@ -244,7 +245,10 @@ impl Process {
                 let range = if is_segment { region.range.clone() } else { pages(result as u64, args[1]) };
                 self.forget_copies(&range);
                 match self.outcome_of_map(tid, region, range.clone()).await {
-                    Ok(mapped) => outcome = mapped,
+                    Ok(mapped) => {
+                        self.offer_copy(&tracee, args[4] as i32, range.start)?;
+                        outcome = mapped;
+                    }
                     Err(obstacle) => {
                         let deputy = self.role.deputy_mut().context("no deputy")?;
                         deputy.untold = ranges::union(&deputy.untold, &[range]);
@@ -253,8 +257,10 @@ impl Process {
                 }
             }
             libc::SYS_open | libc::SYS_openat | libc::SYS_openat2 => {
-                self.recall_for(obstacles::descriptor(self.pid, &tracee.task()?, result as i32));
+                let task = tracee.task()?;
+                self.recall_for(obstacles::descriptor(self.pid, &task, result as i32));
                 self.offer_file(tid, &packet, result as i32).await;
+                self.offer_deferral(&task);
             }
             nr if privileges::may_change(nr as u64, &args) => {
                 self.recall_for(privileges::check(tid, self.job.spec.uid))
@@ -298,6 +304,7 @@ impl Process {
         let limits = deputy::limits(&self.any_thread()?)?;
         self.recovery.note_limits(limits);
         self.order(Order::Limits(limits));
+        self.review_deferral();
         self.cpu_watch.look_again();
         Ok(())
     }

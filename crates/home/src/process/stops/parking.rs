@@ -122,6 +122,9 @@ impl Process {
         if thread.lent_to.is_some() || thread.is_attaching || self.halting || is_kept || self.dies_at_trap(tid) {
             return Ok(());
         }
+        if self.record.is_behind() {
+            Box::pin(self.make_deferred(tid)).await;
+        }
         self.review_room(tid)?;
         if !self.thread(tid)?.tracee.is_job_stopped() && self.thread(tid)?.slot.is_some() {
             self.serve_parked(tid).await?;

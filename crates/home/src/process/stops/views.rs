@@ -13,9 +13,9 @@ use roam_abi::cpu::Registers;
 use roam_os::credentials::FileCredentials;
 use roam_os::procfs::{Fields, Stat, TICK_NS};
 use roam_os::tracee::Tracee;
-use roam_protocol::Pid;
 use roam_protocol::usage::Usage;
 use roam_protocol::views::{Amendment, Counts, ProcSample, State, View};
+use roam_protocol::{Pid, lease};
 use roam_stub::code;
 use roam_stub::layout::{MAX_THREADS, ZONE, deputy_bytes};
 use tokio::sync::oneshot;
@@ -319,6 +319,9 @@ impl Process {
         let [process, thread] = self.counts(subject, file.tid, view, sample.as_ref());
         let is_vfork_child = file.pid != subject.pid;
         let has_children = !(is_vfork_child || file.is_of_thread && view == View::Io);
+        // The names of its mappings are its deputy's. Its own task cannot catch up meanwhile.
+        let patience = Duration::from_nanos(if is_own { 0 } else { lease::TERM_NS });
+        ensure!(view.has_counters() || subject.await_catching_up(patience).await, "its deputy is behind");
         let home = file.read_for(reader, view)?;
         let amendment = Amendment {
             own: if file.is_of_thread || is_vfork_child { thread } else { process },

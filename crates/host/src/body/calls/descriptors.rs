@@ -141,6 +141,11 @@ impl Descriptors {
         self.add(descriptor, Rc::new(RefCell::new(Opening { is_unshared: true, ..Opening::default() })))
     }
 
+    /// For one that has no duplicate, and whose position no longer matters.
+    pub fn forget(&mut self, descriptor: i32) {
+        self.known.remove(&descriptor);
+    }
+
     /// `return_positions` must follow.
     pub fn stop_caching(&mut self, opening: &Shared) {
         if let Some(Cached { descriptor, position: Some(position), .. }) = opening.borrow_mut().cached.take() {
@@ -291,12 +296,14 @@ impl Body {
         if !positions.is_empty()
             && let Some(positions) = self.send_log(positions)
         {
+            self.send_deferred();
             self.session.tell_cache(self.handle.epoch, FromCache::Positions(positions));
         }
     }
 
     /// For whichever copy of the process runs next.
     pub fn return_descriptors(&mut self) {
+        self.send_deferred();
         self.return_positions();
         let is_single = |opening: &Shared| Rc::strong_count(opening) == 1 && opening.borrow().is_unshared;
         let unshared =

@@ -1,4 +1,5 @@
 //! Calls that map and unmap files. The deputy makes each for real, at the same address, and then the body maps a copy.
+//! `deferred` has the cases in which the body goes first.
 
 use std::ops::Range;
 
@@ -6,20 +7,22 @@ use roam_abi::cpu::PAGE;
 use roam_image::memory::{overlaps, pages, span};
 use roam_image::script::{Script, is_error};
 use roam_os::maps;
+use roam_os::seccomp::Notice;
 use roam_protocol::Pid;
 use roam_protocol::link::{Outcome, Request};
 use roam_protocol::marshal::Packet;
 use roam_stub::layout::ZONE;
 
 use super::Then;
+use super::view::Lookup;
 use crate::body::Body;
 
 const MMAP: u64 = libc::SYS_mmap as u64;
-const FIXED: u64 = libc::MAP_FIXED as u64;
+pub const FIXED: u64 = libc::MAP_FIXED as u64;
 /// The flags that say where a mapping goes.
 const PLACING: u64 = (libc::MAP_FIXED_NOREPLACE | libc::MAP_32BIT) as u64;
 /// Those that are only advice.
-const HINTS: u64 =
+pub const HINTS: u64 =
     (libc::MAP_POPULATE | libc::MAP_NONBLOCK | libc::MAP_DENYWRITE | libc::MAP_EXECUTABLE | libc::MAP_STACK) as u64;
 const KEPT: u64 = (libc::MAP_SHARED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE) as u64;
 
@@ -31,8 +34,12 @@ pub struct FileMapping {
 }
 
 impl Body {
-    pub async fn on_map(&mut self, tid: Pid, args: [u64; 6]) -> anyhow::Result<()> {
-        self.map_by(tid, MMAP, args, |args| Packet::plain(MMAP, args)).await
+    pub async fn on_map(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<()> {
+        match self.defer_map(tid, notice).await? {
+            Lookup::Known(result) => self.answer_here(tid, result).await,
+            Lookup::Stalled => Ok(()),
+            Lookup::Unknown => self.map_by(tid, MMAP, notice.args, |args| Packet::plain(MMAP, args)).await,
+        }
     }
 
     /// For a call that maps what `mmap` would with these arguments. `at_home` makes the deputy's call, once they have an address.
@@ -117,6 +124,10 @@ impl Body {
             self.refuse(tid, MMAP, "reaches into roam's own pages")
         } else if replaces && self.maps_files(pages(address, len)) {
             self.remove_patches_in(tid, pages(address, len)).await?;
+            if self.defer_unmap(pages(address, len))? {
+                let Some(result) = self.finish_map_over(tid, args, true).await? else { return Ok(()) };
+                return self.answer_here(tid, result).await;
+            }
             let unmap = Packet::plain(libc::SYS_munmap as u64, [address, len, 0, 0, 0, 0]);
             self.ask(tid, Request::Packet(unmap), Then::MapOver(args))
         } else {
@@ -146,6 +157,10 @@ impl Body {
             self.refuse(tid, nr, "reaches into roam's own pages")
         } else if self.maps_files(range.clone()) {
             self.remove_patches_in(tid, range.clone()).await?;
+            if self.defer_unmap(range.clone())? {
+                let result = self.finish_unmap(tid, range).await?;
+                return self.answer_here(tid, result).await;
+            }
             self.ask(tid, Request::Packet(Packet::plain(nr, args)), Then::Unmap(range))
         } else if self.allocations.is_doubtful(0) {
             self.allocate(tid).await
@@ -188,11 +203,11 @@ impl Body {
         }
     }
 
-    fn maps_files(&self, range: Range<u64>) -> bool {
+    pub fn maps_files(&self, range: Range<u64>) -> bool {
         self.regions.overlapping(range).any(|region| region.inode != 0)
     }
 
-    fn is_roams(&self, address: u64, len: u64) -> bool {
+    pub fn is_roams(&self, address: u64, len: u64) -> bool {
         overlaps(&pages(address, len), &ZONE) || overlaps(&pages(address, len), &self.vdso.range)
     }
 }

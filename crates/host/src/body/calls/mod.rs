@@ -2,6 +2,7 @@
 
 pub(super) mod allocations;
 mod births;
+pub(super) mod deferred;
 pub(super) mod descriptors;
 mod execs;
 pub(super) mod futex;
@@ -14,7 +15,6 @@ pub(super) mod repeats;
 mod segments;
 pub(super) mod sleeps;
 pub(super) mod time;
-#[expect(dead_code, reason = "no open is answered from the view yet")]
 pub(super) mod view;
 
 use super::log::Log;
@@ -34,6 +34,7 @@ use roam_protocol::replay::Digest;
 use roam_protocol::usage::Usage;
 
 use self::births::Birth;
+use self::deferred::Trip;
 use self::descriptors::Effect;
 use self::mappings::FileMapping;
 use self::reads::Verdict;
@@ -51,6 +52,7 @@ pub(super) struct Outstanding {
     pub sequence: u64,
     then: Then,
     effect: Effect,
+    trip: Trip,
     /// `Descriptors::table_changes` as it left.
     table_changes: u64,
     /// When it left, unless it is a wait with a timeout, whose length says nothing of home.
@@ -172,7 +174,7 @@ impl Body {
                 let result = self.set_cpu_timer(tid, args)?;
                 self.answer_here(tid, result).await
             }
-            Duty::MapFile => self.on_map(tid, args).await,
+            Duty::MapFile => self.on_map(tid, &notice).await,
             Duty::MapOver => self.on_map_over(tid, args).await,
             Duty::Populate => self.on_populate(tid, nr, args).await,
             Duty::Guard => self.on_guard(tid, args).await,
@@ -208,7 +210,10 @@ impl Body {
         let Notice { nr, args, .. } = notice;
         let verdict = match self.log.is_replayed() {
             true => self.answer_again(tid, &notice)?.map_or(Verdict::Forward, Verdict::Answer),
-            false => self.try_cached_file(tid, notice)?,
+            false => match self.try_cached_file(tid, notice)? {
+                Verdict::Forward => self.try_deferring(tid, &notice)?,
+                verdict => verdict,
+            },
         };
         let known = match verdict {
             Verdict::Answer(result) => Some(result),
@@ -283,13 +288,21 @@ impl Body {
 
     /// The thread stays where it is until the request is answered or withdrawn.
     pub(super) fn ask(&mut self, tid: Pid, request: Request, then: Then) -> anyhow::Result<()> {
+        let trip = self.begin_trip(&request);
         let (effect, table_changes) = (self.begin_effect(tid, &request), self.descriptors.table_changes);
         let is_timed = matches!(&request, Request::Packet(packet) if waits::takes_timeout(packet.nr()));
         let (thread, left_ns) = (self.thread(tid)?, (!is_timed).then(monotonic_ns));
         let goes_home = matches!(request, Request::GoHome { .. });
         // It gets its number when it is sent.
-        thread.unfinished =
-            Some(Unfinished::AtHome(Outstanding { sequence: 0, then, effect, table_changes, left_ns, goes_home }));
+        thread.unfinished = Some(Unfinished::AtHome(Outstanding {
+            sequence: 0,
+            then,
+            effect,
+            trip,
+            table_changes,
+            left_ns,
+            goes_home,
+        }));
         self.submit(tid, request)
     }
 
@@ -366,6 +379,7 @@ impl Body {
             && !self.is_table_changing()
             && self.is_own_thread(tid);
         self.end_effect(call.effect, &outcome, is_sure);
+        self.end_trip(tid, call.trip, &outcome);
         let tracee = self.tracee(tid)?;
         // The buffers may be on the disk, for which only this body should wait.
         if let (

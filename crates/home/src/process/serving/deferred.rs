@@ -1,0 +1,175 @@
+//! Lets a runner defer calls (`protocol::deferred`), and has the deputy catch up with them before it does anything else.
+
+use std::io;
+
+use anyhow::Context;
+use roam_image::script::Script;
+use roam_os::overcommit::Policy;
+use roam_os::procfs::{self, Limit};
+use roam_os::task::Task;
+use roam_os::tracee::Tracee;
+use roam_protocol::deferred::{Deferral, Deferred, MOST_OPENS};
+use roam_protocol::link::Order;
+use roam_protocol::{Epoch, Pid};
+use rustix::fs::{AtFlags, FileType, statat};
+
+use crate::calls::arrears::{Owed, list_actions};
+use crate::process::Process;
+use crate::process::thread::Thread;
+
+/// For the files of one queue, the sockets that bring them, and the descriptors that a runner can hand out before it asks again.
+const SPARE_DESCRIPTORS: u64 = MOST_OPENS as u64 + 2 + 64;
+
+/// What was found at a body's first `open`.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    body: Epoch,
+    /// `None` if the deputy could fail to catch up, or the program could tell.
+    most_descriptors: Option<u64>,
+}
+
+impl Process {
+    /// Goes just before the reply to an `open`.
+    pub fn offer_deferral(&mut self, task: &Task) {
+        let Some((body, deputy)) = self.record.live().map(|body| body.epoch).zip(self.role.deputy_mut()) else {
+            return;
+        };
+        let terms = deputy.deferral.filter(|terms| terms.body == body).unwrap_or_else(|| {
+            let may_defer = self.job.spec.recovery.is_none() && can_catch_up(task);
+            Terms {
+                body,
+                most_descriptors: may_defer.then(|| descriptor_limit(task.tid()).ok()).flatten().map(|it| it.soft),
+            }
+        });
+        deputy.deferral = Some(terms);
+        if terms
+            .most_descriptors
+            .is_some_and(|most| count_descriptors(task).is_ok_and(|open| open + SPARE_DESCRIPTORS <= most))
+        {
+            self.order(Order::Deferral(Deferral::Room));
+        }
+    }
+
+    /// Its limits may have changed.
+    pub fn review_deferral(&mut self) {
+        let limit = || descriptor_limit(self.pid.0).ok().map(|limit| limit.soft);
+        let is_outdated = |terms: &mut Terms| terms.most_descriptors.is_some() && terms.most_descriptors != limit();
+        if self.role.deputy_mut().is_some_and(|deputy| deputy.deferral.take_if(is_outdated).is_some()) {
+            self.order(Order::Deferral(Deferral::NoRoom));
+        }
+    }
+
+    /// The deputy thread has mapped this descriptor there, and its body is to have a copy. Other bodies may then map that at once.
+    pub fn offer_copy(&self, thread: &Tracee, descriptor: i32, address: u64) -> io::Result<()> {
+        if let Some(source) = self.role.deputy().and_then(|deputy| deputy.copies.source_at(address)) {
+            let may_share = source.file().local_version().is_some_and(|version| source.file().is_constant(&version));
+            self.job.cache.note_mapped(&thread.task()?, descriptor, source.clone(), may_share, &self.job.files.watches);
+        }
+        Ok(())
+    }
+
+    /// A parked thread with which to catch up. If there is none, one is stopped, and `release` does the rest.
+    pub fn next_to_catch_up(&self) -> Option<Pid> {
+        self.record.is_behind().then_some(())?;
+        let own = self.threads.iter().filter(|(_, thread)| self.can_catch_up_with(thread));
+        let is_idle = |thread: &Thread| thread.slot.as_ref().is_some_and(|slot| slot.is_idle());
+        let (tid, thread) = own.max_by_key(|(_, thread)| (thread.is_parked(), is_idle(thread)))?;
+        if !thread.is_parked() {
+            // It fails only for a thread that has died, whose status comes next.
+            let _ = thread.tracee.interrupt();
+        }
+        thread.is_parked().then_some(*tid)
+    }
+
+    fn can_catch_up_with(&self, thread: &Thread) -> bool {
+        thread.group == self.pid && thread.slot.is_some() && !thread.tracee.is_let_go()
+    }
+
+    /// Has a parked thread make all the deferred calls that have come. The process cannot go on without them.
+    pub async fn make_deferred(&mut self, tid: Pid) {
+        let Some(thread) = self.threads.get(&tid).filter(|thread| self.can_catch_up_with(thread)) else { return };
+        let tracee = thread.tracee.clone();
+        while let Some(owed) = self.record.first_owed() {
+            if self.record.is_away()
+                && let Err(error) = self.make_owed(&tracee, &owed).await
+            {
+                self.fail(&error.context("making the calls that its host has answered"));
+            }
+            self.record.note_caught_up();
+        }
+    }
+
+    async fn make_owed(&mut self, thread: &Tracee, owed: &Owed) -> anyhow::Result<()> {
+        match owed.pass_files(self.pid, thread).await {
+            Err(error) if error.raw_os_error() == Some(libc::EMFILE) => {
+                // Somebody else has lowered its limit.
+                let limit = descriptor_limit(thread.live_tid()?)?;
+                set_descriptor_limit(thread, Limit { soft: limit.hard, ..limit }).await?;
+                owed.make(thread, owed.pass_files(self.pid, thread).await?).await?;
+                set_descriptor_limit(thread, limit).await?;
+                self.review_deferral();
+            }
+            passed => owed.make(thread, passed?).await?,
+        }
+        let mut sources = owed.sources.iter();
+        for call in &owed.calls {
+            match call {
+                Deferred::Map { range, protection, offset, .. } => {
+                    let source = sources.next().context("no source")?;
+                    self.forget_copies(range);
+                    self.role.deputy_mut().context("no deputy")?.copies.add(range.clone(), source.clone());
+                    if *protection as i32 & libc::PROT_WRITE != 0 {
+                        let watching =
+                            source.watch_length(*offset..offset.saturating_add(range.end - range.start)).await;
+                        self.recall_for(watching.context("it maps a file that cannot be watched for a truncation"));
+                    }
+                }
+                Deferred::Unmap(range) => self.forget_copies(range),
+                _ => {}
+            }
+        }
+        if owed.calls.contains(&Deferred::ListActions) {
+            self.order(Order::Deferral(Deferral::Actions(list_actions(thread).await?)));
+        }
+        if owed.is_awaited {
+            self.check_copies();
+            self.order(Order::Deferral(Deferral::CaughtUp));
+        }
+        Ok(())
+    }
+}
+
+/// A security module may refuse it a descriptor or a mapping, and strict accounting a mapping. And a record lock goes with any
+/// `close` of its file, even one that the runner has left out.
+fn can_catch_up(task: &Task) -> bool {
+    let label = procfs::read(task.tid(), "attr/current").unwrap_or_default();
+    let is_unconfined = label.is_empty() || label.starts_with("kernel") || label.contains("unconfined");
+    let is_file = |number: &i32| {
+        task.descriptor_status(*number)
+            .is_ok_and(|it| FileType::from_raw_mode(it.stx_mode.into()) == FileType::RegularFile)
+    };
+    let has_no_lock =
+        |number| procfs::read(task.tid(), &format!("fdinfo/{number}")).is_ok_and(|it| !it.contains("POSIX"));
+    is_unconfined
+        && !Policy::read().is_strict
+        && task.descriptors().is_ok_and(|all| all.filter(is_file).all(has_no_lock))
+}
+
+fn count_descriptors(task: &Task) -> io::Result<u64> {
+    // Before Linux 6.2 the size of the folder is 0.
+    match statat(task, "fd", AtFlags::empty())?.st_size {
+        0 => Ok(task.descriptors()?.count() as u64),
+        count => Ok(count as u64),
+    }
+}
+
+fn descriptor_limit(tid: i32) -> io::Result<Limit> {
+    procfs::limits(tid, [libc::RLIMIT_NOFILE]).map(|[limit]| limit)
+}
+
+async fn set_descriptor_limit(thread: &Tracee, Limit { soft, hard }: Limit) -> io::Result<()> {
+    let mut script = Script::default();
+    let limit = script.data(&[soft, hard]);
+    script.call(libc::SYS_setrlimit, &[libc::RLIMIT_NOFILE.into(), limit]);
+    script.run(thread).await.map(drop)
+}

@@ -1,0 +1,180 @@
+//! The runner's side of `protocol::deferred`: when a call may be deferred, and when the queue goes home.
+//!
+//! It goes before any request that could see its effects or tell another process to look, before a freeze, and in any case soon.
+
+mod actions;
+mod maps;
+mod numbers;
+mod opens;
+mod reach;
+
+use std::collections::{HashMap, VecDeque};
+
+use roam_os::clock::monotonic_ns;
+use roam_protocol::Pid;
+use roam_protocol::deferred::{Deferral, Deferred, Queue};
+use roam_protocol::fscache::{CacheLease, FromCache};
+use roam_protocol::link::{Outcome, Request};
+
+use self::actions::Actions;
+use self::numbers::Numbers;
+use self::opens::Opened;
+use self::reach::{Reach, takes_record_lock};
+use crate::body::Body;
+use crate::fscache::Hold;
+
+/// How far behind the deputy may be for those who look without being told to, as `lsof` does.
+const LONGEST_DELAY_NS: u64 = 100_000_000;
+/// With so many queues on their way, calls wait for home again.
+const MOST_UNCONFIRMED: usize = 16;
+
+#[derive(Default)]
+pub struct Deferring {
+    queue: Queue,
+    /// From the first call in the queue on: when it has to go, and what keeps its files at home until then.
+    due: Option<(u64, Hold)>,
+    /// The leases of the files that the queue maps, and the same for each that has been sent and not confirmed.
+    mapped_leases: Vec<CacheLease>,
+    unconfirmed: VecDeque<Vec<CacheLease>>,
+    numbers: Numbers,
+    /// Counts what may have changed them at home.
+    renumberings: u64,
+    /// `Deferral::Room` has come, and its reply not yet.
+    has_room: bool,
+    may_hold_locks: bool,
+    /// The descriptors that were handed out here, and that no call has used at home.
+    opened: HashMap<i32, Opened>,
+    pub actions: Actions,
+}
+
+/// What is kept of a request while it is at home.
+pub struct Trip {
+    reach: Reach,
+    /// They hold again afterwards, if nothing else has changed them.
+    numbers: Numbers,
+    renumberings: Option<u64>,
+}
+
+impl Body {
+    /// Before any request goes home.
+    pub fn begin_trip(&mut self, request: &Request) -> Trip {
+        let (reach, is_alone) = (Reach::of(request), self.reaches().all(Reach::keeps_numbers));
+        if reach != Reach::Blind {
+            self.send_deferred();
+            self.deferring.leave_to_home(request, reach);
+        }
+        let deferring = &mut self.deferring;
+        deferring.actions.note_request(request);
+        deferring.may_hold_locks |= takes_record_lock(request);
+        if reach.keeps_numbers() {
+            return Trip { reach, numbers: Numbers::default(), renumberings: None };
+        }
+        let numbers = deferring.forget_numbers();
+        Trip { reach, numbers, renumberings: is_alone.then_some(deferring.renumberings) }
+    }
+
+    pub fn end_trip(&mut self, tid: Pid, Trip { reach, numbers, renumberings }: Trip, outcome: &Outcome) {
+        let (is_own, deferring) = (self.is_own_thread(tid), &mut self.deferring);
+        let has_room = std::mem::take(&mut deferring.has_room) && !deferring.may_hold_locks;
+        if let Outcome::Done { result, .. } = *outcome
+            && is_own
+            && renumberings == Some(deferring.renumberings)
+            && (has_room || reach != Reach::Opens || result < 0)
+        {
+            deferring.numbers = numbers.after(reach, result);
+        }
+    }
+
+    pub fn on_deferral(&mut self, deferral: Deferral) {
+        match deferral {
+            Deferral::Room => self.deferring.has_room = true,
+            Deferral::NoRoom => drop(self.deferring.forget_numbers()),
+            Deferral::CaughtUp => drop(self.deferring.unconfirmed.pop_front()),
+            Deferral::Actions(actions) => self.deferring.actions.learn(actions),
+        }
+    }
+
+    pub fn send_deferred(&mut self) {
+        let Deferring { queue, due, mapped_leases, unconfirmed, opened, .. } = &mut self.deferring;
+        let Some(_hold) = due.take() else { return };
+        for (&descriptor, opened) in opened {
+            opened
+                .take_new_position()
+                .into_iter()
+                .for_each(|position| queue.push(Deferred::Seek { descriptor, position }));
+        }
+        if !queue.is_empty() {
+            unconfirmed.push_back(std::mem::take(mapped_leases));
+            self.session.tell_cache(self.handle.epoch, FromCache::Deferred(queue.take()));
+        }
+    }
+
+    /// To be called at each turn.
+    pub fn send_deferred_if_due(&mut self) {
+        let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns());
+        if is_due || self.may_map_stale_copy() {
+            self.send_deferred();
+        }
+        if self.deferring.unwatched().next().is_some() {
+            self.session.cache.borrow_mut().wake_at_news(&self.handle.wakeup);
+        }
+    }
+
+    /// Home stops a body whose mapped file has changed, but only if it knows of the mapping. Until then the body has to stop itself.
+    pub fn may_map_stale_copy(&self) -> bool {
+        self.deferring.unwatched().any(|leases| !self.session.may_rely_on(leases))
+    }
+
+    /// Not with a log, which has no entries for these calls. Nor on its way to another node, since its pages may be landing in the deputy.
+    fn may_defer(&self) -> bool {
+        !self.session.is_logged
+            && self.departure.is_none()
+            && self.page_file.is_none()
+            && self.deferring.unconfirmed.len() < MOST_UNCONFIRMED
+            && self.threads.values().all(|thread| thread.group == self.pid)
+            && self.reaches().all(Reach::allows_deferring)
+    }
+
+    fn defer(&mut self, call: Deferred) -> std::io::Result<()> {
+        self.begin_queue()?;
+        self.deferring.queue.push(call);
+        if self.deferring.queue.is_full() {
+            self.send_deferred();
+        }
+        Ok(())
+    }
+
+    fn begin_queue(&mut self) -> std::io::Result<()> {
+        if self.deferring.due.is_none() {
+            let due_ns = monotonic_ns() + LONGEST_DELAY_NS;
+            self.deferring.due = Some((due_ns, self.session.cache.borrow_mut().hold()));
+            self.session.alarms.set(due_ns, &self.handle.wakeup)?;
+        }
+        Ok(())
+    }
+
+    fn reaches(&self) -> impl Iterator<Item = Reach> {
+        self.threads.values().filter_map(|thread| Some(thread.call()?.trip.reach))
+    }
+}
+
+impl Deferring {
+    fn forget_numbers(&mut self) -> Numbers {
+        self.renumberings += 1;
+        std::mem::take(&mut self.numbers)
+    }
+
+    fn unwatched(&self) -> impl Iterator<Item = &Vec<CacheLease>> {
+        self.unconfirmed.iter().chain([&self.mapped_leases]).filter(|leases| !leases.is_empty())
+    }
+
+    /// Forgets the descriptors that the request may use.
+    fn leave_to_home(&mut self, request: &Request, reach: Reach) {
+        match request {
+            _ if reach == Reach::Anything => self.opened.clear(),
+            Request::Clone { .. } => self.opened.clear(),
+            Request::Packet(packet) => drop(self.opened.remove(&(packet.args()[0] as i32))),
+            _ => {}
+        }
+    }
+}

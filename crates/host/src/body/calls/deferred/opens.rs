@@ -1,0 +1,155 @@
+//! Opens for reading that the leased view answers, and the calls on their descriptors. A file's contents are left to `reads`.
+
+use std::rc::Rc;
+
+use libc::*;
+use roam_os::seccomp::Notice;
+use roam_os::tracee::Tracee;
+use roam_protocol::Pid;
+use roam_protocol::deferred::Deferred;
+use roam_protocol::fscache::LONGEST_PATH;
+
+use crate::body::Body;
+use crate::body::calls::descriptors::Cached;
+use crate::body::calls::reads::Verdict;
+use crate::body::calls::view::Lookup;
+use crate::fscache::ViewFile;
+
+/// The C library calls this 0, since the kernel adds it by itself. Other libraries pass it.
+const LARGE_FILE: i32 = 0o100000;
+/// Not `O_NOFOLLOW`, which `F_GETFL` shows, and with which the keeper could not reopen the file.
+const PLAIN_FLAGS: i32 = O_CLOEXEC | O_NONBLOCK | O_DIRECTORY | O_NOCTTY | LARGE_FILE;
+
+pub struct Opened {
+    pub file: Rc<ViewFile>,
+    flags: i32,
+    /// Of a folder: how much of its listing has been read, and the position after that if home has yet to be told.
+    listed_bytes: usize,
+    new_position: Option<u64>,
+}
+
+impl Opened {
+    pub fn take_new_position(&mut self) -> Option<u64> {
+        self.new_position.take()
+    }
+
+    /// As `getdents64` does.
+    fn list(&mut self, thread: &Tracee, address: u64, room: usize) -> Option<i64> {
+        let (rest, mut len, mut position) = (&self.file.listing.as_ref()?[self.listed_bytes..], 0, None);
+        while let Some((next, bytes)) = first_record(&rest[len..]).filter(|(_, bytes)| len + bytes <= room) {
+            (position, len) = (Some(next), len + bytes);
+        }
+        if !rest.is_empty() {
+            let position = position?;
+            thread.write(address, &rest[..len]).ok()?;
+            (self.new_position, self.listed_bytes) = (Some(position), self.listed_bytes + len);
+        }
+        Some(len as i64)
+    }
+
+    fn tell_status(&self, thread: &Tracee, address: u64) -> Option<i64> {
+        thread.write_words(address, &self.file.grant.get()?.file.as_ref()?.status).ok().map(|()| 0)
+    }
+}
+
+/// The position that follows a `linux_dirent64`, and its length.
+fn first_record(listing: &[u8]) -> Option<(u64, usize)> {
+    let position = u64::from_ne_bytes(*listing.get(8..)?.first_chunk()?);
+    let len = usize::from(u16::from_ne_bytes(*listing.get(16..)?.first_chunk()?));
+    (1..=listing.len()).contains(&len).then_some((position, len))
+}
+
+impl Body {
+    /// For a call of the deputy's that would otherwise go home.
+    pub fn try_deferring(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<Verdict> {
+        let ([first, second, third, ..], nr) = (notice.args, notice.nr as i64);
+        let is_candidate = [SYS_open, SYS_openat, SYS_rt_sigaction].contains(&nr);
+        if !(is_candidate || self.deferring.opened.contains_key(&(first as i32))) || !self.may_defer() {
+            return Ok(Verdict::Forward);
+        }
+        let result = match nr {
+            libc::SYS_open => return self.defer_open(tid, notice, AT_FDCWD, first, second as i32),
+            libc::SYS_openat => return self.defer_open(tid, notice, first as i32, second, third as i32),
+            libc::SYS_rt_sigaction => self.tell_action(tid, notice.args)?,
+            _ => self.use_opened(tid, nr, notice.args)?,
+        };
+        Ok(result.map_or(Verdict::Forward, Verdict::Answer))
+    }
+
+    fn defer_open(
+        &mut self,
+        tid: Pid,
+        notice: &Notice,
+        folder: i32,
+        address: u64,
+        flags: i32,
+    ) -> anyhow::Result<Verdict> {
+        let Some(descriptor) = self.deferring.numbers.lowest_free().filter(|_| flags & !PLAIN_FLAGS == 0) else {
+            return Ok(Verdict::Forward);
+        };
+        let mut bytes = [0; LONGEST_PATH + 1];
+        let len = self.tracee(tid)?.read_some(address, &mut bytes);
+        let path = std::ffi::CStr::from_bytes_until_nul(&bytes[..len]).map(|path| path.to_bytes());
+        let Some(path) = path.ok().filter(|path| folder == AT_FDCWD || path.starts_with(b"/")) else {
+            return Ok(Verdict::Forward);
+        };
+        let wants_folder = flags & O_DIRECTORY != 0;
+        let file = match self.open_in_view(tid, notice, path, true) {
+            Lookup::Known(Ok(file)) if !wants_folder || file.listing.is_some() => file,
+            // ENOTDIR would come before the other errors.
+            Lookup::Known(Err(result)) if !wants_folder || result == -i64::from(ENOENT) => {
+                return Ok(Verdict::Answer(result));
+            }
+            Lookup::Stalled => return Ok(Verdict::Stall),
+            _ => return Ok(Verdict::Forward),
+        };
+        self.defer(Deferred::Open { descriptor, file: file.held, flags })?;
+        self.deferring.numbers.open(descriptor);
+        self.descriptors.forget(descriptor);
+        if file.listing.is_none()
+            && let Some(opening) = self.descriptors.add_unshared(descriptor)
+        {
+            opening.borrow_mut().cached = Some(Cached::new(file.grant.clone(), descriptor));
+        }
+        self.deferring.opened.insert(descriptor, Opened { file, flags, listed_bytes: 0, new_position: None });
+        Ok(Verdict::Answer(descriptor.into()))
+    }
+
+    fn use_opened(
+        &mut self,
+        tid: Pid,
+        nr: i64,
+        [first, second, third, fourth, ..]: [u64; 6],
+    ) -> anyhow::Result<Option<i64>> {
+        let (thread, descriptor) = (self.tracee(tid)?, first as i32);
+        let Some(opened) = self.deferring.opened.get_mut(&descriptor) else { return Ok(None) };
+        let is_leased = opened.file.grant.get().is_some_and(|grant| self.session.may_rely_on(&grant.leases));
+        let is_empty_path = || fourth as i32 == AT_EMPTY_PATH && thread.read(second, 1).is_ok_and(|path| path == [0]);
+        Ok(match (nr, second as i32) {
+            (libc::SYS_close, _) => {
+                self.deferring.opened.remove(&descriptor);
+                self.deferring.numbers.close(descriptor);
+                self.descriptors.forget(descriptor);
+                self.defer(Deferred::Close { descriptor })?;
+                Some(0)
+            }
+            (libc::SYS_fcntl, F_GETFD) => Some((opened.flags & O_CLOEXEC != 0).into()),
+            (libc::SYS_fcntl, F_GETFL) => Some((opened.flags & !(O_CLOEXEC | O_NOCTTY) | LARGE_FILE).into()),
+            (libc::SYS_fcntl, F_SETFD) => {
+                let is_set = third as i32 & FD_CLOEXEC != 0;
+                opened.flags = opened.flags & !O_CLOEXEC | if is_set { O_CLOEXEC } else { 0 };
+                self.defer(Deferred::CloseOnExec { descriptor, is_set })?;
+                Some(0)
+            }
+            _ if !is_leased => None,
+            (libc::SYS_fstat, _) => opened.tell_status(&thread, second),
+            (libc::SYS_newfstatat, _) if is_empty_path() => opened.tell_status(&thread, third),
+            (libc::SYS_getdents64, _) if third as i32 > 0 => {
+                let result = opened.list(&thread, second, third as u32 as usize);
+                self.begin_queue()?;
+                result
+            }
+            _ => None,
+        })
+    }
+}
