@@ -5,6 +5,7 @@ use std::fs::{self, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use roam_net::PORT;
@@ -12,13 +13,14 @@ use roam_net::enrolment::Authority;
 use roam_os::cgroup::format_cores;
 use roam_os::namespaces::{DetachedMount, make_read_only};
 use roam_protocol::NodeId;
-use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags, mount_change, unmount};
+use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags, mount_bind, mount_change, unmount};
 
 use crate::lab::{Lab, Node};
 use crate::network;
 
 /// Where a node finds `roam`.
 pub const BIN: &str = "/run/lab/bin";
+const OWN_IN_ETC: [&str; 3] = ["hosts", "hostname", "profile.d/roam-lab.sh"];
 
 /// Gives the lab its own name for this binary, so that a rebuild does not change a running lab.
 pub fn install_binary(lab: &Lab) -> Result<()> {
@@ -28,6 +30,22 @@ pub fn install_binary(lab: &Lab) -> Result<()> {
     if !for_everyone || fs::hard_link(binary, &copy).is_err() {
         fs::copy("/proc/self/exe", &copy).context("copying roam into the lab")?;
         fs::set_permissions(copy, Permissions::from_mode(0o755))?;
+    }
+    Ok(())
+}
+
+/// Nodes share a copy of the machine's `/etc`. An overlay would be unlike a desktop's, in that no path through it can be leased.
+pub fn copy_etc(lab: &Lab) -> Result<()> {
+    remove_folder(&lab.path("machine"))?;
+    make_folder(&lab.path("machine"), 0o700)?;
+    let copy = lab.path("machine/etc");
+    // What cannot be read here could not be read on a node either.
+    Command::new("cp").args(["-a", "/etc/."]).arg(&copy).output().context("copying /etc")?;
+    ["roam", "profile.d"].iter().try_for_each(|folder| fs::create_dir_all(copy.join(folder)))?;
+    for name in OWN_IN_ETC {
+        // It may be a link to one of the machine's files.
+        let _ = fs::remove_file(copy.join(name));
+        fs::File::create_new(copy.join(name))?;
     }
     Ok(())
 }
@@ -80,7 +98,7 @@ pub fn uninstall(lab: &Lab) -> Result<()> {
         let _ = fs::remove_file(node.init().pid_file);
     }
     let _ = fs::remove_file(lab.switch().pid_file);
-    remove_folder(&lab.path("bin"))
+    ["bin", "machine"].iter().try_for_each(|name| remove_folder(&lab.path(name)))
 }
 
 /// Turns the caller's new mount namespace into the node's file system, all but `/proc`. The caller must have the node's
@@ -100,6 +118,7 @@ pub fn mount_all(node: Node) -> Result<()> {
     };
     let writable = sources.into_iter().map(detach).collect::<Result<Vec<_>>>()?;
 
+    mount_bind(node.lab.path("machine/etc"), "/etc").context("mounting /etc")?;
     make_read_only("/".as_ref()).context("making the machine's folders read-only")?;
     mount("tmpfs", "/run", "mode=755")?;
     add_system_files(node)?;
@@ -127,7 +146,7 @@ pub fn mount_proc() -> Result<()> {
 fn add_system_files(node: Node) -> Result<()> {
     fs::create_dir("/run/lab")?;
     mount("tmpfs", "/run/lab", "mode=755")?;
-    for folder in ["etc/roam", "etc/profile.d", "var/lib/roam", "var/cache/roam"] {
+    for folder in ["etc/profile.d", "var/lib/roam", "var/cache/roam"] {
         fs::create_dir_all(Path::new("/run/lab").join(folder))?;
     }
     let hosts: String =
@@ -135,7 +154,11 @@ fn add_system_files(node: Node) -> Result<()> {
     fs::write("/run/lab/etc/hosts", format!("127.0.0.1 localhost\n::1 localhost\n{hosts}"))?;
     fs::write("/run/lab/etc/hostname", node.name() + "\n")?;
     fs::write("/run/lab/etc/profile.d/roam-lab.sh", format!("PATH={BIN}:$PATH\n"))?;
-    ["/etc", "/var"].iter().try_for_each(|place| mount("overlay", place, &format!("lowerdir=/run/lab{place}:{place}")))
+    for name in OWN_IN_ETC {
+        mount_bind(format!("/run/lab/etc/{name}"), format!("/etc/{name}"))?;
+    }
+    make_read_only("/etc".as_ref())?;
+    mount("overlay", "/var", "lowerdir=/run/lab/var:/var")
 }
 
 fn mount_sys(node: Node) -> Result<()> {

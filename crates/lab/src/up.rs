@@ -81,6 +81,7 @@ fn start(lab: &Lab, manual: bool) -> Result<()> {
     let nodes = lab.nodes();
     let authority = files::found_cluster(nodes[0])?;
     files::install_binary(lab)?;
+    files::copy_etc(lab)?;
     parallel::for_each(&nodes, |node| files::install_node(node, &authority, manual))?;
     leave_running(lab.command().arg("switch").stdin(Stdio::null())).context("starting the switch")?;
     boot(lab, &nodes)?;
