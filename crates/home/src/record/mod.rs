@@ -135,6 +135,8 @@ pub struct Facts {
     pub last_recall: Option<String>,
     /// Why another process needs it at home until its next exec.
     pub needed_at_home: Option<String>,
+    /// Its opens at home since its last exec that no host could have answered.
+    pub opens_for_home: u64,
     /// The signals that it has waited for with `sigtimedwait` since its last exec.
     pub awaited_signals: u64,
     /// Those that the job has sent to one of its threads since then, with the details of a signal for the whole process.
@@ -163,6 +165,7 @@ impl Facts {
         (self.why, self.pinned, self.needed_at_home, self.recalls, self.last_recall) = Default::default();
         (self.awaited_signals, self.aimed_signals) = (0, 0);
         self.wants_no_zombies = false;
+        self.opens_for_home = 0;
     }
 
     /// Returns what is to be shown.

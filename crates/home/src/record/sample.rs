@@ -10,6 +10,9 @@ use roam_sched::job::Sample;
 use super::Record;
 
 /// Saves asking the kernel for what cannot have changed.
+/// With the `fstat`, the two reads and the `close` that usually follow.
+const TRIPS_PER_OPEN: u64 = 5;
+
 #[derive(Default)]
 pub(super) struct Sampler {
     pub cpu_ns_at_home: Locked<u64>,
@@ -32,6 +35,7 @@ impl Record {
                 runnable: report.runnable,
                 io_calls,
                 io_bytes,
+                trips: self.calls().by_deputy,
                 served: time(report.served_ns),
                 waited: time(report.waited_ns),
                 queued: time(report.queued_ns),
@@ -59,6 +63,7 @@ impl Record {
         let sample = Sample {
             reads,
             library_bytes,
+            trips: TRIPS_PER_OPEN * self.facts.borrow().opens_for_home,
             untouched_bytes,
             at,
             cpu,

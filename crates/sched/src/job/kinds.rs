@@ -36,6 +36,7 @@ pub(super) struct Kind {
     /// Its sleepers are not held all together again before this.
     pub left_alone_until: Duration,
     pub start: Profile,
+    pub is_start_homebound: bool,
     verdicts: u32,
     long_fraction: f32,
     has_had_short: bool,

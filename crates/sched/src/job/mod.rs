@@ -51,7 +51,6 @@ use saturation::Saturation;
 use site::{Site, bytes_needed};
 use spell::Spell;
 use stall::Stall;
-use start::Start;
 use table::{HomeRoom, Table};
 use tally::Tally;
 use top_up::Line;
@@ -294,7 +293,8 @@ impl Scheduler {
         process.run(kinds);
         process.is_on_trial &= was_ordered;
         (process.starved, process.has_failed_on_host) = (Spell::default(), false);
-        (process.place, process.needs_home, process.start) = (place, false, Start::Over);
+        (process.place, process.needs_home) = (place, false);
+        process.start.moved(process.is_home());
         process.comes_by = None;
         process.meter.pledge.forget_call();
         match process.is_home() {

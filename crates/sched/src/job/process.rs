@@ -201,9 +201,15 @@ impl Process {
         self.uses_core() && self.meter.demand() >= 0.5
     }
 
-    /// Whether its program's start is best made at home, and it has not got through that yet.
+    /// Whether its program's start is mostly calls, and it has not got through that yet.
     pub fn has_heavy_start(&self, kinds: &Kinds) -> bool {
         self.start.is_under_way() && kinds[self.kind].start.is_heavy()
+    }
+
+    /// Whether that start is for home to make: hosts cannot serve it, or none has yet shown whether they can.
+    pub fn starts_at_home(&self, kinds: &Kinds) -> bool {
+        let kind = &kinds[self.kind];
+        self.has_heavy_start(kinds) && (kind.is_start_homebound || !kind.start.has_known_end())
     }
 
     pub fn has_many_children(&self) -> bool {

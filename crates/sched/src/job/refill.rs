@@ -233,7 +233,7 @@ impl Refill<'_> {
         let stays = is_newborn
             && phase.fits_home
             && self.may_go(process, waiting.reason, phase, &home, &self.sites[&home], None);
-        let place = match process.role == Role::Newborn && process.has_heavy_start(&self.table.kinds) {
+        let place = match process.role == Role::Newborn && process.starts_at_home(&self.table.kinds) {
             false if stays => Some(home),
             true => self.place_for_start(process, waiting.reason, phase),
             false => self

@@ -20,6 +20,8 @@ pub struct Sample {
     /// At home: its reads, and the resident part of the files that it maps.
     pub reads: u64,
     pub library_bytes: u64,
+    /// Away: the calls that its deputy has made. At home: those since its exec that are known to need home.
+    pub trips: u64,
     /// At home: the private memory that it may write and has not touched.
     pub untouched_bytes: Option<u64>,
     /// Since it came to its host: the runner's CPU time for it, and the time that it has spent in short calls home.

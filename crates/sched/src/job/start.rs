@@ -1,8 +1,8 @@
-//! Programs whose start is mostly calls. Their processes start at home, and leave as soon as that is over.
+//! Programs whose start is mostly calls. Python with scipy opens 750 files before it computes, and Open MPI 1,400.
 //!
-//! Python with scipy opens 750 files before it computes, and Open MPI 1,400. Away, that takes ten times as long, and costs
-//! home more CPU time than the whole start would there. The keeper does not see opens at home, so it goes by reads, of
-//! which siblings make the same number. The first few show how many that is.
+//! The first few processes start at home, and the rest on their hosts, which answer nearly all such calls. But they cannot for
+//! some files, such as those that Open MPI reads under /sys. That start would cost home more than making it, so it is *homebound*:
+//! its processes start at home, and leave as soon as that is over. Reads tell when, since siblings make the same number.
 
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ const QUIET: Duration = Duration::from_millis(150);
 const ASLEEP: Duration = Duration::from_secs(1);
 /// What a process may use beyond its sibling's whole start, before its own is taken to be over.
 const SLACK: (Duration, u64) = (Duration::from_millis(100), 8 << 20);
+/// A start is homebound if it needs so many trips, within this much CPU time on a host. The first start of scipy in a job, which
+/// has each library mapped at home, takes about half as many.
+const HOMEBOUND: (u64, Duration) = (750, Duration::from_secs(2));
 
 /// What is known of the starts of one kind of process.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -56,6 +59,8 @@ pub(super) enum Start {
         last: Progress,
         is_asleep: bool,
     },
+    /// It has left before the end, with these trips and this CPU time at its first sample since.
+    Away(Option<(u64, Duration)>),
     /// It has just got as far as its sibling's start went, and should be held before it grows.
     Ending,
     /// It has been held ever since.
@@ -104,6 +109,20 @@ impl Start {
     /// It has not been asleep for long.
     pub fn is_advancing(self) -> bool {
         matches!(self, Self::UnderWay { is_asleep: false, .. })
+    }
+
+    pub fn moved(&mut self, is_home: bool) {
+        *self = if self.is_under_way() && !is_home { Self::Away(None) } else { Self::Over };
+    }
+
+    /// Whether the sample shows that hosts cannot serve this start.
+    pub fn proves_homebound(&mut self, sample: &Sample) -> bool {
+        let (trips, cpu) = match self {
+            Self::UnderWay { .. } => (0, sample.cpu),
+            Self::Away(first) => *first.get_or_insert((sample.trips, sample.cpu)),
+            _ => return false,
+        };
+        sample.trips >= trips + HOMEBOUND.0 && sample.cpu < cpu + HOMEBOUND.1
     }
 
     /// Takes a sample of the process at home, where it has `bytes` of its own.

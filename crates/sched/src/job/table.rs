@@ -199,6 +199,7 @@ impl Table {
         }
         let bytes_before = process.meter.own_bytes();
         process.meter.observe(sample, core_fraction);
+        kind.is_start_homebound |= process.start.proves_homebound(&sample);
         process.start.observe(&sample, process.meter.own_bytes(), &mut kind.start);
         if process.has_turn() {
             return process.turn.observe(process.meter.own_bytes().saturating_sub(bytes_before));
@@ -289,7 +290,9 @@ impl Table {
 
     pub fn has_starts_to_make(&self, kind: KindId) -> bool {
         let is_unstarted = |process: &Process| process.kind == kind && process.role == Role::Newborn;
-        self.kinds[kind].start.has_known_end() && self.processes.values().rev().any(is_unstarted)
+        self.kinds[kind].is_start_homebound
+            && self.kinds[kind].start.has_known_end()
+            && self.processes.values().rev().any(is_unstarted)
     }
 
     /// Whether home should begin the heavy start of another process of this kind. It uses all its cores for those, until

@@ -38,6 +38,8 @@ const MOVING: (Duration, Duration) = (Duration::from_secs(5), Duration::from_sec
 const MOST_EXTRA: u32 = 256;
 /// So many heavy starts for each of home's cores are made side by side, for this long at most.
 const FIRST_STARTS: (u32, Duration) = (32, Duration::from_secs(10));
+/// In this time home makes the first of them alone, and hosts take those for which they have a core.
+const HOSTS_LEAD: Duration = Duration::from_secs(2);
 /// A process of which its host says nothing keeps the next from its turn for this long.
 const SILENCE: Duration = Duration::from_secs(1);
 
@@ -186,10 +188,12 @@ impl Turns {
 
 impl Terms<'_> {
     /// Siblings with a heavy start are natively all ready at about the same time, and joblib never ends if most are much
-    /// later than the first. Home has to make those starts anyway, so at first they are made side by side.
+    /// later than the first. So at first those that no host has taken are made side by side.
     fn first_starts(&self, now: Duration, table: &Table) -> Vec<Birth> {
         let is_first = |process: &Process| {
-            now < process.since + FIRST_STARTS.1 && process.has_heavy_start(&table.kinds) && is_waiting(process)
+            let is_homebound = table.kinds[process.kind].is_start_homebound;
+            let from = process.since + if is_homebound { Duration::ZERO } else { HOSTS_LEAD };
+            (from..from + FIRST_STARTS.1).contains(&now) && process.has_heavy_start(&table.kinds) && is_waiting(process)
         };
         let first = table.processes.iter().filter(|(_, process)| is_first(process));
         (first.take((FIRST_STARTS.0 * self.slots.unwrap_or(0)) as usize))

@@ -62,12 +62,16 @@ fn view_of_zombie(reader: Pid, file: &ProcFile, view: View, legacy: Legacy) -> a
     Ok(view.compose(text, None, &amendment, &ZONE))
 }
 
-/// The one that the path at this address would name under /proc. If the thread may not read there, its open fails anyway.
-async fn view_at(thread: &Tracee, address: u64) -> Option<View> {
+/// If the thread may not read there, its open fails anyway.
+async fn path_at(thread: &Tracee, address: u64) -> Option<Vec<u8>> {
     thread.fault_in(address, PATH_BYTES as u64).await;
     let mut bytes = [0; PATH_BYTES];
     let len = thread.peek_some(address, &mut bytes);
-    let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
+    Some(CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes().to_vec())
+}
+
+/// The one that the path would name under /proc.
+fn view_named_by(path: &[u8]) -> Option<View> {
     View::named(str::from_utf8(path.rsplit(|byte| *byte == b'/').next()?).ok()?)
 }
 
@@ -103,8 +107,11 @@ impl Process {
             _ => return Ok(()),
         };
         let thread = self.thread(tid)?;
-        let view = view_at(&thread.tracee, address).await;
-        thread.at_exit.stop_if(view.is_some_and(View::has_counters));
+        let path = path_at(&thread.tracee, address).await.unwrap_or_default();
+        thread.at_exit.stop_if(view_named_by(&path).is_some_and(View::has_counters));
+        if path.starts_with(b"/sys/") || path.starts_with(b"/proc/") || self.job.spec.recovery.is_some() {
+            self.record.facts.borrow_mut().opens_for_home += 1;
+        }
         Ok(())
     }
 
