@@ -32,6 +32,29 @@ A set-uid helper that only adds the group would be safe, but roam has none, and 
 ## Test
 `tests/cases/shared-pipe-reopened`, which is expected to fail.
 
+## A hook in the kernel
+One way was missing from these lists, and from [the later one](cause-relayed-terminal.md), which says that BPF's security module is the administrator's to turn on.
+A BPF program of the kind `fmod_ret` can be attached to `security_file_open` without that module, if the kernel has the function tracer. It sees both the inode and the opener, so it could refuse the job alone.
+This is from memory of the kernel's rules: it was not built or tried.
+
+What stands against it is its lifetime. A mode belongs to the pipe, and lasts exactly as long. A program lasts as long as somebody holds it:
+
+| held by | what goes wrong |
+|---|---|
+| the job's keeper | a keeper that dies closes its descriptors before Linux kills its tracees, so a job that tries in a loop can get its open. A job can also pass the pipe, over a socket in a common folder, to another confined job that outlives it. Either way a host's commands reach the user's shell |
+| the node, pinned for good | it is exact. But then roam is a security module: it runs in every open of the desktop's owner, also after roam has been stopped. roam's other BPF programs touch only a job's own processes, and go with the job |
+
+So without a policy in the kernel, one of these has to give way, for a confined job whose input pipe another process holds:
+
+| given up | who notices |
+|---|---|
+| that the job cannot write to its input | everybody: it is the hole that `--confine` closes |
+| that such a job starts | every `prog \| timeout 60 roam run --confine ...`, and jobs that share a queue |
+| the job's `io_uring`, or its `/proc/self/fd` | those jobs that use them, which work today |
+| **that the writer can open the pipe by name** | a writer that opens `/dev/stdout` after the job has started |
+
+The last is what 6ea925e gives up, and its documents say so. It is a refusal with an error, never a wrong byte. It stays a stated limit.
+
 ## Second reading of the hook
 By reading; nothing was built. **It is a choice, and no proof**, as the section says. The table of what must give way holds: the writer and the job are the same user to every check that a pipe's open makes.
 One reason against the hook is weaker than it reads, since a keeper's programs for [signals](cause-unseen-senders.md) also run for the whole machine. They do go with the job, which this one could not.
