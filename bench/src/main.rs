@@ -12,6 +12,7 @@ mod crowd;
 mod demo;
 mod efficiency;
 mod fanout;
+mod input;
 mod machine;
 mod machines;
 mod mixed;
@@ -98,6 +99,8 @@ enum Part {
     FanOut,
     /// What a start of Python with numpy and scipy on a host costs home, with each host's first apart
     Starts,
+    /// A file that 100 hosts read reaching them all, beside one bare copy
+    Input,
     /// Short tasks, beside GNU parallel over ssh and Slurm
     Peers,
     /// Children forked from one large table
@@ -189,6 +192,9 @@ struct Size {
     /// The memory of a process
     #[arg(long, default_value_t = 50)]
     megabytes: usize,
+    /// The size of the file, for `input`
+    #[arg(long, default_value_t = 1024)]
+    input_megabytes: usize,
     /// Runs of each workload or night, each with a new seed, a new lab and its own native run
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
@@ -227,6 +233,7 @@ fn main() -> Result<()> {
             Part::Move => moves::measure(&size.link, size.runs),
             Part::FanOut => fanout::measure(&size)?,
             Part::Starts => starts::measure(&size)?,
+            Part::Input => input::measure(&size)?,
             Part::Peers => peers::compare(&size)?,
             Part::Farm => measure(Case::of(Program::Farm, 500))?,
             Part::Pool => measure(Case::of(Program::Pool, 500))?,

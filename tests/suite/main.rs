@@ -14,6 +14,7 @@ mod file_servers;
 mod fscache;
 mod host_limits;
 mod host_loss;
+mod input;
 mod lab;
 mod leased_view;
 mod membership;

@@ -87,6 +87,7 @@ struct Listener {
     /// The pieces that the host has asked for.
     fetches: Locked<VecDeque<(FileId, u64)>>,
     fetched: Notify,
+    input: fscache::InputServer,
 }
 
 impl Listener {
@@ -101,8 +102,9 @@ impl Listener {
         if job.spec.recovery.is_some() {
             host.holder.link(&host.outbox);
         }
+        let input = fscache::InputServer::new(&job.cache, &host.cache, host.peer.clone());
         let listener =
-            Self { job: job.clone(), host: host.clone(), fetches: Locked::default(), fetched: Notify::new() };
+            Self { job: job.clone(), host: host.clone(), fetches: Locked::default(), fetched: Notify::new(), input };
         let listen = async move || {
             let error = tokio::select! {
                 error = listener.listen(link) => error,
@@ -209,6 +211,11 @@ impl Listener {
             ToHome::FromCache(epoch, message) => {
                 self.on_cache_message(epoch, message).await;
                 self.host.direct.note_taken(epoch);
+            }
+            ToHome::FromInput(epoch, message) => {
+                let record = self.guest(epoch).filter(|record| record.is_live(epoch));
+                let bytes = self.input.hear(record.as_ref().map(|record| record.pid), message);
+                record.inspect(|record| record.reading.borrow_mut().fetched_bytes += bytes);
             }
             ToHome::Reports(reports) => reports.into_iter().for_each(|(epoch, report)| self.on_report(epoch, report)),
             ToHome::Usages(usages) => self.on_usages(usages),

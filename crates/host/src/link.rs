@@ -10,6 +10,7 @@ use roam_net::channel::{self, Recipient};
 use roam_net::frame;
 use roam_net::link::{self, Stream};
 use roam_protocol::cpu::Cpu;
+use roam_protocol::input::{Answer, ToInput};
 use roam_protocol::link::{Order, Outcome, Preface, Purpose, ToHome, ToHost};
 
 use crate::runner::Runner;
@@ -48,6 +49,10 @@ impl Links {
                     roam_faults::blob_point("feeding", id.len).await;
                     let blob = runner.registry.get(id).context("a host asked for what is not here")?;
                     runner.transport.feed(stream, blob, offset)
+                }
+                Purpose::Chunks => {
+                    let session = self.session().context("a host asked for input after the link had ended")?;
+                    runner.transport.feed_chunks(stream, session.inputs.supply.stock.clone())
                 }
                 Purpose::Link { number, cpu, is_logged, patches_libc } => {
                     ensure!(peer == runner.spec.home, "{peer} is not the job's home");
@@ -118,6 +123,12 @@ impl Recipient for LinkReader {
             ToHost::Renewed { asked_ns, token } => session.on_renewal(asked_ns, token),
             ToHost::ToCache(message) => session.cache.borrow_mut().receive(message),
             ToHost::Viewed(number, reply) => session.on_viewed(number, reply),
+            ToHost::ToInput(mut message) => {
+                if let ToInput(_, Answer::Loan(grant)) = &mut message {
+                    session.cache.borrow_mut().take_in(grant);
+                }
+                session.inputs.supply.receive(message)
+            }
             ToHost::Delivery(id, delivery) => session.fetcher.arrived(id, delivery),
             ToHost::CopyImage { image, file, from } => {
                 let session = session.clone();

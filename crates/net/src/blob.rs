@@ -5,7 +5,7 @@
 use std::borrow::Borrow;
 use std::collections::HashMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,6 +15,7 @@ use roam_os::locked::Locked;
 use roam_protocol::image::{Audience, FileId};
 use roam_protocol::link::FILE_PIECE_BYTES;
 use roam_protocol::ranges::Ranges;
+use rustix::io::{ReadWriteFlags, preadv2};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
@@ -40,7 +41,11 @@ pub struct Place {
 
 impl Place {
     pub fn file(file: impl Borrow<File> + Send + Sync + 'static, len: u64) -> Self {
-        Self { file: Box::new(file), ranges: vec![(0, 0..len)], salt: Vec::new() }
+        Self::part(file, 0..len)
+    }
+
+    pub fn part(file: impl Borrow<File> + Send + Sync + 'static, bytes: Range<u64>) -> Self {
+        Self { file: Box::new(file), ranges: vec![(0, bytes)], salt: Vec::new() }
     }
 
     /// Parts of a process's `/proc/PID/mem`. The same bytes at other addresses have another name.
@@ -73,6 +78,13 @@ impl Place {
         self.ranges[first..].iter().take_while(move |(start, _)| *start < end).map(move |(start, range)| {
             let (from, to) = (offset.max(*start), end.min(start + range.end - range.start));
             (range.start + from - start, (from - offset) as usize..(to - offset) as usize)
+        })
+    }
+
+    fn read_at_once(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        self.locate(offset, buffer.len()).all(|(at, part)| {
+            Ok(part.len())
+                == preadv2(self.open_file(), &mut [IoSliceMut::new(&mut buffer[part])], at, ReadWriteFlags::NOWAIT)
         })
     }
 
@@ -129,6 +141,11 @@ impl Blob {
         self.filled() == self.id.len && self.hasher.lock().expect("never poisoned").finalize() == self.id.hash
     }
 
+    /// Whether it has been filled, and with other bytes than its name says.
+    pub fn is_false(&self) -> bool {
+        self.filled() == self.id.len && self.hasher.lock().expect("never poisoned").count() > 0 && !self.is_true()
+    }
+
     /// Ignores a piece that is not the next, such as one that an earlier attempt had asked for.
     pub fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut hasher = self.hasher.lock().expect("never poisoned");
@@ -171,6 +188,21 @@ impl Blob {
     pub async fn load(self: &Arc<Self>, offset: u64) -> io::Result<Vec<u8>> {
         let blob = self.clone();
         spawn_blocking(move || blob.piece(offset)).await?
+    }
+
+    /// For bytes that it has. Takes another thread only if they are not in memory.
+    pub async fn read_into(self: &Arc<Self>, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if offset + buffer.len() as u64 > self.filled() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        for (offset, piece) in
+            (offset..).step_by(FILE_PIECE_BYTES as usize).zip(buffer.chunks_mut(FILE_PIECE_BYTES as usize))
+        {
+            if !self.place.read_at_once(offset, piece) {
+                piece.copy_from_slice(&self.load(offset).await?[..piece.len()]);
+            }
+        }
+        Ok(())
     }
 
     /// Returns when `piece` has something to say.

@@ -2,6 +2,7 @@
 //!
 //! Pages have their own connections and their own thread, so that no call and no lease waits behind them.
 
+mod chunks;
 mod packer;
 mod pieces;
 
@@ -17,6 +18,7 @@ use roam_protocol::{Epoch, JobKey, NodeId, Peer};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+pub use self::chunks::{Feeder, Stock};
 use self::pieces::{HEADING_LIMIT_BYTES, in_time, send};
 pub use self::pieces::{Memory, receive};
 use crate::blob::Blob;

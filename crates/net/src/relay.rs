@@ -26,11 +26,25 @@ const PACE_DIVISOR: u64 = 3;
 /// With `SILENCE` and `SIGN_OF_LIFE` this is less than `FAMINE`.
 const REFEEDING: Duration = Duration::from_secs(1);
 
-/// Leaves the feeding to another when this node lags, or when `gentle` is set, since its owner needs it.
-pub(crate) async fn feed(mut to: Stream, blob: &Arc<Blob>, mut offset: u64, gentle: &AtomicBool) -> io::Result<()> {
+pub(crate) async fn feed(mut to: Stream, blob: &Arc<Blob>, offset: u64, gentle: &AtomicBool) -> io::Result<()> {
+    pass_on(&mut to, blob, offset, gentle).await?;
+    to.shutdown().await
+}
+
+/// Returns whether it has sent all. It leaves the feeding to another when this node lags, or when `gentle` is set, since its owner
+/// needs it. Nor does it finish a copy that it has found wrong, for which it would get the blame.
+pub(crate) async fn pass_on(
+    to: &mut Stream,
+    blob: &Arc<Blob>,
+    mut offset: u64,
+    gentle: &AtomicBool,
+) -> io::Result<bool> {
     while offset < blob.id.len && !gentle.load(Ordering::Relaxed) && !blob.lags() {
         let _ = tokio::time::timeout(SIGN_OF_LIFE, blob.wait_for(offset)).await;
         let piece = blob.load(offset).await?;
+        if blob.is_false() {
+            break;
+        }
         offset += piece.len() as u64;
         let send = async {
             to.write_u32_le(piece.len() as u32).await?;
@@ -41,7 +55,7 @@ pub(crate) async fn feed(mut to: Stream, blob: &Arc<Blob>, mut offset: u64, gent
         tokio::time::timeout(2 * SILENCE, send).await??;
         tokio::task::yield_now().await;
     }
-    to.shutdown().await
+    Ok(offset == blob.id.len)
 }
 
 pub async fn draw(mut from: impl AsyncReadExt + Unpin, blob: &Arc<Blob>) -> io::Result<()> {

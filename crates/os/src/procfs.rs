@@ -185,6 +185,7 @@ pub struct Mount {
     pub options: String,
     /// The type of its file system.
     pub kind: String,
+    pub system_options: String,
 }
 
 impl Mount {
@@ -192,7 +193,8 @@ impl Mount {
         let (mount, system) = line.split_once(" - ")?;
         let (mut fields, kind) = (mount.split(' '), system.split(' ').next()?.to_owned());
         let (id, is_whole) = (fields.next()?.parse().ok()?, fields.nth(2)? == "/");
-        Some(Self { id, is_whole, options: fields.nth(1)?.to_owned(), kind })
+        let system_options = system.split(' ').nth(2).unwrap_or_default().to_owned();
+        Some(Self { id, is_whole, options: fields.nth(1)?.to_owned(), kind, system_options })
     }
 }
 

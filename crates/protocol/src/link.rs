@@ -10,6 +10,7 @@ use crate::cpu::Cpu;
 use crate::deferred::Deferral;
 use crate::fscache::{FromCache, Grant, ToCache};
 use crate::image::{FailedFrame, FileId, Image, Limits, Rights};
+use crate::input::{FromInput, ToInput};
 use crate::leased_view::{Ask, Reply};
 use crate::marshal::{Outputs, Packet};
 use crate::replay::{Entries, ImageKey, Progress, ReplayPlan};
@@ -41,6 +42,8 @@ pub enum Purpose {
     Pages,
     /// Asks for a file or a template, from this offset on.
     Relay(FileId, u64),
+    /// Requests for chunks of input follow, each with a name and an offset.
+    Chunks,
 }
 
 /// Goes before each batch of messages to a host.
@@ -63,6 +66,7 @@ pub enum ToHost {
     Viewed(u64, Reply),
     Delivery(FileId, Delivery),
     ToCache(ToCache),
+    ToInput(ToInput),
     /// Answered by `ImageKept`. An image is named by the epoch of the freeze in which it was taken.
     CopyImage {
         image: Epoch,
@@ -100,6 +104,7 @@ pub enum ToHome {
         sample: Option<Box<ProcSample>>,
     },
     FromCache(Epoch, FromCache),
+    FromInput(Epoch, FromInput),
     /// The positions are as in `FromCache::Positions`. They come in one message with the reads that led to them.
     Log {
         epoch: Epoch,

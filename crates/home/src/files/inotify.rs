@@ -1,4 +1,4 @@
-//! The job's one inotify instance, shared by the two parts that have to hear of changes to files.
+//! The job's one inotify instance, shared by the parts that have to hear of changes to files.
 //!
 //! The kernel has one watch for each file, so this keeps apart which events each part wants of it, and queues them for it.
 //! Link threads read it too, before they send anything.
@@ -31,7 +31,10 @@ const ENDINGS: ReadFlags = ReadFlags::IGNORED.union(ReadFlags::UNMOUNT);
 pub enum Client {
     Cache,
     MappedFiles,
+    Loans,
 }
+
+const CLIENTS: usize = 3;
 
 pub struct Event {
     pub watch: i32,
@@ -45,16 +48,16 @@ pub struct Inotify {
     instance: OnceLock<Arc<AsyncFd<OwnedFd>>>,
     /// Locked for as long as events are on their way from the kernel into the queues.
     state: Mutex<State>,
-    filled: [Notify; 2],
+    filled: [Notify; CLIENTS],
 }
 
 #[derive(Default)]
 struct State {
-    queues: [Vec<Event>; 2],
+    queues: [Vec<Event>; CLIENTS],
     /// How many events each client has taken.
-    taken: [u64; 2],
+    taken: [u64; CLIENTS],
     /// For each watch, the events that each client wants.
-    wanted: HashMap<i32, [u32; 2]>,
+    wanted: HashMap<i32, [u32; CLIENTS]>,
     /// The watches that have been removed while other threads were adding some.
     removed: HashSet<i32>,
     /// Each who is adding one holds a reference.
@@ -94,7 +97,7 @@ impl Inotify {
         let mut state = self.state.lock();
         let Some(clients) = state.wanted.get_mut(&watch) else { return };
         clients[client as usize] = 0;
-        if *clients == [0; 2] {
+        if *clients == [0; CLIENTS] {
             state.wanted.remove(&watch);
             self.remove_watch(&mut state, watch);
         }
@@ -150,7 +153,7 @@ impl Inotify {
             left = left.saturating_sub(1);
             let (watch, kind) = (event.wd(), event.events().difference(ReadFlags::ISDIR));
             let wanted = match state.wanted.get(&watch) {
-                _ if kind.contains(ReadFlags::QUEUE_OVERFLOW) => [kind.bits(); 2],
+                _ if kind.contains(ReadFlags::QUEUE_OVERFLOW) => [kind.bits(); CLIENTS],
                 Some(wanted) => *wanted,
                 // Whoever added it has given up waiting, or will add it again.
                 None => {

@@ -159,7 +159,7 @@ impl Mapped {
 }
 
 impl Version {
-    fn of(status: Statx) -> Self {
+    pub fn of(status: Statx) -> Self {
         Self {
             identity: Identity { device: makedev(status.stx_dev_major, status.stx_dev_minor), inode: status.stx_ino },
             len: status.stx_size,

@@ -6,7 +6,7 @@ mod held;
 pub mod inotify;
 pub mod mapped;
 mod overlays;
-mod server;
+pub mod server;
 pub mod sources;
 pub mod stores;
 pub mod watches;

@@ -5,8 +5,10 @@
 
 mod client;
 mod files;
+mod input;
 mod kept;
 mod leases;
+mod loans;
 mod mounts;
 mod paths;
 mod reading;
@@ -33,6 +35,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::time::MissedTickBehavior;
 
 pub use self::client::CacheClient;
+pub use self::input::InputServer;
 pub use self::kept::FilePin;
 use self::kept::KeptFiles;
 use self::mounts::Inode;
@@ -54,6 +57,8 @@ pub struct CacheServer {
     state: Mutex<State>,
     /// Started at the first request.
     thread: OnceLock<Option<Handle>>,
+    inputs: input::Inputs,
+    loans: Arc<loans::Loans>,
 }
 
 #[derive(Default)]
@@ -71,8 +76,14 @@ struct State {
 
 impl CacheServer {
     pub fn new(inotify: Arc<Inotify>, is_logged: bool) -> Self {
-        let state = State { kept: is_logged.then(KeptFiles::default), ..State::default() };
-        Self { inotify, state: state.into(), thread: OnceLock::new() }
+        let state = State { kept: is_logged.then(KeptFiles::default), ..State::default() }.into();
+        Self {
+            loans: loans::Loans::new(inotify.clone()),
+            inotify,
+            state,
+            thread: OnceLock::new(),
+            inputs: Default::default(),
+        }
     }
 
     /// `pid` is that of the process whose thread asks, if its live body is on `host`.
@@ -102,6 +113,7 @@ impl CacheServer {
 
     /// Revokes whatever a call that has returned by now has changed. Returns how many revocations `host` has been sent.
     pub fn catch_up_for(&self, host: &CacheClient) -> u64 {
+        self.loans.catch_up_for(host);
         let mut state = self.state.lock();
         state.watcher.iter_mut().for_each(Watcher::catch_up);
         host.revocations()
@@ -125,6 +137,7 @@ impl CacheServer {
 
     /// For good: one of the job's processes could tell that its files are being cached.
     pub fn stop(&self) {
+        self.loans.stop();
         let mut state = self.state.lock();
         state.is_stopped = true;
         state.watcher.iter_mut().for_each(Watcher::forget_all);

@@ -10,7 +10,7 @@ use roam_os::task::{Task, cached_status};
 use rustix::fs::{FileType, OFlags, Statx, makedev};
 
 /// Those that nothing but this kernel changes, and only through calls that inotify reports.
-const LOCAL: [&str; 8] = ["ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "tmpfs", "zfs"];
+pub const LOCAL: [&str; 10] = ["ext2", "ext3", "ext4", "xfs", "btrfs", "f2fs", "tmpfs", "zfs", "squashfs", "erofs"];
 
 /// What never changes about a file.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +51,17 @@ pub enum Atime {
     Always,
 }
 
+impl Atime {
+    pub fn of(mount: &Mount) -> Self {
+        let has = |option| mount.options.split(',').any(|given| given == option);
+        match () {
+            () if has("ro") || has("noatime") || mount.system_options.split(',').next() == Some("ro") => Self::Never,
+            () if has("relatime") => Self::Relative,
+            () => Self::Always,
+        }
+    }
+}
+
 pub struct Mounts {
     /// Polls as urgent after any change.
     pub table: File,
@@ -71,14 +82,7 @@ impl Mounts {
 }
 
 fn local_mount(mount: Mount) -> Option<(u64, Atime)> {
-    LOCAL.contains(&mount.kind.as_str()).then_some(())?;
-    let has = |option| mount.options.split(',').any(|given| given == option);
-    let atime = match () {
-        () if has("ro") || has("noatime") => Atime::Never,
-        () if has("relatime") => Atime::Relative,
-        () => Atime::Always,
-    };
-    Some((mount.id, atime))
+    LOCAL.contains(&mount.kind.as_str()).then(|| (mount.id, Atime::of(&mount)))
 }
 
 #[cfg(test)]

@@ -61,6 +61,10 @@ impl Blocks {
         self.capacity_bytes
     }
 
+    pub fn longest_read_bytes(&self) -> u64 {
+        self.capacity_bytes / 2
+    }
+
     /// Drops the oldest blocks if it has more than it may.
     pub(super) fn set_capacity(&mut self, bytes: u64) {
         self.capacity_bytes = bytes.clamp(CAPACITY_BYTES.0, CAPACITY_BYTES.1);

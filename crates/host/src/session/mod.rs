@@ -35,7 +35,7 @@ use crate::fscache::FileCache;
 use crate::limits::Backlog;
 use crate::runner::Runner;
 use crate::sandbox::{OpenFile, Published, Sandbox};
-use crate::transfer::{Fetcher, Hint, Images, MappedFiles, Templates};
+use crate::transfer::{Fetcher, Hint, Images, Inputs, MappedFiles, Templates};
 
 pub struct Session {
     pub runner: Rc<Runner>,
@@ -44,6 +44,7 @@ pub struct Session {
     pub fetcher: Fetcher,
     pub files: Rc<MappedFiles>,
     pub images: Rc<Images>,
+    pub inputs: Rc<Inputs>,
     pub templates: Templates,
     pub clock: Clock,
     pub alarms: Alarms,
@@ -95,6 +96,7 @@ impl Session {
         let (outbox, files) = (Outbox::default(), Rc::new(MappedFiles::new(&runner.spec)));
         Ok(Rc::new(Self {
             fetcher: Fetcher::new(runner.clone(), outbox.clone()),
+            inputs: Inputs::new(runner.clone(), outbox.clone(), files.clone()),
             images,
             files,
             templates: Templates::default(),
@@ -146,6 +148,7 @@ impl Session {
         }
         self.sandbox.destroy();
         self.fetcher.abandon();
+        self.inputs.supply.abandon();
         self.runner.daemon.send(FromRunner::Cached { bytes: 0 });
     }
 
@@ -301,7 +304,7 @@ impl Session {
             running_ns: part(times.running_ns, before.running_ns),
             queued_ns: part(times.queued_ns, before.queued_ns),
         };
-        let is_loading = self.fetcher.is_fetching();
+        let is_loading = self.fetcher.is_fetching() || self.inputs.has_loaders();
         let report = |slot: &Rc<Slot>| Some((slot.epoch, Report { is_loading, ..slot.report(per_call)? }));
         slots.values().filter_map(report).collect()
     }

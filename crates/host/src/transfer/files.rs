@@ -103,6 +103,23 @@ impl MappedFiles {
         self.in_folder(grow).await
     }
 
+    /// A file without a name, for chunks of input.
+    pub async fn create_shelf(&self) -> anyhow::Result<DiskFile> {
+        self.in_folder(|folder| make(&folder.path).and_then(|()| Ok(DiskFile::new(create_private(&folder.path)?))))
+            .await
+    }
+
+    /// As `grow_page_file`. A job can do without it, so twice its size is left for files that a job cannot do without.
+    pub async fn grow_shelf(&self, name: &str, all_bytes: u64, new_bytes: u64) -> anyhow::Result<()> {
+        let name = name.to_owned();
+        let grow = move |folder: &mut Folder| {
+            folder.holdings.set(&name, all_bytes)?;
+            make_room(&folder.path, new_bytes, folder.holdings.users_bytes()? + 2 * all_bytes)
+                .inspect_err(|_| drop(folder.holdings.set(&name, all_bytes - new_bytes)))
+        };
+        self.in_folder(grow).await
+    }
+
     /// If this fails, the file counts as it did until the link ends.
     pub fn shrink_page_file(&self, name: &str, bytes: u64) {
         let (folder, name) = (self.folder.clone(), name.to_owned());

@@ -10,7 +10,15 @@ use std::sync::LazyLock;
 use crate::bpf::{self, *};
 
 /// A structure, and a field of it.
-type Field = (&'static str, &'static str);
+pub(super) type Field = (&'static str, &'static str);
+
+/// What the last of a row of fields is. The others are pointers.
+#[derive(Clone, Copy)]
+pub(super) enum Last {
+    Counter,
+    Number,
+    Pointer,
+}
 
 /// From a thread to its array of open files.
 const TO_FILES: [Field; 3] = [("task_struct", "files"), ("files_struct", "fdt"), ("fdtable", "fd")];
@@ -18,9 +26,9 @@ const TO_FILES: [Field; 3] = [("task_struct", "files"), ("files_struct", "fdt"),
 const FAILED: i32 = i32::MAX;
 
 static WRITERS: LazyLock<io::Result<OwnedFd>> =
-    LazyLock::new(|| load([("file", "f_inode"), ("inode", "i_writecount")]));
+    LazyLock::new(|| load(&[("file", "f_inode"), ("inode", "i_writecount")], Last::Counter));
 static MAPPINGS: LazyLock<io::Result<OwnedFd>> =
-    LazyLock::new(|| load([("file", "f_mapping"), ("address_space", "i_mmap_writable")]));
+    LazyLock::new(|| load(&[("file", "f_mapping"), ("address_space", "i_mmap_writable")], Last::Counter));
 
 /// How many open files, counting those that only a mapping keeps, can write to this one. The count is negative while
 /// it is being run as a program, and nobody can become a writer. `O_PATH` is enough, and no file server is asked.
@@ -33,17 +41,17 @@ pub fn is_mapped_for_stores(file: BorrowedFd) -> bool {
     run(&MAPPINGS, file).is_ok_and(|count| count > 0)
 }
 
-fn run(program: &io::Result<OwnedFd>, file: BorrowedFd) -> io::Result<i32> {
+pub(super) fn run(program: &io::Result<OwnedFd>, file: BorrowedFd) -> io::Result<i32> {
     let program = program.as_ref().map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
     Some(bpf::run(program, file.as_raw_fd() as u64)?)
         .filter(|count| *count != FAILED)
         .ok_or(io::ErrorKind::InvalidData.into())
 }
 
-/// A program that returns the counter to which these fields lead from an open file.
-fn load(from_file: [Field; 2]) -> io::Result<OwnedFd> {
-    let fields = [&TO_FILES[..], &from_file].concat();
-    let (types, (code, relocations)) = (Types::new(&fields), instructions(&fields));
+/// A program that returns the low 32 bits of that to which these fields lead from an open file.
+pub(super) fn load(from_file: &[Field], last: Last) -> io::Result<OwnedFd> {
+    let fields = [&TO_FILES[..], from_file].concat();
+    let (types, (code, relocations)) = (Types::new(&fields, last), instructions(&fields));
     let (bytes, mut request) = (types.bytes(), Request::new());
     request.address(0, &bytes[..]); // btf
     request.number(16, bytes.len() as u32); // btf_size
@@ -99,15 +107,17 @@ struct Types {
 }
 
 impl Types {
-    /// The last is an `atomic_t`, and the others are pointers.
-    fn new(fields: &[Field]) -> Self {
+    fn new(fields: &[Field], last: Last) -> Self {
         let [int, pointer, structure, function, prototype] = [1, 2, 4, 12, 13].map(|kind: u32| kind << 24);
         let mut types = Self { names: vec![0], ..Self::default() };
         let (number, address) = (types.add("int", &[int, 4, 32]), types.add("", &[pointer, 0]));
         let (name, signature) = (types.name("counter"), types.add("", &[prototype, number]));
         let atomic = types.add("", &[structure | 1, 4, name, number, 0]);
         for (at, (name, field)) in fields.iter().enumerate() {
-            let (kind, field) = (if at + 1 == fields.len() { atomic } else { address }, types.name(field));
+            let (kind, field) = (
+                if at + 1 == fields.len() { [atomic, number, address][last as usize] } else { address },
+                types.name(field),
+            );
             let id = types.add(name, &[structure | 1, 8, field, kind, 0]);
             types.structures.push(id);
         }

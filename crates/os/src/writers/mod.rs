@@ -1,6 +1,7 @@
 //! Whether anybody could write to a file without opening it first.
 
 mod counter;
+pub mod inspect;
 
 use std::fs::File;
 use std::os::fd::AsFd;
@@ -19,13 +20,21 @@ const COUNTING: [i64; 6] = [
     libc::TMPFS_MAGIC,
     ZFS,
 ];
+/// squashfs and EROFS, which have no writers.
+const IMAGES: [i64; 2] = [0x7371_7368, 0xe0f5_e1e2];
 
 /// Whether no server can change the file unseen by this kernel. To find that out, the file's server may be asked.
 pub fn is_changed_only_here(file: impl AsFd) -> bool {
-    const SQUASHFS: i64 = 0x7371_7368;
-    const EROFS: i64 = 0xe0f5_e1e2;
-    let is_local = |kind| COUNTING.contains(&kind) || [libc::OVERLAYFS_SUPER_MAGIC, SQUASHFS, EROFS].contains(&kind);
+    let is_local = |kind| COUNTING.contains(&kind) || IMAGES.contains(&kind) || kind == libc::OVERLAYFS_SUPER_MAGIC;
     rustix::fs::fstatfs(file).is_ok_and(|system| is_local(system.f_type))
+}
+
+/// Whether it is a server's file, whose mappings change only when this kernel drops its pages. The server may be asked.
+pub fn is_mapped_from_clients_cache(file: impl AsFd) -> bool {
+    rustix::fs::fstatfs(&file).is_ok_and(|system| match system.f_type {
+        libc::FUSE_SUPER_MAGIC => inspect::fuse_keeps_cache(file.as_fd()).is_ok(),
+        kind => kind == libc::NFS_SUPER_MAGIC,
+    })
 }
 
 /// Whether a write through a mapping may leave the file's times as they are, whatever was done before.
@@ -56,6 +65,7 @@ pub fn may_have_writers(file: impl AsFd) -> bool {
 fn exact_count(file: impl AsFd) -> Option<i32> {
     // The maker of a file that has never had a name, such as a memfd, is not counted.
     let has_name = rustix::fs::fstat(&file).is_ok_and(|status| status.st_nlink > 0);
-    let is_counted = has_name && rustix::fs::fstatfs(&file).is_ok_and(|system| COUNTING.contains(&system.f_type));
+    let counts = |kind| COUNTING.contains(&kind) || IMAGES.contains(&kind);
+    let is_counted = has_name && rustix::fs::fstatfs(&file).is_ok_and(|system| counts(system.f_type));
     is_counted.then(|| count(file.as_fd()).ok())?
 }

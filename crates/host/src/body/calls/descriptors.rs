@@ -5,20 +5,22 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::ops::Range;
 use std::rc::Rc;
 
 use roam_abi::cpu::words_of;
 use roam_abi::table::{self, Arg};
 use roam_protocol::Pid;
 use roam_protocol::fscache::{FromCache, Grant, MOST_DESCRIPTORS, opens_input};
+use roam_protocol::input::opens_scratch;
 use roam_protocol::link::{Outcome, Request};
 
 use super::Outstanding;
+use super::asking::Habit;
 use crate::body::Body;
 use crate::body::in_process::{Guard, Table};
 use crate::body::thread::Unfinished;
 use crate::fscache::Requested;
+use crate::transfer::Draft;
 
 /// One `open`, which duplicates share.
 #[derive(Default)]
@@ -27,8 +29,7 @@ pub struct Opening {
     pub cached: Option<Cached>,
     /// Calls that went home, less reads that did not.
     pub misses: u32,
-    /// The bytes that the last fetch was for, and how many to add if the next read that misses goes on from them.
-    pub read_ahead: (Range<u64>, u64),
+    pub habit: Habit,
 }
 
 /// Home's grant of the file, which may still be on its way.
@@ -69,6 +70,8 @@ pub enum Effect {
     Uses(Vec<i32>),
     /// It makes a descriptor that is only for reading, and home may have offered its file.
     Opens(Option<Requested>),
+    /// It makes one for reading and writing.
+    OpensScratch,
     /// It changes what descriptors or paths stand for. Until it has ended, other threads' answers prove nothing.
     ChangesTable {
         /// Unshared again if it succeeds.
@@ -172,6 +175,7 @@ impl Descriptors {
         let [first, second, third, ..] = packet.args().map(|arg| arg as i32);
         match packet.nr() as i64 {
             _ if opens_input(packet) => Effect::Opens(None),
+            _ if opens_scratch(packet) => Effect::OpensScratch,
             libc::SYS_close => self.change_table(|descriptor| descriptor == first, None),
             libc::SYS_close_range if third as u32 & libc::CLOSE_RANGE_CLOEXEC != 0 => Effect::None,
             libc::SYS_close_range => {
@@ -250,6 +254,10 @@ impl Body {
                     opening.borrow_mut().misses = if offer.is_some() { 0 } else { 2 };
                     opening.borrow_mut().cached = offer.map(|offer| Cached::new(offer, result as i32));
                 }
+            }
+            Effect::OpensScratch if !self.session.is_logged => {
+                let draft = || Some(Draft::new(&self.session.inputs, self.handle.epoch));
+                self.descriptors.add_unshared(result as i32).inspect(|it| it.borrow_mut().habit.draft = draft());
             }
             Effect::ChangesTable { suspended, original } => {
                 suspended.iter().for_each(|opening| opening.borrow_mut().is_unshared = true);

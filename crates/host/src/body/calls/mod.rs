@@ -1,7 +1,9 @@
 //! A body's calls: sorted by the call table, sent home, and finished when the reply comes.
 
 pub(super) mod allocations;
+mod asking;
 mod births;
+mod chunks;
 pub(super) mod deferred;
 pub(super) mod descriptors;
 mod execs;
@@ -210,7 +212,7 @@ impl Body {
         let Notice { nr, args, .. } = notice;
         let verdict = match self.log.is_replayed() {
             true => self.answer_again(tid, &notice)?.map_or(Verdict::Forward, Verdict::Answer),
-            false => match self.try_cached_file(tid, notice)? {
+            false => match self.try_cached_file(tid, notice).await? {
                 Verdict::Forward => self.try_deferring(tid, &notice)?,
                 verdict => verdict,
             },

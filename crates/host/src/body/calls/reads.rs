@@ -10,11 +10,13 @@ use roam_protocol::Pid;
 use roam_protocol::fscache::{BLOCK_BYTES, CacheRequest, CachedFile, FromCache};
 use roam_stub::answer::Kind;
 
+use super::asking::{Habit, LONG_READ_BYTES, Use, Wish};
+use super::chunks::Chunked;
 use super::descriptors::{Cached, Opening, Position};
 use crate::body::Body;
 use crate::body::in_process::{Answer, Call};
 use crate::body::thread::State;
-use crate::fscache::{self, Blocks};
+use crate::fscache::Blocks;
 
 /// Every file system allows positions up to here.
 const ALWAYS_SEEKABLE: u64 = i32::MAX as u64;
@@ -22,12 +24,24 @@ const ALWAYS_SEEKABLE: u64 = i32::MAX as u64;
 const SMALL_FILE_BYTES: u64 = 16 << 20;
 const CLUSTER_BYTES: u64 = 8 * BLOCK_BYTES;
 const FURTHEST_AHEAD: u64 = 1 << 20;
+/// Linux cuts a read short here.
+const LONGEST_READ_BYTES: u64 = 0x7fff_f000;
+const MOST_SETBACKS: u32 = 8;
 
 /// A call that waits for a grant or for blocks. A signal or a move takes the thread out of it as if it had not begun.
 pub struct Stall {
     notice: Notice,
     news: u64,
+    progress: Box<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
     has_fetched: bool,
+    chunked: Chunked,
+    /// How many grants it has found refused or revoked, and what it asks for next.
+    setbacks: u32,
+    wish: Option<Wish>,
 }
 
 impl Stall {
@@ -86,63 +100,109 @@ impl Buffers {
                 std::iter::from_fn(|| words.next().zip(words.next())).collect()
             }
         };
-        list.iter().all(|(address, len)| *len <= ALWAYS_SEEKABLE && *address < USER_END - len).then_some(list)
+        list.iter().all(|(address, len)| *len < USER_END && *address < USER_END - len).then_some(list)
     }
 }
 
 impl Body {
     /// A stalled call for which something may have come.
     pub fn next_stalled(&self) -> Option<(Pid, Notice)> {
-        let news = self.session.cache.borrow().news;
+        let news = self.cache_news();
         self.threads.iter().find_map(|(tid, thread)| match &thread.state {
             State::Stalled(stall) if stall.news != news => Some((*tid, stall.notice)),
             _ => None,
         })
     }
 
-    pub fn try_cached_file(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<Verdict> {
+    fn cache_news(&self) -> u64 {
+        self.session.cache.borrow().news + self.session.inputs.news()
+    }
+
+    pub async fn try_cached_file(&mut self, tid: Pid, notice: Notice) -> anyhow::Result<Verdict> {
         let stall = match std::mem::replace(&mut self.thread(tid)?.state, State::Notified(notice.id)) {
             State::Stalled(stall) => Some(stall),
             _ => None,
         };
-        let mut has_fetched = stall.as_ref().is_some_and(|stall| stall.has_fetched);
-        match self.use_cached_file(tid, &notice, &mut has_fetched).unwrap_or(Verdict::Forward) {
-            Verdict::Answer(result) if stall.is_some() => Ok(Verdict::LateAnswer(result)),
-            Verdict::Stall => self.stall(tid, notice, has_fetched).map(|()| Verdict::Stall),
+        let (is_late, mut progress) = (stall.is_some(), stall.map(|stall| *stall.progress).unwrap_or_default());
+        let thread = self.tracee(tid)?;
+        let verdict = loop {
+            let verdict = self.use_cached_file(tid, &notice, &mut progress);
+            if !self.copy_chunks(&thread, &mut progress.chunked).await {
+                break verdict.unwrap_or(Verdict::Forward);
+            }
+        };
+        match verdict {
+            Verdict::Answer(result) => self.follow_draft(&thread, &notice, Some(result)),
+            Verdict::Forward => self.follow_draft(&thread, &notice, None),
+            _ => None,
+        };
+        match verdict {
+            Verdict::Answer(result) if is_late => Ok(Verdict::LateAnswer(result)),
+            Verdict::Stall => self.stall_with(tid, notice, progress).map(|()| Verdict::Stall),
             verdict => Ok(verdict),
         }
     }
 
     /// The call is looked at again when the cache has news.
     pub fn stall(&mut self, tid: Pid, notice: Notice, has_fetched: bool) -> anyhow::Result<()> {
+        self.stall_with(tid, notice, Progress { has_fetched, ..Progress::default() })
+    }
+
+    fn stall_with(&mut self, tid: Pid, notice: Notice, progress: Progress) -> anyhow::Result<()> {
         self.session.cache.borrow_mut().wake_at_news(&self.handle.wakeup);
-        let news = self.session.cache.borrow().news;
-        self.thread(tid)?.state = State::Stalled(Stall { notice, news, has_fetched });
+        self.session.inputs.wake_at_news(&self.handle.wakeup);
+        let news = self.cache_news();
+        self.thread(tid)?.state = State::Stalled(Stall { notice, news, progress: progress.into() });
         Ok(())
     }
 
-    fn use_cached_file(&mut self, tid: Pid, notice: &Notice, has_fetched: &mut bool) -> Option<Verdict> {
+    fn use_cached_file(&mut self, tid: Pid, notice: &Notice, progress: &mut Progress) -> Option<Verdict> {
         let (thread, descriptor) = (self.threads.get(&tid)?.tracee().clone(), notice.args[0] as i32);
         let asked = Asked::of(notice.nr, notice.args, &thread).filter(|_| self.is_own_thread(tid))?;
         (!self.log.is_on() || !matches!(asked, Asked::Read(Buffers::Many(..), _))).then_some(())?;
         let is_at_offset = matches!(asked, Asked::Read(_, Some(_)));
+        let usage = match asked {
+            Asked::Read(Buffers::One(_, LONG_READ_BYTES..), _) => Use::LongRead,
+            Asked::Read(..) => Use::Read,
+            _ => Use::Other,
+        };
+        // Its lease matters only once they are here.
+        if progress.chunked.is_coming() {
+            return Some(Verdict::Stall);
+        }
         let shared =
             if is_at_offset { self.descriptors.get_or_add(descriptor) } else { self.descriptors.get(descriptor) }?;
         (is_at_offset || shared.borrow().is_unshared).then_some(())?;
         let Some(requested) = shared.borrow().cached.as_ref().map(|cached| cached.requested.clone()) else {
             let mut opening = shared.borrow_mut();
-            opening.misses = opening.misses.wrapping_add(1);
-            (fscache::is_due(opening.misses) && !self.is_table_changing() && !self.is_in_use(&shared)).then_some(())?;
-            opening.cached = Some(Cached::new(self.request(CacheRequest::File(descriptor)), descriptor));
+            let wish = progress.wish.take().or_else(|| opening.miss(usage))?;
+            (!self.is_table_changing() && !self.is_in_use(&shared)).then_some(())?;
+            let requested = match wish {
+                Wish::Lease => self.request(CacheRequest::File(descriptor)),
+                // A replay could not read the file again.
+                Wish::Loan if self.session.is_logged => return None,
+                Wish::Loan => self.request_loan(&mut opening, descriptor),
+            };
+            opening.note_request(wish);
+            opening.cached = Some(Cached::new(requested, descriptor));
             return Some(Verdict::Stall);
         };
         let Some(grant) = requested.get() else { return Some(Verdict::Stall) };
         let Some(file) = grant.file.as_ref().filter(|_| self.session.may_rely_on(&grant.leases)) else {
             self.descriptors.stop_caching(&shared);
             self.return_positions();
-            return None;
+            progress.setbacks += 1;
+            progress.wish = shared.borrow().habit.after(grant, usage).filter(|_| progress.setbacks < MOST_SETBACKS);
+            return progress.wish.and_then(|_| self.use_cached_file(tid, notice, progress));
         };
-        let Opening { cached, misses, read_ahead, .. } = &mut *shared.borrow_mut();
+        let is_loan = file.lease.is_loan();
+        (!is_loan || matches!(asked, Asked::Read(..) | Asked::Seek(_, libc::SEEK_SET | libc::SEEK_CUR)))
+            .then_some(())?;
+        let Opening { cached, misses, habit, .. } = &mut *shared.borrow_mut();
+        // The reads that went home before a loan are taken to have been in order.
+        if is_loan && cached.as_ref()?.position.is_none() && !is_at_offset {
+            habit.last = file.position..file.position;
+        }
         let position = cached.as_mut()?.position.get_or_insert_with(|| Position::new(file.position));
         let from = position.get();
         let (result, moved_to) = match asked {
@@ -150,13 +210,17 @@ impl Body {
                 let (buffers, start) = (buffers.list(&thread)?, offset.unwrap_or(from));
                 buffers.iter().all(|(address, len)| !self.touches_covered(*address..address + len)).then_some(())?;
                 let len = buffers.iter().map(|(_, len)| len).sum::<u64>().min(file.len.saturating_sub(start));
-                let longest = self.session.cache.borrow().blocks.capacity_bytes() / 2;
-                (len <= longest && start <= file.len.max(ALWAYS_SEEKABLE)).then_some(())?;
-                if !self.session.cache.borrow().blocks.has(file.lease, &(start..start + len)) {
-                    return self.fetch(file, read_ahead, start..start + len, has_fetched);
+                let len = len.min(LONGEST_READ_BYTES);
+                let bytes = (start <= file.len.max(ALWAYS_SEEKABLE)).then(|| start..start + len)?;
+                if !matches!(&progress.chunked, Chunked::Copied(extent) if *extent == (file.lease.contents(), bytes.clone()))
+                {
+                    if !self.session.cache.borrow().blocks.has(file.lease, &bytes) {
+                        return self.fetch(file, habit, (bytes, &buffers), progress);
+                    }
+                    self.copy_out(&thread, file, bytes, &buffers)?;
                 }
-                self.copy_out(&thread, file, start..start + len, &buffers)?;
-                *misses = misses.saturating_sub(1);
+                *misses = misses.saturating_sub((!is_loan).into());
+                habit.count_read(len);
                 self.meter(|meter| meter.count_cached_read(len));
                 (len as i64, offset.is_none().then_some(start + len))
             }
@@ -178,7 +242,9 @@ impl Body {
             Asked::Status(_) => Value::Filled { result, bytes: bytes_of(&file.status).into() },
             _ => Value::Filled { result, bytes: Default::default() },
         });
-        self.publish_use(tid, notice, &asked, file, position);
+        if !is_loan {
+            self.publish_use(tid, notice, &asked, file, position);
+        }
         Some(Verdict::Answer(result))
     }
 
@@ -231,34 +297,41 @@ impl Body {
         thread.write_many(&buffers.iter().filter_map(piece).collect::<Vec<_>>()).then_some(())
     }
 
-    /// Asks for missing bytes once. If they do not come, or are pushed out again, the read goes home.
+    /// Asks for missing bytes once, as chunks or as blocks. If they do not come, or are pushed out again, the read goes home.
     fn fetch(
         &self,
         file: &CachedFile,
-        (last, ahead): &mut (Range<u64>, u64),
-        bytes: Range<u64>,
-        has_fetched: &mut bool,
+        Habit { last, ahead, .. }: &mut Habit,
+        (bytes, buffers): (Range<u64>, &[(u64, u64)]),
+        progress: &mut Progress,
     ) -> Option<Verdict> {
-        let blocks = &mut self.session.cache.borrow_mut().blocks;
-        if !std::mem::replace(has_fetched, true) {
+        let (inputs, len) = (&self.session.inputs, bytes.end - bytes.start);
+        if !progress.has_fetched {
             // The first block came with the grant.
             let goes_on = (last.start..=last.end.max(BLOCK_BYTES)).contains(&bytes.start);
             *ahead = if goes_on { (2 * *ahead).clamp(CLUSTER_BYTES, FURTHEST_AHEAD) } else { 0 };
             *last = bytes.clone();
             let wanted = match file.len {
-                _ if *ahead > 0 => bytes.start..bytes.end + *ahead,
+                _ if goes_on => bytes.start..bytes.end + *ahead,
                 ..=SMALL_FILE_BYTES => {
                     bytes.start / CLUSTER_BYTES * CLUSTER_BYTES..bytes.end.next_multiple_of(CLUSTER_BYTES)
                 }
-                // A whole block for a few bytes pays only if it is still here when it is next read.
-                len if len > blocks.capacity_bytes() && bytes.end - bytes.start < BLOCK_BYTES => return None,
                 _ => bytes.clone(),
             };
-            last.end = wanted.end.next_multiple_of(BLOCK_BYTES);
-            for numbers in blocks.expect(file.lease, Blocks::holding(&(wanted.start..wanted.end.min(file.len)))) {
+            let wanted = wanted.start..wanted.end.min(file.len);
+            let is_chunked = inputs.knows(file, bytes.start) || inputs.note_miss(file, &wanted, goes_on);
+            if is_chunked && self.await_chunks(file, &bytes, buffers, &mut progress.chunked).is_some() {
+                return Some(Verdict::Stall);
+            }
+            let blocks = &mut self.session.cache.borrow_mut().blocks;
+            // A whole block for a few bytes pays only if it is still here when it is next read.
+            let pays = goes_on || len >= BLOCK_BYTES || file.len <= SMALL_FILE_BYTES.max(blocks.capacity_bytes());
+            (pays && !file.lease.is_loan() && len <= blocks.longest_read_bytes()).then_some(())?;
+            (progress.has_fetched, last.end) = (true, wanted.end.next_multiple_of(BLOCK_BYTES));
+            for numbers in blocks.expect(file.lease, Blocks::holding(&wanted)) {
                 self.session.tell_cache(self.handle.epoch, FromCache::Fetch(file.lease, numbers));
             }
         }
-        blocks.is_any_coming(file.lease, Blocks::holding(&bytes)).then_some(Verdict::Stall)
+        self.session.cache.borrow().blocks.is_any_coming(file.lease, Blocks::holding(&bytes)).then_some(Verdict::Stall)
     }
 }
