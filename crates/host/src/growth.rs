@@ -29,6 +29,10 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(2), Duration::from_m
 /// The shortest pause while bodies grow, or have just been let go on. Those that share a core begin one after another, and each is
 /// seen only once it has.
 const WHILE_GROWING: Duration = Duration::from_millis(1);
+/// Bodies that have not grown for this long are left to the brake, which brings the next look forward when they do. Where room is
+/// short, the looks of two dozen runners would otherwise use up a core.
+const CALM_AFTER: Duration = Duration::from_secs(1);
+const WHILE_CALM: Duration = Duration::from_millis(100);
 /// By then its home has begun to move a paused body, if it has a place for it.
 const DISK_AFTER: Duration = Duration::from_secs(1);
 /// Less than this is not worth the disk, is not taken for growth, and is no room in which to go on.
@@ -51,6 +55,8 @@ struct Guard<'a> {
     /// Since when the job has been over its limit.
     over_since: Option<Instant>,
     used_bytes: u64,
+    /// When guests last came or went, or were about to be filled in a way that the brake does not see.
+    stirred: Instant,
     /// Since when it has not grown beyond this size.
     steady: (Instant, u64),
     /// While a body goes to the disk for an owner who is about to run out of memory. It has to run for each step.
@@ -67,6 +73,7 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
         asked: None,
         over_since: None,
         used_bytes: 0,
+        stirred: Instant::now(),
         steady: (Instant::now(), 0),
         rush: None,
         swaps: Swaps::default(),
@@ -77,9 +84,9 @@ pub async fn guard(session: &Session) -> anyhow::Result<()> {
         let pause = guard.look(*terms.borrow_and_update());
         tokio::select! {
             () = guard.wait(pause) => {}
-            () = session.runner.tracer.brake.engaged() => {}
+            () = session.runner.tracer.brake.engaged() => guard.stirred = Instant::now(),
             _ = terms.changed() => {}
-            () = session.guests_changed.notified() => {}
+            () = session.guests_changed.notified() => guard.stirred = Instant::now(),
         }
     }
 }
@@ -162,11 +169,15 @@ impl Guard<'_> {
 
         let has_resumed = count_paused() < paused;
         let room_bytes = limit_bytes.saturating_add(terms.harmless_bytes).saturating_sub(used_bytes);
-        self.session.runner.tracer.brake.allow_half_of(room_bytes);
+        let brake = &self.session.runner.tracer.brake;
+        let is_at_ease = used_bytes <= limit_bytes && slots.iter().all(|slot| is_settled(slot));
+        let is_calm = is_at_ease && self.stirred.max(self.steady.0).elapsed() > CALM_AFTER && brake.is_on();
+        brake.allow_half_of(if is_calm { room_bytes / u64::from(LOOKS_PER_FILL / 2) } else { room_bytes });
         match () {
             () if slots.is_empty() => PAUSES.1,
             () if awake > 0 || (is_growing && used_bytes > limit_bytes) => WHILE_GROWING,
             () if slots.iter().all(|slot| slot.pause_length().is_some()) => LONG_PAUSE,
+            () if is_calm => pause_for(room_bytes, self.fastest_bytes_per_second, false).max(WHILE_CALM),
             () => pause_for(room_bytes, self.fastest_bytes_per_second, is_growing || has_resumed),
         }
     }
@@ -174,10 +185,7 @@ impl Guard<'_> {
     /// Nothing grows while all bodies are dormant, so the pause then counts from when one stirs. Otherwise the runners of a few
     /// dozen idle jobs would use up a small host's core.
     async fn wait(&self, pause: Duration) {
-        let is_quiet = |slot: &Rc<Slot>| {
-            let is_settled = slot.arrival.get().is_none() && slot.on_disk.get().is_none();
-            slot.is_dormant.get() && is_settled && slot.pause_length().is_none()
-        };
+        let is_quiet = |slot: &Rc<Slot>| slot.is_dormant.get() && is_settled(slot);
         if self.over_since.is_some() || !self.session.slots.borrow().values().all(is_quiet) {
             return tokio::time::sleep(pause).await;
         }
@@ -240,6 +248,10 @@ impl Guard<'_> {
             self.asked = Some(Instant::now());
         }
     }
+}
+
+fn is_settled(slot: &Slot) -> bool {
+    slot.arrival.get().is_none() && slot.on_disk.get().is_none() && slot.pause_length().is_none()
 }
 
 fn pause_for(room_bytes: u64, bytes_per_second: f64, is_growing: bool) -> Duration {

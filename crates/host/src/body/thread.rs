@@ -126,6 +126,7 @@ impl Thread {
     /// Whether it runs again only once the runner lets it.
     pub fn waits_for_runner(&self) -> bool {
         matches!(self.state, State::Notified(_) | State::Stalled(_) | State::PutOff(..) | State::Parked)
+            || self.caller.notice.get().is_some()
     }
 
     /// The notice that the thread is blocked in, if any. The caller must answer it, since the thread now counts as running.

@@ -40,6 +40,11 @@ impl Brake {
         Ok(())
     }
 
+    pub fn is_on(&self) -> bool {
+        let is_fitted = self.meter.borrow().is_some();
+        is_fitted && self.continued.borrow().is_empty()
+    }
+
     /// Returns when a thread waits for [`Brake::allow_half_of`].
     pub async fn engaged(&self) {
         while self.stopped.borrow().is_empty() {

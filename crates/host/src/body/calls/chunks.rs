@@ -104,6 +104,7 @@ impl Body {
         buffers: &[(u64, u64)],
     ) -> Option<()> {
         let turn = (bytes.end - bytes.start > LARGE_CALL_BYTES).then(|| self.session.inputs.take_turn());
+        turn.iter().for_each(|_| self.session.guests_changed.notify_one());
         let mut piece = vec![0; FILE_PIECE_BYTES.min(bytes.end - bytes.start) as usize];
         for &(start, len) in buffers {
             let end = start + len.min(bytes.end - bytes.start);

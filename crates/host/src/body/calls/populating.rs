@@ -51,6 +51,7 @@ fn outputs(thread: &Tracee, nr: u64, args: &[u64; 6]) -> Vec<(u64, u64)> {
 
 impl Body {
     pub async fn on_populate(&mut self, tid: Pid, nr: u64, args: [u64; 6]) -> anyhow::Result<()> {
+        self.session.guests_changed.notify_one();
         let [address, len, advice, ..] = args;
         let range = address..address.saturating_add(len);
         if nr == SYS_mmap as u64 {
@@ -112,6 +113,7 @@ impl Body {
 
     /// Returns what `madvise` would, or `None` if the body first has to wait for room, or is to leave.
     async fn populate(&mut self, tid: Pid, address: u64, len: u64) -> anyhow::Result<Option<i64>> {
+        self.session.guests_changed.notify_one();
         let (tracee, mut done) = (self.tracee(tid)?, 0);
         while done < len {
             if self.handle.is_waiting_for_room() || self.handle.has_step_of_move() {
