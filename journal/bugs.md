@@ -8,6 +8,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 
 | cause | what it was |
 |---|---|
+| [bare-sigcont](cause-bare-sigcont.md) | What hidden masks had left |
 | [changes-without-events](cause-changes-without-events.md) | Mapped files changed without an event |
 | [cpu-lists-by-name](cause-cpu-lists-by-name.md) | Under `--cpus`, lists of CPUs were known by the path that a program gave |
 | [debt-by-the-clock](cause-debt-by-the-clock.md) | A held process's debt ran out by the clock |
@@ -24,6 +25,9 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [planted-links](cause-planted-links.md) | A confined job's links are followed with its user's rights |
 | [readable-patches](cause-readable-patches.md) | Patches in the C library could be read |
 | [relayed-terminal](cause-relayed-terminal.md) | A confined job's terminal and input are not quite its user's |
+| [replay-never-begun](cause-replay-never-begun.md) | A replay that never began counted as a loss |
+| [replays-share-cores](cause-replays-share-cores.md) | Replays shared their cores with newborns, and with each other |
+| [rings-read-unseen](cause-rings-read-unseen.md) | Why a ring's read of `/proc/PID/stat` is not amended |
 | [roams-own-children](cause-roams-own-children.md) | Tasks that only roam has made could be noticed |
 | [signal-storm-away](cause-signal-storm-away.md) | A guest could get on under fast signals only by coming home |
 | [silence-taken-for-death](cause-silence-taken-for-death.md) | An outage of home's was taken for the death of every host |
@@ -32,6 +36,7 @@ Many were mended together, or shown to have no cure. The files of single bugs be
 | [stored-stack-flags](cause-stored-stack-flags.md) | A `sigaltstack` of all zeros still differs after a move |
 | [time-that-home-lacks](cause-time-that-home-lacks.md) | Two readings of CPU time that cannot be made whole |
 | [unbraked-growth](cause-unbraked-growth.md) | Nothing but a sample stopped a process that was growing |
+| [unseen-senders](cause-unseen-senders.md) | A tracer does not see a signal being sent |
 | [unseen-wake](cause-unseen-wake.md) | A replay did not know when a thread woke |
 | [vain-wakes](cause-vain-wakes.md) | Calls that tracing woke in vain |
 | [zombies-through-the-tracer](cause-zombies-through-the-tracer.md) | Births and deaths passed through the tracer |
