@@ -77,5 +77,7 @@ And moves to a host with 500 guests on one core took 500 ms, which was the runne
 `handover.rs` has the four things that can happen in between. `tracing_threads` runs a large job on the released build. The planted `RestlessTracers` gives every job four threads, and passes a process on at one turn in eight:
 each small program runs under it, and so does the fault matrix in `make test-faults`.
 
-Under it `matrix::crash::home` failed once, when two of those labs shared five cores: one move never reached its point, and the test did not say why. It now does. It passed on the next run, after the deadlock above
-had been mended, though that needs more processes than such a job has. **The cause is not known.**
+Under it `matrix::crash::home` failed once, when two of those labs shared five cores: one move never reached its point, and the test did not say why. It now does. It passed on the next run.
+
+**The cause showed once link threads posted news themselves:** seven long tests hung in a pre-copy. A turn first looks for the move's steps, and then takes any other mail. A step that came between the two was taken as other mail, and dropped.
+With one thread nothing could come there. Steps and deaths now wait in the inbox while a move is under way (`waits_for_move`). The first failure fits that, and should have been followed up rather than run again.

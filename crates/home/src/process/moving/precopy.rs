@@ -141,6 +141,10 @@ impl Process {
             || self.transit.is_some()
                 && match mail {
                     Mail::Move(_) => true,
+                    // They are for `next_event`, and may have come from another thread since that looked.
+                    Mail::News(from, News::Step(..) | News::Died(_)) => {
+                        [self.record.live(), self.record.next()].into_iter().flatten().any(|end| end.epoch == *from)
+                    }
                     // A pre-copy on its way home lands in the deputy.
                     Mail::News(_, News::Call(call)) => {
                         self.record.next().is_none() && (changes_mappings(call) || is_fork(call))
