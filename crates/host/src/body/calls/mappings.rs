@@ -16,6 +16,7 @@ use roam_stub::layout::ZONE;
 use super::Then;
 use super::view::Lookup;
 use crate::body::Body;
+use crate::body::thread::State;
 
 const MMAP: u64 = libc::SYS_mmap as u64;
 pub const FIXED: u64 = libc::MAP_FIXED as u64;
@@ -35,6 +36,8 @@ pub struct FileMapping {
 
 impl Body {
     pub async fn on_map(&mut self, tid: Pid, notice: &Notice) -> anyhow::Result<()> {
+        // A call that went home while it counted as stalled would be sent again.
+        self.thread(tid)?.state = State::Notified(notice.id);
         match self.defer_map(tid, notice).await? {
             Lookup::Known(result) => self.answer_here(tid, result).await,
             Lookup::Stalled => Ok(()),
