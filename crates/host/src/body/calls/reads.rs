@@ -176,7 +176,7 @@ impl Body {
         let Some(requested) = shared.borrow().cached.as_ref().map(|cached| cached.requested.clone()) else {
             let mut opening = shared.borrow_mut();
             let wish = progress.wish.take().or_else(|| opening.miss(usage))?;
-            (!self.is_table_changing() && !self.is_in_use(&shared)).then_some(())?;
+            (!self.is_table_changing() && !self.is_in_use(&shared) && self.has_deputy_caught_up()).then_some(())?;
             let requested = match wish {
                 Wish::Lease => self.request(CacheRequest::File(descriptor)),
                 // A replay could not read the file again.

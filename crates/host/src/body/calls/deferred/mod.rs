@@ -109,6 +109,11 @@ impl Body {
         }
     }
 
+    /// Until then a descriptor's number may stand for another file at home.
+    pub fn has_deputy_caught_up(&self) -> bool {
+        self.deferring.due.is_none() && self.deferring.unconfirmed.is_empty()
+    }
+
     /// To be called at each turn.
     pub fn send_deferred_if_due(&mut self) {
         let is_due = self.deferring.due.as_ref().is_some_and(|(due_ns, _)| *due_ns <= monotonic_ns());
