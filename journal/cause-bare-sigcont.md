@@ -23,7 +23,7 @@ or a message of a `recvmmsg` with `MSG_WAITALL`, can still be short, and a ring'
 
 ## An ignored signal that has a signalfd (`ignored-beside-signalfd`)
 It cannot be hidden, or the signalfd would find it. So it woke one thread while another took it, and 27 of 30 long writes came up short.
-A thread that does not block such a signal now stops at each call's exit, where a cut call is taken up again as after a move. That costs it two stops for each call: the test takes 6 s, against 2.
+A thread that does not block such a signal now stops at each call's exit, where a cut call is taken up again as after a move. That costs it two stops for each call.
 A program that uses a signalfd as intended blocks the signal everywhere, and pays nothing.
 
 **What is left.** The signalfd can still be read in the moment before a thread takes the signal. Linux queues it because the thread that is named is traced, and wakes the signalfd's readers in the same step, so a tracer comes too late.

@@ -39,3 +39,5 @@ Found by reading, and not run. Both were wrong before too.
 - **A stack that was set with the flag `SS_ONSTACK`** moves with flags of 0, since no query shows the difference. A frame does, and so does a call of all zeros after a later exec.
 
 Neither is impossible to cure: a vfork could be made at home, at the price of the parent's return each time, and a capture could have a frame pushed to read the flags.
+
+**Second reading**, with nothing built: agreed. Both are open wrong answers with a known cure, and no limits.

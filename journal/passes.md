@@ -1,0 +1,45 @@
+# Mixed calls from hosts with eight callers each
+
+## The problem
+2,000 processes at 5,000 mixed calls a second send home 200,000 appends a second, about one to a message. The published rate came from 83 callers on a host, which did nothing but append.
+`make bench BENCH=mixed` makes the whole mix. Figures here are from a lab on five cores of a busy virtual machine, at an eighth of the size: a one-core home, 31 hosts and 248 processes. The target is then 1.25 million.
+
+## What was found
+**We had guessed that the cost was in the link threads.** It was not: at 6ea925e none of these appends took the direct path. The position of a cached file goes home before each call,
+that message went to the tracing thread, and the call had to follow it there, and on to the deputy. A trace of two callers showed all 46 writes there.
+
+| change | what it does |
+|---|---|
+| positions on the link thread (`calls/inputs.rs`) | it keeps a duplicate of the input while the slots are lent, so a position costs one `lseek` |
+| passes (`link/pass.rs`) | one wake of each writer, one wake back, one stamp and one look for changes for all links that were ready |
+| up to eight link threads, not four | no effect on a one-core home |
+
+Not sending positions before a write was rejected: `/proc/PID/fdinfo` is promised to be right at each call home.
+
+| three runs each, in turns | million calls a second, at best | µs of home for an append, then | share of that at four times the target's load |
+|---|---|---|---|
+| 6ea925e | 0.59, 0.50, 0.56 | 83, 98, 87 | 1.00, 0.97, 0.84 |
+| f5ef7da | 1.44, 1.26, 1.04 | 33, 36, 44 | 0.93, 0.93, 1.00 |
+| the bare kernel, on loopback without TLS | 2.3 to 3.4 | 15 to 22 | |
+
+**What each gains alone is not known.** The only runs with passes alone (242 to 267 µs) and with both (157 to 285 µs) had a flaw in the workload: it opened its input before it left home, and many reads were not cached.
+
+## What bounds it now
+The hosts: their four cores are full, since each append and each pacing sleep is a trip to a runner that shares its core with seven others. Three quarters of the link thread's time is the kernel's, which in the lab includes the switch and the
+receiving side of TCP. `malloc` is under 1% of it, so allocations were left alone.
+
+**Not done:** an idle host still costs home 1 to 3 ms a second, daemon included, as at 6ea925e.
+
+## Cached calls without patches
+Since [patches are optional](cause-readable-patches.md), each such call is a trip. Four `chatty` processes of 1.3 s on a four-core host, two runs in each of two labs, and `call_cost`:
+
+| | seconds | `read`, µs | `getrusage`, µs |
+|---|---|---|---|
+| 6ea925e, which patches | 1.53, 1.48 (one lab) | 1.0 | 0.9 |
+| f980341 | 2.25, 2.48, 2.02, 1.88 | 34, 34 | 285, 267 |
+| both changes below | 1.86, 2.31, 1.67, 1.71 | 37, 37 | 69, 68 |
+
+- **`getrusage` in one trip: kept.** For a process with one thread, the runner splits the CPU time by the kernel's own rule, and reads the counts from `/proc`. No later answer has a lower part.
+- **The runner goes to each caller's core: dropped**, and kept in the history ("Try having the runner go to each caller's core"). `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP` was in use for a lone caller already, and by reading moves the listener only if that sleeps in `poll`.
+  With a timeout on each `poll`, a read took 52 µs. With a shared tick it took what it had before. Whether it helps several callers was lost in the noise.
+- **An answer by SIGSYS: not built.** A traced thread stops for that signal, which is dearer than a notification.
