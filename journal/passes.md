@@ -2,7 +2,7 @@
 
 ## The problem
 2,000 processes at 5,000 mixed calls a second send home 200,000 appends a second, about one to a message. The published rate came from 83 callers on a host, which did nothing but append.
-`make bench BENCH=mixed` makes the whole mix. Figures here are from a lab on five cores of a busy virtual machine, at an eighth of the size: a one-core home, 31 hosts and 248 processes. The target is then 1.25 million.
+`make bench BENCH=mixed` makes the whole mix. Unless they say otherwise, figures here are from a lab on five cores of a busy virtual machine, at an eighth of the size: a one-core home, 31 hosts and 248 processes. The target is then 1.25 million.
 
 ## What was found
 **We had guessed that the cost was in the link threads.** It was not: at 6ea925e none of these appends took the direct path. The position of a cached file goes home before each call,
@@ -24,7 +24,19 @@ Not sending positions before a write was rejected: `/proc/PID/fdinfo` is promise
 
 **What each gains alone is not known.** The only runs with passes alone (242 to 267 µs) and with both (157 to 285 µs) had a flaw in the workload: it opened its input before it left home, and many reads were not cached.
 
-## What bounds it now
+## At full size
+On a quiet machine of 32 cores, with an eight-core home, 250 hosts and 2,000 processes:
+
+| three runs each, in turns | million calls a second | µs of home for an append | share of the peak when 40 million are tried | home's cores when idle |
+|---|---|---|---|---|
+| `6ea925e` | 0.99; 1.06; 1.03 | 175 to 193 | 0.99; 0.96; 0.87 | 0.38; 0.38; 0.43 |
+| `f5ef7da` | 4.89; 4.98; 4.72 | 52 to 61 | 1.00; 0.91; 0.98 | 0.40; 0.37; 0.45 |
+| the bare kernel, on loopback without TLS | 17.6 to 20.8 | 19 to 23 | | |
+
+**The target of 10 million is missed.** The hosts used 21 of their 24 cores, and home 5 of 8. So home's passes were probably short, and it paid for a wake-up of an idle core at most steps: the one-core home, which never slept, took 33 µs.
+Next, let a link thread that has many busy links rest some 100 µs between passes, and load home from separate machines. At today's cost it would be full at about 7 million.
+
+## What bounds the small lab
 The hosts: their four cores are full, since each append and each pacing sleep is a trip to a runner that shares its core with seven others. Three quarters of the link thread's time is the kernel's, which in the lab includes the switch and the
 receiving side of TCP. `malloc` is under 1% of it, so allocations were left alone.
 
