@@ -1,0 +1,53 @@
+# Input that is read crosses home's link once
+
+## The problem
+Mapped files were relayed among hosts, but a file that was read came from home for each host. A read of more than 64 MB came for each process, and its bytes then counted as a reason to
+send that process home. Twelve processes that read a table of 210 MB put 4 GB on home's link. The floor is one copy: 9 s for 1 GB at 1 Gbit/s, and 2 ms more for each host in the chain.
+
+## What was weighed
+Only the last was built.
+
+| way | why not, or why |
+|---|---|
+| send the whole file as a mapped one goes | nobody gets a byte until home has hashed all, a host must have room for all, and one that reads a hundredth pays for all |
+| chunks through the existing relay, each with a chain of its own | a TLS handshake for each chunk. And the chains know nothing of each other, so a host that feeds one chunk looks free for the last |
+| a fixed feeder for each file, which fetches on behalf of those behind it | hosts that read different parts would carry each other's |
+| **chunks of 4 MB, with one list of holders and one count of load for the job** | hosts in step fall into one lasting chain, and others owe each other nothing |
+
+A chunk has two names: its place under a cache lease, and its hash. Only the first can go stale, so a revocation drops nothing, and a changed file costs only its changed chunks.
+Chunks are never shared between jobs, even those of a public file. That costs a copy for each job, and leaves no question about users.
+
+**A long read is copied only when all its chunks are there.** Copying as they come would overlap with the transfer, but a signal's handler could then see a buffer that no native read leaves.
+
+**A liar poisons the chain behind it**, since bytes are passed on before they can be checked. So an honest feeder withholds the last piece of a wrong chunk. Only the liar's own neighbour
+gets a whole wrong copy from one source, and only that counts as an accusation.
+
+Bytes count against a process in placement only if no other host reads the file, and not for a read that is longer than all its earlier ones together.
+
+## Results
+One run each, in a lab of four one-core nodes at 1 Gbit/s, on a busy machine.
+
+| twelve processes read 210 MB, and compute | on home's link | work away |
+|---|---|---|
+| `6ea925e` | 4 GB | |
+| with chunks | 214 MB | 72% |
+| two earlier runs, on an overloaded machine | 635 and 1,057 MB | 64 and 78% |
+
+In the worst run, placement moved three processes away from home after they had read the table there. Each took its 200 MB along, and no chunk helps with that.
+
+## A wrong guess: `cached-input-kills`
+In that case 24 jobs read 128 MB each on one core, and no longer finished in 60 s. The guess was TLS and copying. `perf` showed the runners opening and reading cgroup files instead: with little room, each looked at
+its guests' memory every 2 ms. The guests, at idle priority, got 2% of the core, and so never reached a call in which they would count as dormant.
+
+Guests that have not grown for a second are now left to the [brake](cause-unbraked-growth.md), with a quarter of their room and a look every 100 ms. Calls that fill memory without faults end that. A thread whose call waits for a paced runner counts as dormant.
+
+| | MB in the first 12 s or so | all 24 done |
+|---|---|---|
+| before chunks | 476 | not in 60 s |
+| chunks alone | 586 | not in 60 s |
+| and fewer looks | 1,768 | 24 s |
+
+The machine was less busy in the last run, so part of that gain may be its. A third of what is left is the threads that store chunks, which a lone reader of one pass has no use for.
+
+## Cost
+A host writes what is read to its disk, and home and host each hash it. The three `big-reads` cases would have stopped testing home's budget, so their table now has a writer.
