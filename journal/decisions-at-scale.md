@@ -28,4 +28,5 @@ That test showed a further fault: each caller counts as an eighth of a core, so 
 ## What is left
 - **A review still grows with the processes that run or sleep**, by some 5 µs each. Its profile is flat: two dozen passes, each of which misses the cache for every process. Only a policy with few rules can do without them.
 - **A stale vacancy still costs a round trip.** Claims are made side by side, as many as the job could use at once, so this shows only when a job wants few cores. Not measured.
+- With 60 scripts of short commands at once, the placement thread still has a tenth of the keeper's CPU time, about half for samples and half for reviews.
 - Departures in flight are bounded as before, by 32 MB of small images, which is 256 at most.
